@@ -2,7 +2,7 @@ package io.slicewatch.bench;
 
 import static io.slicewatch.bench.Workload.SECOND_NS;
 
-import io.slicewatch.emitter.Credentials;
+import io.slicewatch.emitter.host.Credentials;
 import io.slicewatch.emitter.EventType;
 import io.slicewatch.emitter.host.ClusterEndpoint;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package io.slicewatch.cli;
 
-import io.slicewatch.rules.RuleFile;
+import io.slicewatch.rules.syntax.RuleFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.slicewatch.cli;
 
 import io.slicewatch.bench.PartTally;
-import io.slicewatch.emitter.Credentials;
+import io.slicewatch.emitter.host.Credentials;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Writer;

@@ -3,9 +3,9 @@ package io.slicewatch.cli;
 import static io.slicewatch.cli.TraceFileOptions.note;
 
 import io.slicewatch.engine.VerdictJson;
-import io.slicewatch.rules.EventDeclaration;
+import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.RuleSet;
-import io.slicewatch.rules.Spelling;
+import io.slicewatch.rules.syntax.Spelling;
 import io.slicewatch.traces.Declarations;
 import io.slicewatch.traces.Ignored;
 import io.slicewatch.traces.TimeParser;

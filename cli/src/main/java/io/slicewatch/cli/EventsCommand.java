@@ -6,7 +6,7 @@ import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictJson;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.rules.RuleSet;
-import io.slicewatch.rules.TeamNames;
+import io.slicewatch.rules.syntax.TeamNames;
 import io.slicewatch.rules.ast.Rule;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;

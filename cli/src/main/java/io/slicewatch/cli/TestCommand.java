@@ -1,6 +1,6 @@
 package io.slicewatch.cli;
 
-import io.slicewatch.rules.RuleException;
+import io.slicewatch.rules.syntax.RuleException;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.traces.ruletest.Coverage;
 import io.slicewatch.traces.ruletest.Script;

@@ -2,7 +2,7 @@ package io.slicewatch.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.cluster.node.DiskBudget;
+import io.slicewatch.cluster.services.DiskBudget;
 import org.junit.jupiter.api.Test;
 
 class DiskBudgetTest {

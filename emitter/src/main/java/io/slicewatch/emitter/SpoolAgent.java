@@ -1,5 +1,6 @@
 package io.slicewatch.emitter;
 
+import io.slicewatch.emitter.host.Credentials;
 import io.slicewatch.emitter.host.Adopter;
 import io.slicewatch.emitter.host.ClusterEndpoint;
 import io.slicewatch.emitter.host.HostSenders;

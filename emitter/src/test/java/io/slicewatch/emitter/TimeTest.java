@@ -4,6 +4,7 @@ import static io.slicewatch.emitter.Holds.hold;
 import static io.slicewatch.emitter.VirtualHost.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.emitter.host.UnslewedClock;
 import io.slicewatch.emitter.sender.ClockReadings;
 import io.slicewatch.wire.Tag;
 import io.slicewatch.wire.Tags;
@@ -291,7 +292,7 @@ class TimeTest {
 
   @Test
   void aReadingThatWasSlowBothWaysIsRetriedBeforeItBoundsAnEvent() {
-    ClockReadings readings = new ClockReadings();
+    ClockReadings readings = new ClockReadings(UnslewedClock::nowNs);
     readings.add(0, MS, MS / 2, 0);
     readings.add(100 * MS, 9000 * MS, 3000 * MS, 0);
     assertThat(readings.confirms(50 * MS)).isFalse();

@@ -1,5 +1,6 @@
 package io.slicewatch.engine;
 
+import io.slicewatch.engine.EngineCore;
 import io.slicewatch.rules.HandoverSteps;
 import io.slicewatch.rules.program.FirstRelease;
 import io.slicewatch.rules.program.RuleVersion;
@@ -30,10 +31,10 @@ public final class Caveats implements VerdictSink {
   private static final String LINGERED =
       "edit: this breaks the old text, and the new one has not seen the key's earlier events";
 
-  private final Engine engine;
+  private final EngineCore engine;
   private final VerdictSink sink;
 
-  public Caveats(Engine engine, VerdictSink sink) {
+  public Caveats(EngineCore engine, VerdictSink sink) {
     this.engine = engine;
     this.sink = sink;
   }
@@ -55,7 +56,7 @@ public final class Caveats implements VerdictSink {
    */
   public void beforeAdvance(RuleVersion rule, long timeNs) {
     long cutNs = engine.firstReleaseCutNs();
-    if (cutNs != Engine.BEGINNING
+    if (cutNs != EngineCore.BEGINNING
         && engine.cutNs(rule.index()) <= cutNs
         && cutNs < timeNs
         && rule.fromNs() <= cutNs
@@ -108,7 +109,7 @@ public final class Caveats implements VerdictSink {
   private boolean failsAsFirstReleaseLeftIt(Verdict violation) {
     long cutNs = engine.firstReleaseCutNs();
     List<Evidence> steps = violation.evidence();
-    return cutNs != Engine.BEGINNING
+    return cutNs != EngineCore.BEGINNING
         && steps.getLast() instanceof Evidence.Event
         && steps.reversed().stream()
             .skip(1)

@@ -1,7 +1,7 @@
 package io.slicewatch.engine;
 
 /**
- * What one instance adds to its rule's {@linkplain Engine#digest digest}: a weight, for its keys
+ * What one instance adds to its rule's digest: a weight, for its keys
  * and variables, times a factor, for its state and deadline.
  *
  * <p>The weight is linear in each variable, and the factor in the deadline. So a few sums stand for

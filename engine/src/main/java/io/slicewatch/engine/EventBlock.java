@@ -1,6 +1,5 @@
 package io.slicewatch.engine;
 
-import io.slicewatch.engine.windows.WindowStep;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.wire.Tags;
 import java.util.Arrays;
@@ -8,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A reusable run of events in the trace's order. It holds views: the fields stay in the caller's
- * arrays, which must not change until {@link Engine#apply} returns.
+ * arrays, which must not change until {@code Engine.apply} returns.
  *
  * <p>An event's fields are concatenated in the order of the program's declaration of its type. An
  * event flagged {@link #LOST} or {@link #LATE} has only its key fields.
@@ -36,7 +35,7 @@ public final class EventBlock {
   private static final int RENEWAL_SHARE = 32;
 
   /** An event's step in the windows of one route's rule. */
-  private record Windowed(Route route, WindowStep step, @Nullable Windowed next) {}
+  private record Windowed(Route route, StepFields step, @Nullable Windowed next) {}
 
   private byte[][] bytes;
   private final int[] offsets;
@@ -134,13 +133,13 @@ public final class EventBlock {
   }
 
   /** Notes an event's step in the windows of a rule that it is about to reach. */
-  public void setWindowStep(int event, Route route, WindowStep step) {
+  public void setWindowStep(int event, Route route, StepFields step) {
     @Nullable Windowed[] all = allWindowed();
     all[event] = new Windowed(route, step, all[event]);
   }
 
   /** Returns that, or null if the route has no windows. */
-  public @Nullable WindowStep windowStep(int event, Route route) {
+  public @Nullable StepFields windowStep(int event, Route route) {
     Windowed found = windowed == null ? null : windowed[event];
     while (found != null
         && (found.route.trigger() != route.trigger()
@@ -152,7 +151,7 @@ public final class EventBlock {
 
   /** Returns the array that has an event's fields as {@link Route#stepType} has them. */
   public byte[] stepBytes(int event, Route route) {
-    WindowStep step = windowStep(event, route);
+    StepFields step = windowStep(event, route);
     return step == null ? bytes[event] : step.fields();
   }
 

@@ -1,11 +1,5 @@
 package io.slicewatch.engine;
 
-import io.slicewatch.engine.gaps.Gap;
-import io.slicewatch.engine.gaps.GapNotice;
-import io.slicewatch.engine.gaps.LateNews;
-import io.slicewatch.engine.gaps.Rehearsal;
-import io.slicewatch.engine.gaps.SavedEntries;
-import io.slicewatch.engine.gaps.Skews;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.List;
@@ -17,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where reasoning about gaps joins the engine. Rows follow accepted events only, and never change
  * because of a gap. The hooks see what happens to them, and decide what becomes of the verdicts.
- * They may read {@link Instances} at any of these calls.
+ * They may read {@link Instances} at any of these calls. Notices and snapshots go straight to
+ * {@code gaps.Doubts}, which implements this.
  */
 public interface GapHooks {
   /**
@@ -49,15 +44,6 @@ public interface GapHooks {
 
   /** Takes a lost or late event, after earlier timers. Through an input it is only reported. */
   void lost(Route route, EventBlock block, int event);
-
-  /** Has a new engine add the skews that it hears of or restores to these, and save them all. */
-  void keepSkewsIn(Skews skews);
-
-  /** Hears of a notice in any order and any number of times, for rules that are yet to come. */
-  void foresee(GapNotice notice);
-
-  /** A notice has reached its place. Earlier timers have fired. */
-  void notice(int rule, GapNotice notice);
 
   /** An event that touches the engine's range is about to be applied. Earlier timers have fired. */
   void beforeEvent(Route route, EventBlock block, int event);
@@ -106,9 +92,6 @@ public interface GapHooks {
    */
   void mayDiffer(RuleVersion rule, long untilNs);
 
-  /** Sets who hears of events in a stretch that was judged without them. At first nobody does. */
-  void onLateNews(Consumer<LateNews> listener);
-
   /**
    * Returns some of the gaps that put a binding in doubt at its rule's cut, whether or not it has
    * an instance. With none, the rows show it exactly. This changes nothing.
@@ -121,36 +104,8 @@ public interface GapHooks {
    */
   void forEachCaseUnder(int rule, Binding part, Consumer<Binding> action);
 
-  /** Returns a way to play a rule's bindings ahead of its cut, good until the program changes. */
-  Rehearsal rehearse(int rule);
-
-  /** Returns what a snapshot must carry of the gaps themselves. */
-  byte[] snapshot();
-
-  /** Copies what a snapshot must carry about the bindings in part of the engine's range. */
-  SavedEntries snapshotEntries(PositionRange part);
-
-  /**
-   * Takes in one piece of what {@link #snapshotEntries} copied.
-   *
-   * @param isNew whether a position is the engine's, and was in no earlier snapshot
-   */
-  void restoreEntries(byte[] piece, LongPredicate isNew);
-
   /** Sends some of what is held to disk. Call this between steps, while memory is full. */
   void relieve();
-
-  /** Takes in the result of {@link #snapshot}, once for each snapshot that is being merged. */
-  void restore(byte[] saved, PositionRange from);
-
-  /**
-   * Returns the gaps with unknown keys that a rule has had and that still count, and those that are
-   * placed after a time. The rule's first event must have come.
-   */
-  Stream<GapNotice.Stretch> gapsKnown(int rule, long afterNs);
-
-  /** Returns the gaps with unknown keys that a rule's doubt may rest on. */
-  List<Gap> gapsThatCount(int rule);
 
   /** Returns a hash of what is held for a rule, or 0 if nothing is. */
   long digest(int rule);

@@ -1,6 +1,6 @@
 package io.slicewatch.engine;
 
-import io.slicewatch.rules.RuleText;
+import io.slicewatch.rules.ast.RuleText;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.rules.program.Timer;
 import java.util.LinkedHashMap;

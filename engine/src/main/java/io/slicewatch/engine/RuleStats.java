@@ -8,7 +8,7 @@ import java.util.List;
  *
  * @param rule its index in the program
  * @param matches the events that reached it since this engine was made
- * @param steps its work besides those, as {@link Engine#startTurn} counts it
+ * @param steps its work besides those, as {@code Engine.startTurn} counts it
  * @param byState live instances in each state, exactly
  * @param byAge an estimate of the instances whose age is under each of {@link #AGES}, and not under
  *     the one before; and last, of the older ones

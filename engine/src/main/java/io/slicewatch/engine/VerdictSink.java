@@ -7,7 +7,7 @@ public interface VerdictSink {
 
   /**
    * Whether it holds so much that a rule must stop after its present verdict. The rule is then
-   * {@linkplain Engine#isInterrupted interrupted} until the next turn, whatever the turn allows,
+   * interrupted until the next turn, whatever the turn allows,
    * and even across a change of program.
    */
   default boolean isOverflowing() {

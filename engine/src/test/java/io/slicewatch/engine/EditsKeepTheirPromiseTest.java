@@ -8,7 +8,7 @@ import io.slicewatch.reference.Interpreter;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.LostKeys;
 import io.slicewatch.rules.RuleChange;
-import io.slicewatch.rules.RuleException;
+import io.slicewatch.rules.syntax.RuleException;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.program.AppliedRules;

@@ -3,6 +3,8 @@ package io.slicewatch.engine;
 import static io.slicewatch.engine.RandomCase.START_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.engine.rows.EngineSink;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.order.Inbox;
@@ -192,7 +194,7 @@ final class LargeFamiliesTest {
         engine.startTurn(Integer.MAX_VALUE, _ -> true);
         engine.resume(0);
       } while (engine.isInterrupted(0)
-          || inbox.advance(TraceSink.of(engine), _ -> nowNs - 300_000)
+          || inbox.advance(new EngineSink(engine), _ -> nowNs - 300_000)
           || engine.isInterrupted(0));
       inbox.release(engine::cutNs, Long.MAX_VALUE);
     }

@@ -2,6 +2,7 @@ package io.slicewatch.feeds;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.slicewatch.emitter.host.UnslewedClock;
 import io.slicewatch.emitter.sender.ClockReadings;
 import io.slicewatch.traces.relay.RelayBatch;
 import java.io.IOException;
@@ -22,7 +23,7 @@ public final class ClusterTimes {
   private static final int FIRST_READINGS = 5;
 
   private final Nodes nodes;
-  private final ClockReadings readings = new ClockReadings();
+  private final ClockReadings readings = new ClockReadings(UnslewedClock::nowNs);
   private final Semaphore wanted = new Semaphore(0);
   private final RareWarning unreachable = new RareWarning(LOG);
 
@@ -40,7 +41,7 @@ public final class ClusterTimes {
   public static ClusterTimes start(Nodes nodes, ClockReadings.@Nullable Summary earlier)
       throws InterruptedException {
     ClusterTimes times = new ClusterTimes(nodes);
-    ClockReadings first = new ClockReadings();
+    ClockReadings first = new ClockReadings(UnslewedClock::nowNs);
     for (int taken = 0; taken < FIRST_READINGS; ) {
       if (times.read(first)) {
         taken++;

@@ -1,6 +1,6 @@
 package io.slicewatch.microbench;
 
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Sources;

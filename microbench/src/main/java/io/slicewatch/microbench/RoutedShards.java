@@ -1,6 +1,7 @@
 package io.slicewatch.microbench;
 
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.rows.EngineSink;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Sources;
@@ -81,7 +82,7 @@ final class RoutedShards {
     for (int shard = 0; hasNewFrontier && shard < SHARDS; shard++) {
       Engine engine = engines.get(shard);
       Inbox inbox = inboxes.get(shard);
-      while (inbox.advance(TraceSink.of(engine), _ -> frontierNs)) {}
+      while (inbox.advance(new EngineSink(engine), _ -> frontierNs)) {}
       inbox.release(engine::cutNs, Long.MAX_VALUE);
     }
     hasNewFrontier = false;

@@ -3,7 +3,8 @@ package io.slicewatch.microbench;
 import static io.slicewatch.microbench.RacingPayments.SECOND;
 import static io.slicewatch.microbench.RacingPayments.TICK_NS;
 
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.rows.EngineSink;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.RuleStats;
 import io.slicewatch.engine.Sources;
@@ -100,7 +101,7 @@ public final class SieveComparison {
         Engine engine = engines.get(shard);
         for (boolean more = true; more; ) {
           long turnNs = System.nanoTime();
-          more = inboxes.get(shard).advance(TraceSink.of(engine), stopNs, frontierNs);
+          more = inboxes.get(shard).advance(new EngineSink(engine), stopNs, frontierNs);
           longestNs = Math.max(longestNs, System.nanoTime() - turnNs);
         }
         inboxes.get(shard).release(engine::cutNs, Long.MAX_VALUE);

@@ -1,6 +1,6 @@
 package io.slicewatch.microbench;
 
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.Restore;
 import io.slicewatch.engine.Snapshot;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package io.slicewatch.reference;
 
-import io.slicewatch.rules.EventDeclaration;
+import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.HandoverSteps;
 import io.slicewatch.rules.LingeringStates;
 import io.slicewatch.rules.RuleSet;

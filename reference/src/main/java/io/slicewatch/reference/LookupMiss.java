@@ -3,7 +3,7 @@ package io.slicewatch.reference;
 import static java.util.concurrent.TimeUnit.HOURS;
 
 import io.slicewatch.rules.RuleSet;
-import io.slicewatch.rules.RuleText;
+import io.slicewatch.rules.ast.RuleText;
 import io.slicewatch.rules.ast.Lookup;
 import io.slicewatch.rules.ast.Rule;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package io.slicewatch.reference;
 
-import io.slicewatch.rules.EventDeclaration;
+import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.Lookup;
 import io.slicewatch.rules.ast.Rule;

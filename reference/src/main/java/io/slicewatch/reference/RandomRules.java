@@ -1,6 +1,6 @@
 package io.slicewatch.reference;
 
-import io.slicewatch.rules.RuleException;
+import io.slicewatch.rules.syntax.RuleException;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.wire.FieldType;

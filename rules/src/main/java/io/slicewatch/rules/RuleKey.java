@@ -24,7 +24,7 @@ import java.util.stream.Stream;
  *
  * <p>Layout, comments, {@code about}, the owner and fields that the rule never reads are left out.
  * Keys are stored in checkpoints and are part of verdict IDs, so what is hashed here is a stored
- * format. That is why this walks the rule itself and does not hash {@link RuleText}'s output, which
+ * format. That is why this walks the rule itself and does not hash {@code RuleText}'s output, which
  * is free to get prettier.
  */
 public final class RuleKey {

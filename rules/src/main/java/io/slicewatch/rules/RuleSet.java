@@ -1,5 +1,7 @@
 package io.slicewatch.rules;
 
+import io.slicewatch.rules.ast.EventDeclaration;
+import io.slicewatch.rules.syntax.RuleFile;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.syntax.RuleCompiler;
 import io.slicewatch.wire.EventSchema;
@@ -30,7 +32,8 @@ public record RuleSet(
    * @throws RuleException with every error found
    */
   public static RuleSet compile(List<RuleFile> files) {
-    return RuleCompiler.compile(files);
+    RuleCompiler.Compiled compiled = RuleCompiler.compile(files);
+    return new RuleSet(List.copyOf(files), compiled.events(), compiled.declarations(), compiled.rules());
   }
 
   /** Compiles one text, which errors call {@code rules}. */

@@ -6,7 +6,7 @@ import io.slicewatch.cluster.control.OperatorReply;
 import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Settings;
-import io.slicewatch.rules.RuleFile;
+import io.slicewatch.rules.syntax.RuleFile;
 import io.slicewatch.server.api.ClusterAccess;
 import io.slicewatch.server.api.Mute;
 import io.slicewatch.server.delivery.Destination;

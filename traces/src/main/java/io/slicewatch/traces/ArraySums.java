@@ -1,6 +1,6 @@
 package io.slicewatch.traces;
 
-import io.slicewatch.rules.EventDeclaration;
+import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.traces.Members.Kind;
 import io.slicewatch.wire.Values;
 import java.math.BigDecimal;

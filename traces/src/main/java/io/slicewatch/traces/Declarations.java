@@ -1,6 +1,6 @@
 package io.slicewatch.traces;
 
-import io.slicewatch.rules.EventDeclaration;
+import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;

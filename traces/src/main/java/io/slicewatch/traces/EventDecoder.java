@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Sources;
-import io.slicewatch.rules.Spelling;
+import io.slicewatch.rules.syntax.Spelling;
 import io.slicewatch.rules.program.Frame;
 import io.slicewatch.traces.FieldLayout.Role;
 import io.slicewatch.traces.Members.Kind;

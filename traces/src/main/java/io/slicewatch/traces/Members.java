@@ -2,7 +2,7 @@ package io.slicewatch.traces;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.slicewatch.rules.RuleText;
+import io.slicewatch.rules.ast.RuleText;
 import java.util.Arrays;
 import java.util.BitSet;
 

@@ -3,7 +3,7 @@ package io.slicewatch.traces;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.rules.RuleSet;
-import io.slicewatch.rules.RuleText;
+import io.slicewatch.rules.ast.RuleText;
 import io.slicewatch.traces.Members.Kind;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package io.slicewatch.traces;
 
-import io.slicewatch.rules.RuleText;
+import io.slicewatch.rules.ast.RuleText;
 import io.slicewatch.wire.EventSchema;
 import java.util.HashMap;
 import java.util.Map;

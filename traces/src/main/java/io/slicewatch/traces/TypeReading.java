@@ -1,6 +1,6 @@
 package io.slicewatch.traces;
 
-import io.slicewatch.rules.EventDeclaration;
+import io.slicewatch.rules.ast.EventDeclaration;
 import java.util.List;
 
 /**

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.engine.Sources;
 import io.slicewatch.rules.RuleSet;
-import io.slicewatch.rules.RuleText;
+import io.slicewatch.rules.ast.RuleText;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;
 import io.slicewatch.wire.Keys;

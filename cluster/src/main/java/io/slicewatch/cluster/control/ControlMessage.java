@@ -79,12 +79,6 @@ public sealed interface ControlMessage extends Message {
       boolean isSlow,
       boolean isStopping) {}
 
-  /** From a log to its own agent: the other copy's messages have had a pause. */
-  record Stumbled(int node) implements ControlMessage {}
-
-  /** The answer to {@link Stumbled}, if the fault seems to be this node's own. */
-  record OwnLinksAreSlow() implements ControlMessage {}
-
   /** Between agents, to time a link. The receiver of one that doubts it times its own links too. */
   record Ping(long round, boolean doubts) implements ControlMessage {}
 
@@ -94,9 +88,6 @@ public sealed interface ControlMessage extends Message {
    * @param wasHeldUp whether the sender has just had to wait for a core
    */
   record Pong(long round, boolean wasHeldUp) implements ControlMessage {}
-
-  /** From an actor to its own agent: it has had no answer from another node for seconds. */
-  record Unheard(int node) implements ControlMessage {}
 
   /**
    * A controller has taken an operator's word for its disk. It tells the asker and its own agent.

@@ -2,7 +2,7 @@ package io.slicewatch.cluster.control;
 
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
-import io.slicewatch.cluster.node.NodeServices;
+import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.cluster.runtime.Message;
 import java.util.List;
 import java.util.Map;

@@ -4,7 +4,7 @@ import io.slicewatch.cluster.map.Settings;
 import io.slicewatch.cluster.shard.ShardLoad.RuleUse;
 import io.slicewatch.cluster.teams.Quota;
 import io.slicewatch.cluster.teams.TeamSettings;
-import io.slicewatch.rules.TeamNames;
+import io.slicewatch.rules.syntax.TeamNames;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

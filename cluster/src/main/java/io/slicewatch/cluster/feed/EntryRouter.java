@@ -2,9 +2,9 @@ package io.slicewatch.cluster.feed;
 
 import io.slicewatch.cluster.feed.Mismatches.Counter;
 import io.slicewatch.cluster.lane.LaneFrontier;
-import io.slicewatch.cluster.lane.LaneRecords;
-import io.slicewatch.cluster.lane.LaneSource;
-import io.slicewatch.cluster.lane.RefusedEvent;
+import io.slicewatch.cluster.entries.LaneRecords;
+import io.slicewatch.cluster.entries.LaneSource;
+import io.slicewatch.cluster.entries.RefusedEvent;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.PositionRange;

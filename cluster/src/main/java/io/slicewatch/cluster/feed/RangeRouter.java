@@ -1,6 +1,6 @@
 package io.slicewatch.cluster.feed;
 
-import io.slicewatch.cluster.lane.LaneRecords;
+import io.slicewatch.cluster.entries.LaneRecords;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.rules.program.Program;
 import java.util.BitSet;

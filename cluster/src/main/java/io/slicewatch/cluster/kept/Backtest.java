@@ -1,6 +1,8 @@
 package io.slicewatch.cluster.kept;
 
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.rows.EngineSink;
+import io.slicewatch.engine.lookups.Lookups;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.Verdict;
@@ -46,7 +48,7 @@ public final class Backtest implements Playback.Audience {
     started.useSieve();
     started.gaps().onLateNews(lateNews::add);
     engine = started;
-    return TraceSink.of(started);
+    return new EngineSink(started);
   }
 
   @Override
@@ -72,7 +74,7 @@ public final class Backtest implements Playback.Audience {
 
   private void withdraw(Program program) {
     if (!lateNews.isEmpty()) {
-      Withdrawer withdrawer = new Withdrawer(program, PositionRange.ALL, List.copyOf(lateNews));
+      Withdrawer withdrawer = new Withdrawer(program, PositionRange.ALL, List.copyOf(lateNews), Lookups::couldSpare);
       failures.removeIf(bytes -> {
         List<Verdict> instead = withdrawer.review(Verdict.fromBytes(bytes));
         instead.forEach(sink::accept);

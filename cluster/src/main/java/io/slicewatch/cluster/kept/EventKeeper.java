@@ -1,7 +1,7 @@
 package io.slicewatch.cluster.kept;
 
 import io.slicewatch.cluster.lane.LaneReplay;
-import io.slicewatch.cluster.node.NodeServices;
+import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.cluster.runtime.Actor;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;

@@ -1,6 +1,6 @@
 package io.slicewatch.cluster.kept;
 
-import io.slicewatch.cluster.lane.LaneRecords;
+import io.slicewatch.cluster.entries.LaneRecords;
 import io.slicewatch.cluster.lane.LaneReplay;
 import java.util.ArrayList;
 import java.util.Comparator;

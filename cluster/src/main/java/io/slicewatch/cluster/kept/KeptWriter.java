@@ -1,6 +1,7 @@
 package io.slicewatch.cluster.kept;
 
-import io.slicewatch.cluster.node.NodeServices;
+import io.slicewatch.cluster.entries.EntryArchive;
+import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.DiskFile;
 import java.util.ArrayList;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Copies the entries that one node applies of one lane into {@link KeptFile}s. The lane never waits
  * for it: while the disk is slow or nearly full, entries are left out.
  */
-public final class KeptWriter {
+public final class KeptWriter implements EntryArchive {
   private static final long FLUSH_NS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long PAUSE_NS = TimeUnit.SECONDS.toNanos(5);
   private static final int FLUSH_BYTES = 1 << 20;
@@ -40,12 +41,7 @@ public final class KeptWriter {
     this.retention = retention;
   }
 
-  /**
-   * Takes a committed entry. A failover applies some again, and those are passed over.
-   *
-   * @param startNs see {@link KeptFile#startNs}
-   * @param head gives the lane's state before the entry
-   */
+  @Override
   public void add(long offset, byte[] entry, long startNs, Supplier<byte[]> head) {
     if (offset < nextOffset) {
       return;

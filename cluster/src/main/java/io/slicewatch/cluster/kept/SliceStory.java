@@ -1,6 +1,6 @@
 package io.slicewatch.cluster.kept;
 
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Evidence;
 import io.slicewatch.engine.Sources;

@@ -3,7 +3,7 @@ package io.slicewatch.cluster.lane;
 import io.slicewatch.cluster.log.Log;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
-import io.slicewatch.cluster.node.HeapShare;
+import io.slicewatch.cluster.services.HeapShare;
 import io.slicewatch.wire.Reply;
 import java.util.function.LongSupplier;
 

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.cluster.entries.RefusedEvent;
 import io.slicewatch.cluster.log.Log;
 import io.slicewatch.cluster.map.Loss;
 import io.slicewatch.engine.gaps.Gap;

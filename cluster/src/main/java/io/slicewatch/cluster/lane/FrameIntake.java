@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.cluster.entries.RefusedEvent;
+import io.slicewatch.cluster.entries.LaneSource;
 import io.slicewatch.cluster.map.PastTypes;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.wire.BlockWriter;

@@ -2,14 +2,14 @@ package io.slicewatch.cluster.lane;
 
 import io.slicewatch.cluster.feed.FeedMessage;
 import io.slicewatch.cluster.feed.FeedZones;
-import io.slicewatch.cluster.kept.KeptWriter;
+import io.slicewatch.cluster.entries.EntryArchive;
 import io.slicewatch.cluster.log.CommittedLog;
 import io.slicewatch.cluster.log.Log;
 import io.slicewatch.cluster.log.LogOwner;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Loss;
 import io.slicewatch.cluster.map.MapUpdate;
-import io.slicewatch.cluster.node.NodeServices;
+import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
@@ -29,7 +29,7 @@ public final class Lane implements LogOwner {
   private LaneState committed;
   private @Nullable Resumption resumption;
   private @Nullable LanePrimary primary;
-  private @Nullable KeptWriter kept;
+  private @Nullable EntryArchive kept;
   private @Nullable BackupFeed backupFeed;
   private @Nullable DetouredClients detoured;
 
@@ -44,7 +44,7 @@ public final class Lane implements LogOwner {
   }
 
   /** Has every committed entry also go to where events are kept for backtests. */
-  public Lane keepingEventsIn(KeptWriter writer) {
+  public Lane keepingEventsIn(EntryArchive writer) {
     kept = writer;
     return this;
   }

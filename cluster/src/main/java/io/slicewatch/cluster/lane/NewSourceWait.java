@@ -2,7 +2,7 @@ package io.slicewatch.cluster.lane;
 
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
-import io.slicewatch.cluster.node.NodeServices;
+import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.cluster.runtime.Context;
 import java.util.HashMap;
 import java.util.Map;

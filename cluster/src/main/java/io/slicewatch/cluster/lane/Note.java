@@ -130,7 +130,7 @@ sealed interface Note {
   record Types(List<EventSchema> schemas) implements Note {}
 
   /**
-   * Says whose the records under {@link LaneSource#PASSING} are, up to the next such note. All
+   * Says whose the records under {@code LaneSource.PASSING} are, up to the next such note. All
    * events of posts are logged so, and reading them needs nothing from outside their entry.
    */
   record Passing(String name, long incarnation, long nextSequence) implements Note {}

@@ -6,7 +6,7 @@ import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.MapUpdate;
-import io.slicewatch.cluster.node.NodeServices;
+import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.cluster.runtime.Actor;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;

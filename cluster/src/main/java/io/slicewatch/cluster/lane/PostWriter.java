@@ -2,6 +2,7 @@ package io.slicewatch.cluster.lane;
 
 import static java.util.Objects.requireNonNull;
 
+import io.slicewatch.cluster.entries.LaneSource;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.wire.BlockWriter;
 import io.slicewatch.wire.DataFrame;

@@ -2,6 +2,8 @@ package io.slicewatch.cluster.lane;
 
 import static java.util.Objects.requireNonNull;
 
+import io.slicewatch.cluster.entries.RefusedEvent;
+import io.slicewatch.cluster.entries.LaneSource;
 import io.slicewatch.cluster.lane.RefusedPost.Event;
 import io.slicewatch.cluster.lane.RefusedPost.Span;
 import io.slicewatch.engine.gaps.Gap;

@@ -1,7 +1,7 @@
 package io.slicewatch.cluster.lane;
 
 import io.slicewatch.cluster.map.ClusterMap;
-import io.slicewatch.cluster.node.NodeServices;
+import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.wire.Protocol;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.slicewatch.cluster.lane;
 
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.cluster.map.PastTypes;
-import io.slicewatch.rules.EventDeclaration;
+import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.RuleSet;
 import java.time.Duration;
 import java.util.HashMap;

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.cluster.entries.LaneSource;
 import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.SourceInfo;
 import io.slicewatch.wire.SourceKind;

@@ -1,8 +1,8 @@
 package io.slicewatch.cluster.lane;
 
 import io.slicewatch.cluster.clock.ClusterClock;
-import io.slicewatch.cluster.node.NodeServices;
-import io.slicewatch.cluster.node.Reconnections;
+import io.slicewatch.cluster.services.NodeServices;
+import io.slicewatch.cluster.services.Reconnections;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.wire.Protocol;
 import java.util.IdentityHashMap;

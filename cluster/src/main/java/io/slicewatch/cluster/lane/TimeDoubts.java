@@ -2,7 +2,7 @@ package io.slicewatch.cluster.lane;
 
 import io.slicewatch.cluster.clock.CalendarSkew;
 import io.slicewatch.cluster.map.ClusterMap;
-import io.slicewatch.cluster.node.NodeServices;
+import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.Skews;
 import io.slicewatch.rules.ast.Dates;

@@ -2,7 +2,8 @@ package io.slicewatch.cluster.log;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.slicewatch.cluster.control.ControlMessage.OwnLinksAreSlow;
+import io.slicewatch.cluster.services.LinkTrouble;
+import io.slicewatch.cluster.services.LinkTrouble.OwnLinksAreSlow;
 import io.slicewatch.cluster.log.LogMessage.Able;
 import io.slicewatch.cluster.log.LogMessage.AskHead;
 import io.slicewatch.cluster.log.LogMessage.AtHome;
@@ -20,7 +21,7 @@ import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.MapUpdate;
 import io.slicewatch.cluster.map.Segment;
-import io.slicewatch.cluster.node.NodeServices;
+import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.cluster.runtime.Actor;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;

@@ -6,7 +6,7 @@ import io.slicewatch.cluster.map.LogCommand;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.Segment;
 import io.slicewatch.cluster.map.Voucher;
-import io.slicewatch.cluster.node.NodeServices;
+import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import java.util.List;

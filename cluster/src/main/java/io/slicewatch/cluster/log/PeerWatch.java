@@ -2,7 +2,8 @@ package io.slicewatch.cluster.log;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.slicewatch.cluster.control.ControlMessage.Stumbled;
+import io.slicewatch.cluster.services.LinkTrouble;
+import io.slicewatch.cluster.services.LinkTrouble.Stumbled;
 import io.slicewatch.cluster.log.LogMessage.Knock;
 import io.slicewatch.cluster.runtime.Address;
 

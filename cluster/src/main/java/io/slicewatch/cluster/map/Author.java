@@ -1,6 +1,6 @@
 package io.slicewatch.cluster.map;
 
-import io.slicewatch.rules.TeamNames;
+import io.slicewatch.rules.syntax.TeamNames;
 
 /**
  * Who asked for a change of rules.

@@ -1,6 +1,6 @@
 package io.slicewatch.cluster.map;
 
-import io.slicewatch.rules.TeamNames;
+import io.slicewatch.rules.syntax.TeamNames;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.node;
 
+import io.slicewatch.cluster.services.LinkTrouble;
+import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.cluster.clock.ClockFollower;
 import io.slicewatch.cluster.clock.ClockMemory;
 import io.slicewatch.cluster.clock.ClockMessage;
@@ -189,8 +191,8 @@ public final class NodeAgent implements Actor {
       case Command command -> link.send(command);
       case LogMessage.Knock _ -> context.send(from, new LogMessage.AtHome());
       case LogMessage.AtHome _ -> health.heard(from.node());
-      case ControlMessage.Unheard unheard -> health.suspect(unheard.node());
-      case ControlMessage.Stumbled stumbled -> takeStumble(from, stumbled.node());
+      case LinkTrouble.Unheard unheard -> health.suspect(unheard.node());
+      case LinkTrouble.Stumbled stumbled -> takeStumble(from, stumbled.node());
       case ControlMessage.Ping ping -> takePing(from, ping);
       case ControlMessage.Pong pong -> linkTimer.answered(from.node(), pong);
       case ControlMessage.Vouched vouched -> noteVouched(vouched.word());
@@ -204,7 +206,7 @@ public final class NodeAgent implements Actor {
   private void takeStumble(Address log, int partner) {
     linkTimer.doubt(partner);
     if (linkTimer.hearsNobodyWellBut(partner)) {
-      context.send(log, new ControlMessage.OwnLinksAreSlow());
+      context.send(log, new LinkTrouble.OwnLinksAreSlow());
     }
   }
 

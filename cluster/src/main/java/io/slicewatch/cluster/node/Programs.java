@@ -3,7 +3,7 @@ package io.slicewatch.cluster.node;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.RuleEdit;
-import io.slicewatch.rules.RuleFile;
+import io.slicewatch.rules.syntax.RuleFile;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
@@ -53,7 +53,7 @@ public final class Programs {
   /**
    * Compiles rule files that may become the cluster's.
    *
-   * @throws io.slicewatch.rules.RuleException with every error found
+   * @throws io.slicewatch.rules.syntax.RuleException with every error found
    */
   public synchronized RuleSet compile(ClusterMap map, Map<String, String> files) {
     if (!ruleSets.containsKey(files) && ++compiled % COMPILES_BETWEEN_SWEEPS == 0) {

@@ -1,9 +1,9 @@
 package io.slicewatch.cluster.node;
 
 import io.slicewatch.cluster.control.OperatorRequest;
-import io.slicewatch.rules.RuleFile;
+import io.slicewatch.rules.syntax.RuleFile;
 import io.slicewatch.rules.RuleSet;
-import io.slicewatch.rules.TeamNames;
+import io.slicewatch.rules.syntax.TeamNames;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.syntax.RuleCompiler;
 import java.util.ArrayList;

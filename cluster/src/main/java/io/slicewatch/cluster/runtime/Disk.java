@@ -1,6 +1,6 @@
 package io.slicewatch.cluster.runtime;
 
-import io.slicewatch.engine.ColdStore;
+import io.slicewatch.engine.memory.ColdStore;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.shard;
 
+import io.slicewatch.cluster.services.LinkTrouble;
 import io.slicewatch.cluster.control.ControlMessage;
 import io.slicewatch.cluster.feed.FeedMessage;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
@@ -204,7 +205,7 @@ public final class Dispatcher implements Actor {
       long nowNs = context.monotonicNs();
       if (nowNs - unansweredByLane.computeIfAbsent(lane.id(), _ -> nowNs) > UNHEARD_NS) {
         unansweredByLane.remove(lane.id());
-        context.send(Address.agent(context.self().node()), new ControlMessage.Unheard(feed.node()));
+        context.send(Address.agent(context.self().node()), new LinkTrouble.Unheard(feed.node()));
       }
       // A new primary may take a moment to listen, so it is asked often until it answers.
       boolean answers = feed.equals(feeds.get(lane.id()));

@@ -2,7 +2,7 @@ package io.slicewatch.cluster.shard;
 
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.Evidence;
 import io.slicewatch.engine.GapHooks;
 import io.slicewatch.engine.Instance;

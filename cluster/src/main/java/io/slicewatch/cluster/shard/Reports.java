@@ -3,7 +3,7 @@ package io.slicewatch.cluster.shard;
 import io.slicewatch.cluster.shard.ShardLoad.HotKey;
 import io.slicewatch.cluster.shard.ShardStatus.RuleStatus;
 import io.slicewatch.cluster.verdicts.VerdictBatch;
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.RuleStats;
 import io.slicewatch.engine.order.Inbox;
 import io.slicewatch.engine.sieve.Sieve;

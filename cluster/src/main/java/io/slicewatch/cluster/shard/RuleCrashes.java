@@ -1,6 +1,6 @@
 package io.slicewatch.cluster.shard;
 
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.rows.Engine;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.BitSet;

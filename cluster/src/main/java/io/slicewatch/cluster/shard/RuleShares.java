@@ -2,9 +2,9 @@ package io.slicewatch.cluster.shard;
 
 import io.slicewatch.cluster.map.Settings;
 import io.slicewatch.cluster.teams.TeamSettings;
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.RuleStats;
-import io.slicewatch.rules.TeamNames;
+import io.slicewatch.rules.syntax.TeamNames;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.HashMap;

@@ -3,7 +3,7 @@ package io.slicewatch.cluster.shard;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.MapUpdate;
 import io.slicewatch.cluster.map.ShardCopy;
-import io.slicewatch.cluster.node.NodeServices;
+import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.cluster.runtime.Actor;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;

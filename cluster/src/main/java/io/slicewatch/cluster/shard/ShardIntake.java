@@ -5,7 +5,7 @@ import io.slicewatch.cluster.feed.FeedMessage.Subscription;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.Loss;
-import io.slicewatch.cluster.node.HeapShare;
+import io.slicewatch.cluster.services.HeapShare;
 import io.slicewatch.engine.order.Inbox;
 import io.slicewatch.rules.program.Program;
 import java.util.Map;

@@ -2,7 +2,7 @@ package io.slicewatch.cluster.shard;
 
 import io.slicewatch.cluster.map.Loss;
 import io.slicewatch.cluster.runtime.Codec;
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.NewerFormatException;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Restore;

@@ -10,7 +10,7 @@ import io.slicewatch.cluster.shard.ShardMessage.FetchState;
 import io.slicewatch.cluster.shard.ShardMessage.StatePage;
 import io.slicewatch.cluster.shard.ShardMessage.StateRefused;
 import io.slicewatch.cluster.shard.StateReader.Part;
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.PositionRange;
 import java.util.ArrayList;
 import java.util.Comparator;

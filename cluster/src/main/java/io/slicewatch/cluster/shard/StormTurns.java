@@ -1,6 +1,6 @@
 package io.slicewatch.cluster.shard;
 
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;

@@ -1,7 +1,7 @@
 package io.slicewatch.cluster.shard;
 
 import io.slicewatch.cluster.map.ShardCopy;
-import io.slicewatch.cluster.node.CpuPriority;
+import io.slicewatch.cluster.services.CpuPriority;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.shard.ShardMessage.Standing;
 import java.util.List;

@@ -3,7 +3,7 @@ package io.slicewatch.cluster.shard;
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.shard.ShardMessage.Digest;
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.rules.program.RuleVersion;
 import java.time.Instant;

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.shard;
 
+import io.slicewatch.engine.lookups.Lookups;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
@@ -54,7 +55,7 @@ final class Withdrawals {
     Search(ShardSite site, List<LateNews> news) {
       this.news = news;
       this.unstoredBatches = new ArrayList<>(site.publisher.unpublished());
-      this.withdrawer = new Withdrawer(site.program(), site.range, news);
+      this.withdrawer = new Withdrawer(site.program(), site.range, news, Lookups::couldSpare);
       long fromNs = news.stream().mapToLong(LateNews::fromNs).min().orElseThrow();
       this.question = new FindSince(site.context.random().nextLong(), fromNs);
     }

@@ -1,6 +1,6 @@
 package io.slicewatch.cluster.teams;
 
-import io.slicewatch.rules.RuleFile;
+import io.slicewatch.rules.syntax.RuleFile;
 import io.slicewatch.rules.syntax.RuleCompiler;
 import java.util.Map;
 import java.util.TreeMap;

@@ -2,7 +2,7 @@ package io.slicewatch.cluster.map;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.rules.TeamNames;
+import io.slicewatch.rules.syntax.TeamNames;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;

@@ -1,6 +1,5 @@
 package io.slicewatch.emitter.host;
 
-import io.slicewatch.emitter.Credentials;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;

@@ -1,6 +1,5 @@
 package io.slicewatch.emitter.host;
 
-import io.slicewatch.emitter.Credentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

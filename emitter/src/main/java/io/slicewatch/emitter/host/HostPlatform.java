@@ -1,6 +1,5 @@
 package io.slicewatch.emitter.host;
 
-import io.slicewatch.emitter.Credentials;
 import io.slicewatch.emitter.sender.Platform;
 import io.slicewatch.emitter.spool.Spool;
 import io.slicewatch.emitter.spool.SpoolMemory;

@@ -2,7 +2,6 @@ package io.slicewatch.emitter.host;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import io.slicewatch.emitter.Credentials;
 import io.slicewatch.emitter.sender.Platform;
 import io.slicewatch.wire.Protocol;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package io.slicewatch.emitter.sender;
 
-import io.slicewatch.emitter.host.UnslewedClock;
+import java.util.function.LongSupplier;
 import io.slicewatch.wire.Protocol;
 
 /**
@@ -26,8 +26,13 @@ public final class ClockReadings {
     }
   }
 
-  private final ClockHistory history = new ClockHistory(System::nanoTime, UnslewedClock::nowNs);
+  private final ClockHistory history;
   private final ClockHistory.Interval interval = new ClockHistory.Interval();
+
+  /** Takes a clock that no time daemon speeds up or slows down, by which it notices slews. */
+  public ClockReadings(LongSupplier unslewedNs) {
+    history = new ClockHistory(System::nanoTime, unslewedNs);
+  }
 
   /** Call this several times a second, also while no reading comes. */
   public synchronized void watchForSlews() {

@@ -2,6 +2,7 @@ package io.slicewatch.emitter.sender;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.emitter.host.UnslewedClock;
 import io.slicewatch.wire.Protocol;
 import org.junit.jupiter.api.Test;
 
@@ -10,7 +11,7 @@ final class SlowReadingsTest {
   private static final long MILLISECOND = 1_000_000;
   private static final long EVENT_NS = 500 * MILLISECOND;
 
-  private final ClockReadings readings = new ClockReadings();
+  private final ClockReadings readings = new ClockReadings(UnslewedClock::nowNs);
   private long nowNs;
 
   private void read(long heldUpMillis) {

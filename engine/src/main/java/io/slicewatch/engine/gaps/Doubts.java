@@ -3,7 +3,7 @@ package io.slicewatch.engine.gaps;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.GapHooks;
 import io.slicewatch.engine.Instance;
@@ -64,22 +64,22 @@ public final class Doubts implements GapHooks {
   /** A gap of dropped events that has been reported for a rule. */
   private record Told(int rule, long gapId) {}
 
-  private final Engine engine;
+  private final EngineCore engine;
   private final VerdictSink sink;
   private final Editions editions;
   private final Room room = new Room();
   private final Ledger ledger = new Ledger();
-  private final Herald herald;
+  private final LateNewsMaker newsMaker;
   private final BitSet started = new BitSet();
   private final Set<Told> told = new HashSet<>();
   private @Nullable Tracker[] trackers = {};
 
   /** Reasons for an engine, which it does not call before the engine calls it. */
-  public Doubts(Engine engine, PositionRange range, VerdictSink sink) {
+  public Doubts(EngineCore engine, PositionRange range, VerdictSink sink) {
     this.engine = engine;
     this.sink = sink;
     this.editions = new Editions(engine);
-    this.herald = new Herald(engine);
+    this.newsMaker = new LateNewsMaker(engine);
   }
 
   @Override
@@ -135,7 +135,7 @@ public final class Doubts implements GapHooks {
     return isGapComing(rule)
         && engine.cutNs(rule) < version.untilNs()
         && !ledger
-            .starting(version, engine.cutNs(rule), engine.races().facts(rule).horizonNs())
+            .starting(version, engine.cutNs(rule), engine.others().races(rule).horizonNs())
             .isEmpty();
   }
 
@@ -155,17 +155,17 @@ public final class Doubts implements GapHooks {
     trackers().forEach(Tracker::close);
   }
 
-  @Override
+  /** Sets who hears of events in a stretch that was judged without them. At first nobody does. */
   public void onLateNews(Consumer<LateNews> listener) {
-    herald.listener = listener;
+    newsMaker.listener = listener;
   }
 
-  @Override
+  /** Has a new engine add the skews that it hears of or restores to these, and save them all. */
   public void keepSkewsIn(Skews skews) {
     ledger.skews = skews;
   }
 
-  @Override
+  /** Hears of a notice in any order and any number of times, for rules that are yet to come. */
   public void foresee(GapNotice notice) {
     ledger.add(notice, this::leastCutNs);
   }
@@ -182,7 +182,7 @@ public final class Doubts implements GapHooks {
     Occasion.Event dropped = new Occasion.Event(route, engine.sources(), block, event);
     RuleVersion rule = route.rule();
     if (dropped.timeNs() >= rule.untilNs()) {
-      herald.tellStopped(dropped, sink);
+      newsMaker.tellStopped(dropped, sink);
       return;
     }
     reach(rule, dropped.timeNs());
@@ -191,7 +191,7 @@ public final class Doubts implements GapHooks {
       // It is nothing to this text, but an earlier one may have judged its time.
       if (drop.gap().reason() == Gap.Reason.LATE
           && engine.program().rulesNamed(rule.name()).size() > 1) {
-        herald.tell(dropped, drop, null);
+        newsMaker.tell(dropped, drop, null);
       }
       return;
     }
@@ -220,34 +220,34 @@ public final class Doubts implements GapHooks {
           dropped.block().flags(dropped.index()) == EventBlock.REFUSED_IN_TIME
               || tracker.cases.timeline.isInSilenceOfItsSource(drop);
       if (isWriter && !wasAwaited && tracker.isSurprisedBy(Drops.within(dropped, drop))) {
-        herald.tell(dropped, drop, tracker.cases.timeline);
+        newsMaker.tell(dropped, drop, tracker.cases.timeline);
       }
       tracker.losses.late(dropped, drop);
     } else {
       tracker.losses.lost(dropped, drop);
     }
     if (isWriter) {
-      herald.dropped(dropped, drop);
+      newsMaker.dropped(dropped, drop);
     }
   }
 
   @Override
   public void mayBeLater(RuleVersion rule, long timeNs, long byNs) {
-    herald.mayBeLater(rule, timeNs, byNs);
+    newsMaker.mayBeLater(rule, timeNs, byNs);
   }
 
   @Override
   public void mayDiffer(RuleVersion rule, long untilNs) {
-    herald.sidetracks(rule).raced(untilNs);
+    newsMaker.pastDoubts(rule).raced(untilNs);
   }
 
-  @Override
+  /** A notice has reached its place. Earlier timers have fired. */
   public void notice(int index, GapNotice notice) {
     RuleVersion rule = engine.program().rule(index);
     if (notice.atNs() < rule.fromNs()) {
       return;
     } else if (notice.atNs() >= rule.untilNs()) {
-      herald.tellStopped(rule, notice);
+      newsMaker.tellStopped(rule, notice);
       return;
     }
     reach(rule, notice.atNs());
@@ -272,7 +272,7 @@ public final class Doubts implements GapHooks {
     Tracker tracker = tracker(rule);
     tracker.reach(stretch.atNs());
     if (stretch.atNs() > rule.fromNs() && tracker.isSurprisedBy(stretch.during(news.openGapId()))) {
-      herald.tell(rule, stretch, tracker.cases.timeline);
+      newsMaker.tell(rule, stretch, tracker.cases.timeline);
     }
     if (tracker.open(stretch, rule.fromNs())
         && (engine.range().contains(rule.layout().basePosition())
@@ -294,7 +294,7 @@ public final class Doubts implements GapHooks {
   }
 
   private boolean hasStarted(int rule) {
-    return started.get(rule) || engine.program().rule(rule).fromNs() == Engine.BEGINNING;
+    return started.get(rule) || engine.program().rule(rule).fromNs() == EngineCore.BEGINNING;
   }
 
   private void reach(RuleVersion rule, long timeNs) {
@@ -378,7 +378,7 @@ public final class Doubts implements GapHooks {
     }
     if (timeNs >= rule.untilNs() && rule.untilNs() != Long.MAX_VALUE) {
       if (tracker != null) {
-        herald.stop(rule, tracker.cases.timeline);
+        newsMaker.stop(rule, tracker.cases.timeline);
         tracker.close();
         trackers[index] = null;
       }
@@ -389,7 +389,7 @@ public final class Doubts implements GapHooks {
   @Override
   public void abandoned(int index, long checkedNs) {
     RuleVersion rule = engine.program().rule(index);
-    herald.stop(rule, tracker(rule).cases.timeline);
+    newsMaker.stop(rule, tracker(rule).cases.timeline);
     tracker(rule).close();
     trackers[index] = null;
     started.set(index);
@@ -405,7 +405,7 @@ public final class Doubts implements GapHooks {
   @Override
   public List<Verdict.Gap> gapsDoubting(int rule, Binding binding) {
     Tracker tracker = find(rule);
-    if (tracker != null && engine.cutNs(rule) != Engine.ABANDONED) {
+    if (tracker != null && engine.cutNs(rule) != EngineCore.ABANDONED) {
       return Explanations.describe(tracker.gapsDoubting(binding, engine.cutNs(rule) + 1));
     }
     boolean isInForce = engine.program().rule(rule).untilNs() == Long.MAX_VALUE;
@@ -417,7 +417,7 @@ public final class Doubts implements GapHooks {
     Optional.ofNullable(find(rule)).ifPresent(of -> of.cases.table.forEachContaining(part, action));
   }
 
-  @Override
+  /** Returns a way to play a rule's bindings ahead of its cut, good until the program changes. */
   public Rehearsal rehearse(int rule) {
     return new Rehearsal(
         engine,
@@ -448,14 +448,14 @@ public final class Doubts implements GapHooks {
     if (tracker == null) {
       tracker =
           new Tracker(
-              editions.current(rule.index()), engine, sink, room, ledger, herald.sidetracks(rule));
+              editions.current(rule.index()), engine, sink, room, ledger, newsMaker.pastDoubts(rule));
       trackers = Arrays.copyOf(trackers, Math.max(trackers.length, rule.index() + 1));
       trackers[rule.index()] = tracker;
     }
     return tracker;
   }
 
-  @Override
+  /** Returns what a snapshot must carry of the gaps themselves. */
   public byte[] snapshot() {
     ByteWriter out = new ByteWriter(64);
     out.writeByte(FORMAT);
@@ -468,11 +468,11 @@ public final class Doubts implements GapHooks {
       tracker.cases.lull.write(out);
       tracker.judge.lossTally.write(out);
     }
-    herald.write(out);
+    newsMaker.write(out);
     return out.toArray();
   }
 
-  @Override
+  /** Copies what a snapshot must carry about the bindings in part of the engine's range. */
   public SavedEntries snapshotEntries(PositionRange part) {
     SavedEntries saved = new SavedEntries(room);
     for (Tracker tracker : trackers()) {
@@ -481,7 +481,7 @@ public final class Doubts implements GapHooks {
     return saved;
   }
 
-  @Override
+  /** Takes in one piece of those entries, for the positions that no earlier snapshot had. */
   public void restoreEntries(byte[] piece, LongPredicate isNew) {
     ByteReader in = new ByteReader(piece, 0, piece.length);
     int rule = in.readCount();
@@ -493,7 +493,7 @@ public final class Doubts implements GapHooks {
     trackers().forEach(tracker -> tracker.stores.relieve());
   }
 
-  @Override
+  /** Takes in the result of {@link #snapshot}, once for each snapshot that is being merged. */
   public void restore(byte[] saved, PositionRange from) {
     ByteReader in = new ByteReader(saved, 0, saved.length);
     int format = in.readByte();
@@ -505,8 +505,8 @@ public final class Doubts implements GapHooks {
     for (int left = in.readCount(); left > 0; left--) {
       int rule = in.readCount();
       Tracker tracker = savedTracker(rule);
-      if (engine.lookups().isSavedElsewhere(rule, from)) {
-        tracker = new Tracker(editions.current(rule), engine, sink, room, ledger, new Sidetracks());
+      if (engine.others().isSavedElsewhere(rule, from)) {
+        tracker = new Tracker(editions.current(rule), engine, sink, room, ledger, new PastDoubts());
       }
       tracker.read(in);
       tracker.cases.lull.read(format > FORMAT_WITHOUT_OVERHANGS ? in : null, engine.cutNs(rule));
@@ -518,9 +518,9 @@ public final class Doubts implements GapHooks {
       }
     }
     if (format > FORMAT_WITHOUT_OVERHANGS) {
-      herald.read(in);
+      newsMaker.read(in);
     } else {
-      engine.program().rules().forEach(rule -> herald.forget(rule, find(rule.index()) != null));
+      engine.program().rules().forEach(rule -> newsMaker.forget(rule, find(rule.index()) != null));
     }
   }
 
@@ -541,7 +541,10 @@ public final class Doubts implements GapHooks {
     return Stream.ofNullable(find(rule)).allMatch(one -> one.holdsNothing(engine.cutNs(rule)));
   }
 
-  @Override
+  /**
+   * Returns the gaps with unknown keys that a rule has had and that still count, and those that are
+   * placed after a time. The rule's first event must have come.
+   */
   public Stream<Stretch> gapsKnown(int index, long afterNs) {
     RuleVersion rule = engine.program().rule(index);
     start(rule, rule.fromNs());
@@ -549,7 +552,7 @@ public final class Doubts implements GapHooks {
     return Stream.concat(had.stream(), ledger.starting(rule, afterNs, Long.MAX_VALUE).stream());
   }
 
-  @Override
+  /** Returns the gaps with unknown keys that a rule's doubt may rest on. */
   public List<Gap> gapsThatCount(int rule) {
     Tracker tracker = find(rule);
     return tracker == null || holdsNothing(rule)

@@ -1,6 +1,6 @@
 package io.slicewatch.engine.gaps;
 
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.Interest;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.Arrays;
@@ -14,18 +14,18 @@ import org.jspecify.annotations.Nullable;
  * agree on what is in doubt only if each takes the edit in exactly at its time.
  */
 final class Editions {
-  private final Engine engine;
+  private final EngineCore engine;
 
   /** By rule, the time of the last edit that has been passed. */
   private long[] passedNs = {};
 
-  Editions(Engine engine) {
+  Editions(EngineCore engine) {
     this.engine = engine;
   }
 
   /** The rule with the edits whose time has come. */
   RuleVersion current(int rule) {
-    long timeNs = rule < passedNs.length ? passedNs[rule] : Engine.BEGINNING;
+    long timeNs = rule < passedNs.length ? passedNs[rule] : EngineCore.BEGINNING;
     return engine.program().rule(rule).asOf(Math.max(timeNs, engine.cutNs(rule)));
   }
 
@@ -37,7 +37,7 @@ final class Editions {
       if (rule >= passedNs.length) {
         int known = passedNs.length;
         passedNs = Arrays.copyOf(passedNs, engine.program().rules().size());
-        Arrays.fill(passedNs, known, passedNs.length, Engine.BEGINNING);
+        Arrays.fill(passedNs, known, passedNs.length, EngineCore.BEGINNING);
       }
       passedNs[rule] = editNs;
       if (tracker != null) {

@@ -8,7 +8,7 @@ import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Positions;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictSink;
-import io.slicewatch.engine.memory.Pile;
+import io.slicewatch.engine.Pile;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;

@@ -4,7 +4,7 @@ import static io.slicewatch.engine.Verdict.Kind.INCONCLUSIVE;
 import static io.slicewatch.engine.Verdict.Kind.VIOLATION;
 
 import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.Evidence;
 import io.slicewatch.engine.IndirectDoubt;
 import io.slicewatch.engine.Instance;
@@ -48,12 +48,12 @@ final class Judge implements Case.TimerListener {
   final LossTally lossTally = new LossTally();
   private final Cases cases;
   private final Edges edges;
-  private final Engine rows;
+  private final EngineCore rows;
   private final VerdictSink sink;
   private final ScratchMap<Decision> awaited;
   private final Map<Topic, Wording> wordings = new HashMap<>();
 
-  Judge(Cases cases, Edges edges, Engine rows, VerdictSink sink, Room room) {
+  Judge(Cases cases, Edges edges, EngineCore rows, VerdictSink sink, Room room) {
     this.cases = cases;
     this.edges = edges;
     this.rows = rows;
@@ -382,8 +382,8 @@ final class Judge implements Case.TimerListener {
       long latestNs = edges.failedByNs(binding, step);
       IndirectDoubt doubt =
           step instanceof Occasion.Event on
-              ? IndirectDoubt.of(rows, binding, on.route(), on.block(), on.index(), latestNs)
-              : IndirectDoubt.of(rows, binding, rule(), step.timeNs(), latestNs);
+              ? rows.others().ofEvent(binding, on.route(), on.block(), on.index(), latestNs)
+              : rows.others().ofDeadline(binding, rule(), step.timeNs(), latestNs);
       // Only a gap that unsettles the order has the sign bit.
       Cause missed =
           new Cause(
@@ -433,7 +433,7 @@ final class Judge implements Case.TimerListener {
       if (isHeld
           && cause != null
           && gaps.stream().noneMatch(Judge::heldEvents)
-          && !rows.races().bearsOnLastSuspect(id)) {
+          && !rows.others().raceBearsOnLastSuspect(id)) {
         heldBack.hold(binding, violation, cause, step, edges.failedByNs(binding, step));
       }
     }

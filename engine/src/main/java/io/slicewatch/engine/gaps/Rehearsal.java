@@ -1,7 +1,7 @@
 package io.slicewatch.engine.gaps;
 
 import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Evidence;
@@ -37,7 +37,7 @@ public final class Rehearsal {
   /** How far into a stall an instance that started in it can be certain. */
   static final long MAX_STALL_NS = 300_000_000_000L;
 
-  private final Engine engine;
+  private final EngineCore engine;
   private final RuleShape shape;
   private final Cases rowsAlone;
   private final Supplier<@Nullable Cases> doubted;
@@ -51,7 +51,7 @@ public final class Rehearsal {
    */
   public record Question(Binding binding, EventBlock history, @Nullable Route route, long timeNs) {}
 
-  Rehearsal(Engine engine, RuleVersion rule, Supplier<@Nullable Cases> doubted) {
+  Rehearsal(EngineCore engine, RuleVersion rule, Supplier<@Nullable Cases> doubted) {
     this.engine = engine;
     this.shape = new RuleShape(rule);
     this.rowsAlone = new Cases(shape, engine, new Room());

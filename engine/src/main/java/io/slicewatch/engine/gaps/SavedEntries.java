@@ -3,7 +3,7 @@ package io.slicewatch.engine.gaps;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
-import io.slicewatch.engine.memory.Pile;
+import io.slicewatch.engine.Pile;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -3,7 +3,7 @@ package io.slicewatch.engine.gaps;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.Interest;
 import io.slicewatch.engine.Verdict;
@@ -35,12 +35,12 @@ final class Tracker {
   final Losses losses;
   final Stores stores;
 
-  private final Engine engine;
+  private final EngineCore engine;
   private final Edges edges;
   private final Timeline timeline;
   private final Presumption presumption;
   private final Marker marker;
-  private final Sidetracks sidetracks;
+  private final PastDoubts pastDoubts;
 
   /**
    * By whether there are cases, marks, quiet, an overflow and a start. Good until the gaps or the
@@ -56,21 +56,21 @@ final class Tracker {
 
   Tracker(
       RuleVersion rule,
-      Engine engine,
+      EngineCore engine,
       VerdictSink sink,
       Room room,
       Ledger ledger,
-      Sidetracks sidetracks) {
+      PastDoubts pastDoubts) {
     this.engine = engine;
-    this.sidetracks = sidetracks;
+    this.pastDoubts = pastDoubts;
     int index = rule.index();
     this.cases = new Cases(new RuleShape(rule), engine, room);
-    this.edges = new Edges(cases, ledger, () -> engine.races().facts(index));
+    this.edges = new Edges(cases, ledger, () -> engine.others().races(index));
     this.judge = new Judge(cases, edges, engine, sink, room);
     this.losses = new Losses(cases, judge, edges);
     BindingMap dropKeys =
         new BindingMap(room, engine.program(), cases.shape().partMasks, (_, _, _) -> 0);
-    sidetracks.keepKeysIn(dropKeys);
+    pastDoubts.keepKeysIn(dropKeys);
     this.stores = new Stores(cases, judge.heldBack, dropKeys);
     this.timeline = cases.timeline;
     this.presumption = cases.presumption;
@@ -159,7 +159,7 @@ final class Tracker {
     cases.marks.tidy(timeNs);
     cases.table.trim();
     cases.lull.pass(timeNs);
-    sidetracks.tidy(timeNs);
+    pastDoubts.tidy(timeNs);
   }
 
   /** Deals with everything that is due before a time, whose earlier timers have fired. */
@@ -168,7 +168,7 @@ final class Tracker {
     long endNs = presumption.endNs();
     if (endNs < timeNs && endNs != Timer.NEVER) {
       passCases(endNs);
-      sidetracks.pass(endNs, true);
+      pastDoubts.pass(endNs, true);
       cases.sweep(endNs + 1, judge, _ -> {});
       cases.marks.tidy(endNs + 1);
       presumption.becomeExact();
@@ -176,7 +176,7 @@ final class Tracker {
       Arrays.fill(interests, null);
     }
     passCases(timeNs - 1);
-    sidetracks.pass(timeNs, marker.isNeeded() || cases.table.size() > 0);
+    pastDoubts.pass(timeNs, marker.isNeeded() || cases.table.size() > 0);
   }
 
   private void passCases(long timeNs) {
@@ -193,7 +193,7 @@ final class Tracker {
         next != null;
         next = cases.table.firstDueBy(timeNs)) {
       long dueNs = cases.table.near.firstDueNs();
-      sidetracks.pass(dueNs, true);
+      pastDoubts.pass(dueNs, true);
       Case due = cases.get(next);
       if (!cases.putsOffReview(due, dueNs)) {
         due.pass(timeline, dueNs, judge);
@@ -449,7 +449,7 @@ final class Tracker {
     timeline.add(stretch, types);
     judge.lossTally.add(stretch);
     presumption.doubtFrom(Math.min(fromNs, atNs));
-    sidetracks.doubted(fromNs, atNs);
+    pastDoubts.doubted(fromNs, atNs);
     if (isTooLate) {
       judge.heldBack.alsoHoldFor(judged);
     }

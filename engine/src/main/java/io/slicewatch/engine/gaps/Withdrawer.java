@@ -1,7 +1,6 @@
 package io.slicewatch.engine.gaps;
 
 import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.IndirectDoubt;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.Verdicts;
@@ -25,10 +24,16 @@ public final class Withdrawer {
   private static final int REMEMBERED_ANSWERS = 1024;
   private static final int REMEMBERED_FAILURES = 10_000;
 
+  /** Tells whether late events could have spared a failure through a window or a look-up. */
+  public interface Indirect {
+    boolean couldSpare(RuleVersion rule, GapNotice.Stretch news, long failedNs);
+  }
+
   private record Slice(String rule, Map<String, String> keys) {}
 
   private final Program program;
   private final PositionRange range;
+  private final Indirect indirect;
   private final Map<Slice, List<LateNews>> newsBySlice = new HashMap<>();
   private final Map<String, Set<Set<String>>> parameterSetsByRule = new HashMap<>();
   private final Set<Slice> failed = new HashSet<>();
@@ -38,9 +43,10 @@ public final class Withdrawer {
    * Looks only at the violations of bindings that reach into a range. Each shard of a key that is
    * cut does so, since only it knows when its own violations are stored.
    */
-  public Withdrawer(Program program, PositionRange range, List<LateNews> news) {
+  public Withdrawer(Program program, PositionRange range, List<LateNews> news, Indirect indirect) {
     this.program = program;
     this.range = range;
+    this.indirect = indirect;
     for (LateNews each : news) {
       newsBySlice
           .computeIfAbsent(new Slice(each.rule(), each.keys()), _ -> new ArrayList<>())
@@ -71,7 +77,7 @@ public final class Withdrawer {
       if (verdict.decidedNs() <= news.stretch().atNs()
           && news.stretch().untilNs() >= rule.fromNs()
           && (isPossible(Aversion.of(rule, verdict, news, mayHaveFailedBefore))
-              || IndirectDoubt.couldSpare(rule, news.stretch(), verdict.timeNs()))) {
+              || indirect.couldSpare(rule, news.stretch(), verdict.timeNs()))) {
         String why = Explanations.withdrawal(news.stretch());
         Verdict withdrawal = Verdicts.withdrawal(verdict, why, List.of());
         String still = "withdrawn, but the rule may have been broken all the same: " + why;

@@ -3,7 +3,7 @@ package io.slicewatch.engine.lookups;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.Evidence;
 import io.slicewatch.engine.Positions;
 import io.slicewatch.engine.Times;
@@ -11,7 +11,7 @@ import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.Verdicts;
 import io.slicewatch.engine.gaps.Gap;
-import io.slicewatch.rules.RuleText;
+import io.slicewatch.rules.ast.RuleText;
 import io.slicewatch.rules.ast.Lookup;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.wire.EventSchema;
@@ -35,7 +35,7 @@ final class LookupReports {
 
   final String unsureReason;
 
-  private final Engine engine;
+  private final EngineCore engine;
   private final int rule;
   private final VerdictSink sink;
   private final List<LookupTable> tables;
@@ -45,7 +45,7 @@ final class LookupReports {
    */
   private final long[] quietUntilNs;
 
-  LookupReports(Engine engine, int rule, List<LookupTable> tables, VerdictSink sink) {
+  LookupReports(EngineCore engine, int rule, List<LookupTable> tables, VerdictSink sink) {
     RuleVersion version = engine.program().rule(rule);
     this.engine = engine;
     this.rule = rule;

@@ -1,8 +1,11 @@
 package io.slicewatch.engine.lookups;
 
+import io.slicewatch.engine.windows.WindowPlan;
+import io.slicewatch.engine.races.Races;
+import io.slicewatch.engine.gaps.Doubts;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.IndirectDoubt;
@@ -41,7 +44,9 @@ public final class Lookups implements Lookahead {
 
   public static final String UNSURE = "look-up: ";
 
-  private final Engine engine;
+  private final EngineCore engine;
+  private final Doubts gaps;
+  private final Races races;
   private final VerdictSink sink;
   private final Room room = new Room();
   private final Map<Integer, RuleLookups> byRule = new TreeMap<>();
@@ -54,13 +59,22 @@ public final class Lookups implements Lookahead {
   private EventBlock joined = new EventBlock(0);
 
   /** Serves an engine, which it does not call before the engine calls it. */
-  public Lookups(Engine engine, VerdictSink sink) {
+  public Lookups(EngineCore engine, Doubts gaps, Races races, VerdictSink sink) {
     this.engine = engine;
+    this.gaps = gaps;
+    this.races = races;
     this.sink = sink;
   }
 
+  /** Whether late events could have spared a failure through a look-up or a window. */
+  public static boolean couldSpare(RuleVersion rule, GapNotice.Stretch news, long failedNs) {
+    return couldChangeMatch(rule.written(), news.gap())
+        || (rule.hasWindows()
+            && new WindowPlan(rule).couldSpare(news.gap().types(), news.untilNs(), failedNs));
+  }
+
   /** Whether the events that a gap may hide, or may have moved, can change a match of a rule's. */
-  public static boolean couldChangeMatch(Rule rule, Gap gap) {
+  static boolean couldChangeMatch(Rule rule, Gap gap) {
     return rule.lookups().stream()
         .anyMatch(lookup ->
             gap.types().contains(lookup.origin())
@@ -77,7 +91,7 @@ public final class Lookups implements Lookahead {
   }
 
   private RuleLookups of(int rule) {
-    return byRule.computeIfAbsent(rule, _ -> new RuleLookups(engine, rule, room, sink));
+    return byRule.computeIfAbsent(rule, _ -> new RuleLookups(engine, gaps, rule, room, sink));
   }
 
   /** Those of some rules that are here, and have started by a time. */
@@ -100,7 +114,7 @@ public final class Lookups implements Lookahead {
     List<RuleLookups> some =
         around.size() == 0 ? List.of() : among(rules, around.timeNs(around.size() - 1));
     if (some.isEmpty()) {
-      return engine.races().prepare(around, rules, cutNs, stopNs, horizonNs);
+      return races.prepare(around, rules, cutNs, stopNs, horizonNs);
     }
     int first = around.firstAfter(cutNs, 0);
     long knownNs = horizonNs;
@@ -112,9 +126,9 @@ public final class Lookups implements Lookahead {
     }
     if (untilNs > cutNs) {
       untilNs =
-          engine.races().prepare(withJoined(around, first, some), rules, cutNs, untilNs, knownNs);
+          races.prepare(withJoined(around, first, some), rules, cutNs, untilNs, knownNs);
     } else {
-      engine.races().noteUnseen(ErrorGrade.EXACT, cutNs);
+      races.noteUnseen(ErrorGrade.EXACT, cutNs);
       untilNs = cutNs;
     }
     long racingFromNs = racingFromNs(around, untilNs);
@@ -159,36 +173,36 @@ public final class Lookups implements Lookahead {
 
   @Override
   public void applied() {
-    engine.races().applied();
+    races.applied();
     byRule.values().forEach(RuleLookups::applied);
     shown.clear();
   }
 
   @Override
   public void dropArrays() {
-    engine.races().dropArrays();
+    races.dropArrays();
     shown = new EventBlock(0);
     joined = new EventBlock(0);
   }
 
   @Override
   public boolean isIdle() {
-    return engine.races().isIdle();
+    return races.isIdle();
   }
 
   @Override
   public boolean isIdle(int rule, long untilNs) {
-    return engine.races().isIdle(rule, untilNs);
+    return races.isIdle(rule, untilNs);
   }
 
   @Override
   public void await(BitSet rules, long frontierNs) {
-    engine.races().await(rules, frontierNs);
+    races.await(rules, frontierNs);
   }
 
   @Override
   public boolean awaits(int rule, long frontierNs) {
-    return engine.races().awaits(rule, frontierNs);
+    return races.awaits(rule, frontierNs);
   }
 
   /**
@@ -210,7 +224,7 @@ public final class Lookups implements Lookahead {
 
   /** Takes a notice at its place, and passes it on to the reasoning about gaps. */
   public void notice(int rule, GapNotice notice) {
-    Runnable tellGaps = () -> engine.gaps().notice(rule, notice);
+    Runnable tellGaps = () -> gaps.notice(rule, notice);
     if (owned().get(rule) && hasStarted(rule, notice.atNs())) {
       of(rule).doubts.notice(notice, tellGaps);
     } else {
@@ -234,7 +248,7 @@ public final class Lookups implements Lookahead {
   /** Hears that a rule's cut is about to move. No address of a row may be held. */
   public void advance(int rule, long cutNs) {
     RuleLookups lookups = byRule.isEmpty() ? null : byRule.get(rule);
-    if (lookups != null && cutNs != Engine.ABANDONED) {
+    if (lookups != null && cutNs != EngineCore.ABANDONED) {
       lookups.advance(cutNs);
     }
     if (lookups != null && cutNs >= engine.program().rule(rule).untilNs()) {

@@ -1,9 +1,10 @@
 package io.slicewatch.engine.lookups;
 
+import io.slicewatch.engine.gaps.Doubts;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.IndirectDoubt;
 import io.slicewatch.engine.Times;
@@ -73,7 +74,8 @@ final class MatchDoubts {
 
   final SpillingMap marks;
 
-  private final Engine engine;
+  private final EngineCore engine;
+  private final Doubts gapDoubts;
   private final int rule;
   private final Rule text;
   private final List<String> origins;
@@ -97,10 +99,11 @@ final class MatchDoubts {
   private long lastAskedNs = NO_TIME;
   private long dismissedNs = NO_TIME;
 
-  MatchDoubts(Engine engine, int rule, Room room, LookupReports reports) {
+  MatchDoubts(EngineCore engine, Doubts gapDoubts, int rule, Room room, LookupReports reports) {
     RuleVersion version = engine.program().rule(rule);
     WindowPlan plan = new WindowPlan(version);
     this.engine = engine;
+    this.gapDoubts = gapDoubts;
     this.rule = rule;
     this.text = version.written();
     this.noticedNs = Times.plus(version.fromNs(), -1);
@@ -210,8 +213,7 @@ final class MatchDoubts {
     List<Stretch> known = gaps;
     if (known == null) {
       known =
-          engine
-              .gaps()
+          gapDoubts
               .gapsKnown(rule, Math.max(noticedNs, engine.cutNs(rule)))
               .filter(gap -> Lookups.couldChangeMatch(text, gap.gap()))
               .toList();

@@ -1,10 +1,11 @@
 package io.slicewatch.engine.lookups;
 
+import io.slicewatch.engine.gaps.Doubts;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.VerdictSink;
@@ -43,7 +44,8 @@ final class RuleLookups {
   final int rule;
   final MatchDoubts doubts;
 
-  private final Engine engine;
+  private final EngineCore engine;
+  private final Doubts gapDoubts;
   private final Room room;
   private final BitSet only = new BitSet();
   private final SpillingMap origins;
@@ -64,9 +66,10 @@ final class RuleLookups {
 
   private long joinedUntilNs = Long.MIN_VALUE;
 
-  RuleLookups(Engine engine, int rule, Room room, VerdictSink sink) {
+  RuleLookups(EngineCore engine, Doubts gapDoubts, int rule, Room room, VerdictSink sink) {
     Rule text = engine.program().rule(rule).written();
     this.engine = engine;
+    this.gapDoubts = gapDoubts;
     this.rule = rule;
     this.room = room;
     this.origins = new SpillingMap(room, engine.program(), new int[0], engine.spillSpace());
@@ -75,7 +78,7 @@ final class RuleLookups {
             .mapToObj(index -> new LookupTable(text, index, origins))
             .toList();
     this.reports = new LookupReports(engine, rule, tables, sink);
-    this.doubts = new MatchDoubts(engine, rule, room, reports);
+    this.doubts = new MatchDoubts(engine, gapDoubts, rule, room, reports);
     this.recent = new RecentJoins(engine.sources());
     only.set(rule);
   }
@@ -231,9 +234,9 @@ final class RuleLookups {
                   || !dropped.input.appliesAt(dropped.placeNs)
                   || doubts.mayHaveHiddenMatch(dropped))) {
             Stretch gap = gapOf(dropped);
-            doubts.notice(gap, () -> engine.gaps().notice(rule, gap));
+            doubts.notice(gap, () -> gapDoubts.notice(rule, gap));
           } else if (dropped.fields == null && dropped.input.appliesAt(dropped.placeNs)) {
-            engine.gaps().lost(dropped.input, alone, 0);
+            gapDoubts.lost(dropped.input, alone, 0);
           }
         });
   }

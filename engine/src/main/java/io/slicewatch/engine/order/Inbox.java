@@ -1,5 +1,6 @@
 package io.slicewatch.engine.order;
 
+import io.slicewatch.engine.rows.EngineSink;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Lookahead;
 import io.slicewatch.engine.Sources;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * inbox.add(input, offset, batch);
- * while (inbox.advance(TraceSink.of(engine), rule -> frontierNs)) {}
+ * while (inbox.advance(new EngineSink(engine), rule -> frontierNs)) {}
  * inbox.release(engine::cutNs, maxBytes);
  * </pre>
  */

@@ -1,6 +1,5 @@
 package io.slicewatch.engine.order;
 
-import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Lookahead;
 import io.slicewatch.engine.gaps.GapNotice;
@@ -13,51 +12,6 @@ import org.jspecify.annotations.Nullable;
  * program, and the rules of one call all have the same cut.
  */
 public interface TraceSink {
-  /** The sink that is an engine. */
-  static TraceSink of(Engine engine) {
-    return of(engine, null);
-  }
-
-  /** The same, for an inbox that {@linkplain Inbox#limitCrowds limits crowds}. */
-  static TraceSink of(Engine engine, @Nullable Crowds crowds) {
-    return new TraceSink() {
-      @Override
-      public @Nullable Crowds crowds() {
-        return crowds;
-      }
-
-      @Override
-      public long cutNs(int rule) {
-        return engine.cutNs(rule);
-      }
-
-      @Override
-      public Lookahead lookahead() {
-        return engine.lookups();
-      }
-
-      @Override
-      public @Nullable PassFilter filter() {
-        return engine.sieve();
-      }
-
-      @Override
-      public void apply(EventBlock block, BitSet rules) {
-        engine.apply(block, rules);
-      }
-
-      @Override
-      public void apply(GapNotice notice, BitSet rules) {
-        engine.apply(notice, rules);
-      }
-
-      @Override
-      public void advance(BitSet rules, long timeNs) {
-        engine.advance(rules, timeNs);
-      }
-    };
-  }
-
   /** The time up to which the rule has seen everything, that instant included. */
   long cutNs(int rule);
 

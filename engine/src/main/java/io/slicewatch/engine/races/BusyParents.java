@@ -1,7 +1,7 @@
 package io.slicewatch.engine.races;
 
 import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.gaps.BindingMap;
@@ -62,11 +62,11 @@ final class BusyParents {
   /** Holds the true time by which each marked binding had last been started or renewed. */
   final SpillingMap marks;
 
-  private final Engine engine;
+  private final EngineCore engine;
   private final RuleRaces races;
   private final List<Race> found = new ArrayList<>();
 
-  BusyParents(Engine engine, RuleRaces races, Room room, int[] partMasks) {
+  BusyParents(EngineCore engine, RuleRaces races, Room room, int[] partMasks) {
     this.engine = engine;
     this.races = races;
     this.parents = new BindingMap(room, engine.program(), new int[0]);

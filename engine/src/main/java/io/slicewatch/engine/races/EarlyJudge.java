@@ -1,7 +1,7 @@
 package io.slicewatch.engine.races;
 
 import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.races.SliceReplay.Stretch;
 import io.slicewatch.rules.program.Route;
@@ -14,11 +14,11 @@ public final class EarlyJudge {
   /** How many events from before the cut a step is taken to race with. */
   private static final int UNSEEN = 1 << 20;
 
-  private final Engine engine;
+  private final EngineCore engine;
   private final Races races;
   private final int rule;
 
-  EarlyJudge(Engine engine, Races races, int rule) {
+  EarlyJudge(EngineCore engine, Races races, int rule) {
     this.engine = engine;
     this.races = races;
     this.rule = rule;

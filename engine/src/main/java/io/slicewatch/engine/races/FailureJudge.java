@@ -1,7 +1,8 @@
 package io.slicewatch.engine.races;
 
+import io.slicewatch.engine.RaceFacts;
 import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.Evidence;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.Verdict;
@@ -37,14 +38,14 @@ final class FailureJudge {
 
   private record Slice(List<Match> matches, Margins margins) {}
 
-  private final Engine engine;
+  private final EngineCore engine;
   private final Slices slices;
   private final Map<Key, Slice> longSlices = new HashMap<>();
   final long cutNs;
   private int rememberedEvents;
   private @Nullable PartlyLate partlyLate;
 
-  FailureJudge(Engine engine, Slices slices, long cutNs) {
+  FailureJudge(EngineCore engine, Slices slices, long cutNs) {
     this.cutNs = cutNs;
     this.engine = engine;
     this.slices = slices;
@@ -205,7 +206,7 @@ final class FailureJudge {
   /**
    * What a binding's earlier failures left, with no slack if its instance is newer than they are.
    */
-  private static Crossing crossing(Engine engine, RuleRaces races, Binding binding) {
+  private static Crossing crossing(EngineCore engine, RuleRaces races, Binding binding) {
     byte[] bytes = races.crossings.get(binding);
     Crossing crossing =
         bytes == null ? Crossing.none(races.rule().variables().count()) : Crossing.fromBytes(bytes);
@@ -219,7 +220,7 @@ final class FailureJudge {
   }
 
   /** Forgets the failures that no longer bear on any other. */
-  static void forgetCrossings(Engine engine, RuleRaces races, long cutNs) {
+  static void forgetCrossings(EngineCore engine, RuleRaces races, long cutNs) {
     for (Binding binding; (binding = races.crossings.firstDueBy(cutNs)) != null; ) {
       Crossing crossing = crossing(engine, races, binding);
       if (crossing.hasSlack()) {

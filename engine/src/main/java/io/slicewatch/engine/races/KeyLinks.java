@@ -1,7 +1,7 @@
 package io.slicewatch.engine.races;
 
 import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
@@ -53,7 +53,7 @@ final class KeyLinks {
   int[] keySetIds = new int[64];
   int count;
 
-  private final Engine engine;
+  private final EngineCore engine;
   private final Program program;
   private final long firstTop;
   private final long topSpan;
@@ -61,7 +61,7 @@ final class KeyLinks {
   private final List<KeySet> keySets = new ArrayList<>();
   private long[] hashByField = {};
 
-  KeyLinks(Engine engine) {
+  KeyLinks(EngineCore engine) {
     this.engine = engine;
     this.program = engine.program();
     this.firstTop = engine.range().first() >>> Integer.SIZE;

@@ -2,7 +2,7 @@ package io.slicewatch.engine.races;
 
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.DueInstance;
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Sources;
@@ -52,7 +52,7 @@ final class RaceSearch {
   /** The rules in which some binding has been {@linkplain RuleRaces#picked picked}. */
   final Set<RuleRaces> picking = new LinkedHashSet<>();
 
-  private final Engine engine;
+  private final EngineCore engine;
   private final Sources sources;
   private final Slices slices;
   private final KeyChains chains;
@@ -71,7 +71,7 @@ final class RaceSearch {
   private boolean hasLosses;
 
   RaceSearch(
-      Engine engine,
+      EngineCore engine,
       Slices slices,
       BitSet rules,
       IntFunction<RuleRaces> ofRule,

@@ -1,13 +1,15 @@
 package io.slicewatch.engine.races;
 
+import io.slicewatch.engine.RaceFacts;
+import io.slicewatch.engine.windows.Windows;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Lookahead;
-import io.slicewatch.engine.MemoryBudget;
+import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.StepState;
 import io.slicewatch.engine.Times;
@@ -68,7 +70,8 @@ public final class Races implements Lookahead, VerdictSink {
           + " order, and another order may not break the rule. A causal tag proves which of two"
           + " events came first.";
 
-  private final Engine engine;
+  private final EngineCore engine;
+  private final Windows windows;
   private final VerdictSink sink;
   private final Room room = new Room();
   private final StepState scratch = new StepState();
@@ -90,7 +93,7 @@ public final class Races implements Lookahead, VerdictSink {
   private final BitSet keeping = new BitSet();
 
   /** By rule, the replays that a turn was too short for. */
-  private final Map<Integer, Hearing> adjourned = new TreeMap<>();
+  private final Map<Integer, ReplayJob> deferred = new TreeMap<>();
 
   /** Whether the last stretch may have ended for another reason than the present frontier. */
   private boolean mayGoOn;
@@ -106,8 +109,9 @@ public final class Races implements Lookahead, VerdictSink {
   private Runnable whenApplied = () -> {};
 
   /** Reasons for an engine, which must send all its verdicts through here. */
-  public Races(Engine engine, VerdictSink sink) {
+  public Races(EngineCore engine, Windows windows, VerdictSink sink) {
     this.engine = engine;
+    this.windows = windows;
     this.sink = sink;
     Arrays.fill(gradeUntilNs, Long.MIN_VALUE);
   }
@@ -125,7 +129,7 @@ public final class Races implements Lookahead, VerdictSink {
     followProgram();
     RuleRaces races = ofRule(rule);
     long cutNs = engine.cutNs(rule);
-    adjourned.remove(rule);
+    deferred.remove(rule);
     tidy(races, cutNs);
     boolean usesTime = races.storedTimes().isNeeded() || races.commutation().isSteeredByTime();
     AtomicBoolean mayRace = new AtomicBoolean(!races.isEmpty() || usesTime);
@@ -140,7 +144,7 @@ public final class Races implements Lookahead, VerdictSink {
   @Override
   public long prepare(EventBlock around, BitSet rules, long cutNs, long wantedNs, long horizonNs) {
     followProgram();
-    long stopNs = engine.windows().lookAhead(around, rules, wantedNs, horizonNs);
+    long stopNs = windows.lookAhead(around, rules, wantedNs, horizonNs);
     OptionalLong resumed = resume(rules, cutNs, stopNs, horizonNs);
     mayGoOn = resumed.orElse(cutNs) > cutNs;
     if (resumed.isPresent()) {
@@ -236,100 +240,100 @@ public final class Races implements Lookahead, VerdictSink {
 
   /**
    * Replays what was picked, as far as every failure can be judged, and returns that time. A rule
-   * for which that takes too long is adjourned, and taken out of {@code rules}.
+   * for which that takes too long is deferred, and taken out of {@code rules}.
    */
   private long replay(RaceSearch search, Slices slices, BitSet rules, Stretch wanted) {
-    List<Hearing> hearings = new ArrayList<>();
+    List<ReplayJob> jobs = new ArrayList<>();
     search.picking.forEach(
-        races -> hearings.add(new Hearing(engine, races, slices, wanted, search.grade())));
+        races -> jobs.add(new ReplayJob(engine, races, slices, wanted, search.grade())));
     long untilNs = wanted.untilNs();
     for (long triedNs = Long.MIN_VALUE; triedNs != untilNs && untilNs > wanted.cutNs(); ) {
       triedNs = untilNs;
-      for (Iterator<Hearing> each = hearings.iterator(); each.hasNext(); ) {
-        Hearing hearing = each.next();
-        hearing.endBy(untilNs);
-        if (play(hearing)) {
-          untilNs = hearing.stretch().untilNs();
+      for (Iterator<ReplayJob> each = jobs.iterator(); each.hasNext(); ) {
+        ReplayJob job = each.next();
+        job.endBy(untilNs);
+        if (play(job)) {
+          untilNs = job.stretch().untilNs();
         } else {
           each.remove();
-          adjourn(hearing, rules);
+          defer(job, rules);
         }
       }
     }
     if (untilNs <= wanted.cutNs()) {
-      hearings.forEach(hearing -> hearing.races.forgetStretch());
+      jobs.forEach(job -> job.races.forgetStretch());
       return wanted.cutNs();
     }
-    hearings.forEach(this::keep);
+    jobs.forEach(this::keep);
     return untilNs;
   }
 
-  private boolean play(Hearing hearing) {
-    boolean mayStop = stoppable.test(hearing.races.rule().index());
-    return hearing.play(mayStop ? hearing.races.steps().work + workPerTurn : Long.MAX_VALUE);
+  private boolean play(ReplayJob job) {
+    boolean mayStop = stoppable.test(job.races.rule().index());
+    return job.play(mayStop ? job.races.steps().work + workPerTurn : Long.MAX_VALUE);
   }
 
-  private void adjourn(Hearing hearing, BitSet rules) {
-    int rule = hearing.races.rule().index();
+  private void defer(ReplayJob job, BitSet rules) {
+    int rule = job.races.rule().index();
     rules.clear(rule);
-    adjourned.put(rule, hearing);
+    deferred.put(rule, job);
     // Its last stretch may have been interrupted, and is over.
     judges[rule] = null;
     judging.clear(rule);
   }
 
-  private void keep(Hearing hearing) {
-    hearing.keep();
-    keeping.set(hearing.races.rule().index());
+  private void keep(ReplayJob job) {
+    job.keep();
+    keeping.set(job.races.rule().index());
   }
 
   /**
-   * Goes on with the hearings of some rules that were adjourned. Those that are not over are taken
+   * Goes on with the jobs of some rules that were deferred. Those that are not over are taken
    * out of {@code rules}, and so is every other rule if one is. Then it returns how far that one
    * may go.
    */
   private OptionalLong resume(BitSet rules, long cutNs, long stopNs, long horizonNs) {
     boolean isStuck = false;
-    for (int rule : adjourned.keySet().stream().filter(rules::get).toList()) {
-      Hearing hearing = Objects.requireNonNull(adjourned.get(rule));
-      if (hearing.stretch().cutNs() != cutNs || hearing.races.mayMeetGaps != mayMeetGaps(rule)) {
-        adjourned.remove(rule);
+    for (int rule : deferred.keySet().stream().filter(rules::get).toList()) {
+      ReplayJob job = Objects.requireNonNull(deferred.get(rule));
+      if (job.stretch().cutNs() != cutNs || job.races.mayMeetGaps != mayMeetGaps(rule)) {
+        deferred.remove(rule);
         continue;
       }
-      hearing.endBy(stopNs);
-      if (!play(hearing)) {
+      job.endBy(stopNs);
+      if (!play(job)) {
         rules.clear(rule);
-      } else if (!hearing.isStuck()) {
-        adjourned.remove(rule);
+      } else if (!job.isStuck()) {
+        deferred.remove(rule);
         rules.clear();
         rules.set(rule);
-        keep(hearing);
-        admit(rules, hearing.slices, hearing.stretch(), hearing.grade);
-        return OptionalLong.of(hearing.stretch().untilNs());
-      } else if (horizonNs <= hearing.stretch().horizonNs()) {
+        keep(job);
+        admit(rules, job.slices, job.stretch(), job.grade);
+        return OptionalLong.of(job.stretch().untilNs());
+      } else if (horizonNs <= job.stretch().horizonNs()) {
         // Another search would end in the same way, and take as many turns.
         isStuck = true;
       } else {
-        adjourned.remove(rule);
+        deferred.remove(rule);
       }
     }
     return isStuck || rules.isEmpty() ? OptionalLong.of(cutNs) : OptionalLong.empty();
   }
 
-  /** See {@link Engine#startTurn}. */
+  /** Starts a turn, in which the replays of the rules that may stop get this many steps. */
   public void startTurn(int steps, IntPredicate mayStop) {
     workPerTurn = (long) WORK_PER_STEP * steps;
     stoppable = mayStop;
   }
 
-  /** Whether some rule's replays have been adjourned, so that another turn would get further. */
+  /** Whether some rule's replays have been deferred, so that another turn would get further. */
   public boolean isBusy() {
-    return adjourned.keySet().stream().anyMatch(this::isBusy);
+    return deferred.keySet().stream().anyMatch(this::isBusy);
   }
 
   public boolean isBusy(int rule) {
-    Hearing hearing = adjourned.isEmpty() ? null : adjourned.get(rule);
-    return hearing != null && !hearing.isStuck();
+    ReplayJob job = deferred.isEmpty() ? null : deferred.get(rule);
+    return job != null && !job.isStuck();
   }
 
   private void startJudging(BitSet rules, FailureJudge judge) {
@@ -349,7 +353,7 @@ public final class Races implements Lookahead, VerdictSink {
     whenApplied.run();
     whenApplied = () -> {};
     boolean isNeeded =
-        adjourned.values().stream().anyMatch(each -> each.slices.chains.equals(chains));
+        deferred.values().stream().anyMatch(each -> each.slices.chains.equals(chains));
     for (int rule = judging.nextSetBit(0); rule >= 0; rule = judging.nextSetBit(rule + 1)) {
       if (engine.isInterrupted(rule)) {
         isNeeded |= Objects.requireNonNull(judges[rule]).reads(chains);
@@ -459,7 +463,7 @@ public final class Races implements Lookahead, VerdictSink {
   /** Returns what is known of a rule's races in the stretch that is being applied. */
   public RaceFacts facts(int rule) {
     FailureJudge judge = hasSeenErrors && rule < judges.length ? judges[rule] : null;
-    return judge == null ? RaceFacts.NONE : new RaceFacts(ofRule(rule), judge);
+    return judge == null ? RuleRaceFacts.NONE : new RuleRaceFacts(ofRule(rule), judge);
   }
 
   /** Returns a judge for a reader ahead of one rule, good until the program changes. */
@@ -480,7 +484,7 @@ public final class Races implements Lookahead, VerdictSink {
       return;
     }
     program = engine.program();
-    adjourned.clear();
+    deferred.clear();
     int known = byRule.length;
     int rules = program.rules().size();
     byRule = Arrays.copyOf(byRule, rules);
@@ -584,7 +588,7 @@ public final class Races implements Lookahead, VerdictSink {
   /** Frees what is held for one rule. */
   public void forget(int rule) {
     followProgram();
-    adjourned.remove(rule);
+    deferred.remove(rule);
     ofRule(rule).clear();
   }
 

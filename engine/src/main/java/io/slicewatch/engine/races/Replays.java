@@ -3,7 +3,7 @@ package io.slicewatch.engine.races;
 import static io.slicewatch.engine.Verdict.Kind.VIOLATION;
 
 import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.Verdicts;
 import io.slicewatch.engine.races.SliceReplay.Matched;
@@ -46,7 +46,7 @@ final class Replays {
   /** A replay that has run out of work. */
   private record Unfinished(ByteBuffer start, SliceReplay replay) {}
 
-  private final Engine engine;
+  private final EngineCore engine;
   private final RuleRaces races;
   private final Slices slices;
   private final Stretch stretch;
@@ -63,7 +63,7 @@ final class Replays {
   private long mostWork;
 
   /** Nothing changes for later stretches until {@link #keep}. */
-  Replays(Engine engine, RuleRaces races, Slices slices, Stretch stretch) {
+  Replays(EngineCore engine, RuleRaces races, Slices slices, Stretch stretch) {
     this.engine = engine;
     this.races = races;
     this.slices = slices;

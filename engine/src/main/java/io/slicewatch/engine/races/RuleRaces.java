@@ -2,7 +2,7 @@ package io.slicewatch.engine.races;
 
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.StepState;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.Verdict;
@@ -62,7 +62,7 @@ final class RuleRaces {
 
   private final SpillingMap timeErrors;
   private final StepState scratch;
-  private final Engine engine;
+  private final EngineCore engine;
   private @Nullable Endings endings;
   private StoredTimes storedTimes;
   private ScenarioSteps steps;
@@ -72,7 +72,7 @@ final class RuleRaces {
   private long shortestTimerNs;
   private long longestTimerNs;
 
-  RuleRaces(Engine engine, RuleVersion rule, Room room, StepState scratch) {
+  RuleRaces(EngineCore engine, RuleVersion rule, Room room, StepState scratch) {
     this.engine = engine;
     this.scratch = scratch;
     this.steps = new ScenarioSteps(rule, scratch);
@@ -212,7 +212,7 @@ final class RuleRaces {
   }
 
   /** Returns where a replay of a binding starts, when the engine's rows are at the rule's cut. */
-  RacedBinding start(Engine engine, Binding binding) {
+  RacedBinding start(EngineCore engine, Binding binding) {
     RacedBinding own = find(binding);
     return own != null ? own : inherited(binding, steps.read(engine, binding));
   }

@@ -1,7 +1,7 @@
 package io.slicewatch.engine.races;
 
 import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.StepState;
 import io.slicewatch.engine.Times;
 import io.slicewatch.rules.ast.Expr;
@@ -79,7 +79,7 @@ final class ScenarioSteps {
   }
 
   /** Returns a binding's instances as an engine has them. The binding is at a level. */
-  Scenario read(Engine engine, Binding binding) {
+  Scenario read(EngineCore engine, Binding binding) {
     int[] levels = rule.levels();
     InstanceState[] instances = new InstanceState[levelOf(binding.mask()) + 1];
     for (int level = 0; level < instances.length; level++) {

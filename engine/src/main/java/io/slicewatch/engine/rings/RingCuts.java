@@ -1,6 +1,6 @@
 package io.slicewatch.engine.rings;
 
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.EngineCore;
 import java.util.Arrays;
 
 /** For each rule, the time up to which its instances in the rings have expired. */
@@ -11,7 +11,7 @@ final class RingCuts {
   private long[] cutsNs = {};
 
   long of(int rule) {
-    return rule < cutsNs.length ? cutsNs[rule] : Engine.BEGINNING;
+    return rule < cutsNs.length ? cutsNs[rule] : EngineCore.BEGINNING;
   }
 
   /** A cut never goes back. */
@@ -19,13 +19,13 @@ final class RingCuts {
     if (rule >= cutsNs.length) {
       int known = cutsNs.length;
       cutsNs = Arrays.copyOf(cutsNs, 2 * rule + 1);
-      Arrays.fill(cutsNs, known, cutsNs.length, Engine.BEGINNING);
+      Arrays.fill(cutsNs, known, cutsNs.length, EngineCore.BEGINNING);
     }
     cutsNs[rule] = Math.max(cutsNs[rule], cutNs);
   }
 
   /** Returns the cut that goes with the engine's for a rule. */
-  static long following(Engine engine, int rule, long cutNs) {
+  static long following(EngineCore engine, int rule, long cutNs) {
     return cutNs >= engine.program().rule(rule).untilNs() ? STOPPED : cutNs;
   }
 }

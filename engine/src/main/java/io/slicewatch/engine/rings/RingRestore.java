@@ -3,7 +3,7 @@ package io.slicewatch.engine.rings;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.Bytes;
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.paths.Families;
 import io.slicewatch.engine.paths.RowImage;
@@ -36,7 +36,7 @@ public final class RingRestore {
     }
   }
 
-  private final Engine engine;
+  private final EngineCore engine;
   private final Program program;
   private final EngineRows engineRows;
   private final @Nullable RingStore store;
@@ -69,14 +69,15 @@ public final class RingRestore {
   /**
    * Starts on a snapshot.
    *
+   * @param store the engine's rings, if it has any
    * @param range that of the snapshot
    * @param overlaps whether an earlier snapshot had some of that range
    */
-  public RingRestore(Engine engine, EngineRows engineRows, PositionRange range, boolean overlaps) {
+  public RingRestore(EngineCore engine, @Nullable RingStore store, EngineRows engineRows, PositionRange range, boolean overlaps) {
     this.engine = engine;
     this.program = engine.program();
     this.engineRows = engineRows;
-    this.store = engine.rings();
+    this.store = store;
     this.range = range;
     this.overlaps = overlaps;
   }

@@ -3,7 +3,7 @@ package io.slicewatch.engine.rings;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.memory.Buckets;
@@ -43,7 +43,7 @@ public final class RingStore {
   /** A deadline that may be further off than this is left to the engine, and holds no cut back. */
   public static final int MOST_ERROR_NS = 1 << 26;
 
-  final Engine engine;
+  final EngineCore engine;
   final EngineRows engineRows;
   final RingPages pages;
   final HashIndex index;
@@ -78,8 +78,8 @@ public final class RingStore {
 
   private long foundSlot;
 
-  /** Use {@link Engine#useRings}. */
-  public RingStore(Engine engine, EngineRows engineRows) {
+  /** Use {@code rows.Engine.useRings}. */
+  public RingStore(EngineCore engine, EngineRows engineRows) {
     this.engine = engine;
     this.engineRows = engineRows;
     this.program = engine.program();

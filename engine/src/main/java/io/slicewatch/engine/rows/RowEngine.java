@@ -1,17 +1,16 @@
 package io.slicewatch.engine.rows;
 
+import io.slicewatch.engine.OtherDoubts;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.Caveats;
-import io.slicewatch.engine.ColdStore;
+import io.slicewatch.engine.memory.ColdStore;
 import io.slicewatch.engine.DueInstance;
-import io.slicewatch.engine.EarlyStops;
-import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.GapHooks;
 import io.slicewatch.engine.Instance;
-import io.slicewatch.engine.MemoryBudget;
+import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Restore;
 import io.slicewatch.engine.RuleStats;
@@ -63,6 +62,7 @@ public final class RowEngine implements Engine {
   private final Races races;
   private final Windows windows = new Windows(this);
   private final Lookups lookups;
+  private final OtherDoubts others;
   private final WatchedRules watchedRules;
   private final Timers timers;
   private final MatchLoop loop;
@@ -85,9 +85,10 @@ public final class RowEngine implements Engine {
     this.verdicts = new VerdictQueue(sink, spillSpace);
     this.earlyStops = new EarlyStops(this, verdicts);
     this.caveats = new Caveats(this, earlyStops);
-    this.races = new Races(this, caveats);
-    this.lookups = new Lookups(this, earlyStops);
+    this.races = new Races(this, windows, caveats);
     this.watchedRules = new WatchedRules(new Doubts(this, range, races));
+    this.lookups = new Lookups(this, watchedRules.hooks, races, earlyStops);
+    this.others = new DoubtAnswers(races, windows, lookups);
     store.doubtBytes =
         () -> watchedRules.hooks.bytes() + races.bytes() + windows.bytes() + lookups.bytes();
     Stepper stepper =
@@ -104,7 +105,7 @@ public final class RowEngine implements Engine {
   @Override
   public Sieve useSieve() {
     store.rings = new RingStore(this, bridge);
-    store.sieve = new Sieve(this, store.rings);
+    store.sieve = new Sieve(this, races, store.rings);
     return store.sieve;
   }
 
@@ -499,7 +500,12 @@ public final class RowEngine implements Engine {
   }
 
   @Override
-  public GapHooks gaps() {
+  public OtherDoubts others() {
+    return others;
+  }
+
+  @Override
+  public Doubts gaps() {
     return watchedRules.hooks;
   }
 

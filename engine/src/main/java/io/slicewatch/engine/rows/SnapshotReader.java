@@ -141,7 +141,7 @@ final class SnapshotReader implements Restore {
     ranges.add(range);
     engine.readHead(in, ranges.size() == 1, version);
     codec = new RowCodec(engine.sources(), version);
-    rings = new RingRestore(engine, bridge, range, overlapping);
+    rings = new RingRestore(engine, engine.rings(), bridge, range, overlapping);
     isOfOlderFormat |= version < Chunks.VERSION;
     rows = 0;
   }

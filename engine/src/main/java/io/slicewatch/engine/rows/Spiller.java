@@ -1,7 +1,7 @@
 package io.slicewatch.engine.rows;
 
 import io.slicewatch.engine.GapHooks;
-import io.slicewatch.engine.MemoryBudget;
+import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.engine.races.Races;
 import java.util.BitSet;
 import java.util.Collection;

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.rows;
 
+import io.slicewatch.engine.gaps.Doubts;
 import io.slicewatch.engine.GapHooks;
 import io.slicewatch.engine.Interest;
 import java.util.function.Consumer;
@@ -7,10 +8,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Remembers which rules the gap hooks want to see, so that the others pay one array read. */
 final class WatchedRules {
-  final GapHooks hooks;
+  final Doubts hooks;
   private @Nullable Interest[] interests = {};
 
-  WatchedRules(GapHooks hooks) {
+  WatchedRules(Doubts hooks) {
     this.hooks = hooks;
   }
 
@@ -26,7 +27,7 @@ final class WatchedRules {
   }
 
   /** Makes a call about a rule, after which the hooks may want something else. */
-  void tell(int rule, Consumer<GapHooks> call) {
+  void tell(int rule, Consumer<Doubts> call) {
     call.accept(hooks);
     ask(rule);
   }

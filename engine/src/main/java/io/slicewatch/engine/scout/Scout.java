@@ -1,8 +1,8 @@
 package io.slicewatch.engine.scout;
 
 import io.slicewatch.engine.Caveats;
-import io.slicewatch.engine.EarlyStops;
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.rows.EarlyStops;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.gaps.GapNotice;

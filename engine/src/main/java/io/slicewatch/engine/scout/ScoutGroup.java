@@ -1,6 +1,6 @@
 package io.slicewatch.engine.scout;
 
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.gaps.Gap;

@@ -1,6 +1,7 @@
 package io.slicewatch.engine.sieve;
 
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.races.Races;
+import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.Interest;
 import io.slicewatch.engine.KeptBindings;
 import io.slicewatch.engine.paths.Entrance;
@@ -44,13 +45,13 @@ final class FamilyTerms {
     @Nullable KeptBindings raced;
     @Nullable KeptBindings doubted;
 
-    Member(RuleFamily family, int index, Engine engine) {
+    Member(RuleFamily family, int index, Races races) {
       this.rule = family.rule(index).index();
       this.isAskedByOwnKey = (family.steppedByOwnKey >>> index & 1) != 0;
       this.mask = isAskedByOwnKey ? 1 << family.ownParameter() : family.rule(index).fullMask();
       this.isWide = (family.wide >>> index & 1) != 0;
       this.parentMasks = isWide || family.wide == 0 ? family.parentMasks() : new int[0];
-      this.races = new RaceTerms(engine.races(), rule);
+      this.races = new RaceTerms(races, rule);
     }
 
     int hash(MatchColumns matches, int position) {
@@ -117,7 +118,8 @@ final class FamilyTerms {
   /** Whether a deadline may pass. */
   boolean hasDue;
 
-  private final Engine engine;
+  private final EngineCore engine;
+  private final Races races;
   private final RingStore rings;
   private final @Nullable Member[] members;
   private final long[] membersBySlot = new long[RuleFamily.MOST_SLOTS];
@@ -138,9 +140,10 @@ final class FamilyTerms {
   private final long[] busyBits = new long[BUSY_WORDS];
 
   /** Is good until the program changes. */
-  FamilyTerms(RuleFamily family, Engine engine, RingStore rings) {
+  FamilyTerms(RuleFamily family, EngineCore engine, Races races, RingStore rings) {
     this.family = family;
     this.engine = engine;
+    this.races = races;
     this.rings = rings;
     this.parentMasks = family.parentMasks();
     this.children = family.wide == 0 ? -1 : family.wide;
@@ -155,7 +158,7 @@ final class FamilyTerms {
   }
 
   private Member addMember(int index) {
-    Member member = new Member(family, index, engine);
+    Member member = new Member(family, index, races);
     members[index] = member;
     return member;
   }

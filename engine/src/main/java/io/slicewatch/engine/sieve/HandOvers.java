@@ -1,7 +1,7 @@
 package io.slicewatch.engine.sieve;
 
 import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Lookahead;
 import io.slicewatch.engine.gaps.GapNotice;
@@ -15,10 +15,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives the engine all that it needs of the rings, for rules that get every event for a while. */
 final class HandOvers {
-  private final Engine engine;
+  private final EngineCore engine;
   private final RingStore rings;
 
-  HandOvers(Engine engine, RingStore rings) {
+  HandOvers(EngineCore engine, RingStore rings) {
     this.engine = engine;
     this.rings = rings;
   }

@@ -1,6 +1,7 @@
 package io.slicewatch.engine.sieve;
 
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.races.Races;
+import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.order.BatchMatcher;
 import io.slicewatch.engine.order.Pass;
@@ -33,7 +34,8 @@ public final class Sieve implements PassFilter {
   /** The working arrays are let go of after this many passes that used under a quarter. */
   private static final int SMALL_PASSES = 256;
 
-  final Engine engine;
+  final EngineCore engine;
+  final Races races;
   final RingStore rings;
   final HandOvers handOvers;
   BatchMatcher matcher;
@@ -58,8 +60,9 @@ public final class Sieve implements PassFilter {
   private int smallPasses;
 
   /** Stands in front of an engine and its rings. */
-  public Sieve(Engine engine, RingStore rings) {
+  public Sieve(EngineCore engine, Races races, RingStore rings) {
     this.engine = engine;
+    this.races = races;
     this.rings = rings;
     this.handOvers = new HandOvers(engine, rings);
     startArrays();
@@ -83,7 +86,7 @@ public final class Sieve implements PassFilter {
 
   /** Whether a rule stays at its cut while it hands rows over, so that more passes get further. */
   public boolean isBusy(int rule) {
-    return busy.get(rule) && engine.cutNs(rule) != Engine.ABANDONED;
+    return busy.get(rule) && engine.cutNs(rule) != EngineCore.ABANDONED;
   }
 
   public boolean isBusy() {
@@ -138,7 +141,7 @@ public final class Sieve implements PassFilter {
     }
     FamilyTerms known = terms.get(family.id);
     if (known == null) {
-      known = new FamilyTerms(family, engine, rings);
+      known = new FamilyTerms(family, engine, races, rings);
       terms.set(family.id, known);
     }
     return known;

@@ -1,7 +1,7 @@
 package io.slicewatch.engine.sieve;
 
 import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Instance;
@@ -32,7 +32,7 @@ final class SievePass {
   private record Parent(Entrance entrance, Binding keys) {}
 
   private final Sieve sieve;
-  private final Engine engine;
+  private final EngineCore engine;
   private final RingStore rings;
   private final MatchWindow window;
   private final PassMatches matches;
@@ -85,7 +85,7 @@ final class SievePass {
     PassTimes times = PassTimes.of(pass, window, dueErrorNs);
     long untilNs = times.untilNs();
     int grade = ErrorGrade.of(Math.max(matches.mostEarlyNs, matches.mostLateNs));
-    engine.races().noteUnseen(untilNs > extent.cutNs() ? grade : ErrorGrade.EXACT, untilNs);
+    sieve.races.noteUnseen(untilNs > extent.cutNs() ? grade : ErrorGrade.EXACT, untilNs);
     if (untilNs > extent.cutNs()) {
       giveUnsieved(untilNs);
       if (terms != null) {

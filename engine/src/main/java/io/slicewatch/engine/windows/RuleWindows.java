@@ -2,7 +2,7 @@ package io.slicewatch.engine.windows;
 
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteWriter;
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.IndirectDoubt;
 import io.slicewatch.engine.Times;
@@ -29,7 +29,7 @@ final class RuleWindows {
 
   final SpillingMap map;
 
-  private final Engine engine;
+  private final EngineCore engine;
   private final int rule;
   private final Frame frame;
   private final ByteWriter fields = new ByteWriter(64);
@@ -42,7 +42,7 @@ final class RuleWindows {
   private @Nullable WindowStep current;
   private int[] offsets = {};
 
-  RuleWindows(Engine engine, int rule, Room room, Frame scratch) {
+  RuleWindows(EngineCore engine, int rule, Room room, Frame scratch) {
     this.engine = engine;
     this.rule = rule;
     this.frame = scratch;

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.windows;
 
+import io.slicewatch.engine.StepFields;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.rules.program.Route;
@@ -8,7 +9,7 @@ import io.slicewatch.wire.Tags;
 /**
  * One event of one binding, through one route, and where it lies in each of the binding's windows.
  */
-public final class WindowStep {
+public final class WindowStep implements StepFields {
   final BindingWindows owner;
   final Route route;
   final long timeNs;
@@ -65,7 +66,7 @@ public final class WindowStep {
     this.tagGiver = block.tagGiver(event);
   }
 
-  /** What the event's lines read. The caller must not change the array. */
+  @Override
   public byte[] fields() {
     return fields;
   }

@@ -2,7 +2,7 @@ package io.slicewatch.engine.windows;
 
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.IndirectDoubt;
 import io.slicewatch.engine.PositionRange;
@@ -31,14 +31,14 @@ import org.jspecify.annotations.Nullable;
  * to disk when that is short. A rule with no window costs nothing here.
  */
 public final class Windows {
-  private final Engine engine;
+  private final EngineCore engine;
   private final Room room = new Room();
   private final Map<Integer, RuleWindows> byRule = new TreeMap<>();
   private final BitSet windowed = new BitSet();
   private int rulesSeen;
   private @Nullable Frame frame;
 
-  public Windows(Engine engine) {
+  public Windows(EngineCore engine) {
     this.engine = engine;
   }
 
@@ -91,6 +91,11 @@ public final class Windows {
   public IndirectDoubt doubt(
       int rule, Binding binding, @Nullable WindowStep step, long timeNs, long latestNs) {
     return of(rule).doubt(binding, step, timeNs, latestNs);
+  }
+
+  /** Returns the step that was noted in a block for an event, or null if its route has no windows. */
+  public static @Nullable WindowStep stepOf(EventBlock block, int event, Route route) {
+    return (WindowStep) block.windowStep(event, route);
   }
 
   /** Hears that a rule's cut has moved. No address of a row may be held. */

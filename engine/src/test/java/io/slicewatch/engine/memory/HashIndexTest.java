@@ -3,8 +3,6 @@ package io.slicewatch.engine.memory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.slicewatch.engine.ColdStore;
-import io.slicewatch.engine.HeapColdStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -3,7 +3,8 @@ package io.slicewatch.engine.order;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.rows.EngineSink;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.Verdict;
@@ -137,7 +138,7 @@ class CrowdsTest {
   private List<String> run() {
     flush();
     inbox.limitCrowds(2 << 20, 1);
-    TraceSink sink = TraceSink.of(engine, new Crowds());
+    TraceSink sink = new EngineSink(engine, new Crowds());
     for (int calls = 0; inbox.advance(sink, _ -> 2 * AT_NS); calls++) {
       assertThat(calls).isLessThan(1000);
       inbox.release(engine::cutNs, 100_000);

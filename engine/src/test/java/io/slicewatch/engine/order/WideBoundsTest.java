@@ -2,7 +2,7 @@ package io.slicewatch.engine.order;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Lookahead;
 import io.slicewatch.engine.PositionRange;

@@ -3,7 +3,7 @@ package io.slicewatch.engine.paths;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.Instance.Story;

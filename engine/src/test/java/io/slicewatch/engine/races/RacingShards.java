@@ -1,10 +1,12 @@
 package io.slicewatch.engine.races;
 
+import io.slicewatch.engine.rows.EngineSink;
+import io.slicewatch.engine.lookups.Lookups;
 import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.EventBlock;
-import io.slicewatch.engine.HeapColdStore;
-import io.slicewatch.engine.MemoryBudget;
+import io.slicewatch.engine.memory.HeapColdStore;
+import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.RandomCase;
 import io.slicewatch.engine.Restore;
@@ -230,7 +232,7 @@ final class RacingShards {
 
   /** The violations that the late news takes back. */
   List<Verdict> withdrawn() {
-    Withdrawer withdrawer = new Withdrawer(program, PositionRange.ALL, lateNews);
+    Withdrawer withdrawer = new Withdrawer(program, PositionRange.ALL, lateNews, Lookups::couldSpare);
     return verdicts.stream()
         .filter(verdict -> withdrawer.wantsLike(verdict) && !withdrawer.review(verdict).isEmpty())
         .toList();
@@ -292,7 +294,7 @@ final class RacingShards {
           cutsNs = cutsNs();
           engine.startTurn(stepsPerTurn, _ -> isInterrupted);
           inbox.advance(
-              TraceSink.of(engine),
+              new EngineSink(engine),
               rule -> waiting.get(rule) ? Engine.BEGINNING : stopNs(rule, frontierNs, stepNs),
               _ -> frontierNs);
           engine.startTurn(Integer.MAX_VALUE, _ -> false);

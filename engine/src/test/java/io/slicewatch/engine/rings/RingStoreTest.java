@@ -7,8 +7,8 @@ import static io.slicewatch.engine.rings.HoldRings.SETTLED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.HeapColdStore;
-import io.slicewatch.engine.MemoryBudget;
+import io.slicewatch.engine.memory.HeapColdStore;
+import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Restore;
 import io.slicewatch.engine.Snapshot;

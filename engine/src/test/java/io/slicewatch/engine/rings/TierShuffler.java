@@ -1,7 +1,7 @@
 package io.slicewatch.engine.rings;
 
 import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.paths.RuleFamily;
 import io.slicewatch.rules.program.Route;

@@ -1,11 +1,10 @@
 package io.slicewatch.engine.rows;
 
 import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.EventBlock;
-import io.slicewatch.engine.HeapColdStore;
+import io.slicewatch.engine.memory.HeapColdStore;
 import io.slicewatch.engine.Instance;
-import io.slicewatch.engine.MemoryBudget;
+import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Restore;
 import io.slicewatch.engine.Snapshot;

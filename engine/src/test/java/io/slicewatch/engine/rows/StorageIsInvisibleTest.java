@@ -2,7 +2,7 @@ package io.slicewatch.engine.rows;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.engine.MemoryBudget;
+import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Snapshot;
 import io.slicewatch.engine.Verdict;

@@ -1,7 +1,8 @@
 package io.slicewatch.engine.scout;
 
+import io.slicewatch.engine.rows.EngineSink;
 import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Input;
 import io.slicewatch.engine.PositionRange;
@@ -89,7 +90,7 @@ final class StalledShard implements AutoCloseable {
   /** Runs the engine for at most {@code stepNs} of event time, and the scout as far as it goes. */
   void turn(long commonNs, Map<String, Long> overdue, long stepNs) {
     inbox.advance(
-        TraceSink.of(engine),
+        new EngineSink(engine),
         rule -> {
           long cutNs = engine.cutNs(rule);
           long frontierNs = cutNs < 0 || stepNs > commonNs - cutNs ? commonNs : cutNs + stepNs;

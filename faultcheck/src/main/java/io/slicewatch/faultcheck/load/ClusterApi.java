@@ -1,6 +1,6 @@
 package io.slicewatch.faultcheck.load;
 
-import io.slicewatch.emitter.Credentials;
+import io.slicewatch.emitter.host.Credentials;
 import io.slicewatch.emitter.Emitter;
 import io.slicewatch.emitter.EmitterBuilder;
 import io.slicewatch.faultcheck.history.Timestamps;

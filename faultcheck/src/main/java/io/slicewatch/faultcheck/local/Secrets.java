@@ -1,6 +1,6 @@
 package io.slicewatch.faultcheck.local;
 
-import io.slicewatch.emitter.Credentials;
+import io.slicewatch.emitter.host.Credentials;
 import io.slicewatch.faultcheck.history.Entry;
 import io.slicewatch.faultcheck.history.History;
 import io.slicewatch.faultcheck.history.Question;

@@ -1,6 +1,6 @@
 package io.slicewatch.rules.program;
 
-import io.slicewatch.rules.EventDeclaration;
+import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.ast.Expr;
 
 /** An {@code if} that reads only the fields of one event, compiled. Threads may share it. */

@@ -1,6 +1,6 @@
 package io.slicewatch.rules.program;
 
-import io.slicewatch.rules.RuleText;
+import io.slicewatch.rules.ast.RuleText;
 import io.slicewatch.rules.ast.Rule;
 import java.util.Arrays;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package io.slicewatch.rules.program;
 
-import io.slicewatch.rules.EventDeclaration;
+import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.ast.Window;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;

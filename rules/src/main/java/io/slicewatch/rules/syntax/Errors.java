@@ -1,7 +1,5 @@
 package io.slicewatch.rules.syntax;
 
-import io.slicewatch.rules.Diagnostic;
-import io.slicewatch.rules.RuleException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;

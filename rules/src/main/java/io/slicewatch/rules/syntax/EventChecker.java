@@ -1,6 +1,6 @@
 package io.slicewatch.rules.syntax;
 
-import io.slicewatch.rules.EventDeclaration;
+import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.syntax.Syntax.FieldDecl;
 import io.slicewatch.wire.EventSchema;

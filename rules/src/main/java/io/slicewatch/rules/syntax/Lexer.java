@@ -1,6 +1,5 @@
 package io.slicewatch.rules.syntax;
 
-import io.slicewatch.rules.RuleFile;
 import io.slicewatch.rules.syntax.Token.Kind;
 import java.util.ArrayList;
 import java.util.HexFormat;

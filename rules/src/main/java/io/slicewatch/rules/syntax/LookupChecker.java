@@ -1,7 +1,6 @@
 package io.slicewatch.rules.syntax;
 
-import io.slicewatch.rules.EventDeclaration;
-import io.slicewatch.rules.Spelling;
+import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Lookup;
 import io.slicewatch.rules.ast.Rule;

@@ -1,7 +1,5 @@
 package io.slicewatch.rules.syntax;
 
-import io.slicewatch.rules.RuleFile;
-import io.slicewatch.rules.TeamNames;
 import io.slicewatch.rules.ast.RuleInfo;
 import io.slicewatch.rules.ast.Window;
 import io.slicewatch.rules.syntax.Syntax.Assign;

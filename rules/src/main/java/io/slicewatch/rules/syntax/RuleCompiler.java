@@ -1,8 +1,6 @@
 package io.slicewatch.rules.syntax;
 
-import io.slicewatch.rules.EventDeclaration;
-import io.slicewatch.rules.RuleFile;
-import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.State;
 import io.slicewatch.rules.ast.Transition;
@@ -46,8 +44,16 @@ public final class RuleCompiler {
 
   private RuleCompiler() {}
 
-  /** See {@link RuleSet#compile(List)}. */
-  public static RuleSet compile(List<RuleFile> files) {
+  /** The event types by name, their whole declarations, and the rules, in the order written. */
+  public record Compiled(
+      Map<String, EventSchema> events, Map<String, EventDeclaration> declarations, List<Rule> rules) {}
+
+  /**
+   * Compiles files as one scope.
+   *
+   * @throws RuleException with every error found
+   */
+  public static Compiled compile(List<RuleFile> files) {
     RuleCompiler compiler = new RuleCompiler();
     List<RuleDecl> declared = new ArrayList<>();
     long size = 0;
@@ -64,8 +70,7 @@ public final class RuleCompiler {
     declared.forEach(rule -> compiler.check(rule, lookups));
     compiler.errors.throwIfAny();
     compiler.declarations.forEach((name, event) -> compiler.events.put(name, event.schema()));
-    return new RuleSet(
-        List.copyOf(files),
+    return new Compiled(
         Collections.unmodifiableMap(compiler.events),
         Collections.unmodifiableMap(compiler.declarations),
         List.copyOf(compiler.rules));

@@ -1,6 +1,5 @@
 package io.slicewatch.rules.syntax;
 
-import io.slicewatch.rules.Spelling;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Expr.Operator;
 import io.slicewatch.rules.ast.Wildcards;

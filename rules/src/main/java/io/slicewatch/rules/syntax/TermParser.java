@@ -1,6 +1,6 @@
 package io.slicewatch.rules.syntax;
 
-import io.slicewatch.rules.RuleText;
+import io.slicewatch.rules.ast.RuleText;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Expr.Operator;
 import io.slicewatch.rules.syntax.Syntax.Constant;

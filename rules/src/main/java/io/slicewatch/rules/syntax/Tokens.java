@@ -1,7 +1,5 @@
 package io.slicewatch.rules.syntax;
 
-import io.slicewatch.rules.RuleFile;
-import io.slicewatch.rules.Spelling;
 import io.slicewatch.rules.syntax.Token.Kind;
 import java.util.List;
 import java.util.Set;

@@ -1,6 +1,5 @@
 package io.slicewatch.rules.syntax;
 
-import io.slicewatch.rules.Spelling;
 import io.slicewatch.rules.ast.Trigger;
 import io.slicewatch.rules.syntax.Syntax.EventRef;
 import io.slicewatch.wire.EventSchema;

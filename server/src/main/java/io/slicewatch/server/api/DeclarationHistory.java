@@ -2,7 +2,7 @@ package io.slicewatch.server.api;
 
 import static java.util.Comparator.comparingInt;
 
-import io.slicewatch.rules.EventDeclaration;
+import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;

@@ -1,6 +1,6 @@
 package io.slicewatch.server.api;
 
-import io.slicewatch.rules.RuleText;
+import io.slicewatch.rules.ast.RuleText;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.State;
 import io.slicewatch.rules.ast.Transition;

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.slicewatch.cluster.control.OperatorReply;
 import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.map.Settings;
-import io.slicewatch.rules.TeamNames;
+import io.slicewatch.rules.syntax.TeamNames;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Call;

@@ -4,7 +4,7 @@ import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Revision;
 import io.slicewatch.cluster.map.RuleEdit;
-import io.slicewatch.rules.TeamNames;
+import io.slicewatch.rules.syntax.TeamNames;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Call;

@@ -2,7 +2,7 @@ package io.slicewatch.server.api;
 
 import io.slicewatch.cluster.control.OperatorReply;
 import io.slicewatch.cluster.map.ClusterMap;
-import io.slicewatch.cluster.node.NodeServices;
+import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.program.Program;

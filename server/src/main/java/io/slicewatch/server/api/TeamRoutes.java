@@ -7,7 +7,7 @@ import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.teams.EventOwners;
 import io.slicewatch.cluster.teams.Quota;
 import io.slicewatch.cluster.teams.TeamSettings;
-import io.slicewatch.rules.TeamNames;
+import io.slicewatch.rules.syntax.TeamNames;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.HttpFailure;

@@ -2,8 +2,8 @@ package io.slicewatch.server.api;
 
 import io.slicewatch.cluster.map.Author;
 import io.slicewatch.cluster.teams.TeamSettings;
-import io.slicewatch.rules.RuleFile;
-import io.slicewatch.rules.TeamNames;
+import io.slicewatch.rules.syntax.RuleFile;
+import io.slicewatch.rules.syntax.TeamNames;
 import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.HttpFailure;
 import io.slicewatch.server.security.AccessToken;

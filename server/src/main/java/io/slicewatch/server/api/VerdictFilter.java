@@ -1,7 +1,7 @@
 package io.slicewatch.server.api;
 
 import io.slicewatch.cluster.verdicts.VerdictBatch;
-import io.slicewatch.rules.TeamNames;
+import io.slicewatch.rules.syntax.TeamNames;
 import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.HttpFailure;
 import java.util.List;

@@ -3,7 +3,7 @@ package io.slicewatch.server.delivery;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.slicewatch.cluster.map.Settings;
 import io.slicewatch.engine.Verdict;
-import io.slicewatch.rules.TeamNames;
+import io.slicewatch.rules.syntax.TeamNames;
 import io.slicewatch.server.api.DeliveryProgress;
 import io.slicewatch.server.api.VerdictLog;
 import io.slicewatch.server.http.Answer;

@@ -5,7 +5,7 @@ import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.map.Settings;
 import io.slicewatch.cluster.teams.Quota;
 import io.slicewatch.cluster.teams.TeamSettings;
-import io.slicewatch.rules.TeamNames;
+import io.slicewatch.rules.syntax.TeamNames;
 import io.slicewatch.server.api.ClusterAccess;
 import io.slicewatch.server.api.DeliveryProgress;
 import io.slicewatch.server.api.TeamScope;

@@ -2,7 +2,7 @@ package io.slicewatch.server.disk;
 
 import static java.util.Objects.requireNonNull;
 
-import io.slicewatch.engine.ColdStore;
+import io.slicewatch.engine.memory.ColdStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

@@ -4,7 +4,7 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import io.slicewatch.cluster.runtime.Disk;
 import io.slicewatch.cluster.runtime.DiskFile;
-import io.slicewatch.engine.ColdStore;
+import io.slicewatch.engine.memory.ColdStore;
 import io.slicewatch.server.process.Threads;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -2,7 +2,8 @@ package io.slicewatch.server.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.rows.EngineSink;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Snapshot;
 import io.slicewatch.engine.Sources;
@@ -122,7 +123,7 @@ public final class CompilerWarmUp {
         }
         router.clear();
         long frontierNs = START_NS + (tick - ROUTERS) * TICK_NS;
-        while (inbox.advance(TraceSink.of(engine), _ -> frontierNs)) {}
+        while (inbox.advance(new EngineSink(engine), _ -> frontierNs)) {}
         inbox.release(engine::cutNs, Long.MAX_VALUE);
         if (tick % (TICKS / 3) == 0) {
           try (Snapshot snapshot = engine.snapshot(halves.getFirst())) {

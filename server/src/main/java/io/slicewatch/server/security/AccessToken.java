@@ -1,6 +1,6 @@
 package io.slicewatch.server.security;
 
-import io.slicewatch.rules.TeamNames;
+import io.slicewatch.rules.syntax.TeamNames;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;

@@ -3,7 +3,7 @@ package io.slicewatch.server.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.slicewatch.engine.ColdStore;
+import io.slicewatch.engine.memory.ColdStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

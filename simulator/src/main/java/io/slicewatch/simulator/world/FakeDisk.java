@@ -2,8 +2,8 @@ package io.slicewatch.simulator.world;
 
 import io.slicewatch.cluster.runtime.Disk;
 import io.slicewatch.cluster.runtime.DiskFile;
-import io.slicewatch.engine.ColdStore;
-import io.slicewatch.engine.HeapColdStore;
+import io.slicewatch.engine.memory.ColdStore;
+import io.slicewatch.engine.memory.HeapColdStore;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;

@@ -2,6 +2,9 @@ package io.slicewatch.cluster.lane;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.cluster.entries.RefusedEvent;
+import io.slicewatch.cluster.entries.LaneRecords;
+import io.slicewatch.cluster.entries.LaneSource;
 import io.slicewatch.cluster.feed.FeedMessage;
 import io.slicewatch.cluster.log.Log;
 import io.slicewatch.cluster.map.Change;
@@ -11,9 +14,9 @@ import io.slicewatch.cluster.map.Loss;
 import io.slicewatch.cluster.map.MapUpdate;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.Settings;
-import io.slicewatch.cluster.node.NodeServices;
+import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.cluster.node.Programs;
-import io.slicewatch.cluster.node.Reconnections;
+import io.slicewatch.cluster.services.Reconnections;
 import io.slicewatch.cluster.runtime.Actor;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;

@@ -3,6 +3,7 @@ package io.slicewatch.cluster.lane;
 import static io.slicewatch.cluster.lane.LaneRig.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.cluster.entries.RefusedEvent;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.gaps.Gap;

@@ -166,7 +166,7 @@ public enum PlantedBug {
    *     result
    */
   record Place(String inProject, String methods, @Nullable String argumentType) {
-    static final Place VERDICTS = new Place("engine.Engine", "create", "VerdictSink");
+    static final Place VERDICTS = new Place("engine.rows.Engine", "create", "VerdictSink");
 
     String className() {
       return "io.slicewatch." + inProject;

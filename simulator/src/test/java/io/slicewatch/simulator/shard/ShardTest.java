@@ -20,7 +20,7 @@ import io.slicewatch.cluster.shard.ShardMessage;
 import io.slicewatch.cluster.shard.ShardStatus;
 import io.slicewatch.cluster.verdicts.VerdictBatch;
 import io.slicewatch.cluster.verdicts.VerdictMessage;
-import io.slicewatch.engine.MemoryBudget;
+import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.FakeDisk;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.slicewatch.cluster.node.NodeAgent;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.shard.ShardStatus;
-import io.slicewatch.engine.MemoryBudget;
+import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.load.Application;

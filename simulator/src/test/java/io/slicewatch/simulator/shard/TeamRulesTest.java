@@ -9,7 +9,7 @@ import io.slicewatch.cluster.map.FileHistory;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.cluster.teams.TeamSettings;
 import io.slicewatch.rules.RuleSet;
-import io.slicewatch.rules.TeamNames;
+import io.slicewatch.rules.syntax.TeamNames;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.Host;

@@ -1,6 +1,6 @@
 package io.slicewatch.traces.check;
 
-import io.slicewatch.rules.RuleText;
+import io.slicewatch.rules.ast.RuleText;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.traces.Events;
 import io.slicewatch.wire.EventSchema;

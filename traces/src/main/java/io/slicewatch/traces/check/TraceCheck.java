@@ -2,7 +2,8 @@ package io.slicewatch.traces.check;
 
 import static java.util.Objects.requireNonNull;
 
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.rows.EngineSink;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictId;
@@ -264,7 +265,7 @@ public final class TraceCheck {
       engine.useSieve();
       sorted.play(
           range,
-          massLosses.playedTo(TraceSink.of(engine), program, sources),
+          massLosses.playedTo(new EngineSink(engine), program, sources),
           untilNs.orElse(trace.lastNs()),
           cutNs ->
               permilleByRange.set(

@@ -1,8 +1,8 @@
 package io.slicewatch.traces.ruletest;
 
 import io.slicewatch.rules.RuleSet;
-import io.slicewatch.rules.RuleText;
-import io.slicewatch.rules.TeamNames;
+import io.slicewatch.rules.ast.RuleText;
+import io.slicewatch.rules.syntax.TeamNames;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.State;
 import io.slicewatch.rules.ast.Transition;

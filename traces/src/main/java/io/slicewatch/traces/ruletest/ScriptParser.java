@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.engine.ByteWriter;
-import io.slicewatch.rules.RuleFile;
+import io.slicewatch.rules.syntax.RuleFile;
 import io.slicewatch.rules.RuleSet;
-import io.slicewatch.rules.Spelling;
-import io.slicewatch.rules.TeamNames;
+import io.slicewatch.rules.syntax.Spelling;
+import io.slicewatch.rules.syntax.TeamNames;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.syntax.Errors;
@@ -68,7 +68,7 @@ public final class ScriptParser {
   /**
    * Returns the tests in a file.
    *
-   * @throws io.slicewatch.rules.RuleException with every error found
+   * @throws io.slicewatch.rules.syntax.RuleException with every error found
    */
   public static List<Script> parse(RuleFile file, RuleSet rules) {
     ScriptParser parser = new ScriptParser(file, rules);

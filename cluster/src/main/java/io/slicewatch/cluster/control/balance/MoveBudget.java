@@ -3,7 +3,7 @@ package io.slicewatch.cluster.control.balance;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.ShardCopy;
-import io.slicewatch.cluster.node.NodeServices;
+import io.slicewatch.cluster.services.NodeServices;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

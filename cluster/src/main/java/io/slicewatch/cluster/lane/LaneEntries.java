@@ -1,6 +1,0 @@
-package io.slicewatch.cluster.lane;
-
-/** Reads the committed entries of one lane, from its trim point on. */
-public interface LaneEntries {
-  void read(byte[] entry, LaneRecords visitor);
-}

@@ -1,0 +1,73 @@
+package io.slicewatch.cluster.services;
+
+import io.slicewatch.cluster.node.Programs;
+import io.slicewatch.cluster.clock.ClusterClock;
+import io.slicewatch.engine.memory.MemoryBudget;
+
+/**
+ * What the agent gives to each actor that it starts, beside the current map.
+ *
+ * @param bootId random, and new each time that the node's process starts
+ * @param memoryBytes the memory that the node must stay inside
+ * @param sources the sources that the node's engines know
+ * @param rowBudget the part of the memory that the node's engines share
+ */
+public record NodeServices(
+    long bootId,
+    ClusterClock clock,
+    int cores,
+    long memoryBytes,
+    Programs programs,
+    SourceTables sources,
+    MemoryBudget rowBudget,
+    DiskBudget diskBudget,
+    CpuPriority cpuPriority,
+    Reconnections reconnections) {
+  /** What a node needs whatever its size: the JVM itself, network buffers and the cold store. */
+  private static final long FIXED_BYTES = 512 << 20;
+
+  /** The objects that stand for pages and groups of rows may take 2/5 of the heap. */
+  private static final int ROW_HEAP_PARTS = 10;
+
+  public NodeServices(
+      long bootId, ClusterClock clock, int cores, long memoryBytes, Programs programs) {
+    this(
+        bootId,
+        clock,
+        cores,
+        memoryBytes,
+        programs,
+        new MemoryBudget(
+            rowBytes(memoryBytes), Math.max(memoryBytes, FIXED_BYTES / 2) / ROW_HEAP_PARTS));
+  }
+
+  private NodeServices(
+      long bootId,
+      ClusterClock clock,
+      int cores,
+      long memoryBytes,
+      Programs programs,
+      MemoryBudget rowBudget) {
+    this(
+        bootId,
+        clock,
+        cores,
+        memoryBytes,
+        programs,
+        new SourceTables(memoryBytes, rowBudget),
+        rowBudget,
+        new DiskBudget(),
+        new CpuPriority(),
+        new Reconnections());
+  }
+
+  /**
+   * The memory for a node's rows. A quarter of the memory is the heap's, and the budget may be
+   * exceeded by an eighth. A node too small to be real, as the simulator makes them, sends every
+   * idle row to its cold store.
+   */
+  public static long rowBytes(long memoryBytes) {
+    long bytes = Math.max(memoryBytes / 8, memoryBytes * 3 / 5 - FIXED_BYTES);
+    return memoryBytes < FIXED_BYTES / 4 ? 0 : bytes;
+  }
+}

@@ -1,0 +1,123 @@
+package io.slicewatch.engine.memory;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The memory that several engines, on any threads, may use together.
+ *
+ * <p>While all their state fits, none is limited. After that each may keep the same fraction of its
+ * own in memory, and sends idle rows to its {@link ColdStore}. Their hashes cannot go there. When
+ * what must stay no longer fits, nothing is dropped: the budget is {@linkplain #isExhausted
+ * exhausted}, and the owner should stop taking events.
+ */
+public final class MemoryBudget {
+  /** Engines report in steps and spill a little at a time, so they may be this far over. */
+  private static final long TOLERATED_BYTES = 64 << 20;
+
+  /** A smaller batch of frozen index entries would save less than the blocks that it starts. */
+  private static final int MIN_FROZEN_BATCH = 2048;
+
+  private final long bytes;
+  private final long mostHeapBytes;
+  private final AtomicLong heapBytes = new AtomicLong();
+  private final AtomicLong stateBytes = new AtomicLong();
+  private final AtomicLong residentBytes = new AtomicLong();
+  private final AtomicLong lentBytes = new AtomicLong();
+  private final AtomicLong thaws = new AtomicLong();
+
+  public MemoryBudget(long bytes) {
+    this(bytes, Long.MAX_VALUE / 2);
+  }
+
+  /**
+   * {@code mostHeapBytes} bounds the part that is objects, since the heap is smaller than rows'.
+   */
+  public MemoryBudget(long bytes, long mostHeapBytes) {
+    this.bytes = bytes;
+    this.mostHeapBytes = mostHeapBytes;
+  }
+
+  /** Records a change in the part of an engine's state that is on the heap. */
+  public void addHeap(long change) {
+    heapBytes.addAndGet(change);
+  }
+
+  /** Records a change in an engine's whole state, and in the part of it that is in memory. */
+  public void add(long stateChange, long residentChange) {
+    stateBytes.addAndGet(stateChange);
+    residentBytes.addAndGet(residentChange);
+  }
+
+  /** Returns how much of an engine's state, of this size, may be in memory. */
+  public long allowance(long engineStateBytes) {
+    long all = stateBytes.get();
+    return all <= bytes ? Long.MAX_VALUE : (long) ((double) engineStateBytes * bytes / all);
+  }
+
+  /** Tells whether it is time to find out which rows are idle. */
+  public boolean isNearlyFull() {
+    return stateBytes.get() > bytes / 2;
+  }
+
+  /** Tells whether idle rows must go to disk, even from an engine that is within its allowance. */
+  public boolean isFull() {
+    return residentBytes.get() > bytes;
+  }
+
+  /** Tells whether busy rows must go to disk too. That comes well before exhaustion. */
+  public boolean isTight() {
+    return residentBytes.get() > bytes + bytes / 16 + TOLERATED_BYTES / 2;
+  }
+
+  public boolean isExhausted() {
+    return residentBytes.get() > bytes + bytes / 8 + TOLERATED_BYTES
+        || heapBytes.get() > mostHeapBytes;
+  }
+
+  /** Tells whether the reserve is gone too, in which engines may work on towards freeing memory. */
+  public boolean isOverrun() {
+    return residentBytes.get() > bytes + bytes / 4 + 3 * TOLERATED_BYTES
+        || heapBytes.get() > mostHeapBytes + mostHeapBytes / 4;
+  }
+
+  /**
+   * Records a change in what is held for a while beside the rows, and returns how much more would
+   * fit: in what the rows leave free, and an eighth of the budget more. If that is negative, the
+   * borrower should give some back.
+   */
+  public long lend(long change) {
+    long freeBytes = Math.max(0, bytes - stateBytes.get());
+    return (bytes + TOLERATED_BYTES) / 8 + freeBytes - lentBytes.addAndGet(change);
+  }
+
+  /** Returns how many index entries go to disk together at least: fewer in a tiny budget. */
+  public int minFrozenBatch() {
+    return Math.clamp(bytes / 1024, 1, MIN_FROZEN_BATCH);
+  }
+
+  public void addThaws(int count) {
+    thaws.addAndGet(count);
+  }
+
+  /** Returns how many look-ups have read an index entry from a cold store. */
+  public long thaws() {
+    return thaws.get();
+  }
+
+  public long mostHeapBytes() {
+    return mostHeapBytes;
+  }
+
+  public long residentBytes() {
+    return residentBytes.get();
+  }
+
+  public long lentBytes() {
+    return lentBytes.get();
+  }
+
+  /** Returns the size of the rows that are in cold stores. */
+  public long coldBytes() {
+    return Math.max(0, stateBytes.get() - residentBytes.get());
+  }
+}
