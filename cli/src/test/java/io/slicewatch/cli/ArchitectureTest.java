@@ -3,7 +3,17 @@ package io.slicewatch.cli;
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.library.cycle_detection.Edge;
+import com.tngtech.archunit.library.cycle_detection.CycleDetector;
+import java.util.stream.Stream;
+import java.util.List;
+import java.util.HashSet;
+import java.util.ArrayList;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.io.IOException;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaCodeUnitAccess;
@@ -14,7 +24,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
-/** Keeps the modules' directions, and keeps the engine and the actors deterministic. */
+/** Keeps modules and packages in layers, and the engine and the actors deterministic. */
 class ArchitectureTest {
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
@@ -37,6 +47,10 @@ class ArchitectureTest {
   private static final String[] DETERMINISTIC = {
     "io.slicewatch.rules..", "io.slicewatch.engine..", "io.slicewatch.cluster.."
   };
+
+  /** A file's own package, which comes first, and those that it imports from. */
+  private static final Pattern PACKAGE_NAMED =
+      Pattern.compile("(?m)^(?:package|import|import static) (io\\.slicewatch(?:\\.[a-z]\\w*)+)");
 
   private static final Pattern OUTSIDE_TYPE =
       Pattern.compile(
@@ -113,8 +127,30 @@ class ArchitectureTest {
   }
 
   @Test
-  void theServersPackagesFormNoCycle() {
-    slices().matching("io.slicewatch.server.(*)..").should().beFreeOfCycles().check(CLASSES);
+  void packagesFormNoCycle() {
+    slices().matching("io.slicewatch.(**)").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  /** This also sees constants, and the modules that the command does not contain. */
+  @Test
+  void theImportsOfEveryModuleFormNoCycle() throws IOException {
+    Set<String> packages = new HashSet<>();
+    Set<List<String>> uses = new HashSet<>();
+    for (Path file : mainSources()) {
+      List<String> named =
+          PACKAGE_NAMED.matcher(Files.readString(file)).results().map(it -> it.group(1)).distinct().toList();
+      packages.addAll(named);
+      named.stream().skip(1).forEach(imported -> uses.add(List.of(named.getFirst(), imported)));
+    }
+    List<Edge<String>> edges = uses.stream().map(use -> Edge.create(use.getFirst(), use.getLast())).toList();
+
+    assertThat(packages).contains("io.slicewatch.simulator.world", "io.slicewatch.faultcheck.load");
+    assertThat(CycleDetector.detectCycles(packages, edges)).isEmpty();
+  }
+
+  @Test
+  void noTwoClassesHaveOneName() throws IOException {
+    assertThat(mainSources()).map(file -> file.getFileName().toString()).isNotEmpty().doesNotHaveDuplicates();
   }
 
   @Test
@@ -143,6 +179,18 @@ class ArchitectureTest {
                     access instanceof JavaCodeUnitAccess
                         && OUTSIDE_CALL.matcher(access.getTarget().getFullName()).matches()))
         .check(CLASSES);
+  }
+
+  private static List<Path> mainSources() throws IOException {
+    List<Path> sources = new ArrayList<>();
+    try (Stream<Path> modules = Files.list(Path.of(".."))) {
+      for (Path root : modules.map(module -> module.resolve("src/main/java")).filter(Files::isDirectory).toList()) {
+        try (Stream<Path> files = Files.walk(root)) {
+          files.filter(file -> file.getFileName().toString().matches("\\w+\\.java")).forEach(sources::add);
+        }
+      }
+    }
+    return sources;
   }
 
   private static boolean isOutside(JavaClass used, String module, Set<String> allowed) {

@@ -8,7 +8,7 @@ import io.slicewatch.cluster.map.PastTypes;
 import io.slicewatch.cluster.map.RuleEdit;
 import io.slicewatch.cluster.map.Settings;
 import io.slicewatch.cluster.services.NodeServices;
-import io.slicewatch.cluster.node.Programs;
+import io.slicewatch.cluster.services.Programs;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.rules.program.Program;

@@ -2,7 +2,7 @@ package io.slicewatch.cluster.lane;
 
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
-import io.slicewatch.cluster.node.Programs;
+import io.slicewatch.cluster.services.Programs;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RoutedType;
 

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.node;
 
+import io.slicewatch.cluster.services.Programs;
 import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.cluster.control.OperatorReply;

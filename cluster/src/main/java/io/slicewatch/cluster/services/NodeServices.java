@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.services;
 
-import io.slicewatch.cluster.node.Programs;
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.engine.memory.MemoryBudget;
 

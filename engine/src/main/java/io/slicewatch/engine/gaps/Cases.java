@@ -34,7 +34,7 @@ final class Cases {
   final Marks marks;
   final Marker marker;
   final Abandoned abandoned;
-  final Lull lull;
+  final QuietKeys quiet;
 
   private final Instances rows;
   private final ScratchMap<Case> opened;
@@ -49,7 +49,7 @@ final class Cases {
     this.marker = new Marker(this, rows, room);
     this.opened = new ScratchMap<>(room, rows.program(), Cases::writeOpen, this::readOpen);
     this.abandoned = new Abandoned(new BindingMap(room, rows.program(), new int[0]));
-    this.lull = new Lull(this, new BindingMap(room, rows.program(), shape.partMasks));
+    this.quiet = new QuietKeys(this, new BindingMap(room, rows.program(), shape.partMasks));
   }
 
   private static void writeOpen(Case doubt, ByteWriter out) {
@@ -255,7 +255,7 @@ final class Cases {
     long marginNs = Math.max(errorNs, stepsErrorNs);
     presumed.leeway = Leeway.NONE.withError(marginNs);
     Standing standing =
-        marker.isNeeded() && !lull.hasHad(binding, timeNs)
+        marker.isNeeded() && !quiet.hasHad(binding, timeNs)
             ? standingForReplay(binding, row, timeNs, marginNs)
             : null;
     if (standing != null && standing.fromNs() <= timeNs) {

@@ -212,7 +212,7 @@ public final class Doubts implements GapHooks {
   }
 
   private void take(Tracker tracker, Occasion.Event dropped, Stretch drop) {
-    tracker.cases.lull.refused(dropped);
+    tracker.cases.quiet.refused(dropped);
     boolean isWriter = tracker.cases.shape().isWriter(dropped.route().trigger());
     if (drop.gap().reason() == Gap.Reason.LATE) {
       // A source that was waited for had promised that nothing happened before its gap.
@@ -465,7 +465,7 @@ public final class Doubts implements GapHooks {
     for (Tracker tracker : trackers()) {
       out.writeVarint(tracker.cases.shape().version.index());
       tracker.write(out);
-      tracker.cases.lull.write(out);
+      tracker.cases.quiet.write(out);
       tracker.judge.lossTally.write(out);
     }
     newsMaker.write(out);
@@ -509,7 +509,7 @@ public final class Doubts implements GapHooks {
         tracker = new Tracker(editions.current(rule), engine, sink, room, ledger, new PastDoubts());
       }
       tracker.read(in);
-      tracker.cases.lull.read(format > FORMAT_WITHOUT_OVERHANGS ? in : null, engine.cutNs(rule));
+      tracker.cases.quiet.read(format > FORMAT_WITHOUT_OVERHANGS ? in : null, engine.cutNs(rule));
       if (format > FORMAT_WITHOUT_LOSSES) {
         tracker.judge.lossTally.read(in);
       } else if (format < FORMAT_WITHOUT_OVERHANGS) {

@@ -63,8 +63,8 @@ public final class RuleShape {
   /** The bits of the types that have a line with a {@code fail} and no arrow. */
   final long typesFailingInPlace;
 
-  /** Where only a {@link Lull} can end doubt, how long that takes. Otherwise it is never. */
-  final long lullNs;
+  /** Where only a {@link QuietKeys} can end doubt, how long that takes. Otherwise it is never. */
+  final long quietNs;
 
   private final List<Route> mintingRoutes;
   private final int[] maskByTrigger;
@@ -137,7 +137,7 @@ public final class RuleShape {
     this.preludes = new Preludes(this);
     this.lifetimeNs = longestLifeNs(arrows(Cause.ALL_TYPES));
     this.quietLifetimeNs = longestLifeNs(arrows(0));
-    this.lullNs =
+    this.quietNs =
         isFlat() && quietLifetimeNs == Timer.NEVER ? longestLifeNs(timerArrows) : Timer.NEVER;
   }
 

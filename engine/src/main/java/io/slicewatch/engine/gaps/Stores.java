@@ -14,7 +14,7 @@ record Stores(Cases cases, HeldBack heldBack, BindingMap dropKeys) {
   private static final int ABANDONED = 2;
   private static final int OLD_HELD_BACK = 3;
   private static final int OLD_ENDED_INSTANCES = 4;
-  private static final int LULLS = 5;
+  private static final int QUIET_KEYS = 5;
   private static final int DROP_KEYS = 6;
   private static final int HELD_BACK = 7;
 
@@ -24,7 +24,7 @@ record Stores(Cases cases, HeldBack heldBack, BindingMap dropKeys) {
     saved.add(rule, CASES, cases.table, isWanted);
     saved.add(rule, MARKS, cases.marks.map(), isWanted);
     saved.add(rule, ABANDONED, cases.abandoned.map(), isWanted);
-    saved.add(rule, LULLS, cases.lull.map(), isWanted);
+    saved.add(rule, QUIET_KEYS, cases.quiet.map(), isWanted);
     saved.add(rule, DROP_KEYS, dropKeys, isWanted);
     saved.add(rule, HELD_BACK, heldBack.copy());
   }
@@ -35,7 +35,7 @@ record Stores(Cases cases, HeldBack heldBack, BindingMap dropKeys) {
       case CASES -> cases.table.read(in, isWanted);
       case MARKS -> cases.marks.map().read(in, isWanted);
       case ABANDONED -> SavedEntries.read(in, cases.abandoned.map(), isWanted);
-      case LULLS -> SavedEntries.read(in, cases.lull.map(), isWanted);
+      case QUIET_KEYS -> SavedEntries.read(in, cases.quiet.map(), isWanted);
       case DROP_KEYS -> SavedEntries.read(in, dropKeys, isWanted);
       case HELD_BACK -> in.readAll(ByteReader::readBytes).forEach(b -> heldBack.read(b, isNew));
       case OLD_HELD_BACK -> readOldHeldBack(in);
@@ -58,7 +58,7 @@ record Stores(Cases cases, HeldBack heldBack, BindingMap dropKeys) {
   long digest() {
     long digest = cases.table.digest() * 31 + cases.marks.map().digest();
     digest = digest * 31 + cases.abandoned.map().digest();
-    return digest * 31 + cases.lull.map().digest() + heldBack.digest();
+    return digest * 31 + cases.quiet.map().digest() + heldBack.digest();
   }
 
   /** A part's mark is read only at a failure, and asks for no step to be shown. */
@@ -83,7 +83,7 @@ record Stores(Cases cases, HeldBack heldBack, BindingMap dropKeys) {
     cases.table.clear();
     cases.marks.map().clear();
     cases.abandoned.clear();
-    cases.lull.map().clear();
+    cases.quiet.map().clear();
     dropKeys.clear();
     heldBack.clear();
   }

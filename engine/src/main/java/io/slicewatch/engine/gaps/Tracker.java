@@ -117,7 +117,7 @@ final class Tracker {
       interest = chooseSteps(hasCases, hasMarks, isStartNear);
       interests[index] = interest;
     }
-    return cases.lull.addTo(interest);
+    return cases.quiet.addTo(interest);
   }
 
   private Interest chooseSteps(boolean hasCases, boolean hasMarks, boolean isStartNear) {
@@ -158,7 +158,7 @@ final class Tracker {
     isOverflowing = timeline.overflowAllowing(new Cause(Cause.ALL_TYPES, timeNs, timeNs)) != null;
     cases.marks.tidy(timeNs);
     cases.table.trim();
-    cases.lull.pass(timeNs);
+    cases.quiet.pass(timeNs);
     pastDoubts.tidy(timeNs);
   }
 
@@ -172,7 +172,7 @@ final class Tracker {
       cases.sweep(endNs + 1, judge, _ -> {});
       cases.marks.tidy(endNs + 1);
       presumption.becomeExact();
-      cases.lull.map().clear();
+      cases.quiet.map().clear();
       Arrays.fill(interests, null);
     }
     passCases(timeNs - 1);
@@ -205,7 +205,7 @@ final class Tracker {
   void beforeEvent(Occasion.Event event) {
     long timeNs = event.timeNs();
     reach(timeNs);
-    cases.lull.accepted(event);
+    cases.quiet.accepted(event);
     RuleShape shape = cases.shape();
     int trigger = event.route().trigger();
     boolean isPartialWriter = !shape.isFull(trigger) && shape.isWriter(trigger);

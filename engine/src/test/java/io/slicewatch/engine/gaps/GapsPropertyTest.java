@@ -173,7 +173,7 @@ class GapsPropertyTest {
     return text.append("}").toString();
   }
 
-  /** Here only a lull ends doubt. The trace is sparse, so that some bindings have one. */
+  /** Here only a quiet time ends doubt. The trace is sparse, so that some bindings have one. */
   @ParameterizedTest
   @MethodSource("seeds")
   void andDoesWhenAParentsEventRenewsTimers(int seed) {

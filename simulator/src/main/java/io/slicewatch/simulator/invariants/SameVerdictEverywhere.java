@@ -1,6 +1,6 @@
 package io.slicewatch.simulator.invariants;
 
-import io.slicewatch.cluster.node.Programs;
+import io.slicewatch.cluster.services.Programs;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.cluster.verdicts.VerdictMessage;

@@ -15,7 +15,7 @@ import io.slicewatch.cluster.map.MapUpdate;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.Settings;
 import io.slicewatch.cluster.services.NodeServices;
-import io.slicewatch.cluster.node.Programs;
+import io.slicewatch.cluster.services.Programs;
 import io.slicewatch.cluster.services.Reconnections;
 import io.slicewatch.cluster.runtime.Actor;
 import io.slicewatch.cluster.runtime.Address;

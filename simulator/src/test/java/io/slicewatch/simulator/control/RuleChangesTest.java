@@ -9,7 +9,7 @@ import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.map.Author;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
-import io.slicewatch.cluster.node.Programs;
+import io.slicewatch.cluster.services.Programs;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.ArrayList;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.slicewatch.cluster.control.OperatorRequest.Shuffle.Move;
 import io.slicewatch.cluster.feed.WorkProfile;
 import io.slicewatch.cluster.map.ShardCopy;
-import io.slicewatch.cluster.node.Programs;
+import io.slicewatch.cluster.services.Programs;
 import io.slicewatch.cluster.shard.ShardLoad;
 import io.slicewatch.cluster.shard.ShardStatus;
 import io.slicewatch.cluster.verdicts.VerdictMessage;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.slicewatch.cluster.control.OperatorRequest.Shuffle.Move;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.cluster.map.ShardCopy;
-import io.slicewatch.cluster.node.Programs;
+import io.slicewatch.cluster.services.Programs;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Verdict;

@@ -1,4 +1,4 @@
-package io.slicewatch.cluster.node;
+package io.slicewatch.cluster.services;
 
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;

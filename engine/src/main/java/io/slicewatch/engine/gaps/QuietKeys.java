@@ -18,12 +18,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Timers alone end every instance within some time. A binding whose slice has had no event for
  * that long after the last gap has none, and is exact from then on. So this notes who has an event
- * in that first stretch, until it has had such a lull. A part stands for all that contain it.
+ * in that first stretch, until it has had such a quiet time. A part stands for all that contain it.
  */
-final class Lull {
+final class QuietKeys {
   private final Cases cases;
 
-  /** The time until which each binding is not known to have had a lull. */
+  /** The time until which each binding is not known to have had a quiet time. */
   private final BindingMap busy;
 
   /** Events were not noted until this time, as the state came from an earlier release. */
@@ -31,14 +31,14 @@ final class Lull {
 
   private long cutNs = Long.MIN_VALUE;
 
-  Lull(Cases cases, BindingMap busy) {
+  QuietKeys(Cases cases, BindingMap busy) {
     this.cases = cases;
     this.busy = busy;
   }
 
-  /** The end of the first lull that there can have been, or {@link Timer#NEVER}. */
+  /** The end of the first quiet time that there can have been, or {@link Timer#NEVER}. */
   private long firstEndNs() {
-    return cases.shape().lullNs == Timer.NEVER
+    return cases.shape().quietNs == Timer.NEVER
             || cases.presumption.isExact()
             || cases.presumption.lastHiddenNs() < unnotedUntilNs
         ? Timer.NEVER
@@ -46,7 +46,7 @@ final class Lull {
   }
 
   private long endNs(long fromNs) {
-    return Value.later(Value.later(fromNs, cases.shape().lullNs), 2L * Protocol.MAX_ERROR_NS);
+    return Value.later(Value.later(fromNs, cases.shape().quietNs), 2L * Protocol.MAX_ERROR_NS);
   }
 
   /** Adds the events that may have to be noted. */
@@ -93,14 +93,14 @@ final class Lull {
   /** Takes one that was dropped or late, whose case may have handed its doubt on. */
   void refused(Occasion.Event event) {
     RuleShape shape = cases.shape();
-    if (shape.lullNs != Timer.NEVER
+    if (shape.quietNs != Timer.NEVER
         && !cases.presumption.isExact()
         && shape.isWriter(event.route().trigger())) {
       put(event.binding(), Timer.NEVER);
     }
   }
 
-  /** Whether a whole binding has had a lull by a time. */
+  /** Whether a whole binding has had a quiet time by a time. */
   boolean hasHad(Binding binding, long timeNs) {
     return timeNs > firstEndNs()
         && binding.mask() == cases.shape().version.fullMask()
