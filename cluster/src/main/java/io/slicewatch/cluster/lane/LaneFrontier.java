@@ -70,6 +70,13 @@ public record LaneFrontier(long commonNs, Map<String, Long> lagging, int change,
 
   /** The latest frontier of any of these types. */
   public long ofAny(List<String> eventTypes) {
-    return eventTypes.stream().mapToLong(this::ofType).max().orElse(commonNs);
+    if (lagging.isEmpty() || eventTypes.isEmpty()) {
+      return commonNs;
+    }
+    long latestNs = Long.MIN_VALUE;
+    for (String type : eventTypes) {
+      latestNs = Math.max(latestNs, ofType(type));
+    }
+    return latestNs;
   }
 }

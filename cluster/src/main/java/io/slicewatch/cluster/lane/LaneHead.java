@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.engine.ByteReader;
+import io.slicewatch.cluster.runtime.CompactForm;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import io.slicewatch.wire.EventSchema;
@@ -12,9 +14,12 @@ import org.jspecify.annotations.Nullable;
  * by index.
  *
  * @param postedNs null in version 1
+ * @param sources empty if they are in {@code compactSources}
  * @param voters null before version 3, as are the two after it
  * @param lastTimes null before version 4, as are those after it
  * @param leases null before version 5, as are those after it
+ * @param compactSources a {@link SourceList} in its {@link CompactForm}. A failover waits for heads
+ *     to be read, and thousands of sources are read several times faster without names
  */
 record LaneHead(
     int version,
@@ -41,7 +46,17 @@ record LaneHead(
     Note.@Nullable PostGap postGap,
     @JsonInclude(Include.NON_EMPTY) @Nullable List<byte[]> gapsAhead,
     @Nullable List<Note.SenderDelay> senderDelays,
-    @JsonInclude(Include.NON_EMPTY) @Nullable List<Note.RefusedLines> recentRefusals) {
+    @JsonInclude(Include.NON_EMPTY) @Nullable List<Note.RefusedLines> recentRefusals,
+    byte @Nullable [] compactSources) {
+  /** The order of the components of {@link StoredSource}, and of its enums, is stored. */
+  record SourceList(List<StoredSource> sources) {}
+
+  List<StoredSource> allSources() {
+    return compactSources == null
+        ? sources
+        : CompactForm.decode(new ByteReader(compactSources, 0, compactSources.length), SourceList.class).sources();
+  }
+
   /** Where a closed gap is in time. */
   record Placed(long gapId, long atNs) {}
 

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.cluster.runtime.CompactForm;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.runtime.Codec;
 import io.slicewatch.engine.gaps.GapNotice;
@@ -91,11 +92,11 @@ final class LaneState implements RecordSink {
   }
 
   byte[] toHead() {
-    return Codec.pack(head());
+    return Codec.pack(head(true));
   }
 
   LaneState copy() {
-    return of(head());
+    return of(head(false));
   }
 
   void apply(long entryOffset, byte[] entry) {
@@ -490,7 +491,7 @@ final class LaneState implements RecordSink {
     return new Identity(info.name(), info.incarnation(), visit);
   }
 
-  private LaneHead head() {
+  private LaneHead head(boolean isCompact) {
     Map<DeclaredTypes, Integer> indexes = new HashMap<>();
     declarations.values().forEach(each -> indexes.put(each, indexes.size()));
     List<LaneHead.StoredSource> stored = new ArrayList<>();
@@ -506,7 +507,7 @@ final class LaneState implements RecordSink {
         firstUseNs,
         postedNs,
         List.copyOf(declarations.keySet()),
-        stored,
+        isCompact ? List.of() : stored,
         voters,
         unsettled,
         receipts.stored(),
@@ -522,7 +523,8 @@ final class LaneState implements RecordSink {
         postGap,
         gapsAhead.stored(),
         List.copyOf(senderDelays.values()),
-        recentRefusals.stored());
+        recentRefusals.stored(),
+        isCompact ? CompactForm.encode(new LaneHead.SourceList(stored)) : null);
   }
 
   private static LaneState of(LaneHead head) {
@@ -558,7 +560,7 @@ final class LaneState implements RecordSink {
     if (head.lastTimes() != null) {
       state.lastTimes.restore(head.lastTimes());
     }
-    for (LaneHead.StoredSource s : head.sources()) {
+    for (LaneHead.StoredSource s : head.allSources()) {
       List<EventSchema> schemas = head.declarations().get(s.declarations());
       List<EventSchema> logged = Objects.requireNonNullElse(s.logged(), schemas);
       Source source =

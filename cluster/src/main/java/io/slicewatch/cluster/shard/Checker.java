@@ -214,7 +214,7 @@ final class Checker {
       }
     }
     scouting.endIfOvertaken(parts);
-    hasWorkLeft |= !full && scouting.turn(parts, intake.inbox(), frontiers);
+    hasWorkLeft |= !full && scouting.turn(parts, intake.inbox(), frontiers, lagNs > STEP_NS);
     hasWorkLeft |= !full && stormTurns.resume(startNs);
   }
 

@@ -16,6 +16,11 @@ final class ScoutDuty {
   /** What a twin said counts for this long. */
   private static final long HEEDED_NS = TimeUnit.SECONDS.toNanos(1);
 
+  /** With less than this to work off, the engine catches up about as soon as a scout would. */
+  private static final long LONG_STALL_NS = TimeUnit.SECONDS.toNanos(5);
+
+  private boolean isStallLong;
+  private long reconnectsUntilNs = Long.MIN_VALUE;
   private long standsInUntilNs = Long.MIN_VALUE;
   private long twinScoutsUntilNs = Long.MIN_VALUE;
   private long twinGainsUntilNs = Long.MIN_VALUE;
@@ -37,6 +42,24 @@ final class ScoutDuty {
       heardNs = nowNs;
       heardCutNs = twin.cutNs();
     }
+  }
+
+  /** A lane has a new primary, so all its sources are overdue until they have found that. */
+  void laneMoved(long nowNs) {
+    reconnectsUntilNs = nowNs + LONG_STALL_NS;
+  }
+
+  /**
+   * Whether scouting is worth its CPU, which is several times the engine's. In a short stall it
+   * gets only what nothing else needs.
+   *
+   * @param overdueNs how far the latest source is behind the others
+   * @param isOut whether the scout is at work already
+   * @param isBusy whether this copy, or one that alerts wait for, has input to work off
+   */
+  boolean isAffordable(long overdueNs, boolean isOut, boolean isBusy, long nowNs) {
+    isStallLong = overdueNs > LONG_STALL_NS || (isStallLong && isOut);
+    return isStallLong || (!isBusy && nowNs >= reconnectsUntilNs);
   }
 
   boolean maySetOut(boolean isChosen, long nowNs) {

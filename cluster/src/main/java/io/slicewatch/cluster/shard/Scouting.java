@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.shard;
 
+import io.slicewatch.cluster.map.LogChain;
+import java.util.List;
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.shard.ShardMessage.Progress;
@@ -30,6 +32,7 @@ final class Scouting {
 
   private final ShardSite site;
   private final ScoutDuty duty = new ScoutDuty();
+  private List<Address> primaries = List.of();
   private @Nullable Scout scout;
   private @Nullable Inbox inbox;
   private boolean isChosen;
@@ -45,6 +48,11 @@ final class Scouting {
   }
 
   void mapChanged() {
+    List<Address> before = primaries;
+    primaries = site.map().lanes().stream().map(LogChain::primary).toList();
+    if (before.size() == primaries.size() && !before.equals(primaries)) {
+      duty.laneMoved(site.context.monotonicNs());
+    }
     Stream<ShardCopy> me = site.map().shards().stream().filter(c -> c.id() == site.copy.id());
     isChosen =
         Stream.concat(me, site.twins().stream())
@@ -63,12 +71,19 @@ final class Scouting {
     }
   }
 
-  /** Looks a little further ahead of the stalled rules, and tells whether there is more to do. */
-  boolean turn(Parts parts, Inbox current, Frontiers frontiers) {
+  /**
+   * Looks a little further ahead of the stalled rules, and tells whether there is more to do.
+   *
+   * @param isBehind whether the engine has a backlog that it could be working on
+   */
+  boolean turn(Parts parts, Inbox current, Frontiers frontiers, boolean isBehind) {
     long nowNs = site.context.monotonicNs();
     boolean isWorthIt = frontiers.commonNs() > site.services.clock().nowNs() - MAX_INPUT_AGE_NS;
+    long leastNs = frontiers.overdue().values().stream().reduce(frontiers.commonNs(), Math::min);
+    boolean isBusy = isBehind || site.services.cpuPriority().isClaimed(nowNs);
     boolean mayScout =
-        isWorthIt
+        duty.isAffordable(frontiers.commonNs() - leastNs, isOut(), isBusy, nowNs)
+            && isWorthIt
             && site.crashes.mayScout()
             && parts.isWhole()
             && (isOut()

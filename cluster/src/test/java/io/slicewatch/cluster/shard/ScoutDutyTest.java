@@ -32,6 +32,19 @@ class ScoutDutyTest {
   }
 
   @Test
+  void aShortStallIsScoutedOnlyWithSpareCpuAndALongOneToItsEnd() {
+    assertThat(duty.isAffordable(SECOND, false, false, 0)).isTrue();
+    assertThat(duty.isAffordable(SECOND, true, true, 0)).as("busy").isFalse();
+
+    duty.laneMoved(0);
+    assertThat(duty.isAffordable(2 * SECOND, false, false, SECOND)).as("failover").isFalse();
+    assertThat(duty.isAffordable(6 * SECOND, false, true, SECOND)).as("long").isTrue();
+    assertThat(duty.isAffordable(0, true, true, 2 * SECOND)).as("its source is back").isTrue();
+    assertThat(duty.isAffordable(SECOND, false, true, 9 * SECOND)).as("the next").isFalse();
+    assertThat(duty.isAffordable(SECOND, false, false, 9 * SECOND)).isTrue();
+  }
+
+  @Test
   void theOtherTwinScoutsWhileTheChosenOneIsBehindAndNotScouting() {
     assertThat(duty.maySetOut(false, 0)).isFalse();
     duty.hear(follower(SECOND, true), 30 * SECOND, 0);

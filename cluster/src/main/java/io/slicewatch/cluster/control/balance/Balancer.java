@@ -169,7 +169,8 @@ public final class Balancer {
         takers = takers();
       }
     }
-    for (int i = 1; i < ranges.size() && steps < mostSteps && count > leastRanges; i++) {
+    int kept = Sizing.rangesToKeep(plan.map());
+    for (int i = 1; i < ranges.size() && steps < mostSteps && count > kept; i++) {
       steps += merge(ranges.get(i - 1), ranges.get(i)) ? 1 : 0;
     }
   }
@@ -223,6 +224,7 @@ public final class Balancer {
     boolean possible =
         gain > 0
             && plan.canLeave(range, copy)
+            && (!budget.lacksCopies() || budget.isBacklogged(giver))
             && plan.canPair(taker.id(), twin.node())
             && !cuts.isHot(load(range), URGENT_SIZE)
             && budget.canGive(List.of(giver, plan.member(twin.node())))
@@ -303,6 +305,7 @@ public final class Balancer {
   private boolean canReplace(Range range) {
     List<Member> hosts = plan.hostsOf(range);
     return plan.isFree(range)
+        && !budget.lacksCopies()
         && budget.canRunAgain(plan.weightOf(range))
         && budget.canGive(hosts)
         && hosts.stream().allMatch(budget::canLoad);

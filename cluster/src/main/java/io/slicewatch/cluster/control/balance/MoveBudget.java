@@ -38,6 +38,7 @@ final class MoveBudget {
   private final Set<Integer> backlogged = new HashSet<>();
   private final double share;
   private final boolean hasIdleCores;
+  private final boolean lacksCopies;
   private double spareBytes;
   private double spareCores;
   private double rangesLeft;
@@ -45,6 +46,7 @@ final class MoveBudget {
   MoveBudget(ClusterMap map, Loads loads, Cost cost, List<Member> nodes) {
     this.loads = loads;
     this.cost = cost;
+    this.lacksCopies = map.shards().stream().anyMatch(copy -> !map.isUp(copy.node()));
     this.rangesLeft = Math.max(LEAST_RANGES_AT_ONCE, nodes.size() / 4);
     Map<Integer, Double> beyondThreads = new HashMap<>();
     for (ShardCopy copy : map.shards()) {
@@ -122,10 +124,19 @@ final class MoveBudget {
         <= Math.clamp(node.cores() / 2, 1, 4);
   }
 
+  /** Whether copies are on a node that is down. What is spare is then needed to rebuild them. */
+  boolean lacksCopies() {
+    return lacksCopies;
+  }
+
+  boolean isBacklogged(Member node) {
+    return backlogged.contains(node.id());
+  }
+
   /** Whether a node would keep up with this much more. One with lag to work off does that first. */
   boolean fits(Member node, Weight weight) {
     Weight load = cost.on(node);
-    return !backlogged.contains(node.id())
+    return !isBacklogged(node)
         && (load.isNoWork() || load.cores() + weight.cores() <= ceiling(node));
   }
 

@@ -91,7 +91,15 @@ public final class Sizing {
 
   /** A copy for each core. More would cost more wake-ups, and load brings them soon enough. */
   static int leastRanges(ClusterMap map) {
-    List<Member> nodes = working(map);
+    return rangesFor(map, working(map));
+  }
+
+  /** Nodes that are down count, or each loss would cost a merge and each return a split. */
+  static int rangesToKeep(ClusterMap map) {
+    return rangesFor(map, map.members().stream().filter(node -> !node.draining()).toList());
+  }
+
+  private static int rangesFor(ClusterMap map, List<Member> nodes) {
     int copies = nodes.stream().mapToInt(n -> Math.min(n.cores(), MOST_FIRST_COPIES_A_NODE)).sum();
     int ranges = Math.max(Math.ceilDiv(copies, 2), Math.min(nodes.size(), SMALL_CLUSTER));
     int forEveryNode = Math.ceilDiv(nodes.size() - MOST_FIRST_LANES, 2);

@@ -52,6 +52,26 @@ class FailoverReadinessTest {
   }
 
   @Test
+  void aLostNodeCostsTheRebuildOfItsCopiesAndNoMergeOrSplit() {
+    Model model = new Model(1, 4, 4, 3);
+    model.spread(PositionRange.ALL, 0.3, 1e6);
+    model.run(60);
+    model.waitsForNodesThatAreDown = true;
+    model.setState(3, false, false);
+    assertThat(model.decisionsIn(15)).noneMatch(step -> step.contains("shard"));
+
+    model.waitsForNodesThatAreDown = false;
+    assertThat(model.decisionsIn(120))
+        .noneMatch(step -> step.startsWith("merge"))
+        .filteredOn(step -> step.startsWith("rebuild"))
+        .hasSize(3);
+
+    model.setState(3, true, false);
+    assertThat(model.decisionsIn(120)).noneMatch(step -> step.startsWith("split"));
+    assertThat(model.copiesOn(3)).isNotEmpty();
+  }
+
+  @Test
   void aTwinThatStaysBehindIsMovedAndItsNodeIsNotGivenTheWorkBack() {
     Model model = new Model(1, 6, 6, 4);
     model.spread(PositionRange.ALL, 4, 2e6);
