@@ -21,7 +21,7 @@ import tools.jackson.dataformat.cbor.CBORWriteFeature;
  * Whoever frames or stores the bytes adds the version and the checksum.
  */
 public final class Codec {
-  private static final int MOST_PLAIN_BYTES = 16 << 20;
+  private static final int MOST_PLAIN_BYTES = 4 << 20;
 
   /** How gzip starts, and no record in CBOR does. */
   private static final byte GZIP = 0x1f;
