@@ -1,9 +1,9 @@
 package io.slicewatch.cluster.lane;
 
-import io.slicewatch.engine.ByteReader;
-import io.slicewatch.cluster.runtime.CompactForm;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
+import io.slicewatch.cluster.runtime.CompactForm;
+import io.slicewatch.engine.ByteReader;
 import io.slicewatch.wire.EventSchema;
 import java.util.List;
 import java.util.Map;
@@ -54,7 +54,9 @@ record LaneHead(
   List<StoredSource> allSources() {
     return compactSources == null
         ? sources
-        : CompactForm.decode(new ByteReader(compactSources, 0, compactSources.length), SourceList.class).sources();
+        : CompactForm.decode(
+                new ByteReader(compactSources, 0, compactSources.length), SourceList.class)
+            .sources();
   }
 
   /** Where a closed gap is in time. */

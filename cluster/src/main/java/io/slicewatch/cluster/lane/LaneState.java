@@ -1,8 +1,8 @@
 package io.slicewatch.cluster.lane;
 
-import io.slicewatch.cluster.runtime.CompactForm;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.runtime.Codec;
+import io.slicewatch.cluster.runtime.CompactForm;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.order.SourceNames;
 import io.slicewatch.wire.EventSchema;

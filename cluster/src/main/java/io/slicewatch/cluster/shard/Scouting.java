@@ -1,7 +1,6 @@
 package io.slicewatch.cluster.shard;
 
 import io.slicewatch.cluster.map.LogChain;
-import java.util.List;
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.shard.ShardMessage.Progress;
@@ -12,6 +11,7 @@ import io.slicewatch.engine.order.Inbox;
 import io.slicewatch.engine.scout.Scout;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

@@ -11,8 +11,9 @@ import java.util.Map;
  * Keeps a failover from giving one node more sources than it can hold.
  *
  * <p>A lane's backup inherits its sources, so the lanes of one node should have their backups on
- * different nodes. Moving a backup costs its sources their standbys. A node that is overfull all the same refuses
- * sources, for which every rule then waits, so it hands a lane to its backup at once.
+ * different nodes. Moving a backup costs its sources their standbys. A node that is overfull all
+ * the same refuses sources, for which every rule then waits, so it hands a lane to its backup at
+ * once.
  */
 public final class BackupSpreader {
   /** A node is overfull a little before it turns sources away. */
@@ -47,7 +48,8 @@ public final class BackupSpreader {
     List<LogChain> movable =
         backupSpreader.lanes.stream().filter(backupSpreader::isMovable).toList();
     if (!backupSpreader.relieveOverfull(movable)
-        && plan.loads.allowance() != Loads.Allowance.NONE && !plan.budget.lacksCopies()) {
+        && plan.loads.allowance() != Loads.Allowance.NONE
+        && !plan.budget.lacksCopies()) {
       backupSpreader.spreadBackups(movable);
     }
   }
