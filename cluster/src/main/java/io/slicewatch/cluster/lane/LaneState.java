@@ -4,6 +4,7 @@ import io.slicewatch.cluster.entries.RefusedEvent;
 import io.slicewatch.cluster.entries.LaneSource;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.runtime.Codec;
+import io.slicewatch.cluster.runtime.CompactForm;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.order.SourceNames;
 import io.slicewatch.wire.EventSchema;
@@ -93,11 +94,11 @@ final class LaneState implements RecordSink {
   }
 
   byte[] toHead() {
-    return Codec.pack(head());
+    return Codec.pack(head(true));
   }
 
   LaneState copy() {
-    return of(head());
+    return of(head(false));
   }
 
   void apply(long entryOffset, byte[] entry) {
@@ -492,7 +493,7 @@ final class LaneState implements RecordSink {
     return new Identity(info.name(), info.incarnation(), visit);
   }
 
-  private LaneHead head() {
+  private LaneHead head(boolean isCompact) {
     Map<DeclaredTypes, Integer> indexes = new HashMap<>();
     declarations.values().forEach(each -> indexes.put(each, indexes.size()));
     List<LaneHead.StoredSource> stored = new ArrayList<>();
@@ -508,7 +509,7 @@ final class LaneState implements RecordSink {
         firstUseNs,
         postedNs,
         List.copyOf(declarations.keySet()),
-        stored,
+        isCompact ? List.of() : stored,
         voters,
         unsettled,
         receipts.stored(),
@@ -524,7 +525,8 @@ final class LaneState implements RecordSink {
         postGap,
         gapsAhead.stored(),
         List.copyOf(senderDelays.values()),
-        recentRefusals.stored());
+        recentRefusals.stored(),
+        isCompact ? CompactForm.encode(new LaneHead.SourceList(stored)) : null);
   }
 
   private static LaneState of(LaneHead head) {
@@ -560,7 +562,7 @@ final class LaneState implements RecordSink {
     if (head.lastTimes() != null) {
       state.lastTimes.restore(head.lastTimes());
     }
-    for (LaneHead.StoredSource s : head.sources()) {
+    for (LaneHead.StoredSource s : head.allSources()) {
       List<EventSchema> schemas = head.declarations().get(s.declarations());
       List<EventSchema> logged = Objects.requireNonNullElse(s.logged(), schemas);
       Source source =
