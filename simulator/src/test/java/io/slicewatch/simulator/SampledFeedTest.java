@@ -2,7 +2,7 @@ package io.slicewatch.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.cluster.lane.LaneFrontier;
+import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.lane.LaneStatus;
 import io.slicewatch.cluster.lane.Post;

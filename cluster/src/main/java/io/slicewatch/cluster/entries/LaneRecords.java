@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.entries;
 
-import io.slicewatch.cluster.lane.LaneFrontier;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.wire.EventCursor;
 

@@ -1,7 +1,7 @@
 package io.slicewatch.cluster.feed;
 
 import io.slicewatch.cluster.feed.Mismatches.Counter;
-import io.slicewatch.cluster.lane.LaneFrontier;
+import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.entries.LaneRecords;
 import io.slicewatch.cluster.entries.LaneSource;
 import io.slicewatch.cluster.entries.RefusedEvent;

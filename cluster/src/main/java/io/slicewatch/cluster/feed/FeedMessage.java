@@ -1,6 +1,6 @@
 package io.slicewatch.cluster.feed;
 
-import io.slicewatch.cluster.lane.LaneFrontier;
+import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.map.Loss;
 import io.slicewatch.cluster.runtime.Message;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.slicewatch.cluster.kept;
 
 import io.slicewatch.cluster.feed.RangeRouter;
-import io.slicewatch.cluster.lane.LaneFrontier;
+import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.entries.LaneRecords;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Sources;

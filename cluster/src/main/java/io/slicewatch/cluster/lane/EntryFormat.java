@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.entries.RefusedEvent;
 import io.slicewatch.cluster.runtime.Codec;
 import io.slicewatch.cluster.runtime.CompactForm;

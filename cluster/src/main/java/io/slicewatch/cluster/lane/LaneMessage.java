@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.engine.gaps.Gap;
 import java.util.List;
@@ -34,7 +35,7 @@ public interface LaneMessage extends Message {
       String host = source.info.host();
       return names.contains(source.info.name())
           || (goneHosts.contains(host) && source.countsBack())
-          || (liveHosts != null && !host.equals(Posts.HOST) && !liveHosts.contains(host));
+          || (liveHosts != null && !host.equals(PostIntake.HOST) && !liveHosts.contains(host));
     }
   }
 

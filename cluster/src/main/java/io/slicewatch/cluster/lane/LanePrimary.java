@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.cluster.feed.Feed;
 import io.slicewatch.cluster.feed.FeedMessage;
@@ -72,7 +73,7 @@ final class LanePrimary implements ClientListener {
   private final PostWatermark postWatermark;
   private final RefusedPosts refusedPosts;
   private final PostedSources postedSources;
-  private final Posts posts;
+  private final PostIntake posts;
   private final OvertakingCheck overtaking;
   private final Admission admission;
   private final Misfits misfits;
@@ -146,7 +147,7 @@ final class LanePrimary implements ClientListener {
     misfits = new Misfits(services.programs(), map);
     postedSources = new PostedSources(draft, watch, registry, gaps, bridges);
     posts =
-        new Posts(
+        new PostIntake(
             draft,
             clock,
             postedSources,

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.entries.LaneRecords;
 import io.slicewatch.cluster.entries.LaneEntries;
 import io.slicewatch.engine.gaps.Gap;

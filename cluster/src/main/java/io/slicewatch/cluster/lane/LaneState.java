@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.entries.RefusedEvent;
 import io.slicewatch.cluster.entries.LaneSource;
 import io.slicewatch.cluster.map.Member;
@@ -119,7 +120,7 @@ final class LaneState implements RecordSink {
       if (source.ref() < 0 || !source.ended()) {
         continue;
       }
-      if (source.phase == Note.Phase.RETIRED && !source.info.host().equals(Posts.HOST)) {
+      if (source.phase == Note.Phase.RETIRED && !source.info.host().equals(PostIntake.HOST)) {
         retired.add(source);
       } else if (source.phaseOffset < trimOffset) {
         refs.add(source.ref());
@@ -385,7 +386,7 @@ final class LaneState implements RecordSink {
       case Note.Types types -> passingTypes = new DeclaredTypes(types.schemas());
       case Note.Passing next -> {
         SourceInfo info =
-            new SourceInfo(next.name(), next.incarnation(), Posts.HOST, 0, true, List.of());
+            new SourceInfo(next.name(), next.incarnation(), PostIntake.HOST, 0, true, List.of());
         passing = new Source(LaneSource.PASSING, info, 0, passingTypes);
         passing.nextSequence = next.nextSequence();
       }

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.wire.SourceInfo;
 import java.util.ArrayList;
@@ -163,7 +164,7 @@ public record LaneStatus(
 
   /** Only an agent's logs are posted with a host, and their positions count bytes. */
   private static long recordsOf(Source source) {
-    boolean isAgents = source.ref() < 0 && !source.info.host().equals(Posts.HOST);
+    boolean isAgents = source.ref() < 0 && !source.info.host().equals(PostIntake.HOST);
     return isAgents ? source.taken + source.refused : source.nextSequence;
   }
 

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.cluster.entries.LaneFrontier;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;

@@ -3,6 +3,7 @@ package io.slicewatch.cluster.lane;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
+import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.wire.Protocol;
@@ -181,7 +182,7 @@ final class PostTrouble {
     all.stream()
         .collect(groupingBy(type -> continues ? 0 : types.delayNs(type), TreeMap::new, toList()))
         .forEach((delayNs, alike) ->
-            gaps.stretch(Posts.HOST, alike, startNs - delayNs, endNs, Gap.Reason.DELAYED));
+            gaps.stretch(PostIntake.HOST, alike, startNs - delayNs, endNs, Gap.Reason.DELAYED));
     if (untilNs >= logged.untilNs()) {
       draft.note(new Note.PostGap(all, continues ? logged.fromNs() : fromNs, untilNs));
     }

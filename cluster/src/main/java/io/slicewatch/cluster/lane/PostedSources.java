@@ -64,7 +64,7 @@ final class PostedSources {
               + Receipts.KEPT_FOR.toMinutes()
               + " minutes");
     }
-    return part.ownTimes() != null && registry.objectionTo(hello(part, Posts.HOST, nowNs)) != null
+    return part.ownTimes() != null && registry.objectionTo(hello(part, PostIntake.HOST, nowNs)) != null
         ? new Post.Busy("the lane has as many sources or event types as it can hold")
         : null;
   }
@@ -106,7 +106,7 @@ final class PostedSources {
     Source source = registry.open(hello, draft.state().nextPostedRef(), nowNs);
     gather(source, post);
     String host = hello.source().host();
-    if (!host.equals(Posts.HOST) && !host.equals(source.info.host())) {
+    if (!host.equals(PostIntake.HOST) && !host.equals(source.info.host())) {
       draft.note(new Note.Rehosted(source.ref(), host));
     }
     if (isNew && hello.earliestNs() <= 1) {
@@ -270,12 +270,12 @@ final class PostedSources {
   private static String hostOf(Post post) {
     String host = post.relay() == null ? null : post.relay().host();
     return host == null || host.isEmpty() || host.getBytes(UTF_8).length > Protocol.MAX_NAME_BYTES
-        ? Posts.HOST
+        ? PostIntake.HOST
         : host;
   }
 
   static SourceInfo info(Post.Part part) {
-    return info(part, Posts.HOST);
+    return info(part, PostIntake.HOST);
   }
 
   /** A node's numbers run through all its posts, whatever their sources. */

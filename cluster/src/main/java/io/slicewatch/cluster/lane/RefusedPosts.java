@@ -2,6 +2,7 @@ package io.slicewatch.cluster.lane;
 
 import static java.util.Objects.requireNonNull;
 
+import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.entries.RefusedEvent;
 import io.slicewatch.cluster.entries.LaneSource;
 import io.slicewatch.cluster.lane.RefusedPost.Event;
@@ -66,7 +67,7 @@ final class RefusedPosts {
         .unsettled()
         .fromNsByType()
         .forEach((type, fromNs) ->
-            stretch(gapOf(0, Posts.HOST, List.of(type), fromNs), nowNs + Protocol.MAX_AHEAD_NS));
+            stretch(gapOf(0, PostIntake.HOST, List.of(type), fromNs), nowNs + Protocol.MAX_AHEAD_NS));
     noteUnsettled();
   }
 
@@ -225,7 +226,7 @@ final class RefusedPosts {
   }
 
   private void log(RefusedPost post) {
-    String source = post.first.source().isEmpty() ? Posts.HOST : post.first.source();
+    String source = post.first.source().isEmpty() ? PostIntake.HOST : post.first.source();
     long count = post.events.values().stream().mapToLong(Span::count).sum();
     if (count > Stretch.MOST_KEYED_DROPS) {
       post.types().forEach(type -> intake.noteUse(type, post.fromNs));

@@ -79,7 +79,7 @@ final class Relays {
         // The log has a position now, so no other relay would say what it starts with.
         relay.losses().forEach(loss -> record(loss, source, 0, nowNs));
       }
-      return Posts.backpressure();
+      return PostIntake.backpressure();
     }
 
     long promisedNs = known == null ? 0 : known.promiseNs;

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.engine.gaps.Gap;

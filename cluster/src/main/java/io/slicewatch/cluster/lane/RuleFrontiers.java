@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.services.Programs;

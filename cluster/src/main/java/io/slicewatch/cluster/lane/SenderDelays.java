@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.cluster.map.PastTypes;
 import io.slicewatch.rules.ast.EventDeclaration;
@@ -61,7 +62,7 @@ final class SenderDelays {
 
   private boolean hasRoomFor(String type) {
     Map<String, Long> postedNs = draft.state().postedNs();
-    return postedNs.size() < Posts.MAX_AWAITED_NAMES
+    return postedNs.size() < PostIntake.MAX_AWAITED_NAMES
         || postedNs.containsKey(type)
         || rules.get().events().containsKey(type);
   }

@@ -209,7 +209,7 @@ final class Source {
 
   /** Whether its times come from its host's monotonic clock, through an emitter or an agent. */
   boolean countsBack() {
-    return ref < 0 ? !info.host().equals(Posts.HOST) : !info.ownTimes();
+    return ref < 0 ? !info.host().equals(PostIntake.HOST) : !info.ownTimes();
   }
 
   boolean ended() {

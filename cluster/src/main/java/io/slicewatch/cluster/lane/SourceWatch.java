@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.cluster.services.Reconnections;

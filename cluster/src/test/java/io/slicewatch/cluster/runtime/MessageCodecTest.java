@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.slicewatch.cluster.feed.FeedMessage;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.cluster.feed.FeedMessage.Share;
-import io.slicewatch.cluster.lane.LaneFrontier;
+import io.slicewatch.cluster.entries.LaneFrontier;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;

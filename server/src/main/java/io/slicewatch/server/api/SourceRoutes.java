@@ -1,6 +1,6 @@
 package io.slicewatch.server.api;
 
-import io.slicewatch.cluster.lane.LaneFrontier;
+import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.lane.LaneStatus;
 import io.slicewatch.engine.gaps.Gap;

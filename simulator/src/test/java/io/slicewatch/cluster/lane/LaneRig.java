@@ -2,6 +2,7 @@ package io.slicewatch.cluster.lane;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.entries.RefusedEvent;
 import io.slicewatch.cluster.entries.LaneRecords;
 import io.slicewatch.cluster.entries.LaneSource;

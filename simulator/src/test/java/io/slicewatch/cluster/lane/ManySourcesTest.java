@@ -179,7 +179,7 @@ class ManySourcesTest {
   }
 
   private static void retire(LaneState state, int ref, String name) {
-    byte[] info = new SourceInfo(name, ref, Posts.HOST, 0, true, List.of()).encode();
+    byte[] info = new SourceInfo(name, ref, PostIntake.HOST, 0, true, List.of()).encode();
     state.note(new Note.Opened(ref, info, 0, 0, 0, 0));
     state.note(new Note.Standing(ref, Note.Phase.RETIRED, 0, 0));
   }

@@ -103,7 +103,7 @@ class RetriesTest {
   @Test
   void eventsFromBeforeAnOldSourcesFirstNumberAreRefusedEvenFromItsReceipt() {
     LaneState old = LaneState.fromHead(rig.head());
-    byte[] info = new SourceInfo("shop", 1, Posts.HOST, 0, true, List.of()).encode();
+    byte[] info = new SourceInfo("shop", 1, PostIntake.HOST, 0, true, List.of()).encode();
     old.note(new Note.Opened(0, info, 0, 1, 2, 0));
     old.note(new Note.Standing(0, Note.Phase.RETIRED, 0, 0));
     rig.fallBackTo(old.toHead());

@@ -121,7 +121,7 @@ public enum PlantedBug {
     }
   },
 
-  APPLIES_A_RETRY_TWICE(new Place("cluster.lane.Posts", "take", "Post"), POSTS, KILL) {
+  APPLIES_A_RETRY_TWICE(new Place("cluster.lane.PostIntake", "take", "Post"), POSTS, KILL) {
     @Override
     Object spoiled(Object sent) {
       Post post = (Post) sent;

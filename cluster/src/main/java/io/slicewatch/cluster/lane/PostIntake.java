@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * <p>One of the {@link PostedSources} has the numbers of a whole post, however many sources its
  * events name. It is that of the first part.
  */
-final class Posts {
+final class PostIntake {
   /** Stands for the host of a source whose host is not known. */
   static final String HOST = "http";
 
@@ -44,7 +44,7 @@ final class Posts {
   private final RefusedPosts refusedPosts;
   private final Relays relays;
 
-  Posts(
+  PostIntake(
       EntryDraft draft,
       ClusterClock clock,
       PostedSources sources,

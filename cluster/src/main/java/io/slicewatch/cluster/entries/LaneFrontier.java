@@ -1,4 +1,4 @@
-package io.slicewatch.cluster.lane;
+package io.slicewatch.cluster.entries;
 
 import io.slicewatch.engine.gaps.Rehearsal;
 import java.util.Collection;
@@ -10,7 +10,7 @@ import java.util.TreeMap;
  * How far a lane's log is complete: no later entry holds an event, or a notice about a type, whose
  * place in time is at or before that type's frontier. No type's frontier ever goes back. The events
  * of sources that the lane was waiting for are later even at the early end of their error bounds.
- * The one exception is a late drop that {@link RuleFrontiers} places.
+ * The one exception is a late drop that {@code RuleFrontiers} places.
  *
  * @param commonNs the frontier of most types; all but the overdue sources have promised this much
  * @param lagging the types that an overdue source holds back, with their earlier frontiers, and
