@@ -25,7 +25,7 @@ public record LaneFrontier(long commonNs, Map<String, Long> lagging, int change,
   }
 
   /** Keeps types from passing their limits, though none goes back from where it was before. */
-  LaneFrontier holding(Map<String, Long> limitNsByType, LaneFrontier before) {
+  public LaneFrontier holding(Map<String, Long> limitNsByType, LaneFrontier before) {
     if (limitNsByType.isEmpty()) {
       return this;
     }
@@ -40,7 +40,7 @@ public record LaneFrontier(long commonNs, Map<String, Long> lagging, int change,
   }
 
   /** Tells scouts how far back a post of these types may yet prove to have happened. */
-  LaneFrontier withPosted(Collection<String> postedTypes) {
+  public LaneFrontier withPosted(Collection<String> postedTypes) {
     long postedNs = ofAll(postedTypes);
     if (postedNs >= commonNs) {
       return this;

@@ -1,7 +1,6 @@
 package io.slicewatch.cluster.shard;
 
 import io.slicewatch.cluster.services.LinkTrouble;
-import io.slicewatch.cluster.control.ControlMessage;
 import io.slicewatch.cluster.feed.FeedMessage;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.cluster.feed.FeedMessage.Share;

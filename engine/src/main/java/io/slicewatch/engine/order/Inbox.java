@@ -1,6 +1,5 @@
 package io.slicewatch.engine.order;
 
-import io.slicewatch.engine.rows.EngineSink;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Lookahead;
 import io.slicewatch.engine.Sources;
