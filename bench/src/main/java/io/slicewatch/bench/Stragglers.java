@@ -2,9 +2,9 @@ package io.slicewatch.bench;
 
 import static io.slicewatch.bench.Workload.SECOND_NS;
 
-import io.slicewatch.emitter.host.Credentials;
 import io.slicewatch.emitter.EventType;
 import io.slicewatch.emitter.host.ClusterEndpoint;
+import io.slicewatch.emitter.host.Credentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

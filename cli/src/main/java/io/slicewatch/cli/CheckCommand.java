@@ -3,8 +3,8 @@ package io.slicewatch.cli;
 import static io.slicewatch.cli.TraceFileOptions.note;
 
 import io.slicewatch.engine.VerdictJson;
-import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.syntax.Spelling;
 import io.slicewatch.traces.Declarations;
 import io.slicewatch.traces.Ignored;

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.util.NetUtil;
 import io.slicewatch.cluster.control.OperatorReply;
-import io.slicewatch.emitter.host.Credentials;
 import io.slicewatch.emitter.host.ClusterEndpoint;
+import io.slicewatch.emitter.host.Credentials;
 import io.slicewatch.emitter.host.CredentialsFile;
 import io.slicewatch.emitter.host.NodesUser;
 import io.slicewatch.server.EmptyNode;

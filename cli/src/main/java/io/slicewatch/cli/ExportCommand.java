@@ -2,11 +2,11 @@ package io.slicewatch.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.syntax.RuleException;
 import io.slicewatch.rules.syntax.RuleFile;
-import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.syntax.TeamNames;
-import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.traces.ruletest.AlertExport;
 import io.slicewatch.traces.ruletest.ScriptParser;
 import io.slicewatch.traces.ruletest.ScriptRunner;

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.Release;
-import io.slicewatch.emitter.host.Credentials;
 import io.slicewatch.emitter.SpoolAgent;
+import io.slicewatch.emitter.host.Credentials;
 import io.slicewatch.server.Membership;
 import io.slicewatch.server.Node;
 import io.slicewatch.server.NodeSettings;

@@ -1,9 +1,9 @@
 package io.slicewatch.cli;
 
-import io.slicewatch.rules.syntax.RuleException;
-import io.slicewatch.rules.syntax.RuleFile;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.RuleWarnings;
+import io.slicewatch.rules.syntax.RuleException;
+import io.slicewatch.rules.syntax.RuleFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

@@ -1,7 +1,7 @@
 package io.slicewatch.cli;
 
-import io.slicewatch.rules.syntax.RuleException;
 import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.syntax.RuleException;
 import io.slicewatch.traces.ruletest.Coverage;
 import io.slicewatch.traces.ruletest.Script;
 import io.slicewatch.traces.ruletest.ScriptParser;

@@ -5,23 +5,23 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.tngtech.archunit.library.cycle_detection.Edge;
-import com.tngtech.archunit.library.cycle_detection.CycleDetector;
-import java.util.stream.Stream;
-import java.util.List;
-import java.util.HashSet;
-import java.util.ArrayList;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.IOException;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaCodeUnitAccess;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import com.tngtech.archunit.library.cycle_detection.CycleDetector;
+import com.tngtech.archunit.library.cycle_detection.Edge;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Keeps modules and packages in layers, and the engine and the actors deterministic. */
@@ -138,11 +138,17 @@ class ArchitectureTest {
     Set<List<String>> uses = new HashSet<>();
     for (Path file : mainSources()) {
       List<String> named =
-          PACKAGE_NAMED.matcher(Files.readString(file)).results().map(it -> it.group(1)).distinct().toList();
+          PACKAGE_NAMED
+              .matcher(Files.readString(file))
+              .results()
+              .map(it -> it.group(1))
+              .distinct()
+              .toList();
       packages.addAll(named);
       named.stream().skip(1).forEach(imported -> uses.add(List.of(named.getFirst(), imported)));
     }
-    List<Edge<String>> edges = uses.stream().map(use -> Edge.create(use.getFirst(), use.getLast())).toList();
+    List<Edge<String>> edges =
+        uses.stream().map(use -> Edge.create(use.getFirst(), use.getLast())).toList();
 
     assertThat(packages).contains("io.slicewatch.simulator.world", "io.slicewatch.faultcheck.load");
     assertThat(CycleDetector.detectCycles(packages, edges)).isEmpty();
@@ -150,7 +156,10 @@ class ArchitectureTest {
 
   @Test
   void noTwoClassesHaveOneName() throws IOException {
-    assertThat(mainSources()).map(file -> file.getFileName().toString()).isNotEmpty().doesNotHaveDuplicates();
+    assertThat(mainSources())
+        .map(file -> file.getFileName().toString())
+        .isNotEmpty()
+        .doesNotHaveDuplicates();
   }
 
   @Test
@@ -184,9 +193,15 @@ class ArchitectureTest {
   private static List<Path> mainSources() throws IOException {
     List<Path> sources = new ArrayList<>();
     try (Stream<Path> modules = Files.list(Path.of(".."))) {
-      for (Path root : modules.map(module -> module.resolve("src/main/java")).filter(Files::isDirectory).toList()) {
+      for (Path root :
+          modules
+              .map(module -> module.resolve("src/main/java"))
+              .filter(Files::isDirectory)
+              .toList()) {
         try (Stream<Path> files = Files.walk(root)) {
-          files.filter(file -> file.getFileName().toString().matches("\\w+\\.java")).forEach(sources::add);
+          files
+              .filter(file -> file.getFileName().toString().matches("\\w+\\.java"))
+              .forEach(sources::add);
         }
       }
     }

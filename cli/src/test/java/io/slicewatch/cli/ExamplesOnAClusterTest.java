@@ -4,10 +4,10 @@ import static io.slicewatch.cli.Processes.eventually;
 import static io.slicewatch.cli.Processes.slicewatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.RuleSet;
-import io.slicewatch.rules.ast.RuleText;
+import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.ast.RuleText;
 import io.slicewatch.wire.EventSchema.Field;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -9,10 +9,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.microsoft.playwright.Page;
-import io.slicewatch.emitter.host.Credentials;
 import io.slicewatch.emitter.Delivery;
 import io.slicewatch.emitter.Emitter;
 import io.slicewatch.emitter.EventType;
+import io.slicewatch.emitter.host.Credentials;
 import io.slicewatch.server.security.Role;
 import io.slicewatch.wire.Protocol;
 import java.io.DataInputStream;

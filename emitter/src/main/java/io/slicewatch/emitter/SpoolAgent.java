@@ -1,8 +1,8 @@
 package io.slicewatch.emitter;
 
-import io.slicewatch.emitter.host.Credentials;
 import io.slicewatch.emitter.host.Adopter;
 import io.slicewatch.emitter.host.ClusterEndpoint;
+import io.slicewatch.emitter.host.Credentials;
 import io.slicewatch.emitter.host.HostSenders;
 import java.nio.file.Path;
 import java.time.Duration;

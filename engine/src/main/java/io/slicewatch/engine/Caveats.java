@@ -1,6 +1,5 @@
 package io.slicewatch.engine;
 
-import io.slicewatch.engine.EngineCore;
 import io.slicewatch.rules.HandoverSteps;
 import io.slicewatch.rules.program.FirstRelease;
 import io.slicewatch.rules.program.RuleVersion;

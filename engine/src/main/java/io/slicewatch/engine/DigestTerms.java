@@ -1,8 +1,8 @@
 package io.slicewatch.engine;
 
 /**
- * What one instance adds to its rule's digest: a weight, for its keys
- * and variables, times a factor, for its state and deadline.
+ * What one instance adds to its rule's digest: a weight, for its keys and variables, times a
+ * factor, for its state and deadline.
  *
  * <p>The weight is linear in each variable, and the factor in the deadline. So a few sums stand for
  * any number of instances, wherever those are stored.

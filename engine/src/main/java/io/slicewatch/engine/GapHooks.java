@@ -4,8 +4,6 @@ import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -3,7 +3,9 @@ package io.slicewatch.engine;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 
-/** What the reasoning about gaps asks about the other causes of doubt: races, windows and look-ups. */
+/**
+ * What the reasoning about gaps asks about the other causes of doubt: races, windows and look-ups.
+ */
 public interface OtherDoubts {
   /** Returns what is known of a rule's races in the stretch that is being applied. */
   RaceFacts races(int rule);

@@ -2,8 +2,8 @@ package io.slicewatch.engine;
 
 import static io.slicewatch.engine.memory.Slabs.BLOCK_BYTES;
 
-import io.slicewatch.engine.memory.SpillSpace;
 import io.slicewatch.engine.memory.Memory;
+import io.slicewatch.engine.memory.SpillSpace;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

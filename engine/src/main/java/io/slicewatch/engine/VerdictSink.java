@@ -7,8 +7,7 @@ public interface VerdictSink {
 
   /**
    * Whether it holds so much that a rule must stop after its present verdict. The rule is then
-   * interrupted until the next turn, whatever the turn allows,
-   * and even across a change of program.
+   * interrupted until the next turn, whatever the turn allows, and even across a change of program.
    */
   default boolean isOverflowing() {
     return false;

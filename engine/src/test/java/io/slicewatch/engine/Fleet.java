@@ -2,12 +2,12 @@ package io.slicewatch.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.engine.memory.HeapColdStore;
-import io.slicewatch.engine.memory.MemoryBudget;
-import io.slicewatch.engine.lookups.Lookups;
-import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.gaps.LateNews;
 import io.slicewatch.engine.gaps.Withdrawer;
+import io.slicewatch.engine.lookups.Lookups;
+import io.slicewatch.engine.memory.HeapColdStore;
+import io.slicewatch.engine.memory.MemoryBudget;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.rows.RowEngine;
 import io.slicewatch.reference.Finding;
 import io.slicewatch.rules.program.Program;
@@ -136,7 +136,8 @@ public final class Fleet {
   }
 
   private List<Verdict> reviews(List<Verdict> stored) {
-    Withdrawer withdrawer = new Withdrawer(program, PositionRange.ALL, List.copyOf(lateNews), Lookups::couldSpare);
+    Withdrawer withdrawer =
+        new Withdrawer(program, PositionRange.ALL, List.copyOf(lateNews), Lookups::couldSpare);
     return stored.stream()
         .filter(withdrawer::wantsLike)
         .flatMap(verdict -> withdrawer.review(verdict).stream())

@@ -3,14 +3,13 @@ package io.slicewatch.engine;
 import static io.slicewatch.engine.RandomCase.START_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.engine.rows.EngineSink;
-import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.order.Inbox;
 import io.slicewatch.engine.order.Router;
 import io.slicewatch.engine.order.SourceNames;
-import io.slicewatch.engine.order.TraceSink;
+import io.slicewatch.engine.rows.Engine;
+import io.slicewatch.engine.rows.EngineSink;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.Program;

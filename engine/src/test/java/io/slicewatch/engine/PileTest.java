@@ -2,11 +2,11 @@ package io.slicewatch.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.engine.memory.SpillSpace;
-import io.slicewatch.engine.memory.Pages;
-import io.slicewatch.engine.memory.Slabs;
 import io.slicewatch.engine.memory.HeapColdStore;
 import io.slicewatch.engine.memory.MemoryBudget;
+import io.slicewatch.engine.memory.Pages;
+import io.slicewatch.engine.memory.Slabs;
+import io.slicewatch.engine.memory.SpillSpace;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,11 +1,11 @@
 package io.slicewatch.microbench;
 
-import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.order.SourceNames;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.wire.Keys;

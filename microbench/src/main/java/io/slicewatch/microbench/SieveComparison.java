@@ -3,15 +3,14 @@ package io.slicewatch.microbench;
 import static io.slicewatch.microbench.RacingPayments.SECOND;
 import static io.slicewatch.microbench.RacingPayments.TICK_NS;
 
-import io.slicewatch.engine.rows.EngineSink;
-import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.RuleStats;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.order.Inbox;
-import io.slicewatch.engine.order.TraceSink;
+import io.slicewatch.engine.rows.Engine;
+import io.slicewatch.engine.rows.EngineSink;
 import io.slicewatch.engine.sieve.Sieve;
 import io.slicewatch.microbench.PaymentLanes.Flaws;
 import io.slicewatch.microbench.PaymentLanes.Routed;

@@ -1,8 +1,8 @@
 package io.slicewatch.microbench;
 
-import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.Restore;
 import io.slicewatch.engine.Snapshot;
+import io.slicewatch.engine.rows.Engine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

@@ -1,10 +1,10 @@
 package io.slicewatch.reference;
 
-import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.HandoverSteps;
 import io.slicewatch.rules.LingeringStates;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.Deadline;
+import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.State;

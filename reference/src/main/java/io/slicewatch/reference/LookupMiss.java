@@ -3,9 +3,9 @@ package io.slicewatch.reference;
 import static java.util.concurrent.TimeUnit.HOURS;
 
 import io.slicewatch.rules.RuleSet;
-import io.slicewatch.rules.ast.RuleText;
 import io.slicewatch.rules.ast.Lookup;
 import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.ast.RuleText;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

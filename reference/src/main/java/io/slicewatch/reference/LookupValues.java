@@ -1,7 +1,7 @@
 package io.slicewatch.reference;
 
-import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.ast.Lookup;
 import io.slicewatch.rules.ast.Rule;
 import java.util.ArrayList;

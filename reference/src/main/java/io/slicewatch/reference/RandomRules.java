@@ -1,8 +1,8 @@
 package io.slicewatch.reference;
 
-import io.slicewatch.rules.syntax.RuleException;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.syntax.RuleException;
 import io.slicewatch.wire.FieldType;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -7,10 +7,10 @@ import static io.slicewatch.reference.UncertainSlice.TICK_NS;
 
 import io.slicewatch.reference.UncertainSlice.Event;
 import io.slicewatch.reference.UncertainSlice.Gap;
-import io.slicewatch.rules.syntax.RuleException;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.Trigger;
+import io.slicewatch.rules.syntax.RuleException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package io.slicewatch.rules;
 
-import io.slicewatch.rules.ast.RuleText;
 import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.ast.RuleText;
 import io.slicewatch.rules.ast.State;
 import io.slicewatch.rules.ast.Transition;
 

@@ -1,9 +1,9 @@
 package io.slicewatch.rules;
 
 import io.slicewatch.rules.ast.EventDeclaration;
-import io.slicewatch.rules.syntax.RuleFile;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.syntax.RuleCompiler;
+import io.slicewatch.rules.syntax.RuleFile;
 import io.slicewatch.wire.EventSchema;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +33,8 @@ public record RuleSet(
    */
   public static RuleSet compile(List<RuleFile> files) {
     RuleCompiler.Compiled compiled = RuleCompiler.compile(files);
-    return new RuleSet(List.copyOf(files), compiled.events(), compiled.declarations(), compiled.rules());
+    return new RuleSet(
+        List.copyOf(files), compiled.events(), compiled.declarations(), compiled.rules());
   }
 
   /** Compiles one text, which errors call {@code rules}. */

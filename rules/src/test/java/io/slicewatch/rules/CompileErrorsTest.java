@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.slicewatch.rules.syntax.Diagnostic;
 import io.slicewatch.rules.syntax.RuleException;
 import io.slicewatch.rules.syntax.RuleFile;
-import io.slicewatch.rules.syntax.Diagnostic;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -3,11 +3,11 @@ package io.slicewatch.rules;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.slicewatch.rules.program.RuleWarnings;
-import io.slicewatch.rules.ast.EventDeclaration;
-import io.slicewatch.rules.ast.RuleText;
 import io.slicewatch.rules.RuleChange.Kind;
+import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.ast.RuleText;
+import io.slicewatch.rules.program.RuleWarnings;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

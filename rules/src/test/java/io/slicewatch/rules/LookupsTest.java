@@ -3,8 +3,8 @@ package io.slicewatch.rules;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import io.slicewatch.rules.syntax.RuleException;
 import io.slicewatch.rules.syntax.Diagnostic;
+import io.slicewatch.rules.syntax.RuleException;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;

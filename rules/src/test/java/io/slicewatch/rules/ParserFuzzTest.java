@@ -2,12 +2,12 @@ package io.slicewatch.rules;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.rules.program.RuleWarnings;
-import io.slicewatch.rules.syntax.RuleException;
-import io.slicewatch.rules.ast.RuleText;
-import io.slicewatch.rules.syntax.Diagnostic;
 import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.ast.RuleText;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.program.RuleWarnings;
+import io.slicewatch.rules.syntax.Diagnostic;
+import io.slicewatch.rules.syntax.RuleException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

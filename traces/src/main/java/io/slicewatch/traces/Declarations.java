@@ -1,7 +1,7 @@
 package io.slicewatch.traces;
 
-import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;
 import java.util.Arrays;

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Sources;
-import io.slicewatch.rules.syntax.Spelling;
 import io.slicewatch.rules.program.Frame;
+import io.slicewatch.rules.syntax.Spelling;
 import io.slicewatch.traces.FieldLayout.Role;
 import io.slicewatch.traces.Members.Kind;
 import io.slicewatch.wire.EventSchema;

@@ -1,7 +1,7 @@
 package io.slicewatch.traces;
 
-import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.HandoverSteps;
+import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.program.Condition;
 import java.util.ArrayList;

@@ -1,6 +1,5 @@
 package io.slicewatch.traces;
 
-import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Sources;
@@ -8,6 +7,7 @@ import io.slicewatch.engine.order.Inbox;
 import io.slicewatch.engine.order.Router;
 import io.slicewatch.engine.order.SourceNames;
 import io.slicewatch.engine.order.TraceSink;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.rules.program.Program;
 import java.util.ArrayList;
 import java.util.BitSet;

@@ -2,8 +2,8 @@ package io.slicewatch.cluster.control;
 
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
-import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.services.NodeServices;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

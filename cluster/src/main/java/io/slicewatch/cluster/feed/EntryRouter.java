@@ -1,10 +1,10 @@
 package io.slicewatch.cluster.feed;
 
-import io.slicewatch.cluster.feed.Mismatches.Counter;
 import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.entries.LaneRecords;
 import io.slicewatch.cluster.entries.LaneSource;
 import io.slicewatch.cluster.entries.RefusedEvent;
+import io.slicewatch.cluster.feed.Mismatches.Counter;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.PositionRange;

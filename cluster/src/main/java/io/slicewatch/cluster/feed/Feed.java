@@ -1,19 +1,19 @@
 package io.slicewatch.cluster.feed;
 
+import io.slicewatch.cluster.entries.LaneEntries;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.cluster.feed.FeedMessage.Share;
 import io.slicewatch.cluster.feed.Subscriber.Span;
-import io.slicewatch.cluster.entries.LaneEntries;
 import io.slicewatch.cluster.log.CommittedLog;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.Loss;
 import io.slicewatch.cluster.map.MapUpdate;
-import io.slicewatch.cluster.services.HeapShare;
-import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.services.HeapShare;
+import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.engine.PositionRange;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -1,8 +1,8 @@
 package io.slicewatch.cluster.feed;
 
+import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.feed.FeedMessage.Share;
 import io.slicewatch.cluster.feed.FeedMessage.Subscription;
-import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.engine.PositionRange;
 import java.util.ArrayDeque;

@@ -1,15 +1,15 @@
 package io.slicewatch.cluster.kept;
 
-import io.slicewatch.engine.rows.EngineSink;
-import io.slicewatch.engine.lookups.Lookups;
-import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.gaps.LateNews;
 import io.slicewatch.engine.gaps.Withdrawer;
+import io.slicewatch.engine.lookups.Lookups;
 import io.slicewatch.engine.order.TraceSink;
+import io.slicewatch.engine.rows.Engine;
+import io.slicewatch.engine.rows.EngineSink;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.Program;
 import java.util.ArrayDeque;
@@ -74,7 +74,8 @@ public final class Backtest implements Playback.Audience {
 
   private void withdraw(Program program) {
     if (!lateNews.isEmpty()) {
-      Withdrawer withdrawer = new Withdrawer(program, PositionRange.ALL, List.copyOf(lateNews), Lookups::couldSpare);
+      Withdrawer withdrawer =
+          new Withdrawer(program, PositionRange.ALL, List.copyOf(lateNews), Lookups::couldSpare);
       failures.removeIf(bytes -> {
         List<Verdict> instead = withdrawer.review(Verdict.fromBytes(bytes));
         instead.forEach(sink::accept);

@@ -1,13 +1,13 @@
 package io.slicewatch.cluster.kept;
 
 import io.slicewatch.cluster.lane.LaneReplay;
-import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.cluster.runtime.Actor;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Disk;
 import io.slicewatch.cluster.runtime.DiskFile;
 import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.services.NodeServices;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -1,9 +1,9 @@
 package io.slicewatch.cluster.kept;
 
 import io.slicewatch.cluster.entries.EntryArchive;
-import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.DiskFile;
+import io.slicewatch.cluster.services.NodeServices;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

@@ -1,8 +1,8 @@
 package io.slicewatch.cluster.kept;
 
-import io.slicewatch.cluster.feed.RangeRouter;
 import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.entries.LaneRecords;
+import io.slicewatch.cluster.feed.RangeRouter;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.order.Inbox;

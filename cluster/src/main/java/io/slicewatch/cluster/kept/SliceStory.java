@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.kept;
 
-import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Evidence;
 import io.slicewatch.engine.Sources;
@@ -9,6 +8,7 @@ import io.slicewatch.engine.Verdicts;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.order.TraceSink;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.RoutedType;

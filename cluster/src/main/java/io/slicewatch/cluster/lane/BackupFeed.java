@@ -5,10 +5,10 @@ import io.slicewatch.cluster.feed.FeedMessage;
 import io.slicewatch.cluster.log.CommittedLog;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.MapUpdate;
-import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.services.NodeServices;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,17 +1,17 @@
 package io.slicewatch.cluster.lane;
 
-import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.clock.ClusterClock;
+import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Command;
 import io.slicewatch.cluster.map.PastTypes;
 import io.slicewatch.cluster.map.RuleEdit;
 import io.slicewatch.cluster.map.Settings;
-import io.slicewatch.cluster.services.NodeServices;
-import io.slicewatch.cluster.services.Programs;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
+import io.slicewatch.cluster.services.NodeServices;
+import io.slicewatch.cluster.services.Programs;
 import io.slicewatch.rules.program.Program;
 import java.util.List;
 import java.util.Map;

@@ -2,11 +2,11 @@ package io.slicewatch.cluster.lane;
 
 import static java.util.Objects.requireNonNull;
 
+import io.slicewatch.cluster.entries.LaneEntries;
 import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.entries.LaneRecords;
-import io.slicewatch.cluster.entries.RefusedEvent;
 import io.slicewatch.cluster.entries.LaneSource;
-import io.slicewatch.cluster.entries.LaneEntries;
+import io.slicewatch.cluster.entries.RefusedEvent;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.wire.EventSchema;
 import java.util.List;

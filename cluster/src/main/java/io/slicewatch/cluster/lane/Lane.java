@@ -1,18 +1,18 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.cluster.entries.EntryArchive;
 import io.slicewatch.cluster.feed.FeedMessage;
 import io.slicewatch.cluster.feed.FeedZones;
-import io.slicewatch.cluster.entries.EntryArchive;
 import io.slicewatch.cluster.log.CommittedLog;
 import io.slicewatch.cluster.log.Log;
 import io.slicewatch.cluster.log.LogOwner;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Loss;
 import io.slicewatch.cluster.map.MapUpdate;
-import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.wire.Protocol;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,8 @@
 package io.slicewatch.cluster.lane;
 
-import io.slicewatch.cluster.entries.LaneFrontier;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
+import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.runtime.CompactForm;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.wire.EventSchema;

@@ -1,7 +1,7 @@
 package io.slicewatch.cluster.lane;
 
-import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.clock.ClusterClock;
+import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.feed.Feed;
 import io.slicewatch.cluster.feed.FeedMessage;
 import io.slicewatch.cluster.log.Log;
@@ -9,11 +9,11 @@ import io.slicewatch.cluster.log.LogMessage;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LaneLoad;
 import io.slicewatch.cluster.map.MapUpdate;
-import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.ClientListener;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.wire.ClockReading;
 import io.slicewatch.wire.DataFrame;

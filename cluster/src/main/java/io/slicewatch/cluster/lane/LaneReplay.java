@@ -1,8 +1,8 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.cluster.entries.LaneEntries;
 import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.entries.LaneRecords;
-import io.slicewatch.cluster.entries.LaneEntries;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.wire.Protocol;

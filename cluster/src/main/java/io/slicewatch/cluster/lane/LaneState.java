@@ -1,8 +1,8 @@
 package io.slicewatch.cluster.lane;
 
 import io.slicewatch.cluster.entries.LaneFrontier;
-import io.slicewatch.cluster.entries.RefusedEvent;
 import io.slicewatch.cluster.entries.LaneSource;
+import io.slicewatch.cluster.entries.RefusedEvent;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.runtime.Codec;
 import io.slicewatch.cluster.runtime.CompactForm;

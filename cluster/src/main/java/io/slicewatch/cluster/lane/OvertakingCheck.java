@@ -4,8 +4,8 @@ import static java.util.stream.Collectors.toCollection;
 
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
-import io.slicewatch.cluster.services.Programs;
 import io.slicewatch.cluster.runtime.Context;
+import io.slicewatch.cluster.services.Programs;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.wire.EventSchema;
 import java.util.ArrayList;

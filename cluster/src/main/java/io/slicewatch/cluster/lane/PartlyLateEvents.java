@@ -1,7 +1,7 @@
 package io.slicewatch.cluster.lane;
 
-import io.slicewatch.cluster.entries.RefusedEvent;
 import io.slicewatch.cluster.entries.LaneSource;
+import io.slicewatch.cluster.entries.RefusedEvent;
 import io.slicewatch.engine.Sources;
 import java.util.ArrayList;
 import java.util.List;

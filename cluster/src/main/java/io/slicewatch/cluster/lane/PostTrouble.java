@@ -3,8 +3,8 @@ package io.slicewatch.cluster.lane;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
-import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.clock.ClusterClock;
+import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.wire.Protocol;
 import java.time.Duration;

@@ -2,8 +2,8 @@ package io.slicewatch.cluster.lane;
 
 import static java.util.Objects.requireNonNull;
 
-import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.clock.ClusterClock;
+import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.runtime.Context;

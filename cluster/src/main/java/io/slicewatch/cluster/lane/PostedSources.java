@@ -64,7 +64,8 @@ final class PostedSources {
               + Receipts.KEPT_FOR.toMinutes()
               + " minutes");
     }
-    return part.ownTimes() != null && registry.objectionTo(hello(part, PostIntake.HOST, nowNs)) != null
+    return part.ownTimes() != null
+            && registry.objectionTo(hello(part, PostIntake.HOST, nowNs)) != null
         ? new Post.Busy("the lane has as many sources or event types as it can hold")
         : null;
   }

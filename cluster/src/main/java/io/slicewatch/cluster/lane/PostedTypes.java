@@ -1,7 +1,7 @@
 package io.slicewatch.cluster.lane;
 
-import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.clock.ClusterClock;
+import io.slicewatch.cluster.entries.LaneFrontier;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;

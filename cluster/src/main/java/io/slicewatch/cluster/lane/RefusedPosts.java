@@ -3,8 +3,8 @@ package io.slicewatch.cluster.lane;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.cluster.entries.LaneFrontier;
-import io.slicewatch.cluster.entries.RefusedEvent;
 import io.slicewatch.cluster.entries.LaneSource;
+import io.slicewatch.cluster.entries.RefusedEvent;
 import io.slicewatch.cluster.lane.RefusedPost.Event;
 import io.slicewatch.cluster.lane.RefusedPost.Span;
 import io.slicewatch.engine.gaps.Gap;
@@ -67,7 +67,8 @@ final class RefusedPosts {
         .unsettled()
         .fromNsByType()
         .forEach((type, fromNs) ->
-            stretch(gapOf(0, PostIntake.HOST, List.of(type), fromNs), nowNs + Protocol.MAX_AHEAD_NS));
+            stretch(
+                gapOf(0, PostIntake.HOST, List.of(type), fromNs), nowNs + Protocol.MAX_AHEAD_NS));
     noteUnsettled();
   }
 

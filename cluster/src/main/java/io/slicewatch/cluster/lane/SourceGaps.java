@@ -1,7 +1,7 @@
 package io.slicewatch.cluster.lane;
 
-import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.clock.ClusterClock;
+import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
 import java.util.ArrayDeque;

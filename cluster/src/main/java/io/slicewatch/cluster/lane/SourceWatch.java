@@ -1,10 +1,10 @@
 package io.slicewatch.cluster.lane;
 
-import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.clock.ClusterClock;
+import io.slicewatch.cluster.entries.LaneFrontier;
+import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.cluster.services.Reconnections;
-import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.wire.Protocol;
 import java.util.IdentityHashMap;
 import java.util.List;

@@ -2,8 +2,6 @@ package io.slicewatch.cluster.log;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.slicewatch.cluster.services.LinkTrouble;
-import io.slicewatch.cluster.services.LinkTrouble.OwnLinksAreSlow;
 import io.slicewatch.cluster.log.LogMessage.Able;
 import io.slicewatch.cluster.log.LogMessage.AskHead;
 import io.slicewatch.cluster.log.LogMessage.AtHome;
@@ -21,11 +19,12 @@ import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.MapUpdate;
 import io.slicewatch.cluster.map.Segment;
-import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.cluster.runtime.Actor;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.services.LinkTrouble.OwnLinksAreSlow;
+import io.slicewatch.cluster.services.NodeServices;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -2,10 +2,9 @@ package io.slicewatch.cluster.log;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.slicewatch.cluster.services.LinkTrouble;
-import io.slicewatch.cluster.services.LinkTrouble.Stumbled;
 import io.slicewatch.cluster.log.LogMessage.Knock;
 import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.services.LinkTrouble.Stumbled;
 
 /**
  * Decides whether the other copy is gone, or can no longer hear this one.

@@ -3,8 +3,8 @@ package io.slicewatch.cluster.map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dynatrace.hash4j.hashing.Hashing;
-import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.RoutedType;

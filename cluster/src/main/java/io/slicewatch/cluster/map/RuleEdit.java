@@ -1,8 +1,8 @@
 package io.slicewatch.cluster.map;
 
-import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.RuleChange;
 import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.ast.Rule;
 import java.util.HashMap;
 import java.util.HashSet;

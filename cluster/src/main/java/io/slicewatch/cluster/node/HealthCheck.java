@@ -1,12 +1,12 @@
 package io.slicewatch.cluster.node;
 
-import io.slicewatch.cluster.services.DiskBudget;
 import io.slicewatch.cluster.control.ControlMessage.Health;
 import io.slicewatch.cluster.log.LogMessage;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
+import io.slicewatch.cluster.services.DiskBudget;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

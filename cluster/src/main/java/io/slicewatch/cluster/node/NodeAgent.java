@@ -1,8 +1,5 @@
 package io.slicewatch.cluster.node;
 
-import io.slicewatch.cluster.services.Programs;
-import io.slicewatch.cluster.services.LinkTrouble;
-import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.cluster.clock.ClockFollower;
 import io.slicewatch.cluster.clock.ClockMemory;
 import io.slicewatch.cluster.clock.ClockMessage;
@@ -42,6 +39,9 @@ import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.ClientListener;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.services.LinkTrouble;
+import io.slicewatch.cluster.services.NodeServices;
+import io.slicewatch.cluster.services.Programs;
 import io.slicewatch.cluster.shard.CopyCheckpointed;
 import io.slicewatch.cluster.shard.ShardLoad;
 import java.time.Duration;

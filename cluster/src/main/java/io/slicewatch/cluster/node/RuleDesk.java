@@ -1,7 +1,5 @@
 package io.slicewatch.cluster.node;
 
-import io.slicewatch.cluster.services.Programs;
-import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.cluster.control.OperatorReply;
 import io.slicewatch.cluster.control.OperatorReply.RuleOutcome;
@@ -16,14 +14,16 @@ import io.slicewatch.cluster.runtime.Actor;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.services.NodeServices;
+import io.slicewatch.cluster.services.Programs;
 import io.slicewatch.cluster.shard.ShardStatus;
 import io.slicewatch.rules.RuleChange;
-import io.slicewatch.rules.syntax.RuleException;
 import io.slicewatch.rules.RuleSet;
-import io.slicewatch.rules.program.RuleWarnings;
-import io.slicewatch.rules.syntax.TeamNames;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.program.RuleWarnings;
+import io.slicewatch.rules.syntax.RuleException;
+import io.slicewatch.rules.syntax.TeamNames;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,11 +1,11 @@
 package io.slicewatch.cluster.node;
 
 import io.slicewatch.cluster.control.OperatorRequest;
-import io.slicewatch.rules.syntax.RuleFile;
 import io.slicewatch.rules.RuleSet;
-import io.slicewatch.rules.syntax.TeamNames;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.syntax.RuleCompiler;
+import io.slicewatch.rules.syntax.RuleFile;
+import io.slicewatch.rules.syntax.TeamNames;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.node;
 
-import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.cluster.kept.EventKeeper;
 import io.slicewatch.cluster.kept.EventRetention;
 import io.slicewatch.cluster.kept.KeptWriter;
@@ -18,6 +17,7 @@ import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.runtime.Actor;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
+import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.cluster.shard.Dispatcher;
 import io.slicewatch.cluster.shard.Shard;
 import io.slicewatch.cluster.verdicts.VerdictRelay;

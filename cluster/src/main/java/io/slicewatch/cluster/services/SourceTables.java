@@ -1,7 +1,7 @@
 package io.slicewatch.cluster.services;
 
-import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.engine.Sources;
+import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.engine.order.InputSources;
 import java.util.HashMap;
 import java.util.Map;

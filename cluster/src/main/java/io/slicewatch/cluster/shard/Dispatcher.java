@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.shard;
 
-import io.slicewatch.cluster.services.LinkTrouble;
 import io.slicewatch.cluster.feed.FeedMessage;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.cluster.feed.FeedMessage.Share;
@@ -14,6 +13,7 @@ import io.slicewatch.cluster.runtime.Actor;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.services.LinkTrouble;
 import io.slicewatch.cluster.shard.ShardMessage.Following;
 import java.util.ArrayList;
 import java.util.BitSet;

@@ -2,10 +2,10 @@ package io.slicewatch.cluster.shard;
 
 import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.shard.StateReader.Part;
-import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.engine.rows.Engine;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;

@@ -2,11 +2,11 @@ package io.slicewatch.cluster.shard;
 
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.Evidence;
 import io.slicewatch.engine.GapHooks;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.ArrayList;
 import java.util.Arrays;

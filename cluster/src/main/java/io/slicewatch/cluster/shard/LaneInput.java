@@ -1,9 +1,9 @@
 package io.slicewatch.cluster.shard;
 
+import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.cluster.feed.FeedMessage.Share;
 import io.slicewatch.cluster.feed.FeedMessage.Subscription;
-import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.engine.order.Inbox;

@@ -1,11 +1,11 @@
 package io.slicewatch.cluster.shard;
 
-import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.Restore;
 import io.slicewatch.engine.Snapshot;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.order.Crowds;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.rules.program.Program;
 import java.util.ArrayList;
 import java.util.BitSet;

@@ -2,11 +2,11 @@ package io.slicewatch.cluster.shard;
 
 import io.slicewatch.cluster.map.Settings;
 import io.slicewatch.cluster.teams.TeamSettings;
-import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.RuleStats;
-import io.slicewatch.rules.syntax.TeamNames;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.RuleVersion;
+import io.slicewatch.rules.syntax.TeamNames;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;

@@ -2,10 +2,10 @@ package io.slicewatch.cluster.shard;
 
 import io.slicewatch.cluster.map.Loss;
 import io.slicewatch.cluster.runtime.Codec;
-import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.NewerFormatException;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Restore;
+import io.slicewatch.engine.rows.Engine;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,8 @@
 package io.slicewatch.cluster.shard;
 
 import io.slicewatch.cluster.map.ShardCopy;
-import io.slicewatch.cluster.services.CpuPriority;
 import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.services.CpuPriority;
 import io.slicewatch.cluster.shard.ShardMessage.Standing;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.shard;
 
-import io.slicewatch.engine.lookups.Lookups;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
@@ -13,6 +12,7 @@ import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.gaps.LateNews;
 import io.slicewatch.engine.gaps.Withdrawer;
+import io.slicewatch.engine.lookups.Lookups;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;

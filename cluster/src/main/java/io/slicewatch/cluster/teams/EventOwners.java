@@ -1,7 +1,7 @@
 package io.slicewatch.cluster.teams;
 
-import io.slicewatch.rules.syntax.RuleFile;
 import io.slicewatch.rules.syntax.RuleCompiler;
+import io.slicewatch.rules.syntax.RuleFile;
 import java.util.Map;
 import java.util.TreeMap;
 

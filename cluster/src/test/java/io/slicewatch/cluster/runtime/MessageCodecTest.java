@@ -2,10 +2,10 @@ package io.slicewatch.cluster.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.feed.FeedMessage;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.cluster.feed.FeedMessage.Share;
-import io.slicewatch.cluster.entries.LaneFrontier;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;

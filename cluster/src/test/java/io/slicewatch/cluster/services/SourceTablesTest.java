@@ -2,8 +2,8 @@ package io.slicewatch.cluster.services;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.engine.Sources;
+import io.slicewatch.engine.memory.MemoryBudget;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 

@@ -1,7 +1,7 @@
 package io.slicewatch.emitter.sender;
 
-import java.util.function.LongSupplier;
 import io.slicewatch.wire.Protocol;
+import java.util.function.LongSupplier;
 
 /**
  * Tells when, by the cluster's clock, a moment on the host's monotonic clock was. It is a {@link

@@ -448,7 +448,12 @@ public final class Doubts implements GapHooks {
     if (tracker == null) {
       tracker =
           new Tracker(
-              editions.current(rule.index()), engine, sink, room, ledger, newsMaker.pastDoubts(rule));
+              editions.current(rule.index()),
+              engine,
+              sink,
+              room,
+              ledger,
+              newsMaker.pastDoubts(rule));
       trackers = Arrays.copyOf(trackers, Math.max(trackers.length, rule.index() + 1));
       trackers[rule.index()] = tracker;
     }

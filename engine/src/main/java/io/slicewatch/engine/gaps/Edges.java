@@ -4,10 +4,10 @@ import static io.slicewatch.engine.Verdict.Kind.VIOLATION;
 
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Instance;
-import io.slicewatch.engine.Times;
-import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.engine.RaceFacts;
 import io.slicewatch.engine.RaceFacts.Racers;
+import io.slicewatch.engine.Times;
+import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.wire.Protocol;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -4,10 +4,10 @@ import static io.slicewatch.engine.Verdict.Kind.VIOLATION;
 
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Instance;
+import io.slicewatch.engine.RaceFacts;
 import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.gaps.Case.Outcome;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
-import io.slicewatch.engine.RaceFacts;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;

@@ -1,7 +1,7 @@
 package io.slicewatch.engine.gaps;
 
-import io.slicewatch.rules.ast.RuleText;
 import io.slicewatch.rules.ast.Expr;
+import io.slicewatch.rules.ast.RuleText;
 import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.wire.FieldType;
 import io.slicewatch.wire.Keys;

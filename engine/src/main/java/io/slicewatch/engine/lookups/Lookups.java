@@ -1,8 +1,5 @@
 package io.slicewatch.engine.lookups;
 
-import io.slicewatch.engine.windows.WindowPlan;
-import io.slicewatch.engine.races.Races;
-import io.slicewatch.engine.gaps.Doubts;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.EngineCore;
@@ -12,11 +9,14 @@ import io.slicewatch.engine.IndirectDoubt;
 import io.slicewatch.engine.Lookahead;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.VerdictSink;
+import io.slicewatch.engine.gaps.Doubts;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.gaps.Room;
 import io.slicewatch.engine.gaps.RuleShape;
 import io.slicewatch.engine.gaps.SavedEntries;
+import io.slicewatch.engine.races.Races;
+import io.slicewatch.engine.windows.WindowPlan;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Route;
@@ -125,8 +125,7 @@ public final class Lookups implements Lookahead {
       untilNs = Math.min(untilNs, each.stopNs(ownNs));
     }
     if (untilNs > cutNs) {
-      untilNs =
-          races.prepare(withJoined(around, first, some), rules, cutNs, untilNs, knownNs);
+      untilNs = races.prepare(withJoined(around, first, some), rules, cutNs, untilNs, knownNs);
     } else {
       races.noteUnseen(ErrorGrade.EXACT, cutNs);
       untilNs = cutNs;

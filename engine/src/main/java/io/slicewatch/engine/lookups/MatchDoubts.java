@@ -1,6 +1,5 @@
 package io.slicewatch.engine.lookups;
 
-import io.slicewatch.engine.gaps.Doubts;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -8,6 +7,7 @@ import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.IndirectDoubt;
 import io.slicewatch.engine.Times;
+import io.slicewatch.engine.gaps.Doubts;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;

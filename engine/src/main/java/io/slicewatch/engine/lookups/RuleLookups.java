@@ -1,6 +1,5 @@
 package io.slicewatch.engine.lookups;
 
-import io.slicewatch.engine.gaps.Doubts;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
@@ -10,6 +9,7 @@ import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.gaps.BindingMap;
+import io.slicewatch.engine.gaps.Doubts;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.engine.gaps.Room;

@@ -1,6 +1,5 @@
 package io.slicewatch.engine.memory;
 
-
 /** One engine's pages, for what it keeps beside its rows and may send to disk with them. */
 public final class SpillSpace {
   public final Slabs slabs;

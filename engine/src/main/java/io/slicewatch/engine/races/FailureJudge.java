@@ -1,10 +1,10 @@
 package io.slicewatch.engine.races;
 
-import io.slicewatch.engine.RaceFacts;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.Evidence;
 import io.slicewatch.engine.Instance;
+import io.slicewatch.engine.RaceFacts;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.Verdicts;

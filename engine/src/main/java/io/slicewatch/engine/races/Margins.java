@@ -1,7 +1,7 @@
 package io.slicewatch.engine.races;
 
-import io.slicewatch.engine.RaceFacts;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.slicewatch.engine.RaceFacts;
 import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.Route;

@@ -1,7 +1,5 @@
 package io.slicewatch.engine.races;
 
-import io.slicewatch.engine.RaceFacts;
-import io.slicewatch.engine.windows.Windows;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -9,8 +7,8 @@ import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Lookahead;
-import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.engine.PositionRange;
+import io.slicewatch.engine.RaceFacts;
 import io.slicewatch.engine.StepState;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.Verdict;
@@ -19,7 +17,9 @@ import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.Verdicts;
 import io.slicewatch.engine.gaps.Room;
 import io.slicewatch.engine.gaps.SavedEntries;
+import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.engine.races.SliceReplay.Stretch;
+import io.slicewatch.engine.windows.Windows;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
@@ -288,9 +288,9 @@ public final class Races implements Lookahead, VerdictSink {
   }
 
   /**
-   * Goes on with the jobs of some rules that were deferred. Those that are not over are taken
-   * out of {@code rules}, and so is every other rule if one is. Then it returns how far that one
-   * may go.
+   * Goes on with the jobs of some rules that were deferred. Those that are not over are taken out
+   * of {@code rules}, and so is every other rule if one is. Then it returns how far that one may
+   * go.
    */
   private OptionalLong resume(BitSet rules, long cutNs, long stopNs, long horizonNs) {
     boolean isStuck = false;

@@ -1,7 +1,7 @@
 package io.slicewatch.engine.races;
 
-import io.slicewatch.engine.RaceFacts;
 import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.RaceFacts;
 import io.slicewatch.engine.VerdictId;
 import java.util.Objects;
 import java.util.function.Consumer;

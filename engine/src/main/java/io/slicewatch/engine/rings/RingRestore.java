@@ -73,7 +73,12 @@ public final class RingRestore {
    * @param range that of the snapshot
    * @param overlaps whether an earlier snapshot had some of that range
    */
-  public RingRestore(EngineCore engine, @Nullable RingStore store, EngineRows engineRows, PositionRange range, boolean overlaps) {
+  public RingRestore(
+      EngineCore engine,
+      @Nullable RingStore store,
+      EngineRows engineRows,
+      PositionRange range,
+      boolean overlaps) {
     this.engine = engine;
     this.program = engine.program();
     this.engineRows = engineRows;

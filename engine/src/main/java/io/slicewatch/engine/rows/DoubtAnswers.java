@@ -31,11 +31,17 @@ record DoubtAnswers(Races races, Windows windows, Lookups lookups) implements Ot
   }
 
   @Override
-  public IndirectDoubt ofEvent(Binding binding, Route route, EventBlock block, int event, long latestNs) {
+  public IndirectDoubt ofEvent(
+      Binding binding, Route route, EventBlock block, int event, long latestNs) {
     RuleVersion rule = route.rule();
     IndirectDoubt doubt =
         rule.hasWindows()
-            ? windows.doubt(rule.index(), binding, Windows.stepOf(block, event, route), block.timeNs(event), latestNs)
+            ? windows.doubt(
+                rule.index(),
+                binding,
+                Windows.stepOf(block, event, route),
+                block.timeNs(event),
+                latestNs)
             : IndirectDoubt.NONE;
     return rule.hasLookups()
         ? doubt.and(lookups.doubt(rule.index(), binding, block, event, latestNs))
@@ -43,7 +49,8 @@ record DoubtAnswers(Races races, Windows windows, Lookups lookups) implements Ot
   }
 
   @Override
-  public IndirectDoubt ofDeadline(Binding binding, RuleVersion rule, long deadlineNs, long latestNs) {
+  public IndirectDoubt ofDeadline(
+      Binding binding, RuleVersion rule, long deadlineNs, long latestNs) {
     IndirectDoubt doubt =
         rule.hasWindows()
             ? windows.doubt(rule.index(), binding, null, deadlineNs, latestNs)

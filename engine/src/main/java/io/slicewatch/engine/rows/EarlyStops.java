@@ -1,12 +1,11 @@
 package io.slicewatch.engine.rows;
 
-import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.EngineCore;
-import io.slicewatch.engine.Verdicts;
 import io.slicewatch.engine.Verdict;
-import io.slicewatch.engine.EngineCore;
+import io.slicewatch.engine.VerdictId;
+import io.slicewatch.engine.VerdictSink;
+import io.slicewatch.engine.Verdicts;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.wire.Protocol;

@@ -1,22 +1,18 @@
 package io.slicewatch.engine.rows;
 
-import io.slicewatch.engine.gaps.Doubts;
 import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.EventBlock;
-import io.slicewatch.engine.Snapshot;
-import io.slicewatch.engine.Instances;
 import io.slicewatch.engine.PositionRange;
-import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.RuleStats;
-import io.slicewatch.engine.memory.ColdStore;
-import io.slicewatch.engine.memory.MemoryBudget;
-import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.Restore;
-import io.slicewatch.engine.GapHooks;
+import io.slicewatch.engine.RuleStats;
+import io.slicewatch.engine.Snapshot;
+import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.VerdictSink;
-import io.slicewatch.engine.StepState;
+import io.slicewatch.engine.gaps.Doubts;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.lookups.Lookups;
+import io.slicewatch.engine.memory.ColdStore;
+import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.engine.races.Races;
 import io.slicewatch.engine.rings.RingStore;
 import io.slicewatch.engine.sieve.Sieve;
@@ -97,8 +93,7 @@ public interface Engine extends EngineCore, AutoCloseable {
    * Starts a turn, in which a rule that has a storm of work is <em>interrupted</em>. The engine
    * then keeps the rest of what that rule is given, the arrays of its events included, and its cut
    * stays where it was though its rows have gone past it. No rule is interrupted before this is
-   * first called. A rule with a storm of races is only left at its
-   * cut.
+   * first called. A rule with a storm of races is only left at its cut.
    *
    * @param steps how many timers and children a rule may step. A verdict counts as several
    * @param rules those that may be interrupted

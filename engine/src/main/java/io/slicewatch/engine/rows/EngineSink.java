@@ -19,33 +19,33 @@ public record EngineSink(Engine engine, @Nullable Crowds crowds) implements Trac
     this(engine, null);
   }
 
-      @Override
-      public long cutNs(int rule) {
-        return engine.cutNs(rule);
-      }
+  @Override
+  public long cutNs(int rule) {
+    return engine.cutNs(rule);
+  }
 
-      @Override
-      public Lookahead lookahead() {
-        return engine.lookups();
-      }
+  @Override
+  public Lookahead lookahead() {
+    return engine.lookups();
+  }
 
-      @Override
-      public @Nullable PassFilter filter() {
-        return engine.sieve();
-      }
+  @Override
+  public @Nullable PassFilter filter() {
+    return engine.sieve();
+  }
 
-      @Override
-      public void apply(EventBlock block, BitSet rules) {
-        engine.apply(block, rules);
-      }
+  @Override
+  public void apply(EventBlock block, BitSet rules) {
+    engine.apply(block, rules);
+  }
 
-      @Override
-      public void apply(GapNotice notice, BitSet rules) {
-        engine.apply(notice, rules);
-      }
+  @Override
+  public void apply(GapNotice notice, BitSet rules) {
+    engine.apply(notice, rules);
+  }
 
-      @Override
-      public void advance(BitSet rules, long timeNs) {
-        engine.advance(rules, timeNs);
-      }
+  @Override
+  public void advance(BitSet rules, long timeNs) {
+    engine.advance(rules, timeNs);
+  }
 }

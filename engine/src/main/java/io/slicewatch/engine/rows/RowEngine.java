@@ -1,16 +1,13 @@
 package io.slicewatch.engine.rows;
 
-import io.slicewatch.engine.OtherDoubts;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.Caveats;
-import io.slicewatch.engine.memory.ColdStore;
 import io.slicewatch.engine.DueInstance;
 import io.slicewatch.engine.EventBlock;
-import io.slicewatch.engine.GapHooks;
 import io.slicewatch.engine.Instance;
-import io.slicewatch.engine.memory.MemoryBudget;
+import io.slicewatch.engine.OtherDoubts;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Restore;
 import io.slicewatch.engine.RuleStats;
@@ -21,6 +18,8 @@ import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.gaps.Doubts;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.lookups.Lookups;
+import io.slicewatch.engine.memory.ColdStore;
+import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.engine.memory.SpillSpace;
 import io.slicewatch.engine.races.Races;
 import io.slicewatch.engine.rings.RingStore;

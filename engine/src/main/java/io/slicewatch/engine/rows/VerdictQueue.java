@@ -1,8 +1,8 @@
 package io.slicewatch.engine.rows;
 
+import io.slicewatch.engine.Pile;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictSink;
-import io.slicewatch.engine.Pile;
 import io.slicewatch.engine.memory.SpillSpace;
 import java.util.HashMap;
 import java.util.Map;

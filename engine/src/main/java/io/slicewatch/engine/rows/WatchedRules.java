@@ -1,8 +1,8 @@
 package io.slicewatch.engine.rows;
 
-import io.slicewatch.engine.gaps.Doubts;
 import io.slicewatch.engine.GapHooks;
 import io.slicewatch.engine.Interest;
+import io.slicewatch.engine.gaps.Doubts;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

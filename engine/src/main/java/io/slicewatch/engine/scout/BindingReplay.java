@@ -1,9 +1,9 @@
 package io.slicewatch.engine.scout;
 
 import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.StepState;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.Route;

@@ -1,13 +1,13 @@
 package io.slicewatch.engine.scout;
 
 import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.gaps.Rehearsal;
 import io.slicewatch.engine.races.EarlyJudge;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.scout.EventLists.Lists;
 import io.slicewatch.engine.scout.EventLists.Strand;
 import io.slicewatch.engine.scout.PendingFailures.Suspect;

@@ -1,12 +1,12 @@
 package io.slicewatch.engine.scout;
 
 import io.slicewatch.engine.Caveats;
-import io.slicewatch.engine.rows.EarlyStops;
-import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.order.Inbox;
+import io.slicewatch.engine.rows.EarlyStops;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RoutedType;

@@ -1,7 +1,7 @@
 package io.slicewatch.engine.scout;
 
-import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.scout.EventLists.Strand;
 import io.slicewatch.rules.program.Route;
 import java.util.Arrays;

@@ -1,6 +1,5 @@
 package io.slicewatch.engine.sieve;
 
-import io.slicewatch.engine.races.Races;
 import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.Interest;
 import io.slicewatch.engine.KeptBindings;
@@ -8,6 +7,7 @@ import io.slicewatch.engine.paths.Entrance;
 import io.slicewatch.engine.paths.MatchColumns;
 import io.slicewatch.engine.paths.RuleFamily;
 import io.slicewatch.engine.races.RaceTerms;
+import io.slicewatch.engine.races.Races;
 import io.slicewatch.engine.rings.RingStore;
 import io.slicewatch.rules.program.ColumnFrame;
 import java.util.Arrays;

@@ -1,6 +1,5 @@
 package io.slicewatch.engine.sieve;
 
-import io.slicewatch.engine.races.Races;
 import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.order.BatchMatcher;
@@ -8,6 +7,7 @@ import io.slicewatch.engine.order.Pass;
 import io.slicewatch.engine.order.PassFilter;
 import io.slicewatch.engine.order.TraceSink;
 import io.slicewatch.engine.paths.RuleFamily;
+import io.slicewatch.engine.races.Races;
 import io.slicewatch.engine.rings.RingStore;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.wire.Protocol;

@@ -1,8 +1,8 @@
 package io.slicewatch.engine.windows;
 
-import io.slicewatch.engine.StepFields;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Sources;
+import io.slicewatch.engine.StepFields;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.wire.Tags;
 

@@ -93,7 +93,9 @@ public final class Windows {
     return of(rule).doubt(binding, step, timeNs, latestNs);
   }
 
-  /** Returns the step that was noted in a block for an event, or null if its route has no windows. */
+  /**
+   * Returns the step that was noted in a block for an event, or null if its route has no windows.
+   */
   public static @Nullable WindowStep stepOf(EventBlock block, int event, Route route) {
     return (WindowStep) block.windowStep(event, route);
   }

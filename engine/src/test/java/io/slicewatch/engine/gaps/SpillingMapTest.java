@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.Tallyfin;
 import io.slicewatch.engine.memory.HeapColdStore;
 import io.slicewatch.engine.memory.MemoryBudget;
-import io.slicewatch.engine.Tallyfin;
 import io.slicewatch.engine.memory.Pages;
 import io.slicewatch.engine.memory.Slabs;
 import io.slicewatch.engine.memory.SpillSpace;

@@ -4,7 +4,6 @@ import static io.slicewatch.engine.Tallyfin.at;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Restore;
@@ -12,6 +11,7 @@ import io.slicewatch.engine.Snapshot;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.Tallyfin;
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.wire.Keys;

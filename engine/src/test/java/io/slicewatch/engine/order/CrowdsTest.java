@@ -3,11 +3,11 @@ package io.slicewatch.engine.order;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.engine.rows.EngineSink;
-import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.rows.Engine;
+import io.slicewatch.engine.rows.EngineSink;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.wire.Keys;

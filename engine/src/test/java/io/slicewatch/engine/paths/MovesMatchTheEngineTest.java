@@ -3,7 +3,6 @@ package io.slicewatch.engine.paths;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.Instance.Story;
@@ -11,6 +10,7 @@ import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.RandomCase;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;

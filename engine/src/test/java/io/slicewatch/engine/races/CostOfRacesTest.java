@@ -4,8 +4,8 @@ import static io.slicewatch.engine.races.StampedScenarios.MS;
 import static io.slicewatch.engine.races.StampedScenarios.at;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.Program;

@@ -6,14 +6,14 @@ import static java.util.stream.Collectors.toCollection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.engine.RandomCase;
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.reference.Finding;
 import io.slicewatch.reference.Interpreter;
 import io.slicewatch.reference.TraceEvent;
-import io.slicewatch.rules.ast.RuleText;
 import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.ast.RuleText;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.ArrayList;

@@ -2,13 +2,13 @@ package io.slicewatch.engine.races;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.RandomCase;
 import io.slicewatch.engine.Restore;
 import io.slicewatch.engine.Snapshot;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;

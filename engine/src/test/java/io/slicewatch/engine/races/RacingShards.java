@@ -1,12 +1,7 @@
 package io.slicewatch.engine.races;
 
-import io.slicewatch.engine.rows.EngineSink;
-import io.slicewatch.engine.lookups.Lookups;
 import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.EventBlock;
-import io.slicewatch.engine.memory.HeapColdStore;
-import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.RandomCase;
 import io.slicewatch.engine.Restore;
@@ -16,10 +11,14 @@ import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.gaps.LateNews;
 import io.slicewatch.engine.gaps.Withdrawer;
+import io.slicewatch.engine.lookups.Lookups;
+import io.slicewatch.engine.memory.HeapColdStore;
+import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.engine.order.Inbox;
 import io.slicewatch.engine.order.Router;
 import io.slicewatch.engine.order.SourceNames;
-import io.slicewatch.engine.order.TraceSink;
+import io.slicewatch.engine.rows.Engine;
+import io.slicewatch.engine.rows.EngineSink;
 import io.slicewatch.engine.sieve.Sieve;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.RoutedType;
@@ -232,7 +231,8 @@ final class RacingShards {
 
   /** The violations that the late news takes back. */
   List<Verdict> withdrawn() {
-    Withdrawer withdrawer = new Withdrawer(program, PositionRange.ALL, lateNews, Lookups::couldSpare);
+    Withdrawer withdrawer =
+        new Withdrawer(program, PositionRange.ALL, lateNews, Lookups::couldSpare);
     return verdicts.stream()
         .filter(verdict -> withdrawer.wantsLike(verdict) && !withdrawer.review(verdict).isEmpty())
         .toList();

@@ -3,15 +3,15 @@ package io.slicewatch.engine.races;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.KeptBindings;
-import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.engine.RandomCase;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.engine.races.GapsInRacesPropertyTest.Damaged;
 import io.slicewatch.engine.rings.TierShuffler;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;

@@ -3,13 +3,13 @@ package io.slicewatch.engine.rings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Evidence;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.paths.Entrance;
 import io.slicewatch.engine.paths.RowImage;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;

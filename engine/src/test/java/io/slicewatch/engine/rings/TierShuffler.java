@@ -1,9 +1,9 @@
 package io.slicewatch.engine.rings;
 
 import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.paths.RuleFamily;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.rules.program.Route;
 import java.util.ArrayList;
 import java.util.BitSet;

@@ -4,12 +4,12 @@ import static io.slicewatch.engine.rows.Rig.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
-import io.slicewatch.engine.memory.ColdStore;
 import io.slicewatch.engine.EventBlock;
-import io.slicewatch.engine.memory.HeapColdStore;
-import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.RuleStats;
+import io.slicewatch.engine.memory.ColdStore;
+import io.slicewatch.engine.memory.HeapColdStore;
+import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.wire.Keys;
 import java.lang.management.BufferPoolMXBean;
 import java.lang.management.ManagementFactory;

@@ -2,15 +2,15 @@ package io.slicewatch.engine.rows;
 
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.EventBlock;
-import io.slicewatch.engine.memory.HeapColdStore;
 import io.slicewatch.engine.Instance;
-import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Restore;
 import io.slicewatch.engine.Snapshot;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictSink;
+import io.slicewatch.engine.memory.HeapColdStore;
+import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.engine.rings.TierShuffler;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleSet;

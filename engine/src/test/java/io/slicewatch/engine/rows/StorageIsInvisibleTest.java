@@ -2,10 +2,10 @@ package io.slicewatch.engine.rows;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Snapshot;
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.reference.Finding;
 import io.slicewatch.reference.Interpreter;
 import io.slicewatch.reference.RandomRules;

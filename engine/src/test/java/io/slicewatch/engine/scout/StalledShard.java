@@ -1,8 +1,6 @@
 package io.slicewatch.engine.scout;
 
-import io.slicewatch.engine.rows.EngineSink;
 import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Input;
 import io.slicewatch.engine.PositionRange;
@@ -14,7 +12,8 @@ import io.slicewatch.engine.Verdicts;
 import io.slicewatch.engine.order.Inbox;
 import io.slicewatch.engine.order.Router;
 import io.slicewatch.engine.order.SourceNames;
-import io.slicewatch.engine.order.TraceSink;
+import io.slicewatch.engine.rows.Engine;
+import io.slicewatch.engine.rows.EngineSink;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RoutedType;

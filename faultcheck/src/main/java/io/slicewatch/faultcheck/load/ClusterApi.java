@@ -1,8 +1,8 @@
 package io.slicewatch.faultcheck.load;
 
-import io.slicewatch.emitter.host.Credentials;
 import io.slicewatch.emitter.Emitter;
 import io.slicewatch.emitter.EmitterBuilder;
+import io.slicewatch.emitter.host.Credentials;
 import io.slicewatch.faultcheck.history.Timestamps;
 import java.io.IOException;
 import java.net.URI;

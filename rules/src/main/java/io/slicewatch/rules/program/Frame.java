@@ -1,7 +1,7 @@
 package io.slicewatch.rules.program;
 
-import io.slicewatch.rules.ast.RuleText;
 import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.ast.RuleText;
 import java.util.Arrays;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package io.slicewatch.rules.program;
 
-import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.RuleChange;
 import io.slicewatch.rules.RuleKey;
+import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.wire.EventSchema;
 import java.util.ArrayList;

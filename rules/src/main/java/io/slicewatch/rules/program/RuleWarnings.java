@@ -1,11 +1,11 @@
 package io.slicewatch.rules.program;
 
 import io.slicewatch.rules.RuleSet;
-import io.slicewatch.rules.ast.RuleText;
 import io.slicewatch.rules.ast.Deadline;
 import io.slicewatch.rules.ast.Place;
 import io.slicewatch.rules.ast.Reach;
 import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.ast.RuleText;
 import io.slicewatch.rules.ast.State;
 import io.slicewatch.rules.ast.Transition;
 import io.slicewatch.rules.ast.Trigger;

@@ -1,9 +1,9 @@
 package io.slicewatch.rules.syntax;
 
-import io.slicewatch.rules.ast.RuleText;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Expr.Operator;
 import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.ast.RuleText;
 import io.slicewatch.rules.ast.Trigger;
 import io.slicewatch.rules.ast.Window;
 import io.slicewatch.rules.syntax.Form.Events;

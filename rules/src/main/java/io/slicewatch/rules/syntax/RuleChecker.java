@@ -2,8 +2,8 @@ package io.slicewatch.rules.syntax;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.ast.Deadline;
+import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.State;

@@ -46,7 +46,9 @@ public final class RuleCompiler {
 
   /** The event types by name, their whole declarations, and the rules, in the order written. */
   public record Compiled(
-      Map<String, EventSchema> events, Map<String, EventDeclaration> declarations, List<Rule> rules) {}
+      Map<String, EventSchema> events,
+      Map<String, EventDeclaration> declarations,
+      List<Rule> rules) {}
 
   /**
    * Compiles files as one scope.

@@ -1,8 +1,8 @@
 package io.slicewatch.rules.syntax;
 
-import io.slicewatch.rules.ast.RuleText;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Expr.Operator;
+import io.slicewatch.rules.ast.RuleText;
 import io.slicewatch.rules.syntax.Syntax.Constant;
 import io.slicewatch.rules.syntax.Syntax.Term;
 import io.slicewatch.rules.syntax.Token.Kind;

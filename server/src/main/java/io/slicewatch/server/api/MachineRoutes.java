@@ -1,7 +1,7 @@
 package io.slicewatch.server.api;
 
-import io.slicewatch.rules.ast.RuleText;
 import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.ast.RuleText;
 import io.slicewatch.rules.ast.State;
 import io.slicewatch.rules.ast.Transition;
 import io.slicewatch.rules.ast.Trigger;

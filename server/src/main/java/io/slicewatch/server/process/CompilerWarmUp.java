@@ -2,15 +2,14 @@ package io.slicewatch.server.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.slicewatch.engine.rows.EngineSink;
-import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Snapshot;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.order.Inbox;
 import io.slicewatch.engine.order.Router;
 import io.slicewatch.engine.order.SourceNames;
-import io.slicewatch.engine.order.TraceSink;
+import io.slicewatch.engine.rows.Engine;
+import io.slicewatch.engine.rows.EngineSink;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;

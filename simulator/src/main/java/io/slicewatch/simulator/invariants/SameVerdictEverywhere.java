@@ -1,8 +1,8 @@
 package io.slicewatch.simulator.invariants;
 
-import io.slicewatch.cluster.services.Programs;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.services.Programs;
 import io.slicewatch.cluster.verdicts.VerdictMessage;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Verdict;

@@ -1,7 +1,7 @@
 package io.slicewatch.traces.check;
 
-import io.slicewatch.rules.ast.RuleText;
 import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.ast.RuleText;
 import io.slicewatch.traces.Events;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;

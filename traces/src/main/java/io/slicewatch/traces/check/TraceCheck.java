@@ -2,13 +2,12 @@ package io.slicewatch.traces.check;
 
 import static java.util.Objects.requireNonNull;
 
-import io.slicewatch.engine.rows.EngineSink;
-import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.VerdictSink;
-import io.slicewatch.engine.order.TraceSink;
+import io.slicewatch.engine.rows.Engine;
+import io.slicewatch.engine.rows.EngineSink;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.program.AppliedRules;

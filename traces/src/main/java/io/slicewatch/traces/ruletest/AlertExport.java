@@ -1,12 +1,12 @@
 package io.slicewatch.traces.ruletest;
 
 import io.slicewatch.rules.RuleSet;
-import io.slicewatch.rules.ast.RuleText;
-import io.slicewatch.rules.syntax.TeamNames;
 import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.ast.RuleText;
 import io.slicewatch.rules.ast.State;
 import io.slicewatch.rules.ast.Transition;
 import io.slicewatch.rules.ast.Trigger;
+import io.slicewatch.rules.syntax.TeamNames;
 import io.slicewatch.traces.TimeParser;
 import io.slicewatch.traces.TraceOptions;
 import io.slicewatch.wire.EventSchema;

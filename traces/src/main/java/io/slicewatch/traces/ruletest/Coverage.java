@@ -1,9 +1,9 @@
 package io.slicewatch.traces.ruletest;
 
 import io.slicewatch.rules.RuleSet;
-import io.slicewatch.rules.ast.RuleText;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.ast.RuleText;
 import io.slicewatch.rules.ast.State;
 import io.slicewatch.rules.ast.Transition;
 import java.util.ArrayList;

@@ -4,13 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.engine.ByteWriter;
-import io.slicewatch.rules.syntax.RuleFile;
 import io.slicewatch.rules.RuleSet;
-import io.slicewatch.rules.syntax.Spelling;
-import io.slicewatch.rules.syntax.TeamNames;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.syntax.Errors;
+import io.slicewatch.rules.syntax.RuleFile;
+import io.slicewatch.rules.syntax.Spelling;
+import io.slicewatch.rules.syntax.TeamNames;
 import io.slicewatch.rules.syntax.TermParser;
 import io.slicewatch.rules.syntax.Token;
 import io.slicewatch.rules.syntax.Token.Kind;

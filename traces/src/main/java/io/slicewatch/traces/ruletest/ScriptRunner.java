@@ -1,10 +1,10 @@
 package io.slicewatch.traces.ruletest;
 
-import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.RuleText;
 import io.slicewatch.rules.program.Program;

@@ -1,13 +1,13 @@
 package io.slicewatch.traces.send;
 
 import io.slicewatch.emitter.EventType;
-import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.order.TraceSink;
-import io.slicewatch.rules.ast.EventDeclaration;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.traces.Declarations;
 import io.slicewatch.traces.Events;

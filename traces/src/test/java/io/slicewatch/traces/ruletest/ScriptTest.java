@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.slicewatch.engine.Verdict;
-import io.slicewatch.rules.syntax.RuleFile;
 import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.syntax.RuleFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
