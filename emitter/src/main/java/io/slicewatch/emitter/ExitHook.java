@@ -1,5 +1,7 @@
 package io.slicewatch.emitter;
 
+import java.util.concurrent.TimeUnit;
+import java.util.LinkedHashMap;
 import io.slicewatch.emitter.host.HostSenders;
 import io.slicewatch.emitter.host.LastHook;
 import java.time.Duration;
@@ -19,15 +21,23 @@ import org.jspecify.annotations.Nullable;
  * stopped a moment sooner: in its next {@code emit}, once the event is in a spool. An event that
  * finds its source closed goes to a new incarnation, which is closed in turn. One that is made too
  * late for that never contacts the cluster, and is left for an adopter.
+ *
+ * <p>If the JVM has not halted a second after that, it is waiting for a hook that {@link LastHook}
+ * could not see. Stopped threads then go on, and each {@code emit} delivers its own event before it
+ * returns.
  */
 final class ExitHook {
-  private static final Duration LULL = Duration.ofMillis(50);
-  private static final int MOST_WAITS_FOR_A_LULL = 10;
+  private static final Duration QUIET = Duration.ofMillis(50);
+  private static final int MOST_WAITS_FOR_QUIET = 10;
   private static final Duration FLUSH_WAIT = Duration.ofSeconds(1);
   private static final Duration CLOSE_WAIT = Duration.ofSeconds(5);
+  private static final Duration HALT_WAIT = Duration.ofSeconds(1);
   private static final int CLOSING_ROUNDS = 3;
 
   private static final Map<Emitter, SourcePlan> OPEN = new ConcurrentHashMap<>();
+  private static final Map<Emitter, SourcePlan> UNSTARTED = new LinkedHashMap<>();
+  private static final CompletableFuture<Boolean> NOT_HALTED = new CompletableFuture<>();
+  private static final Object CLOSING = new Object();
   private static final AtomicBoolean INSTALLED = new AtomicBoolean();
   private static volatile boolean halting;
   private static boolean startsSources = true;
@@ -43,6 +53,7 @@ final class ExitHook {
   /** Has a new source contact the cluster, if there is still time to close it. */
   static synchronized void start(Emitter emitter, SourcePlan plan) {
     if (!startsSources) {
+      UNSTARTED.put(emitter, plan);
       return;
     }
     OPEN.put(emitter, plan);
@@ -54,13 +65,34 @@ final class ExitHook {
   /** Never returns if the JVM is about to halt, unless the halt depends on this thread. */
   static void stopIfHalting() {
     if (halting && !HostSenders.isSendingThread()) {
-      new CompletableFuture<>().join();
+      NOT_HALTED.join();
+      synchronized (CLOSING) {
+        // After a close that got no answer, later events are left for an adopter without a wait.
+        if (OPEN.keySet().stream().allMatch(open -> open.session().ended().isDone())) {
+          startSourcesAgain();
+          closeInRounds();
+        }
+      }
     }
+  }
+
+  private static synchronized void startSourcesAgain() {
+    startsSources = true;
+    UNSTARTED.forEach(ExitHook::start);
+    UNSTARTED.clear();
   }
 
   private static void closeAll() {
     halting = true;
-    awaitLull();
+    try {
+      awaitQuiet();
+      closeInRounds();
+    } finally {
+      CompletableFuture<?> unused = NOT_HALTED.completeOnTimeout(true, HALT_WAIT.toNanos(), TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private static void closeInRounds() {
     long deadlineNs = System.nanoTime() + CLOSE_WAIT.toNanos();
     for (int round = 1; startsSourcesIn(round); round++) {
       closeOpenSources(deadlineNs);
@@ -92,10 +124,10 @@ final class ExitHook {
     Emitter.await(CompletableFuture.allOf(pending), limit);
   }
 
-  private static void awaitLull() {
-    for (int i = 0; i < MOST_WAITS_FOR_A_LULL && !OPEN.isEmpty(); i++) {
+  private static void awaitQuiet() {
+    for (int i = 0; i < MOST_WAITS_FOR_QUIET && !OPEN.isEmpty(); i++) {
       long before = activity();
-      Emitter.await(new CompletableFuture<>(), LULL);
+      Emitter.await(new CompletableFuture<>(), QUIET);
       if (activity() == before) {
         return;
       }
@@ -106,9 +138,9 @@ final class ExitHook {
     return OPEN.keySet().stream().mapToLong(emitter -> emitter.session().ring().activity()).sum();
   }
 
-  /** The one incarnation that takes a closed source's late events. It is made for the first. */
+  /** Gives a closed source's late events to a new incarnation, and to another once that has ended. */
   private static final class Successor implements BiFunction<Event, Boolean, EmitStatus> {
-    private final Emitter closed;
+    private volatile Emitter closed;
     private final SourcePlan plan;
     private @Nullable Emitter emitter;
 
@@ -127,6 +159,10 @@ final class ExitHook {
     }
 
     private synchronized Emitter emitter() {
+      if (emitter != null && emitter.session().ended().isDone()) {
+        closed = emitter;
+        emitter = null;
+      }
       if (emitter == null) {
         emitter = plan.open();
       }

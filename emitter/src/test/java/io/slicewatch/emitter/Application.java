@@ -3,6 +3,9 @@ package io.slicewatch.emitter;
 import static io.slicewatch.emitter.Holds.HOLD;
 import static io.slicewatch.emitter.Holds.hold;
 
+import java.util.stream.IntStream;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.CompletableFuture;
 import io.slicewatch.emitter.host.ClusterEndpoint;
 import io.slicewatch.emitter.host.HostSenders;
 import io.slicewatch.emitter.sender.Sender;
@@ -23,6 +26,7 @@ import java.util.stream.Stream;
 /** A process for {@link ProcessTest} to run. It takes its cluster from the environment. */
 final class Application {
   static final int THREADS = 4;
+  static final int HOOKS = 12;
 
   private static final Object[] NOTHING = {};
   private static Object[] cache = NOTHING;
@@ -45,6 +49,8 @@ final class Application {
       case "bridge" -> emitter.promise(1);
       case "closed bridge" -> emitter.close();
       case "hook" -> Runtime.getRuntime().addShutdownHook(new Thread(() -> emitLate(emitter)));
+      case "many hooks" -> addManyHooks(emitter);
+      case "unseen hooks" -> addUnseenHooks(emitter);
       case "copies" -> {
         hold(emitter, "last").emit();
         runInAnotherLoader("exit");
@@ -80,7 +86,54 @@ final class Application {
     }
   }
 
-  /** Takes longer than closing would, and needs the monitor that the last hook holds. */
+  /**
+   * The JVM picks their order, so some start before the emitter's hook and some after it. Each holds
+   * its own monitor, and starts a thread that never ends.
+   */
+  private static void addManyHooks(Emitter emitter) {
+    for (int i = 0; i < HOOKS; i++) {
+      Duration delay = Duration.ofMillis(100L * i);
+      Runnable hook =
+          () -> {
+            synchronized (Thread.currentThread()) {
+              new Thread(() -> new CompletableFuture<>().join()).start();
+              Emitter.await(emitter.session().ended(), delay);
+              hold(emitter, "from-hook").emit();
+            }
+          };
+      Runtime.getRuntime().addShutdownHook(new Thread(hook));
+    }
+  }
+
+  /**
+   * Under this name a hook is not seen, like one on a virtual thread, which Java 17 lacks. Of many,
+   * the last to start nearly always follows the emitter's hook. That one emits after the close.
+   */
+  private static void addUnseenHooks(Emitter emitter) {
+    AtomicInteger unstarted = new AtomicInteger(200);
+    for (int i = 0; i < unstarted.get(); i++) {
+      Runtime.getRuntime().addShutdownHook(
+          new Thread("slicewatch-last-hook") {
+            private boolean isLast;
+
+            @Override
+            public synchronized void start() {
+              isLast = unstarted.decrementAndGet() == 0;
+              super.start();
+            }
+
+            @Override
+            public void run() {
+              if (isLast) {
+                Emitter.await(emitter.session().ended(), Duration.ofSeconds(5));
+                IntStream.range(0, HOOKS).forEach(n -> hold(emitter, "from-hook").emit());
+              }
+            }
+          });
+    }
+  }
+
+  /** Takes longer than closing would. */
   private static void emitLate(Emitter emitter) {
     new File("no such file").deleteOnExit();
     Emitter.await(emitter.session().ended(), Duration.ofSeconds(2));

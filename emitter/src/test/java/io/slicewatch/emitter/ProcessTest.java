@@ -69,6 +69,23 @@ class ProcessTest {
   }
 
   @Test
+  void theSourceStaysOpenUntilEveryHookHasEnded() throws Exception {
+    assertThat(start("many hooks").waitFor()).isZero();
+    assertThat(node.lane.only().texts()).hasSize(Application.HOOKS).containsOnly("from-hook 1");
+    assertThat(node.lane.only().ending).isEqualTo(Ending.CLEAN);
+  }
+
+  @Test
+  void theEventsOfAHookThatCannotBeSeenAreDeliveredToo() throws Exception {
+    assertThat(start("unseen hooks").waitFor()).isZero();
+    assertThat(node.lane.sources())
+        .allMatch(source -> source.ending == Ending.CLEAN)
+        .flatMap(FakeLane.Source::texts)
+        .hasSize(Application.HOOKS)
+        .containsOnly("from-hook 1");
+  }
+
+  @Test
   void anExitWithBusyThreadsLosesNoEventAndLeavesNoSourceOpen() throws Exception {
     Process process = start("busy");
     List<String> emitted = process.inputReader().lines().toList();
