@@ -26,10 +26,6 @@ final class ClusterOption {
       description = "Credentials for a secured cluster. Default: $SLICEWATCH_CREDENTIALS.")
   @Nullable Path credentials;
 
-  boolean given() {
-    return cluster != null;
-  }
-
   /** The nodes, each as {@code host:port}. */
   List<String> endpoints() {
     if (cluster == null) {

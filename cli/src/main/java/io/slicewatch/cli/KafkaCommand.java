@@ -123,16 +123,7 @@ final class KafkaCommand implements Callable<Integer> {
       description = "The registry with the schemas of Avro and Protobuf records.")
   List<URI> registries = List.of();
 
-  @Option(
-      names = "--events-in",
-      paramLabel = "NAME",
-      description = "The member of each object that holds its event, or an array of them.")
-  @Nullable String eventsIn;
-
-  @Option(
-      names = "--debezium",
-      description = "Read changes of rows in Debezium's envelope. Each has its table as its type.")
-  boolean isDebezium;
+  @Mixin WrappingOptions wrapping = new WrappingOptions();
 
   // Lets rules read a record's topic, key and headers. It is off because the command must then
   // parse
@@ -204,14 +195,14 @@ final class KafkaCommand implements Callable<Integer> {
         new TraceOptions(
             eventColumn,
             timeColumn,
-            sourceColumn == null && isDebezium ? "source.name" : sourceColumn,
+            sourceColumn == null && wrapping.isDebezium ? "source.name" : sourceColumn,
             afterColumn,
             lostColumn,
             timeUnit,
             zone,
             false,
             null,
-            eventsIn,
+            wrapping.eventsIn,
             null);
     KafkaSettings settings =
         new KafkaSettings(
@@ -285,13 +276,13 @@ final class KafkaCommand implements Callable<Integer> {
                 .anyMatch(TopicFormat::isMetadata);
     if (idWindow < 0) {
       throw CommandFailure.badInput("--id-window is a number of offsets, or 0 to keep repeats");
-    } else if (eventsIn != null && (eventsUseMetadata || isDebezium)) {
+    } else if (wrapping.eventsIn != null && (eventsUseMetadata || wrapping.isDebezium)) {
       throw CommandFailure.badInput(
           "with --events-in, nothing outside that member is read, so it goes with neither --debezium nor a record's topic, key or headers");
     }
     return new TopicFormat(
         registries,
-        isDebezium,
+        wrapping.isDebezium,
         eventsUseMetadata || TopicFormat.isMetadata(idColumn),
         idColumn,
         idWindow);

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.ZoneId;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options of the commands that read a trace. */
@@ -69,16 +70,7 @@ final class TraceFileOptions {
       description = "Read a file first line first, even if it has no sources and is newest first.")
   boolean keepOrder;
 
-  @Option(
-      names = "--events-in",
-      paramLabel = "NAME",
-      description = "The member of each object that holds its event, or an array of them.")
-  @Nullable String eventsIn;
-
-  @Option(
-      names = "--debezium",
-      description = "Read changes of rows in Debezium's envelope. Each has its table as its type.")
-  boolean isDebezium;
+  @Mixin WrappingOptions wrapping = new WrappingOptions();
 
   @Option(
       names = "--time-unit",
@@ -111,8 +103,8 @@ final class TraceFileOptions {
         zone,
         exactKeys,
         keepOrder,
-        eventsIn,
-        isDebezium);
+        wrapping.eventsIn,
+        wrapping.isDebezium);
   }
 
   Resources resources() {

@@ -315,17 +315,7 @@ class UpAndNodeTest {
   @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void aReplacedMachineStaysOutAlsoWhileItsSuccessorRestarts() throws IOException {
     int port = LocalCluster.freePorts(4);
-    String first = "127.0.0.1:" + port;
-    ClusterClient client = new ClusterClient(List.of(first), null);
-    startNode("first", port, "--init");
-    startNode("second", port + 1, "--join=" + first);
-    awaitMembers(client, first, 2);
-    Process old = startNode("old", port + 2, "--join=" + first);
-    awaitMembers(client, first, 3);
-    old.destroyForcibly().onExit().join();
-    Process successor = startNode("successor", port + 2, "--join=" + first);
-    eventually(client::status, status -> status.at("/nodes/2/pid").asLong(0) == successor.pid());
-    awaitMembers(client, first, 3);
+    Process successor = replaceTheThirdOfThreeNodes(port);
     successor.destroyForcibly().onExit().join();
     String[] elsewhere = {
       "node", "--data", folder.resolve("old").toString(), "--port=" + (port + 3)
@@ -342,15 +332,7 @@ class UpAndNodeTest {
     int port = LocalCluster.freePorts(3);
     String first = "127.0.0.1:" + port;
     ClusterClient client = new ClusterClient(List.of(first), null);
-    startNode("first", port, "--init");
-    startNode("second", port + 1, "--join=" + first);
-    awaitMembers(client, first, 2);
-    Process old = startNode("old", port + 2, "--join=" + first);
-    awaitMembers(client, first, 3);
-    old.destroyForcibly().onExit().join();
-    Process successor = startNode("successor", port + 2, "--join=" + first);
-    eventually(client::status, status -> status.at("/nodes/2/pid").asLong(0) == successor.pid());
-    awaitMembers(client, first, 3);
+    Process successor = replaceTheThirdOfThreeNodes(port);
 
     Process returned = startNode("old", port + 2, "--bind=127.0.0.2");
 
@@ -506,5 +488,20 @@ class UpAndNodeTest {
             .redirectError(ProcessBuilder.Redirect.appendTo(folder.resolve("errors").toFile()))
             .start());
     return started.getLast();
+  }
+
+  private Process replaceTheThirdOfThreeNodes(int port) throws IOException {
+    String first = "127.0.0.1:" + port;
+    ClusterClient client = new ClusterClient(List.of(first), null);
+    startNode("first", port, "--init");
+    startNode("second", port + 1, "--join=" + first);
+    awaitMembers(client, first, 2);
+    Process old = startNode("old", port + 2, "--join=" + first);
+    awaitMembers(client, first, 3);
+    old.destroyForcibly().onExit().join();
+    Process successor = startNode("successor", port + 2, "--join=" + first);
+    eventually(client::status, status -> status.at("/nodes/2/pid").asLong(0) == successor.pid());
+    awaitMembers(client, first, 3);
+    return successor;
   }
 }

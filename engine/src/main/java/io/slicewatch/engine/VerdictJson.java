@@ -81,11 +81,6 @@ public final class VerdictJson {
     json.writeEndObject();
   }
 
-  /** Writes the member {@code evidence} of the object that is open. */
-  public static void writeEvidence(JsonGenerator json, List<Evidence> evidence) {
-    writeEvidence(json, evidence, Blanks.PLAIN);
-  }
-
   private static void writeEvidence(JsonGenerator json, List<Evidence> evidence, Blanks blanks) {
     json.writeArrayPropertyStart("evidence");
     for (Evidence entry : evidence) {

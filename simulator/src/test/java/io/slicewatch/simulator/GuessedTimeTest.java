@@ -68,12 +68,7 @@ class GuessedTimeTest extends ClusterScenario {
 
   @Test
   void eventsThatAreAdoptedAfterTimeHasComeBackBehindWithdrawNothing() {
-    Application shop = connect("shop", "order", "settle");
-    run(10_000);
-    shop.emit("order", Map.of("id", "old"));
-    run(3000);
-    cluster.hosts().forEach(Host::losePower);
-    cluster.hosts().forEach(host -> host.setWallError(Duration.ofMinutes(-1)));
+    Application shop = orderAndLosePowerWithClocksBehind();
     shop.emit("settle", Map.of("id", "other"));
     run(500);
     shop.kill();
@@ -89,12 +84,7 @@ class GuessedTimeTest extends ClusterScenario {
   /** Their times are later than the guess, so the source's promise passes it while they wait. */
   @Test
   void norDoThoseThatWereEmittedLongIntoTheOutage() {
-    Application shop = connect("shop", "order", "settle");
-    run(10_000);
-    shop.emit("order", Map.of("id", "old"));
-    run(3000);
-    cluster.hosts().forEach(Host::losePower);
-    cluster.hosts().forEach(host -> host.setWallError(Duration.ofMinutes(-1)));
+    Application shop = orderAndLosePowerWithClocksBehind();
     run(20_000);
     shop.emit("settle", Map.of("id", "other"));
     run(500);
@@ -111,12 +101,7 @@ class GuessedTimeTest extends ClusterScenario {
   /** The next primary knows from the first event that the source's promise has passed the guess. */
   @Test
   void evenIfTheirLaneStartsAgainBetweenTwoOfThem() {
-    Application shop = connect("shop", "order", "settle");
-    run(10_000);
-    shop.emit("order", Map.of("id", "old"));
-    run(3000);
-    cluster.hosts().forEach(Host::losePower);
-    cluster.hosts().forEach(host -> host.setWallError(Duration.ofMinutes(-1)));
+    Application shop = orderAndLosePowerWithClocksBehind();
     run(10_000);
     shop.emit("settle", Map.of("id", "other"));
     run(15_000);
@@ -143,5 +128,15 @@ class GuessedTimeTest extends ClusterScenario {
     assertThat(subscriber.verdicts())
         .flatExtracting(Verdict::gaps)
         .anyMatch(gap -> gap.source().equals("cluster time"));
+  }
+
+  private Application orderAndLosePowerWithClocksBehind() {
+    Application shop = connect("shop", "order", "settle");
+    run(10_000);
+    shop.emit("order", Map.of("id", "old"));
+    run(3000);
+    cluster.hosts().forEach(Host::losePower);
+    cluster.hosts().forEach(host -> host.setWallError(Duration.ofMinutes(-1)));
+    return shop;
   }
 }

@@ -184,13 +184,7 @@ class PostedTimesTest {
 
   @Test
   void aRefusedPostIsAGapForItsKeysAlone() {
-    post(
-        0,
-        event("auth", "hold", "a")
-            .event("auth", "hold", "b")
-            .event("auth", "hold", "c")
-            .unnumbered());
-    refuse(twoCaptures(true));
+    holdThreeAndRefuseTwoCaptures();
     run(8000);
 
     assertThat(violations()).containsExactly("c not captured");
@@ -199,13 +193,7 @@ class PostedTimesTest {
 
   @Test
   void aRefusedPostThatIsMendedAtOnceLeavesNoDoubt() {
-    post(
-        0,
-        event("auth", "hold", "a")
-            .event("auth", "hold", "b")
-            .event("auth", "hold", "c")
-            .unnumbered());
-    refuse(twoCaptures(true));
+    holdThreeAndRefuseTwoCaptures();
     run(300);
     post(2, twoCaptures(false));
     run(8000);
@@ -577,5 +565,15 @@ class PostedTimesTest {
     return verdict.binding().getOrDefault("id", "*")
         + " "
         + (verdict.isViolation() ? verdict.message() : "inconclusive");
+  }
+
+  private void holdThreeAndRefuseTwoCaptures() {
+    post(
+        0,
+        event("auth", "hold", "a")
+            .event("auth", "hold", "b")
+            .event("auth", "hold", "c")
+            .unnumbered());
+    refuse(twoCaptures(true));
   }
 }

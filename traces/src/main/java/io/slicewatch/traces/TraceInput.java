@@ -128,34 +128,24 @@ public final class TraceInput {
     }
   }
 
-  private static final class Transcoded extends InputStream {
+  private static final class Transcoded extends ChunkedInput {
     private final Reader reader;
     private final char[] chars = new char[BUFFER_BYTES];
-    private ByteArrayInputStream ready = new ByteArrayInputStream(new byte[0]);
 
     Transcoded(Reader reader) {
       this.reader = reader;
     }
 
     @Override
-    public int read() throws IOException {
-      return refill().read();
-    }
-
-    @Override
-    public int read(byte[] target, int offset, int length) throws IOException {
-      return refill().read(target, offset, length);
-    }
-
-    private ByteArrayInputStream refill() throws IOException {
-      int count = ready.available() > 0 ? 0 : reader.read(chars, 0, chars.length - 1);
-      if (count > 0) {
-        if (Character.isHighSurrogate(chars[count - 1]) && reader.read(chars, count++, 1) < 0) {
-          throw new EOFException("half of a surrogate pair");
-        }
-        ready = new ByteArrayInputStream(new String(chars, 0, count).getBytes(UTF_8));
+    byte @Nullable [] nextChunk() throws IOException {
+      int count = reader.read(chars, 0, chars.length - 1);
+      if (count <= 0) {
+        return null;
       }
-      return ready;
+      if (Character.isHighSurrogate(chars[count - 1]) && reader.read(chars, count++, 1) < 0) {
+        throw new EOFException("half of a surrogate pair");
+      }
+      return new String(chars, 0, count).getBytes(UTF_8);
     }
   }
 }

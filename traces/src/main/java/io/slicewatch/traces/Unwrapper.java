@@ -23,7 +23,7 @@ import tools.jackson.databind.ObjectReader;
  * <p>Each starts on the line that it had, so that errors name that. Where several shared a line,
  * each gets the next one.
  */
-public final class Unwrapper extends InputStream {
+public final class Unwrapper extends ChunkedInput {
   private static final ObjectReader TREES =
       ExactJson.MAPPER.reader().without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
@@ -31,7 +31,6 @@ public final class Unwrapper extends InputStream {
   private final @Nullable String member;
   private final boolean isDebezium;
   private @Nullable JsonParser parser;
-  private ByteArrayInputStream ready = new ByteArrayInputStream(new byte[0]);
   private long eventLine;
   private long nextLine = 1;
   private boolean hasFoundMember;
@@ -130,27 +129,18 @@ public final class Unwrapper extends InputStream {
   }
 
   @Override
-  public int read() throws IOException {
-    return refill().read();
-  }
-
-  @Override
-  public int read(byte[] target, int offset, int length) throws IOException {
-    return refill().read(target, offset, length);
-  }
-
-  private ByteArrayInputStream refill() throws IOException {
-    byte[] event = ready.available() > 0 ? null : nextEvent();
-    if (event != null) {
-      ByteArrayOutputStream lines = new ByteArrayOutputStream(event.length + 1);
-      for (; nextLine < eventLine; nextLine++) {
-        lines.write('\n');
-      }
-      lines.writeBytes(event);
-      lines.write('\n');
-      nextLine++;
-      ready = new ByteArrayInputStream(lines.toByteArray());
+  byte @Nullable [] nextChunk() throws IOException {
+    byte[] event = nextEvent();
+    if (event == null) {
+      return null;
     }
-    return ready;
+    ByteArrayOutputStream lines = new ByteArrayOutputStream(event.length + 1);
+    for (; nextLine < eventLine; nextLine++) {
+      lines.write('\n');
+    }
+    lines.writeBytes(event);
+    lines.write('\n');
+    nextLine++;
+    return lines.toByteArray();
   }
 }

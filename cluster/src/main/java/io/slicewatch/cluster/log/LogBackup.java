@@ -25,13 +25,11 @@ final class LogBackup extends Replica {
   /** The primary forgets closed sources with no entry, so its head is taken over now and then. */
   private static final int TICKS_BETWEEN_RESTORES = 600;
 
-  private final LogReader reader;
   private @Nullable LogOwner follower;
   private long ticksSinceRestore;
 
   LogBackup(LogSite site, LogReader reader, OpenCopy copy) {
-    super(site, copy);
-    this.reader = reader;
+    super(site, reader, copy);
     follow(copy.head());
     copy.onSynced(this::report);
     report();
@@ -160,15 +158,7 @@ final class LogBackup extends Replica {
 
     @Override
     public void read(long offset, int maxBytes, Consumer<List<byte[]>> done) {
-      reader.read(
-          offset,
-          tail.committed(),
-          maxBytes,
-          entries -> {
-            if (owner.equals(follower)) {
-              done.accept(entries);
-            }
-          });
+      readCommitted(offset, maxBytes, () -> owner.equals(follower), done);
     }
   }
 }

@@ -24,7 +24,6 @@ final class LogPrimary extends Replica implements Log {
   private static final int HEAD_EVERY_ENTRIES = 128;
   private static final int RESEND_EVERY_TICKS = 3;
 
-  private final LogReader reader;
   private final LogOwner owner;
   private DiskWatch disks;
   private boolean fenced;
@@ -36,8 +35,7 @@ final class LogPrimary extends Replica implements Log {
   private boolean leading = true;
 
   LogPrimary(LogSite site, LogReader reader, OpenCopy copy) {
-    super(site, copy);
-    this.reader = reader;
+    super(site, reader, copy);
     this.owner = site.newOwner(copy.head());
     begin();
   }
@@ -138,15 +136,7 @@ final class LogPrimary extends Replica implements Log {
 
   @Override
   public void read(long offset, int maxBytes, Consumer<List<byte[]>> done) {
-    reader.read(
-        offset,
-        tail.committed(),
-        maxBytes,
-        entries -> {
-          if (leading) {
-            done.accept(entries);
-          }
-        });
+    readCommitted(offset, maxBytes, () -> leading, done);
   }
 
   @Override

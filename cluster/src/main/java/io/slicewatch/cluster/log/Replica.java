@@ -1,5 +1,8 @@
 package io.slicewatch.cluster.log;
 
+import java.util.function.Consumer;
+import java.util.function.BooleanSupplier;
+import java.util.List;
 import io.slicewatch.cluster.log.LogMessage.InSegment;
 
 /** A copy of the open segment that has been written by this process from its start. */
@@ -13,10 +16,12 @@ abstract sealed class Replica permits LogPrimary, LogBackup {
   /** Whether the primary knows of a planned move, and waits for its owner to be ready for it. */
   boolean isMovePrepared;
 
+  private final LogReader reader;
   private int peer;
 
-  Replica(LogSite site, OpenCopy copy) {
+  Replica(LogSite site, LogReader reader, OpenCopy copy) {
     this.site = site;
+    this.reader = reader;
     enter(copy);
   }
 
@@ -28,6 +33,15 @@ abstract sealed class Replica permits LogPrimary, LogBackup {
     peer = site.peer();
     watch = new PeerWatch(site);
     isMovePrepared = false;
+  }
+
+  /** Reads committed entries, and drops the answer if by then it is no longer wanted. */
+  final void readCommitted(long offset, int maxBytes, BooleanSupplier isWanted, Consumer<List<byte[]>> done) {
+    reader.read(offset, tail.committed(), maxBytes, entries -> {
+      if (isWanted.getAsBoolean()) {
+        done.accept(entries);
+      }
+    });
   }
 
   final void tell(InSegment message) {

@@ -13,9 +13,6 @@ public final class Entrance {
   public final RuleFamily family;
   public final int slot;
 
-  /** The type's index in the program. */
-  public final int type;
-
   /**
    * {@link RuleFamily#fullMask}, or for a parent's events one of {@link RuleFamily#parentMasks}.
    */
@@ -42,7 +39,6 @@ public final class Entrance {
     this.id = id;
     this.family = family;
     this.slot = slot;
-    this.type = route.type().index();
     this.isWhole =
         route.rule().fullMask() == family.fullMask()
             ? route.mask() == family.fullMask()
@@ -104,11 +100,6 @@ public final class Entrance {
   /** The members to which an accepted event at a time applies. */
   public long membersAt(long timeNs) {
     return timeNs >= steadyFromNs ? steadyMembers : membersEarlier(timeNs);
-  }
-
-  /** From this time on, every accepted event applies to some member. */
-  public long openFromNs() {
-    return steadyMembers == 0 ? Long.MAX_VALUE : steadyFromNs;
   }
 
   private long membersEarlier(long timeNs) {

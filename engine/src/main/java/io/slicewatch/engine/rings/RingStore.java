@@ -176,11 +176,6 @@ public final class RingStore {
         copy.bytes, 0, copy.length, (int) RowKey.hash(program, copy.bytes, 0, mask, mask));
   }
 
-  /** Does the same with no wide keys. */
-  public long put(long hash, long place, byte[] key, int at, int length, RowImage row) {
-    return put(hash, place, key, at, length, row, null);
-  }
-
   /**
    * Replaces the row at a place, or adds one, and returns its place. An empty shape removes it.
    *

@@ -23,10 +23,6 @@ final class ChangeCause {
     return grade << SOURCE_BITS | source;
   }
 
-  static int origin(long cause) {
-    return (int) (cause >>> 20);
-  }
-
   static int grade(long cause) {
     return (int) (cause >>> GRADE_SHIFT);
   }

@@ -28,7 +28,6 @@ final class EventLists implements AutoCloseable {
 
   /** How the events of one type get onto one set of lists. */
   static final class Strand {
-    final int type;
     private final int[] fields;
     private final ListHeads heads;
 
@@ -38,7 +37,6 @@ final class EventLists implements AutoCloseable {
     private int lastLink;
 
     private Strand(List<Integer> typeAndFields, ListHeads heads) {
-      this.type = typeAndFields.getFirst();
       this.fields = typeAndFields.stream().skip(1).mapToInt(Integer::intValue).toArray();
       this.heads = heads;
     }

@@ -165,15 +165,7 @@ class DropScenariosTest extends Scenarios {
 
   @Test
   void dismissingAllLeavesADropThatWasLoggedLaterAtAnEarlierPlace() {
-    String rule =
-        """
-        event hold(account: key, hold: key, amount: int)
-        rule total per account {
-          var sum: int = 0
-          state start { on hold if sum >= 200 fail "over"  on hold set sum = sum + amount }
-        }
-        """;
-    program = Program.of(RuleSet.compile(rule));
+    useARunningTotal();
     trace.hold(0, "a", "h").hold(1, "a", "h").lost().hold(2, "a", "h");
     trace.notice(new Dismissed(at(4), Gap.ALL, at(0), Map.of())).hold(5, "a", "h");
 
@@ -182,15 +174,7 @@ class DropScenariosTest extends Scenarios {
 
   @Test
   void aRunningTotalIsInDoubtFromALostAmountUntilThatIsDismissed() {
-    String rule =
-        """
-        event hold(account: key, hold: key, amount: int)
-        rule total per account {
-          var sum: int = 0
-          state start { on hold if sum >= 200 fail "over"  on hold set sum = sum + amount }
-        }
-        """;
-    program = Program.of(RuleSet.compile(rule));
+    useARunningTotal();
     trace.hold(0, "a", "h").hold(1, "a", "h").lost().hold(2, "a", "h").hold(3, "a", "h");
     trace.notice(new Dismissed(at(4), Gap.ALL)).hold(5, "a", "h");
 
@@ -298,5 +282,17 @@ class DropScenariosTest extends Scenarios {
     write(6, 3);
 
     assertThat(verdicts("counts")).contains("f 6 inconclusive").noneMatch(v -> v.contains("skip"));
+  }
+
+  private void useARunningTotal() {
+    String rule =
+        """
+        event hold(account: key, hold: key, amount: int)
+        rule total per account {
+          var sum: int = 0
+          state start { on hold if sum >= 200 fail "over"  on hold set sum = sum + amount }
+        }
+        """;
+    program = Program.of(RuleSet.compile(rule));
   }
 }

@@ -60,10 +60,6 @@ public final class Guard {
             .build();
   }
 
-  public ClusterKey key() {
-    return key;
-  }
-
   public SslHandler newServerHandler(ByteBufAllocator allocator) {
     return accepting.newHandler(allocator);
   }

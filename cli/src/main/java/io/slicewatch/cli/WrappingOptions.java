@@ -1,0 +1,18 @@
+package io.slicewatch.cli;
+
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that take events out of the JSON that wraps them. */
+final class WrappingOptions {
+  @Option(
+      names = "--events-in",
+      paramLabel = "NAME",
+      description = "The member of each object that holds its event, or an array of them.")
+  @Nullable String eventsIn;
+
+  @Option(
+      names = "--debezium",
+      description = "Read changes of rows in Debezium's envelope. Each has its table as its type.")
+  boolean isDebezium;
+}
