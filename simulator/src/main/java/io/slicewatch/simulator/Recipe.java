@@ -14,10 +14,12 @@ import java.util.stream.Stream;
  * @param faults those that it may draw from
  * @param nodes the cluster's size, or 0 to let the seed choose a small one
  * @param excused the invariants whose breach does not stop the run
+ * @param isCrowded whether each lane treats its sources as it would hundreds, whatever the seed
  */
-public record Recipe(long seed, Set<Fault> faults, int nodes, Set<Invariant> excused) {
+public record Recipe(
+    long seed, Set<Fault> faults, int nodes, Set<Invariant> excused, boolean isCrowded) {
   public Recipe(long seed, Set<Fault> faults, int nodes) {
-    this(seed, faults, nodes, Set.of());
+    this(seed, faults, nodes, Set.of(), false);
   }
 
   /** The command that replays the run. */
@@ -26,6 +28,7 @@ public record Recipe(long seed, Set<Fault> faults, int nodes, Set<Invariant> exc
         + seed
         + faultOption()
         + (nodes == 0 ? "" : " --nodes " + nodes)
+        + (isCrowded ? " --crowded" : "")
         + (excused.isEmpty() ? "" : " --excuse " + names(excused));
   }
 

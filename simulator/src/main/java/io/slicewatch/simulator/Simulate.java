@@ -66,6 +66,9 @@ public final class Simulate implements Callable<Integer> {
       description = "Go on with the other checks if these invariants break.")
   private Set<Invariant> excused = EnumSet.noneOf(Invariant.class);
 
+  @Option(names = "--crowded", description = "Treat each lane as if it had hundreds of sources.")
+  private boolean isCrowded;
+
   @Option(names = "--no-faults", description = "Strike nothing.")
   private boolean noFaults;
 
@@ -85,7 +88,9 @@ public final class Simulate implements Callable<Integer> {
     Set<Fault> allowed = EnumSet.copyOf(faults);
     allowed.removeIf(fault -> noFaults || left.contains(fault));
     if (seed != null) {
-      return new Replay(new Recipe(seed, allowed, nodes, excused), shown).run().passed() ? 0 : 1;
+      return new Replay(new Recipe(seed, allowed, nodes, excused, isCrowded), shown).run().passed()
+          ? 0
+          : 1;
     }
     List<Outcome> outcomes = Collections.synchronizedList(new ArrayList<>());
     AtomicLong next = new AtomicLong(from);
@@ -95,7 +100,7 @@ public final class Simulate implements Callable<Integer> {
           for (long one = next.getAndIncrement();
               one < from + count && failures.get() < maxFailures;
               one = next.getAndIncrement()) {
-            Outcome outcome = runTimed(new Recipe(one, allowed, nodes, excused));
+            Outcome outcome = runTimed(new Recipe(one, allowed, nodes, excused, isCrowded));
             outcomes.add(outcome);
             if (!outcome.passed()) {
               failures.incrementAndGet();

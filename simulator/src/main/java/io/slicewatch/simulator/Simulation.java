@@ -21,7 +21,6 @@ import io.slicewatch.simulator.invariants.TrimmedBelowCheckpoints;
 import io.slicewatch.simulator.invariants.TrueTime;
 import io.slicewatch.simulator.load.Client;
 import io.slicewatch.simulator.load.Tenant;
-import io.slicewatch.simulator.load.TenantRules;
 import io.slicewatch.simulator.oracle.ClockLimits;
 import io.slicewatch.simulator.oracle.Oracle;
 import io.slicewatch.simulator.oracle.Tally;
@@ -58,9 +57,6 @@ public final class Simulation {
   /** Trimming waits for checkpoints, which makes a run long, so only some runs demand it. */
   private static final int TRIM_ONE_IN = 10;
 
-  /** Seeds from this on also have three zones, unless nodes share machines. */
-  private static final long WITH_ZONES = 5_000_000_000L;
-
   /** An overload takes many events, so few runs have one, unless there are few other faults. */
   private static final int OVERLOAD_ONE_IN = 40;
 
@@ -93,14 +89,14 @@ public final class Simulation {
             history.accept(String.format(Locale.ROOT, "%8.3f %s", world.elapsedNs() / 1e9, line));
     int overloadOneIn = Math.min(OVERLOAD_ONE_IN, recipe.faults().size());
     this.overloads = recipe.faults().contains(Fault.OVERLOAD) && random.nextInt(overloadOneIn) == 0;
+    SeedFeatures features = SeedFeatures.of(recipe.seed());
     this.tenants =
         Stream.of(Tenant.Fate.values())
-            .map(fate ->
-                new Tenant(
-                    fate, world.newRandom(), !overloads, TenantRules.Language.of(recipe.seed())))
+            .map(fate -> new Tenant(fate, world.newRandom(), !overloads, features.language()))
             .toList();
-    Shape shape = Shape.random(random, recipe.nodes()).crowdedIf(recipe.seed() % 3 == 2);
-    int zones = recipe.seed() >= WITH_ZONES && shape.machines() == shape.nodes() ? 3 : 0;
+    Shape shape =
+        Shape.random(random, recipe.nodes()).crowdedIf(recipe.isCrowded() || features.isCrowded());
+    int zones = features.hasZones() && shape.machines() == shape.nodes() ? 3 : 0;
     this.cluster = new SimulatedCluster(world, shape, Nemesis.ruleFiles(tenants), zones);
     this.subscriber = new Subscriber(cluster);
     Operator operator = new Operator(cluster);

@@ -34,6 +34,17 @@ class SeedsTest {
   @CsvFileSource(resources = "/seeds.csv")
   @Execution(ExecutionMode.CONCURRENT)
   void survivesItsFaults(long seed, String without, ArgumentsAccessor row) {
+    check(seed, without, row, false);
+  }
+
+  @ParameterizedTest
+  @CsvFileSource(resources = "/crowded-seeds.csv")
+  @Execution(ExecutionMode.CONCURRENT)
+  void andSoItDoesWithCrowdedLanes(long seed, String without, ArgumentsAccessor row) {
+    check(seed, without, row, true);
+  }
+
+  private static void check(long seed, String without, ArgumentsAccessor row, boolean isCrowded) {
     Set<Fault> faults = EnumSet.allOf(Fault.class);
     faults.removeIf(fault -> List.of(without.split(" ", -1)).contains(fault.name()));
     Set<Invariant> excused = EnumSet.noneOf(Invariant.class);
@@ -42,7 +53,8 @@ class SeedsTest {
           .map(Invariant::valueOf)
           .forEach(excused::add);
     }
-    Outcome outcome = new Simulation(new Recipe(seed, faults, 0, excused), _ -> {}).run();
+    Outcome outcome =
+        new Simulation(new Recipe(seed, faults, 0, excused, isCrowded), _ -> {}).run();
     if (excused.contains(outcome.broken())) {
       abort("known bug " + row.getString(3) + ": " + outcome.report());
     }

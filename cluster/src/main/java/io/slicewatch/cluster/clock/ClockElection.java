@@ -66,6 +66,8 @@ final class ClockElection {
   /** Since when there have been enough votes, but no good one of a running clock. */
   private @Nullable Long wantingSinceNs;
 
+  private boolean isProvisional;
+
   ClockElection(int self, long nowNs) {
     this.self = self;
     this.startedNs = nowNs;
@@ -154,7 +156,8 @@ final class ClockElection {
 
   /**
    * Timers run on through this election, and no event's bound covers what a slow network shifts the
-   * time by. So it takes a vote that came promptly, and without one is a guess.
+   * time by. So it takes a vote that came promptly. Without one it is a guess, unless every other
+   * clock runs on, so that such a vote can still put the time right.
    */
   private @Nullable Result byRunningClocks(List<Counted> running, long nowNs) {
     List<Counted> sure = running.stream().filter(c -> c.vote().errorNs() < UNSURE_NS).toList();
@@ -172,7 +175,13 @@ final class ClockElection {
         return null;
       }
     }
-    return new Result(chosen.offsetNs(), errorNs, isLoose);
+    isProvisional = isLoose && running.contains(chosen) && running.size() == votes.size() - 1;
+    return new Result(chosen.offsetNs(), errorNs, isLoose && !isProvisional);
+  }
+
+  /** Whether the result becomes a guess unless a prompt vote follows. */
+  boolean isProvisional() {
+    return isProvisional;
   }
 
   /** Of the votes that agree with one, returns that which was measured and carried most exactly. */

@@ -81,6 +81,9 @@ public final class ClockKeeper {
   /** How far the network may have shifted the election, until a prompt vote has checked it. */
   private long uncheckedShiftNs;
 
+  /** Whether that check must come, from a clock that ran on, or else the time is a guess. */
+  private boolean isProvisional;
+
   public ClockKeeper(SlewedClock clock, int self, long nowNs) {
     this.clock = clock;
     this.self = self;
@@ -106,6 +109,7 @@ public final class ClockKeeper {
     }
     if (vote.basis() == ClockVote.Basis.RUNNING) {
       lone.hearRunning(node, machineOf(node, map), nowNs);
+      clock.lastRunningVotes.put(node, vote);
     }
     if (node != self) {
       rates.record(node, trip);
@@ -128,13 +132,19 @@ public final class ClockKeeper {
       electedNs = nowNs;
       long shiftNs = election.shiftNs(result);
       uncheckedShiftNs = shiftNs > ClockElection.NEGLIGIBLE_NS ? shiftNs : 0;
+      isProvisional = election.isProvisional();
       keep(nowNs, 0);
       LOG.info(
           "Cluster time was {} from the votes {}",
           result.isGuess() || isReset ? "guessed" : "set",
           election.describeVotes(result));
     } else if (uncheckedShiftNs > 0 && node != self) {
-      reviewElection(vote, Math.abs(nowNs - notBeforeNs) / 2, nowNs);
+      long halfTripNs = Math.abs(nowNs - notBeforeNs) / 2;
+      if (isProvisional) {
+        confirmElection(vote, halfTripNs, nowNs);
+      } else {
+        reviewElection(vote, halfTripNs, nowNs);
+      }
     }
     if (clock.isSet()) {
       hearRestarted(node, vote, nowNs);
@@ -238,6 +248,22 @@ public final class ClockKeeper {
     uncheckedShiftNs = 0;
   }
 
+  /**
+   * The stated error has kept the other clocks from following this one, so they are still right.
+   */
+  private void confirmElection(ClockVote vote, long halfTripNs, long nowNs) {
+    long offsetNs = vote.nowNs() - (nowNs - halfTripNs);
+    long shiftNs = Math.abs(offsetNs - clock.targetOffsetNs());
+    if (vote.basis() == ClockVote.Basis.RUNNING
+        && halfTripNs <= ClockElection.NEGLIGIBLE_NS
+        && shiftNs <= 2 * uncheckedShiftNs + Protocol.driftNs(nowNs - electedNs)) {
+      clock.aimAt(offsetNs);
+      errorNs = Math.max(errorNs, shiftNs);
+      uncheckedShiftNs = 0;
+      isProvisional = false;
+    }
+  }
+
   /** Answers another node's probe, or returns null while this one is not sure of the time. */
   public ClockMessage.@Nullable Reading answer(
       int node, ClockMessage.Probe probe, long nowNs, ClusterMap map) {
@@ -256,6 +282,11 @@ public final class ClockKeeper {
         ? trial.isOpen(nowNs)
         : lone.holdsBack(node, machineOf(node, map), probe.bootId(), vote, clock.nowNs(), nowNs)) {
       return null;
+    }
+    // A node that takes a provisional time could lead next, and would not know to check it.
+    if (isProvisional && (vote != null || nowNs - electedNs >= LONGEST_REVIEW_NS)) {
+      isProvisional = false;
+      clock.noteGuess(clock.guess().next(clock.nowNs()));
     }
     hearPushed(node, probe, nowNs);
     followMedianRate(nowNs);

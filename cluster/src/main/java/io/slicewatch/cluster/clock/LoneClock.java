@@ -33,10 +33,18 @@ final class LoneClock {
     doubtsByNode.remove(node);
   }
 
+  /** The time by a node's wall clock. An old disk does not know that it has been set since. */
+  private long byWallNs(int node, ClockVote vote) {
+    ClockVote last = clock.lastRunningVotes.get(node);
+    return last != null && last.nowNs() > vote.floorNs() + ClockMemory.OLDEST_SAVE_NS
+        ? vote.wallNs() + last.nowNs() - last.wallNs()
+        : vote.nowNs();
+  }
+
   /** Returns whether a node that has cast this vote must wait for the time. */
   boolean holdsBack(
       int node, String machine, long bootId, ClockVote vote, long timeNs, long nowNs) {
-    if (vote.basis() != ClockVote.Basis.REMEMBERED || vote.nowNs() - timeNs <= LEAST_GAIN_NS) {
+    if (vote.basis() != ClockVote.Basis.REMEMBERED || byWallNs(node, vote) - timeNs <= LEAST_GAIN_NS) {
       doubtsByNode.remove(node);
       return false;
     }

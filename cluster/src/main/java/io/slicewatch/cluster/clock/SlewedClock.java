@@ -49,6 +49,9 @@ public final class SlewedClock implements ClusterClock {
   /** Clocks that are nearer than this bear each other out. */
   static final long AGREEING_NS = Duration.ofMillis(100).toNanos();
 
+  /** By node. Only the leader uses it, and it is here to outlast that one's term. */
+  final Map<Integer, ClockVote> lastRunningVotes = new TreeMap<>();
+
   private final LongSupplier monotonicNs;
   private final LongSupplier wallNs;
   private final JumpWatch jumps;

@@ -7,10 +7,11 @@ import io.slicewatch.cluster.map.Settings;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
-/** A leader whose clock has stopped too briefly for its uptime to show. */
+/** A leader whose clock has stopped too briefly for its uptime to show, or has only now been set. */
 class ClockKeeperTest {
   private static final long MS = 1_000_000;
   private static final long START_NS = 1000 * MS;
+  private static final ClusterMap MAP = ClusterMap.empty(Settings.defaults(1));
 
   private long monotonicNs;
   private long stoppedNs;
@@ -32,7 +33,7 @@ class ClockKeeperTest {
     ClockMessage.Probe probe =
         new ClockMessage.Probe(node, 0, START_NS + monotonicNs + aheadNs, 0, 0, null);
     return Objects.requireNonNull(
-        keeper.answer(node, probe, monotonicNs, ClusterMap.empty(Settings.defaults(1))));
+        keeper.answer(node, probe, monotonicNs, MAP));
   }
 
   @Test
@@ -58,9 +59,59 @@ class ClockKeeperTest {
           node,
           new ClockVote(ClockVote.Basis.RUNNING, nowNs, MS, nowNs, monotonicNs, Guess.NONE),
           new RoundTrip(monotonicNs - MS, 0, 1000 * MS, monotonicNs),
-          ClusterMap.empty(Settings.defaults(1)));
+MAP);
     }
     assertThat(clock.errorNs()).isLessThan(10 * MS);
+  }
+
+  @Test
+  void aRestartedLeaderPutsRightWhatASlowNetworkShifted() {
+    ClockKeeper keeper = restartBehindAOneWayDelay();
+    assertThat(probe(keeper, 1, -20 * MS).errorNs()).isGreaterThanOrEqualTo(13 * MS);
+    hearNodeOne(keeper, 0);
+
+    ClockMessage.Reading reading = probe(keeper, 1, -20 * MS);
+    assertThat(reading.clusterNs()).isEqualTo(START_NS + monotonicNs);
+    assertThat(reading.guess().atNs()).isZero();
+  }
+
+  @Test
+  void orCallsItAGuessIfNoVoteIsPromptForAMinute() {
+    ClockKeeper keeper = restartBehindAOneWayDelay();
+    for (int i = 0; i < 600; i++) {
+      hearNodeOne(keeper, 26 * MS);
+    }
+    assertThat(probe(keeper, 1, -20 * MS).guess().atNs()).isPositive();
+  }
+
+  @Test
+  void orIfAnotherNodeNeedsTheTimeFirst() {
+    ClockKeeper keeper = restartBehindAOneWayDelay();
+    var _ = keeper.answer(2, new ClockMessage.Probe(2, 0, 0, 0, 0, byWall()), monotonicNs, MAP);
+    assertThat(clock.guess().atNs()).isPositive();
+  }
+
+  private ClockKeeper restartBehindAOneWayDelay() {
+    ClockKeeper keeper = new ClockKeeper(clock, 0, monotonicNs);
+    monotonicNs += 1000 * MS;
+    while (!clock.isSet()) {
+      hearNodeOne(keeper, 26 * MS);
+      keeper.count(0, byWall(), new RoundTrip(monotonicNs, 0, 0, monotonicNs), MAP);
+    }
+    assertThat(clock.nowNs()).isEqualTo(START_NS + monotonicNs - 13 * MS);
+    assertThat(clock.guess().atNs()).isZero();
+    return keeper;
+  }
+
+  private ClockVote byWall() {
+    return new ClockVote(ClockVote.Basis.WALL, monotonicNs, 0, 0, monotonicNs, Guess.NONE);
+  }
+
+  private void hearNodeOne(ClockKeeper keeper, long delayNs) {
+    monotonicNs += 100 * MS;
+    long castNs = monotonicNs - delayNs;
+    var vote = new ClockVote(ClockVote.Basis.RUNNING, START_NS + castNs, MS, 0, castNs, Guess.NONE);
+    keeper.count(1, vote, new RoundTrip(castNs, castNs, castNs, monotonicNs), MAP);
   }
 
   @Test

@@ -38,6 +38,9 @@ public final class ClusterTime {
   /** The lane would notice that in a tentative frame. Only the allowance for drift limits this. */
   private static final long FRESH_IF_TENTATIVE_NS = 2_900_000_000L;
 
+  /** A measurement fades by 100 ppm, about as fast as two ordinary clocks can part. */
+  private static final int FADE_DIVISOR = 10_000;
+
   private static final long LEAST_VISIBLE_STOP_NS = 500_000;
   private static final long STALE_NS = 10_000_000_000L;
 
@@ -56,6 +59,8 @@ public final class ClusterTime {
   private volatile long errorNs = Long.MAX_VALUE;
   private volatile long boundNs = Long.MAX_VALUE;
   private volatile long readAtNs;
+  private long middleOffsetNs;
+  private long measuredErrorNs;
   private int firstReadings;
   private boolean measured;
 
@@ -94,6 +99,14 @@ public final class ClusterTime {
   /** Returns the same without assuming that the clock has run on, as an event's bound must. */
   public long boundNs() {
     return boundNs;
+  }
+
+  /**
+   * Returns how exactly the middle of what the readings allow was measured. Loose readings that
+   * follow a tight one say nothing against it, so it only fades.
+   */
+  long measuredErrorNs() {
+    return measuredErrorNs;
   }
 
   /** Returns a time that is surely past, and no later than any stamp from now on. */
@@ -199,6 +212,7 @@ public final class ClusterTime {
     }
     wallLeadAtReadingNs = wallLeadNs;
     history.add(askedNs, answeredNs, lowNs, highNs);
+    measure(history.lowAt(answeredNs), history.likelyHighAt(answeredNs), answeredNs - readAtNs);
     readAtNs = answeredNs;
     sleep.startAgain();
     steer(history.lowAt(answeredNs), history.likelyHighAt(answeredNs));
@@ -213,6 +227,14 @@ public final class ClusterTime {
               || (!rough && answeredNs - askedNs <= GOOD_ROUND_TRIP_NS);
       known |= measured;
     }
+  }
+
+  private void measure(long lowNs, long highNs, long passedNs) {
+    long halfNs = Math.max(0, highNs - lowNs) / 2;
+    long fadedNs =
+        measuredErrorNs + Math.abs(lowNs + halfNs - middleOffsetNs) + passedNs / FADE_DIVISOR;
+    measuredErrorNs = measured ? Math.min(halfNs, fadedNs) : halfNs;
+    middleOffsetNs = lowNs + halfNs;
   }
 
   private boolean believes(long askedNs, long answeredNs, long lowNs, long highNs) {

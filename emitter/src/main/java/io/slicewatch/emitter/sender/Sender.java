@@ -299,7 +299,12 @@ public final class Sender {
     long errorNs = Math.max(0, time.history().likelyHighAt(nowNs) - lowNs) / 2;
     long process = (long) platform.hostName().hashCode() << Integer.SIZE ^ platform.pid();
     return new Request.Time(
-        ask.stampNs(), clusterId(), nowNs + lowNs + errorNs, errorNs, time.errorNs(), process);
+        ask.stampNs(),
+        clusterId(),
+        nowNs + lowNs + errorNs,
+        errorNs,
+        time.measuredErrorNs(),
+        process);
   }
 
   ReadingRequests readings() {

@@ -247,12 +247,10 @@ final class Margins {
                 || commutation.alwaysCommute(trigger, other)
                 || (!countsSums && commutation.commuteInEachState(trigger, other)))
         .forEach(rivals::clear);
-    IntPredicate isRival =
-        i -> {
-          SliceEvent other = slice.get(i);
-          return rivals.get(other.trigger())
-              && racers.include(other.trigger(), other.timeNs(), other.span().firstNs());
-        };
+    Predicate<SliceEvent> isRival =
+        other ->
+            rivals.get(other.trigger())
+                && racers.include(other.trigger(), other.timeNs(), other.span().firstNs());
     return !rivals.isEmpty() && !isOfOneSource && !unordered(index, isRival, 1).isEmpty();
   }
 
@@ -365,14 +363,14 @@ final class Margins {
   }
 
   /** Up to so many of the wanted events that are not known to come before or after one. */
-  private List<Integer> unordered(int index, IntPredicate isWanted, int most) {
+  private List<Integer> unordered(int index, Predicate<SliceEvent> isWanted, int most) {
     SliceEvent event = slice.get(index);
     List<Integer> racers = new ArrayList<>();
     Proofs earlier = Proofs.before(event);
     for (int i = index - 1, first = firstFrom(event.span().firstNs() - reachNs);
         i >= first && racers.size() < most;
         i--) {
-      if (isNear(i, event) && !earlier.covers(slice.get(i)) && isWanted.test(i)) {
+      if (mayLink(i, event) && !earlier.covers(slice.get(i)) && isWanted.test(slice.get(i))) {
         racers.add(i);
       }
     }
@@ -381,7 +379,7 @@ final class Margins {
     for (int i = index + 1, end = firstFrom(event.span().lastNs() + reachNs + 1);
         i < end && racers.size() < most;
         i++) {
-      if (isNear(i, event) && !later.covers(slice.get(i)) && isWanted.test(i)) {
+      if (mayLink(i, event) && !later.covers(slice.get(i)) && isWanted.test(slice.get(i))) {
         racers.add(i);
       }
     }
@@ -407,6 +405,12 @@ final class Margins {
   }
 
   /** Only such an event is sure to be in the slice, so no proof may pass through any other. */
+  private boolean mayLink(int index, SliceEvent event) {
+    SliceEvent other = slice.get(index);
+    return isNear(index, event)
+        || (other.timeNs() == event.timeNs() && other.sharesOrderWith(event));
+  }
+
   private boolean isNear(int index, SliceEvent event) {
     Span span = slice.get(index).span();
     return span.firstNs() < event.span().lastNs() && event.span().firstNs() < span.lastNs();
@@ -564,11 +568,7 @@ final class Margins {
       Line[] lines =
           additions.computeIfAbsent(
               new Added(event.route(), met.state()),
-              _ ->
-                  event
-                      .route()
-                      .compile(
-                          met.state(), steps.commutation.additions(event.trigger(), met.state())));
+              a -> a.route.compile(a.state, steps.commutation.additions(event.trigger(), a.state)));
       // From the initial values, since the amounts need not fit twice into the present totals.
       amounts =
           event.isLost()

@@ -99,6 +99,7 @@ public final class Frame {
     }
   }
 
+  /** A variable's number. That of a text is 0, whichever rule used the frame before. */
   public long number(int variable) {
     return numbers[variable];
   }
@@ -118,11 +119,13 @@ public final class Frame {
 
   /** Copies UTF-8 into a text variable. */
   public void setText(int variable, byte[] utf8, int offset, int length) {
+    numbers[variable] = 0;
     texts[variable].copy(utf8, offset, length);
   }
 
   /** Gives a text variable this length, and returns its buffer to be filled from index 0. */
   public byte[] reserveText(int variable, int length) {
+    numbers[variable] = 0;
     return texts[variable].reserve(length);
   }
 

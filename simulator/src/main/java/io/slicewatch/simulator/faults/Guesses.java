@@ -16,14 +16,13 @@ import io.slicewatch.wire.Protocol;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
 /**
  * Allows the gap that follows when the cluster has to guess the time. Emitters run through every
  * outage here, so that takes a loss of power and another fault that keeps them from being heard
- * well. Or a leader that has restarted must take the time from others over a slow network.
+ * well.
  */
 final class Guesses implements Network.Observer {
   /** The longest that a fault lasts, with the restart after it. */
@@ -53,8 +52,6 @@ final class Guesses implements Network.Observer {
           Fault.ONE_WAY_DELAY,
           Fault.STALLED_CONNECTIONS);
 
-  private static final Set<Fault> DELAYS = EnumSet.of(Fault.DELAY, Fault.ONE_WAY_DELAY);
-
   private record Strike(Fault fault, long atNs) {}
 
   private final SimulatedCluster cluster;
@@ -69,9 +66,6 @@ final class Guesses implements Network.Observer {
 
   /** Whether no node has had the time at some moment since a leader last gave it. */
   private boolean allLostTheTime;
-
-  /** The nodes that have been without the time since then. */
-  private final Set<Integer> lostTheTime = new HashSet<>();
 
   Guesses(SimulatedCluster cluster, List<Tenant> tenants) {
     this.cluster = cluster;
@@ -90,21 +84,15 @@ final class Guesses implements Network.Observer {
   public void sent(Address from, Address to, Message message) {
     if (message instanceof ControlMessage.Heartbeat) {
       allLostTheTime |= cluster.hosts().stream().noneMatch(Guesses::hasTheTime);
-      if (!hasTheTime(world.host(from.node()))) {
-        lostTheTime.add(from.node());
-      }
     } else if (message instanceof ClockMessage.Reading reading) {
       long nowAheadNs = reading.clusterNs() - world.trueTimeNs();
       if (reading.guess().atNs() > guessedAtNs) {
         guessedAtNs = reading.guess().atNs();
         allow(from.node());
-        if (lately(OUTAGES) > 0) {
-          allowRefusals(aheadNs - nowAheadNs, reading.clusterNs());
-        }
+        allowRefusals(aheadNs - nowAheadNs, reading.clusterNs());
       }
       tenants.forEach(tenant -> tenant.history().noteTime(world.trueTimeNs(), reading.clusterNs()));
       allLostTheTime = false;
-      lostTheTime.clear();
       answeredNs = world.trueTimeNs();
       aheadNs = nowAheadNs;
     }
@@ -116,14 +104,9 @@ final class Guesses implements Network.Observer {
   }
 
   private void allow(int node) {
-    // While one of two nodes is down there is no leader, and emitters' readings grow loose.
-    boolean lackedLeader = cluster.map().voters().size() == 2 && lately(EnumSet.of(Fault.KILL)) > 0;
-    boolean wasCutOff = lately(OUTAGES) > 0 && (lately(HINDRANCES) > 0 || lackedLeader);
-    // A machine that slept while its node was down has only its coarse uptime to tell for how long.
-    boolean mostSlept = lately(EnumSet.of(Fault.SUSPENSION)) > 1;
+    boolean wasCutOff = lately(OUTAGES) > 0 && lately(HINDRANCES) > 0;
     Invariant.NO_NEEDLESS_DOUBT.require(
-        (allLostTheTime && (wasCutOff || mostSlept || lately(OUTAGES) > 1))
-            || (lostTheTime.contains(node) && lately(DELAYS) > 0),
+        allLostTheTime && (wasCutOff || lately(OUTAGES) > 1),
         () -> "no fault explains why node " + node + " had to guess the time");
     tenants.forEach(tenant -> tenant.clients().forEach(client -> client.allowClockGap(REACH)));
   }

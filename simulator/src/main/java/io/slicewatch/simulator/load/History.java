@@ -40,6 +40,7 @@ public final class History {
   private long guessedAtNs;
   private long guessNs;
   private long regainedAtNs;
+  private final Map<Long, Long> aheadNsByStep = new HashMap<>();
   private final BitSet givenUp = new BitSet();
   private final Map<Integer, Long> answersNs = new HashMap<>();
   private final Map<String, Long> firstContactsNs = new HashMap<>();
@@ -74,7 +75,7 @@ public final class History {
   public @Nullable Long timeByGuessNs(Emission emission) {
     long contactNs = firstContactNs(emission.client());
     boolean isDatedSo =
-        emission.happenedNs() < Math.max(guessedAtNs, contactNs)
+        emission.happenedNs() < guessedAtNs
             ? guessedAtNs <= contactNs && contactNs <= regainedAtNs
             : emission.timing() == Emission.Timing.OWN && isTooFarAhead(emission);
     return isDatedSo ? guessNs + emission.happenedNs() - guessedAtNs : null;
@@ -85,12 +86,20 @@ public final class History {
     guessedAtNs = trueNs;
     guessNs = clusterNs;
     regainedAtNs = Long.MAX_VALUE;
+    aheadNsByStep.put(trueNs, clusterNs - trueNs);
+  }
+
+  /** How far the leader's time was ahead of the truth at each such guess, and at its correction. */
+  public Map<Long, Long> aheadNsByStep() {
+    return aheadNsByStep;
   }
 
   /** A leader gives this time. Once that has gained on the guess, the guess excuses no more. */
   public void noteTime(long trueNs, long clusterNs) {
-    if (clusterNs - guessNs - (trueNs - guessedAtNs) > MOST_CLOCK_ERROR_NS) {
-      regainedAtNs = Math.min(regainedAtNs, trueNs);
+    if (clusterNs - guessNs - (trueNs - guessedAtNs) > MOST_CLOCK_ERROR_NS
+        && trueNs < regainedAtNs) {
+      regainedAtNs = trueNs;
+      aheadNsByStep.put(trueNs, clusterNs - trueNs);
     }
   }
 

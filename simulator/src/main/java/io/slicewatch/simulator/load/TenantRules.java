@@ -18,12 +18,7 @@ public final class TenantRules {
   public enum Language {
     CORE,
     WITH_WINDOWS,
-    WITH_LOOKUPS;
-
-    /** Each has ranges of seeds, so that the others give the runs that they always have. */
-    public static Language of(long seed) {
-      return seed < 1_000_000_000 ? CORE : seed / 1_000_000_000 == 2 ? WITH_LOOKUPS : WITH_WINDOWS;
-    }
+    WITH_LOOKUPS
   }
 
   /** The field that numbers a tenant's events. */

@@ -174,9 +174,16 @@ final class BindingJudge {
    *
    * @param lateNs the earliest time of a partly late event that can change an instance
    * @param late all that are partly late, whose own failures are excused
+   * @param stamped the interpreter's findings for the accepted events at their stamps. An overflow
+   *     among them stops the instance, even if the true times would have spared it
    */
   void checkConclusive(
-      RuleHistory history, long untilNs, boolean mayDoubtDates, long lateNs, List<TrueEvent> late) {
+      RuleHistory history,
+      long untilNs,
+      boolean mayDoubtDates,
+      long lateNs,
+      List<TrueEvent> late,
+      List<Finding> stamped) {
     long doubtedNs = Math.min(lateNs, gaps.lastingFromNs());
     List<Window> certain = new ArrayList<>();
     for (Version version : history.versions()) {
@@ -197,6 +204,11 @@ final class BindingJudge {
     }
     late.forEach(event -> certain.remove(around(event.timeNs())));
     certain.removeIf(window -> window.untilNs() > untilNs);
+    if (history.versions().stream().anyMatch(version -> !version.rule.windows().isEmpty())) {
+      stamped.stream()
+          .filter(finding -> !finding.isViolation())
+          .forEach(overflow -> certain.removeIf(window -> window.untilNs() >= overflow.timeNs()));
+    }
     certain.sort(Comparator.comparingLong(Window::untilNs));
     demanded = certain.size();
     List<Verdict> left = new ArrayList<>(verdicts);

@@ -75,7 +75,7 @@ final class RuleJudge {
     this.lookups =
         history.versions().stream().flatMap(version -> version.rule.lookups().stream()).toList();
     this.untilNs = untilNs;
-    this.scale = new TimeScale(trace.events(), tenant.history());
+    this.scale = new TimeScale(trace.events(), tenant.history(), tenant.isJudgedInTrueTime());
     history.versions().forEach(version -> triggers.addAll(version.rule.triggers()));
     this.types =
         history.versions().stream()
@@ -160,7 +160,8 @@ final class RuleJudge {
           untilNs,
           mayDoubtDates,
           Math.min(firstChangeNs(late), unsureNs.applyAsLong(binding)),
-          late);
+          late,
+          stamped.getOrDefault(binding, List.of()));
       tally = tally.plus(judge.tally());
     }
     return tally;
@@ -295,8 +296,8 @@ final class RuleJudge {
     List<Verdict.Gap> reported =
         gapReports.stream().flatMap(verdict -> verdict.gaps().stream()).distinct().toList();
     for (TrueEvent event : lost) {
-      long fromNs = scale.toClusterTime(event.earliestNs()) - COVER_NS;
-      long toNs = scale.toClusterTime(event.latestNs()) + COVER_NS;
+      long fromNs = scale.toClusterTime(event, event.earliestNs()) - COVER_NS;
+      long toNs = scale.toClusterTime(event, event.latestNs()) + COVER_NS;
       Invariant.NO_SILENT_MISS.require(
           history.versions().stream().noneMatch(version -> reads(version, event))
               || reported.stream().anyMatch(gap -> gap.fromNs() <= toNs && gap.untilNs() >= fromNs)

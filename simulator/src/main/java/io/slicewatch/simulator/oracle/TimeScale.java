@@ -8,16 +8,22 @@ import java.util.TreeMap;
 
 /**
  * Converts between the scale of the true trace and the cluster's time, by the accepted events whose
- * stamps were not lifted far, nor made around a fault of their source. Rough answers are enough
- * here: they decide only where a gap begins and where the judged time ends.
+ * stamps were not lifted far, nor made around a fault of their source, and by the guesses that lost
+ * time. Rough answers are enough here: they decide only where a gap begins and where the judged
+ * time ends.
  */
 final class TimeScale {
   private final History history;
   private final TreeMap<Long, Long> aheadByTruth = new TreeMap<>();
+  private final TreeMap<Long, Long> aheadByGuess = new TreeMap<>();
   private final TreeMap<Long, Long> aheadByStamp = new TreeMap<>();
 
-  TimeScale(List<TrueEvent> trace, History history) {
+  TimeScale(List<TrueEvent> trace, History history, boolean isTrueTime) {
     this.history = history;
+    if (isTrueTime) {
+      aheadByGuess.putAll(history.aheadNsByStep());
+      aheadByTruth.putAll(aheadByGuess);
+    }
     for (TrueEvent event : trace) {
       long earlyNs = event.timeNs() - event.earliestNs();
       if (event.isAccepted()
@@ -33,6 +39,18 @@ final class TimeScale {
     return trueNs == Long.MIN_VALUE || trueNs == Long.MAX_VALUE
         ? trueNs
         : trueNs + nearest(aheadByTruth, trueNs);
+  }
+
+  /**
+   * Converts one end of a lost event's bounds. For a while after a guess, sources that have taken
+   * it and sources that have not are on different scales.
+   */
+  long toClusterTime(TrueEvent lost, long endNs) {
+    long guessedNs = nearest(aheadByGuess, lost.timeNs());
+    boolean readsTheGuess =
+        aheadByGuess.floorKey(lost.timeNs()) != null
+            && Math.abs(lost.emission().readingNs() - lost.timeNs() - guessedNs) <= lost.widthNs();
+    return readsTheGuess ? endNs + guessedNs : toClusterTime(endNs);
   }
 
   /** The earliest cluster time of a lost event that was dated by a guess of the time. */

@@ -236,6 +236,23 @@ class ClusterTimeTest {
   }
 
   @Test
+  void anOldDiskFromBeforeTheWallClocksWereSetIsNoGuess() {
+    try (ControlRig rig = ControlRig.started(1, 2, 2)) {
+      rig.run(5);
+      var old = rig.host(1).disk().snapshot();
+      List.of(0, 1).forEach(node -> rig.host(node).setWallError(Duration.ofSeconds(5)));
+      rig.run(10);
+      rig.host(1).losePower();
+      rig.host(1).disk().restore(old);
+      rig.boot(1);
+      rig.run(10);
+
+      assertThat(Objects.requireNonNull(rig.agent(0)).services().clock().guess().atNs()).isZero();
+      assertClose(rig);
+    }
+  }
+
+  @Test
   void aWallClockThatIsSetAheadWidensNoBoundForLongThoughNoLeaderIsHeard() {
     try (ControlRig rig = ControlRig.started(1, 3, 3)) {
       rig.run(5);

@@ -31,6 +31,18 @@ class GrowthTest {
   @Test
   void noNodeIsFloodedWhenIdleNorWhileALaneFailsOver() {
     try (ControlRig rig = ControlRig.started(1, nodes, nodes)) {
+      rig.await("every copy is live", 30, () -> isLive(rig.map(0)));
+      rig.run(1);
+      rig.world.network().addObserver(this::count);
+      assertNoFlood(rig);
+      rig.host(rig.map(0).lanes().getLast().primary().node()).losePower();
+      assertNoFlood(rig);
+    }
+  }
+
+  @Test
+  void aSettledClusterAsksLittleAndFailsOverWithoutNewLinks() {
+    try (ControlRig rig = ControlRig.started(1, nodes, nodes)) {
       rig.world.network().addObserver(this::count);
       rig.await("every copy is live", 30, () -> isLive(rig.map(0)));
       rig.run(4 + nodes / 100);

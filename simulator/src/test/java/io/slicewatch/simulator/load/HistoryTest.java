@@ -16,10 +16,16 @@ class HistoryTest {
   }
 
   @Test
-  void aNewcomersEventsAreDatedByTheGuessUntilItsFirstContact() {
+  void aNewcomersEventsFromBeforeTheGuessAreDatedByIt() {
     assertThat(history.timeByGuessNs(emitted("new", 648_775_603_014L)))
         .isCloseTo(604_720_997_098L, within(1_000_000L));
-    assertThat(history.timeByGuessNs(emitted("new", 648_875_642_902L)))
+  }
+
+  @Test
+  void itsLaterOnesHaveOnlyTheTimeThatTheClusterThenHad() {
+    long happenedNs = 648_875_642_902L;
+    assertThat(history.timeByGuessNs(emitted("new", happenedNs))).isNull();
+    assertThat(happenedNs + history.aheadNsByStep().getOrDefault(648_786_043_848L, 0L))
         .isCloseTo(604_821_036_986L, within(1_000_000L));
   }
 

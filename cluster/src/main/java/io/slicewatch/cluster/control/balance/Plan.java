@@ -98,9 +98,16 @@ public final class Plan {
     return member(node).available();
   }
 
-  /** Whether a node may hold the twin of a copy on another, or on {@link #NOBODY}. */
+  /**
+   * Whether a node may hold the twin of a copy on another. With {@link #NOBODY} it may, unless that
+   * leaves no place for the twin though two other nodes could hold both.
+   */
   boolean canPair(int node, int other) {
-    return other == NOBODY || pairing.canPair(node, other);
+    return other == NOBODY ? hasPartner(node) || !hasAPair() : pairing.canPair(node, other);
+  }
+
+  private boolean hasPartner(int node) {
+    return nodes.stream().anyMatch(other -> pairing.canPair(node, other.id()));
   }
 
   /** Whether a range can be split, merged or moved now. */
@@ -229,7 +236,7 @@ public final class Plan {
 
   /** Whether two nodes that may be given work can hold twins. */
   boolean hasAPair() {
-    return nodes.stream().anyMatch(node -> canPair(node.id(), nodes.getFirst().id()));
+    return nodes.stream().anyMatch(node -> hasPartner(node.id()));
   }
 
   /** Cuts a range after each of some positions, even if a move of it is under way. */
