@@ -2,7 +2,7 @@ package io.slicewatch.simulator;
 
 import io.slicewatch.simulator.faults.Fault;
 import io.slicewatch.simulator.invariants.Invariant;
-import io.slicewatch.simulator.oracle.Tally;
+import io.slicewatch.simulator.oracle.OracleTally;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -18,9 +18,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import picocli.CommandLine;
 
 /** The command behind {@code simulator/run}. */
 @Command(
@@ -88,7 +88,7 @@ public final class Simulate implements Callable<Integer> {
     Set<Fault> allowed = EnumSet.copyOf(faults);
     allowed.removeIf(fault -> noFaults || left.contains(fault));
     if (seed != null) {
-      return new Replay(new Recipe(seed, allowed, nodes, excused, isCrowded), shown).run().passed()
+      return new SeedReplay(new Recipe(seed, allowed, nodes, excused, isCrowded), shown).run().passed()
           ? 0
           : 1;
     }
@@ -149,7 +149,7 @@ public final class Simulate implements Callable<Integer> {
             .mapToLong(n -> n)
             .sum(),
         outcomes.stream().mapToLong(Outcome::events).sum(),
-        outcomes.stream().map(Outcome::tally).reduce(Tally.NONE, Tally::plus));
+        outcomes.stream().map(Outcome::tally).reduce(OracleTally.NONE, OracleTally::plus));
     Map<String, List<Long>> failed = new TreeMap<>();
     outcomes.stream()
         .filter(outcome -> !outcome.passed())

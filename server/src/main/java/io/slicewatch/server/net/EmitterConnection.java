@@ -2,7 +2,7 @@ package io.slicewatch.server.net;
 
 import io.slicewatch.cluster.runtime.ClientListener;
 import io.slicewatch.server.process.Fatal;
-import io.slicewatch.server.security.Token;
+import io.slicewatch.server.security.AccessToken;
 import io.slicewatch.wire.DataFrame;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.Protocol;
@@ -26,7 +26,7 @@ abstract class EmitterConnection extends FrameSplitter implements ClientListener
       new HeldBytes(Math.min(Runtime.getRuntime().maxMemory() / 16, 128L << 20));
 
   private final Listening listening;
-  private final @Nullable Token token;
+  private final @Nullable AccessToken token;
 
   /** Counted apart from a half-read frame, so that either can be released alone. */
   private final HeldBytes.Holder unreadReplies = () -> abort();
@@ -36,7 +36,7 @@ abstract class EmitterConnection extends FrameSplitter implements ClientListener
   private boolean hasSpoken;
   private boolean speaksV2;
 
-  EmitterConnection(Listening listening, @Nullable Token token) {
+  EmitterConnection(Listening listening, @Nullable AccessToken token) {
     super(listening.loop, Protocol.MAX_FRAME_BYTES, HELD);
     this.listening = listening;
     this.token = token;
@@ -83,23 +83,29 @@ abstract class EmitterConnection extends FrameSplitter implements ClientListener
    */
   private boolean rejectsTypes(byte[] bytes, int offset, int length) {
     try {
-      if (token == null
-          || token.types().isEmpty()
-          || DataFrame.isData(bytes, offset, length)
-          || !(Request.decode(bytes, offset, length) instanceof Request.Hello hello)) {
-        return false;
-      }
-      List<String> types = hello.source().schemas().stream().map(EventSchema::name).toList();
-      String objection =
-          token.objectionTo(hello.kind() == SourceKind.BRIDGE_OF_ANY_TYPE ? null : types);
+      Reply.Rejected objection = objection(token, bytes, offset, length);
       if (objection != null) {
-        send(new Reply.Rejected(hello.handle(), Reply.Rejection.BUSY, objection).encode());
+        send(objection.encode());
       }
       return objection != null;
     } catch (WireException damaged) {
       close();
       return true;
     }
+  }
+
+  /** Gives null unless a frame is a hello with types that the token does not allow. */
+  static Reply.@Nullable Rejected objection(
+      @Nullable AccessToken token, byte[] bytes, int offset, int length) {
+    if (token == null
+        || token.types().isEmpty()
+        || DataFrame.isData(bytes, offset, length)
+        || !(Request.decode(bytes, offset, length) instanceof Request.Hello hello)) {
+      return null;
+    }
+    List<String> types = hello.source().schemas().stream().map(EventSchema::name).toList();
+    String why = token.objectionTo(hello.kind() == SourceKind.BRIDGE_OF_ANY_TYPE ? null : types);
+    return why == null ? null : new Reply.Rejected(hello.handle(), Reply.Rejection.BUSY, why);
   }
 
   @Override
@@ -129,7 +135,7 @@ abstract class EmitterConnection extends FrameSplitter implements ClientListener
     }
   }
 
-  final void closeIf(Predicate<Token> revoked) {
+  final void closeIf(Predicate<AccessToken> revoked) {
     if (token != null && revoked.test(token)) {
       close();
     }

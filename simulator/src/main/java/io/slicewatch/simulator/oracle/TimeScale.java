@@ -1,6 +1,6 @@
 package io.slicewatch.simulator.oracle;
 
-import io.slicewatch.simulator.load.History;
+import io.slicewatch.simulator.load.TenantHistory;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -13,12 +13,12 @@ import java.util.TreeMap;
  * time ends.
  */
 final class TimeScale {
-  private final History history;
+  private final TenantHistory history;
   private final TreeMap<Long, Long> aheadByTruth = new TreeMap<>();
   private final TreeMap<Long, Long> aheadByGuess = new TreeMap<>();
   private final TreeMap<Long, Long> aheadByStamp = new TreeMap<>();
 
-  TimeScale(List<TrueEvent> trace, History history, boolean isTrueTime) {
+  TimeScale(List<TrueEvent> trace, TenantHistory history, boolean isTrueTime) {
     this.history = history;
     if (isTrueTime) {
       aheadByGuess.putAll(history.aheadNsByStep());
