@@ -42,7 +42,7 @@ An acknowledgement that waited for its commit was written when the socket had le
 
 ## Tests
 
-`ErrorBoundTest` runs its random faults on a crowded lane too, and 3,000 seeds passed. Every third seed of the simulator is crowded, and 240 such seeds passed. With the lane's check taken out, 2 of 25 seeds with suspended
+`ErrorBoundTest` runs its random faults on a crowded lane too, and 3,000 seeds passed. The simulator has crowded lanes too, and 240 such seeds passed. With the lane's check taken out, 2 of 25 seeds with suspended
 sources failed, one with a false violation.
 
 The fault check reaches this code only with enough sources. With `--sources 1600` and TLS, a run through ten kinds of fault raised no false alert and lost no event. It found [N1021](bugs/N1021-stated-error-on-a-slow-link.md),

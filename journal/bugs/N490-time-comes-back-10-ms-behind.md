@@ -38,4 +38,13 @@ That left a restarted leader that takes the time from a running node. With 26 ms
 
 **Weighed.** The leader's own uptime needs no network, but cluster time has leaned and drifted away from it while the node was down. Handing the lead to a running node would spare the gap, but needs the guess too, for when that fails.
 
-**Test.** `ClusterTimeTest.aRestartedLeaderOnASlowNetworkKeepsTheTimeOrCallsItAGuess`. The simulator's oracle now allows a guess by a leader that had no time, within 30 s of a delay.
+**Test.** `ClusterTimeTest.aRestartedLeaderOnASlowNetworkKeepsTheTimeOrCallsItAGuess`.
+
+## Needless guesses
+
+Those two rules made the cluster guess where it had not before, and the simulator's oracle was given three excuses for that. They have been taken out again, and two causes mended.
+
+| Cause | Fix | Test |
+|---|---|---|
+| A restarted leader guessed after 1.5 s of delay | If every other clock runs on, it states its error and waits up to a minute for a prompt vote, which puts the time right. It guesses after that, or as soon as another node needs the time | `ClockKeeperTest.aRestartedLeaderPutsRightWhatASlowNetworkShifted` and the next two |
+| With no leader, readings grow loose. An emitter that had taken them was a worse witness than one that had heard nothing | Its last tight reading still counts, and fades by 100 ppm | `LooseReadingsTest` |

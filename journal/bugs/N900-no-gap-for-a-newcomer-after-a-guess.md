@@ -24,4 +24,6 @@ and not for those between the guess and the first contact.
 **Fix.** `History.timeByGuessNs` covers all of a newcomer's events up to its first contact. The gap must still be of that source and within 1 s of that time.
 With that one change the seed passes at `0acafb6c`, with every other check.
 
+That fix was looser than it had to be: it accepted the gap at either time. It has been taken back. The guess is now a point of the oracle's scale, so such an event has one time, the cluster's.
+
 **Test.** `TenantHistoryTest`, which has the run's times, and failed before.

@@ -18,9 +18,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import picocli.CommandLine;
 
 /** The command behind {@code simulator/run}. */
 @Command(
@@ -88,7 +88,9 @@ public final class Simulate implements Callable<Integer> {
     Set<Fault> allowed = EnumSet.copyOf(faults);
     allowed.removeIf(fault -> noFaults || left.contains(fault));
     if (seed != null) {
-      return new SeedReplay(new Recipe(seed, allowed, nodes, excused, isCrowded), shown).run().passed()
+      return new SeedReplay(new Recipe(seed, allowed, nodes, excused, isCrowded), shown)
+              .run()
+              .passed()
           ? 0
           : 1;
     }

@@ -44,7 +44,8 @@ final class UnconfirmedClock {
   /** Returns whether a node that has cast this vote must wait for the time. */
   boolean holdsBack(
       int node, String machine, long bootId, ClockVote vote, long timeNs, long nowNs) {
-    if (vote.basis() != ClockVote.Basis.REMEMBERED || byWallNs(node, vote) - timeNs <= LEAST_GAIN_NS) {
+    if (vote.basis() != ClockVote.Basis.REMEMBERED
+        || byWallNs(node, vote) - timeNs <= LEAST_GAIN_NS) {
       doubtsByNode.remove(node);
       return false;
     }

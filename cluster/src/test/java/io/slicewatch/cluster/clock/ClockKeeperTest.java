@@ -7,7 +7,9 @@ import io.slicewatch.cluster.map.Settings;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
-/** A leader whose clock has stopped too briefly for its uptime to show, or has only now been set. */
+/**
+ * A leader whose clock has stopped too briefly for its uptime to show, or has only now been set.
+ */
 class ClockKeeperTest {
   private static final long MS = 1_000_000;
   private static final long START_NS = 1000 * MS;
@@ -32,8 +34,7 @@ class ClockKeeperTest {
   private ClockMessage.Reading probe(ClockKeeper keeper, int node, long aheadNs) {
     ClockMessage.Probe probe =
         new ClockMessage.Probe(node, 0, START_NS + monotonicNs + aheadNs, 0, 0, null);
-    return Objects.requireNonNull(
-        keeper.answer(node, probe, monotonicNs, MAP));
+    return Objects.requireNonNull(keeper.answer(node, probe, monotonicNs, MAP));
   }
 
   @Test
@@ -59,7 +60,7 @@ class ClockKeeperTest {
           node,
           new ClockVote(ClockVote.Basis.RUNNING, nowNs, MS, nowNs, monotonicNs, TimeGuess.NONE),
           new RoundTrip(monotonicNs - MS, 0, 1000 * MS, monotonicNs),
-MAP);
+          MAP);
     }
     assertThat(clock.errorNs()).isLessThan(10 * MS);
   }
@@ -104,13 +105,14 @@ MAP);
   }
 
   private ClockVote byWall() {
-    return new ClockVote(ClockVote.Basis.WALL, monotonicNs, 0, 0, monotonicNs, Guess.NONE);
+    return new ClockVote(ClockVote.Basis.WALL, monotonicNs, 0, 0, monotonicNs, TimeGuess.NONE);
   }
 
   private void hearNodeOne(ClockKeeper keeper, long delayNs) {
     monotonicNs += 100 * MS;
     long castNs = monotonicNs - delayNs;
-    var vote = new ClockVote(ClockVote.Basis.RUNNING, START_NS + castNs, MS, 0, castNs, Guess.NONE);
+    var vote =
+        new ClockVote(ClockVote.Basis.RUNNING, START_NS + castNs, MS, 0, castNs, TimeGuess.NONE);
     keeper.count(1, vote, new RoundTrip(castNs, castNs, castNs, monotonicNs), MAP);
   }
 

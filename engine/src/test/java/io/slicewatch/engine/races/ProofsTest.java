@@ -34,6 +34,34 @@ final class ProofsTest {
     assertThat(verdicts()).singleElement().matches(Verdict::isViolation);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void aSumHasTheProofOfItsSourcesExactEventOfTheSameInstant(boolean isTagged) {
+    Tag first = add(TAG_NS, "one", 5, 5 * MS, Tag.NONE);
+    add(TAG_NS + 1, "two", 5, 0, isTagged ? first : Tag.NONE);
+    add(TAG_NS + 1, "two", 2, 0, Tag.NONE);
+    String rules =
+        """
+        event add(k: key, n: int)
+        rule limit per k {
+          var total: int = 0
+          state start { on add if total + n > 8 set total = total + n fail "over"
+                        on add set total = total + n }
+        }
+        """;
+    Program program = Program.of(RuleSet.compile(rules));
+
+    assertThat(new RacingShards(program, events, at(5000), 1000).whole().verdicts)
+        .extracting(Verdict::isViolation)
+        .containsExactly(true, isTagged);
+  }
+
+  private Tag add(long timeNs, String source, long amount, int errorNs, Tag after) {
+    TraceEvent event = TraceEvent.of("add", source, timeNs, Map.of("k", "k1", "n", amount));
+    events.add(new Stamped(event, errorNs, errorNs, after));
+    return events.getLast().tag();
+  }
+
   @Test
   void itsTimeAloneDoesNot() {
     emit(TAG_NS, "guard", "lock", Tag.NONE);

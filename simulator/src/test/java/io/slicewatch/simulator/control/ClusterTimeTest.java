@@ -239,7 +239,7 @@ class ClusterTimeTest {
   void anOldDiskFromBeforeTheWallClocksWereSetIsNoGuess() {
     try (ControlRig rig = ControlRig.started(1, 2, 2)) {
       rig.run(5);
-      var old = rig.host(1).disk().snapshot();
+      var old = rig.host(1).disk().image();
       List.of(0, 1).forEach(node -> rig.host(node).setWallError(Duration.ofSeconds(5)));
       rig.run(10);
       rig.host(1).losePower();
@@ -248,7 +248,7 @@ class ClusterTimeTest {
       rig.run(10);
 
       assertThat(Objects.requireNonNull(rig.agent(0)).services().clock().guess().atNs()).isZero();
-      assertClose(rig);
+      assertThat(rig.clockBound(1)).isLessThan(CLOSE);
     }
   }
 

@@ -29,6 +29,23 @@ class RepairTest {
     return plan.map().shards().stream().filter(ShardCopy::leaving).map(ShardCopy::id).toList();
   }
 
+  /** Node 0 shares a zone with node 1, and a machine with node 2. */
+  @Test
+  void aNodeThatCanPairWithNoOtherGetsNoHalfOfASplit() {
+    Model model = new Model(1, 3, 2, 1);
+    ClusterMap map = model.map.with(model.member(0).withZone("a"));
+    map = map.with(model.member(1).withZone("a")).with(model.member(2).withZone("b"));
+    MovePlan plan = new MovePlan(map, Loads.NONE);
+
+    assertThat(plan.hasAPair()).isTrue();
+    Range range = Range.of(map).getFirst();
+    plan.cut(range, List.of(1L << 40, 1L << 41, 1L << 42));
+    assertThat(plan.map().shards())
+        .filteredOn(copy -> !model.map.shards().contains(copy) && !copy.leaving())
+        .hasSize(8)
+        .allMatch(copy -> copy.node() != 0);
+  }
+
   @Test
   void aHalfDoneSplitKeepsOneOldCopyOnAnotherMachineThanTheNewOnes() {
     assertThat(leavingAfterFinishing(2, _ -> true)).hasSize(1);

@@ -1,0 +1,15 @@
+# N1244: events from just before a long outage get bounds of over 100 ms
+
+State: open
+
+**Found by** seed 171001007 of the simulator with `--crowded`, at `4f778539`. A failure is a suspect though its events are 53 ms apart. No verdict is false, and none is missing.
+
+**Cause.** A node is lost for good at 4.12 s, and the other two lose power at 5.07 s. The cluster then waits for its operator.
+An event's late bound needs a reading of the clock that follows it, and grows with the time until that reading. Events from 3.68 s on had not been sent, and got late bounds of 117 ms.
+One of them, at 3.97 s, so races with an event at 4.02 s, and the suspect follows from that.
+
+The oracle allows that event only 20 ms. Its limit grows with the time since trouble began, and not with the time until it ends. It also does not count the loss of a node as trouble.
+
+**Not done.** Either change to the oracle would pass the seed, but would loosen it. Narrowing the bound takes a way to rule out a stop of the emitter's clock without a later reading.
+
+**Test.** The seed is in `crowded-seeds.csv`, where it is expected to break `NO_NEEDLESS_DOUBT`.
