@@ -8,7 +8,8 @@ import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.order.Inbox;
 import io.slicewatch.engine.order.Router;
 import io.slicewatch.engine.order.SourceNames;
-import io.slicewatch.engine.order.TraceSink;
+import io.slicewatch.engine.rows.Engine;
+import io.slicewatch.engine.rows.EngineSink;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.Program;
@@ -192,7 +193,7 @@ final class LargeFamiliesTest {
         engine.startTurn(Integer.MAX_VALUE, _ -> true);
         engine.resume(0);
       } while (engine.isInterrupted(0)
-          || inbox.advance(TraceSink.of(engine), _ -> nowNs - 300_000)
+          || inbox.advance(new EngineSink(engine), _ -> nowNs - 300_000)
           || engine.isInterrupted(0));
       inbox.release(engine::cutNs, Long.MAX_VALUE);
     }

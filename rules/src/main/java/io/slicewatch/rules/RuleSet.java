@@ -1,7 +1,9 @@
 package io.slicewatch.rules;
 
+import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.syntax.RuleCompiler;
+import io.slicewatch.rules.syntax.RuleFile;
 import io.slicewatch.wire.EventSchema;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +32,9 @@ public record RuleSet(
    * @throws RuleException with every error found
    */
   public static RuleSet compile(List<RuleFile> files) {
-    return RuleCompiler.compile(files);
+    RuleCompiler.Compiled compiled = RuleCompiler.compile(files);
+    return new RuleSet(
+        List.copyOf(files), compiled.events(), compiled.declarations(), compiled.rules());
   }
 
   /** Compiles one text, which errors call {@code rules}. */

@@ -5,7 +5,6 @@ import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.cluster.map.Loss;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.shard.StateReader.Part;
-import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Lookahead;
 import io.slicewatch.engine.PositionRange;
@@ -14,6 +13,7 @@ import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.order.Crowds;
 import io.slicewatch.engine.order.PassFilter;
 import io.slicewatch.engine.order.TraceSink;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.wire.Protocol;
 import java.util.Arrays;
@@ -214,7 +214,7 @@ final class Checker {
       }
     }
     scouting.endIfOvertaken(parts);
-    hasWorkLeft |= !full && scouting.turn(parts, intake.inbox(), frontiers);
+    hasWorkLeft |= !full && scouting.turn(parts, intake.inbox(), frontiers, lagNs > STEP_NS);
     hasWorkLeft |= !full && stormTurns.resume(startNs);
   }
 
