@@ -69,7 +69,8 @@ final class OverflowsInRacesTest extends StampedScenarios {
         }
         """;
 
-    assertThat(failures(RULES + withText)).containsExactly("violation 1000", "violation 1000", "violation 10000");
+    assertThat(failures(RULES + withText))
+        .containsExactly("violation 1000", "violation 1000", "violation 10000");
   }
 
   @Test
