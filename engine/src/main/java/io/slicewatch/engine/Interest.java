@@ -8,7 +8,7 @@ package io.slicewatch.engine;
  * @param events by trigger, for {@link GapHooks#beforeEvent}
  * @param untraced by trigger and then by state plus one, for {@link GapHooks#untraced}
  * @param timers by state, for {@link GapHooks#beforeTimer}
- * @param sieve spares {@link GapHooks#beforeEvent} the events of bindings that it has nothing on
+ * @param byKey spares {@link GapHooks#beforeEvent} the events of bindings that it has nothing on
  * @param expectsTimeouts whether an overflow is losing events that would end rows before their
  *     deadlines. This is only a hint
  */
@@ -16,11 +16,11 @@ public record Interest(
     boolean[] events,
     boolean[][] untraced,
     boolean[] timers,
-    Sieve sieve,
+    ByKey byKey,
     boolean expectsTimeouts) {
   /** Tells from a binding's hash, and as things are now, whether its event may matter. */
-  public interface Sieve {
-    Sieve ALL = (_, _) -> true;
+  public interface ByKey {
+    ByKey ALL = (_, _) -> true;
 
     /** The hash is the low half of what {@link Binding#combine} gives for the event's keys. */
     boolean passes(int trigger, int hash);
@@ -28,7 +28,7 @@ public record Interest(
 
   /** Nothing of the rule needs to be seen, and its verdicts go straight to the sink. */
   public static final Interest IDLE =
-      new Interest(new boolean[0], new boolean[0][], new boolean[0], Sieve.ALL, false);
+      new Interest(new boolean[0], new boolean[0][], new boolean[0], ByKey.ALL, false);
 
   public boolean isIdle() {
     return events.length == 0;

@@ -59,7 +59,7 @@ public final class Doubts implements GapHooks {
   private static final Interest UNSTARTED = everyEvent();
 
   private static final Interest FAILURES =
-      new Interest(new boolean[1], new boolean[0][], new boolean[0], Interest.Sieve.ALL, false);
+      new Interest(new boolean[1], new boolean[0][], new boolean[0], Interest.ByKey.ALL, false);
 
   /** A gap of dropped events that has been reported for a rule. */
   private record Told(int rule, long gapId) {}
@@ -440,7 +440,7 @@ public final class Doubts implements GapHooks {
   private static Interest everyEvent() {
     boolean[] events = new boolean[Rule.MAX_TRIGGERS];
     Arrays.fill(events, true);
-    return new Interest(events, new boolean[0][], new boolean[0], Interest.Sieve.ALL, false);
+    return new Interest(events, new boolean[0][], new boolean[0], Interest.ByKey.ALL, false);
   }
 
   private Tracker tracker(RuleVersion rule) {

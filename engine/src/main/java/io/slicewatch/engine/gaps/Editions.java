@@ -54,6 +54,6 @@ final class Editions {
     }
     boolean[] all = new boolean[Math.max(own.events().length, own.timers().length)];
     Arrays.fill(all, true);
-    return new Interest(all, own.untraced(), all, Interest.Sieve.ALL, own.expectsTimeouts());
+    return new Interest(all, own.untraced(), all, Interest.ByKey.ALL, own.expectsTimeouts());
   }
 }

@@ -60,7 +60,7 @@ final class QuietKeys {
       events[trigger] = true;
     }
     return new Interest(
-        events, own.untraced(), own.timers(), Interest.Sieve.ALL, own.expectsTimeouts());
+        events, own.untraced(), own.timers(), Interest.ByKey.ALL, own.expectsTimeouts());
   }
 
   void accepted(Occasion.Event event) {

@@ -57,7 +57,7 @@ final class PlainSteps {
    * timer fires, so if there are any, the timers before the event must have fired.
    */
   private boolean isUnseen(RoutePlan plan, Interest interest, long match, int hash) {
-    return !(interest.inEvent(plan.trigger) && interest.sieve().passes(plan.trigger, hash))
+    return !(interest.inEvent(plan.trigger) && interest.byKey().passes(plan.trigger, hash))
         && (plan.run.tables.length == 1
             || plan.run.timers.firstDueNs() >= events.timeNs(Matches.record(match)));
   }

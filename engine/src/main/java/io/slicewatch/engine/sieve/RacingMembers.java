@@ -24,7 +24,7 @@ final class RacingMembers {
   private static final int RECENT_TABLES = 31;
 
   /** By two slots, the members for which their order matters, or which they start one timer of. */
-  private static final class Table {
+  private static final class PairTable {
     final long[] ordered = new long[SLOTS * SLOTS];
     final long[] timed = new long[SLOTS * SLOTS];
 
@@ -38,8 +38,8 @@ final class RacingMembers {
   private final RuleFamily family;
   private final IntFunction<RaceTerms> terms;
   private final Sources sources;
-  private final Map<Integer, Table> tables = new HashMap<>();
-  private final @Nullable Table[] recent = new Table[RECENT_TABLES];
+  private final Map<Integer, PairTable> tables = new HashMap<>();
+  private final @Nullable PairTable[] recent = new PairTable[RECENT_TABLES];
   private final EventBlock pair = new EventBlock(2);
 
   /** By slot, the latest that any event so far may have happened, and a bit for each grade. */
@@ -58,13 +58,13 @@ final class RacingMembers {
     return (table(slots, members).concerned & members) != 0;
   }
 
-  private Table table(int slots, long members) {
-    Table table = recent[slots % RECENT_TABLES];
+  private PairTable table(int slots, long members) {
+    PairTable table = recent[slots % RECENT_TABLES];
     if (table == null || table.slots != slots) {
       if (tables.size() == MOST_TABLES) {
         tables.clear();
       }
-      table = tables.computeIfAbsent(slots, _ -> new Table());
+      table = tables.computeIfAbsent(slots, _ -> new PairTable());
       table.slots = slots;
       recent[slots % RECENT_TABLES] = table;
     }
@@ -74,7 +74,7 @@ final class RacingMembers {
     return table;
   }
 
-  private void add(Table table, int slots, int member) {
+  private void add(PairTable table, int slots, int member) {
     RaceTerms races = terms.apply(member);
     int[] triggers =
         IntStream.range(0, SLOTS)
@@ -94,14 +94,14 @@ final class RacingMembers {
     table.known |= 1L << member;
   }
 
-  private void set(Table table, long[] masks, int member, int trigger, int other) {
+  private void set(PairTable table, long[] masks, int member, int trigger, int other) {
     masks[family.slot(member, trigger) * SLOTS + family.slot(member, other)] |= 1L << member;
     table.concerned |= 1L << member;
   }
 
   /** Returns those of some members that have a race among a key's events, which are in order. */
   long search(MatchWindow window, int count, int slots, long members, PassTimes times) {
-    Table table = table(slots, members);
+    PairTable table = table(slots, members);
     Arrays.fill(latestNs, Long.MIN_VALUE);
     Arrays.fill(grades, 0);
     long racing = 0;
@@ -130,7 +130,7 @@ final class RacingMembers {
     return racing;
   }
 
-  private long compareWithEarlier(MatchWindow window, int index, Table table, long suspects) {
+  private long compareWithEarlier(MatchWindow window, int index, PairTable table, long suspects) {
     int later = window.order[index];
     long earliestNs = window.earliestNs(later);
     int slot = RowImage.slot(origin(window, later));

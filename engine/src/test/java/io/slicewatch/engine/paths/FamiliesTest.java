@@ -210,7 +210,7 @@ class FamiliesTest {
     boolean[][] shutInOpen = {new boolean[3], {false, false, true}};
 
     family.watch(
-        1, new Interest(new boolean[2], shutInOpen, new boolean[2], Interest.Sieve.ALL, false));
+        1, new Interest(new boolean[2], shutInOpen, new boolean[2], Interest.ByKey.ALL, false));
     assertThat(step("shut", 1, 0b11)).isEqualTo(0b10);
 
     family.watch(1, Interest.IDLE);

@@ -146,7 +146,7 @@ public final class Recording implements AutoCloseable {
   }
 
   void play(Listener listener) {
-    sorter.play(0, new Unwrapper(listener), summary.lastNs(), _ -> {});
+    sorter.play(0, new ListenerSink(listener), summary.lastNs(), _ -> {});
   }
 
   @Override
@@ -207,11 +207,11 @@ public final class Recording implements AutoCloseable {
     }
   }
 
-  private final class Unwrapper implements TraceSink {
+  private final class ListenerSink implements TraceSink {
     private final Listener listener;
     private long cutNs = Engine.BEGINNING;
 
-    Unwrapper(Listener listener) {
+    ListenerSink(Listener listener) {
       this.listener = listener;
     }
 
