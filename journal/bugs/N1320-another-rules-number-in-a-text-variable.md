@@ -11,4 +11,4 @@ State: fixed
 
 **Fix.** Loading a text sets its number to 0.
 
-**Test.** `OverflowsInRacesTest.butNotForAnotherRulesLargeVariable`, and the seed.
+**Test.** `FrameTest`, and the seed. Three scripted traces with two rules did not leave the number in place at the right moment.

@@ -53,26 +53,6 @@ final class OverflowsInRacesTest extends StampedScenarios {
     assertThat(failures(RULES)).containsExactly("suspect 1000");
   }
 
-  /** The other rule's number has the same index as this one's text. */
-  @Test
-  void butNotForAnotherRulesLargeVariable() {
-    emit(0, 1, "a", "open", Long.MAX_VALUE);
-    emit(1000, 5, "a", "use");
-    emit(1001, 5, "b", "test", 0);
-    emit(1002, 5, "b", "test", 0);
-    String withText =
-        """
-        rule s per k {
-          var name: key = "x"
-          state start { on open set name = k -> open }
-          state open  { on test if n + n == 7 fail "seven"  on use fail f"used by {name}" }
-        }
-        """;
-
-    assertThat(failures(RULES + withText))
-        .containsExactly("violation 1000", "violation 1000", "violation 10000");
-  }
-
   @Test
   void alsoIfItsOrderWouldNotMatterButForTheOverflow() {
     emit(0, 1, "a", "open");

@@ -324,6 +324,10 @@ final class RaceOracle {
         : windows.excuses(null, failure.timeNs - marginNs, failure.timeNs + marginNs);
   }
 
+  /**
+   * The search passes a lost event only in a rule that keeps nothing but windows. That event's own
+   * failure cannot be a violation, since the cluster never learns its fields.
+   */
   private boolean isExcused(TrueEvent step) {
     return !step.isAccepted() || windows.excuses(step, step.earliestNs(), step.latestNs());
   }
