@@ -226,7 +226,10 @@ public final class Interpreter {
         });
   }
 
-  /** From a time on, instances follow a text with other messages or limits. */
+  /**
+   * From a time on, instances follow a text with other messages or limits, or longer timers. Call
+   * this before the first event.
+   */
   public void adjustFrom(long timeNs, Rule text) {
     adjustments.put(timeNs, text);
   }
@@ -387,13 +390,22 @@ public final class Interpreter {
     State state = stateAt(entryNs, entering.target());
     return switch (state.deadline()) {
       case null -> NO_DEADLINE;
-      case Deadline.After after -> later(entryNs, after.durationNs());
+      case Deadline.After after -> fixedDeadlineNs(entering.target(), entryNs, after);
       case Deadline.At at -> {
         long waitNs = entering.triggers().isEmpty() ? Deadline.MIN_WAIT_AFTER_TIMER_NS : 0;
         long computedNs = (Long) new Evaluator(Map.of(), variables, entryNs).value(at.timeNs());
         yield Math.max(computedNs, later(entryNs, waitNs));
       }
     };
+  }
+
+  /** An edit that lengthens a timer by its deadline puts that off, from the same entry. */
+  private long fixedDeadlineNs(int state, long entryNs, Deadline.After timer) {
+    long deadlineNs = later(entryNs, timer.durationNs());
+    return stateAt(deadlineNs, state).deadline() instanceof Deadline.After then
+            && !then.equals(timer)
+        ? fixedDeadlineNs(state, entryNs, then)
+        : deadlineNs;
   }
 
   private static long later(long timeNs, long durationNs) {

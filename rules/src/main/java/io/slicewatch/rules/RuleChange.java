@@ -13,8 +13,9 @@ public record RuleChange(String rule, Kind kind) {
     /** It keeps its instances and IDs. Its comments, {@code about} or owner may differ. */
     UNCHANGED,
     /**
-     * Only messages, or literals in the guards of {@code fail} lines, differ. It keeps its
-     * instances and IDs, and they follow the new text at once.
+     * Only messages or literals in the guards of {@code fail} lines differ, or timers that fail are
+     * {@linkplain Lengthening longer}. It keeps its instances and IDs, and they follow the new text
+     * at once.
      */
     ADJUSTED,
     /** Its live instances finish under the old text, and new ones start under the new. */
@@ -30,7 +31,9 @@ public record RuleChange(String rule, Kind kind) {
     if (RuleKey.ofMeaning(before) == RuleKey.ofMeaning(after)) {
       return Kind.UNCHANGED;
     }
-    return RuleKey.ofStructure(before) == RuleKey.ofStructure(after) ? Kind.ADJUSTED : Kind.CHANGED;
+    return RuleKey.ofStructure(before) == RuleKey.ofStructure(Lengthening.undone(before, after))
+        ? Kind.ADJUSTED
+        : Kind.CHANGED;
   }
 
   /** One entry for each rule of {@code next}, in order, and then for each rule that it removes. */

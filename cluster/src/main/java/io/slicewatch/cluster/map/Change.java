@@ -95,6 +95,13 @@ public record Change(
     return files.values().stream().mapToLong(String::length).sum();
   }
 
+  /**
+   * Whether a longer timer applies in place. That came in the same release as placing by own keys.
+   */
+  public boolean lengthens() {
+    return placesByOwnKey;
+  }
+
   public Change withFiles(Map<String, String> files) {
     return with(files, revision);
   }

@@ -53,14 +53,14 @@ record Hazard(List<String> rules, String harm, String remedy) {
   /** Every version that still runs hands its keys to the new text, so each is tested with it. */
   private static List<String> changedRules(
       Program present, RuleSet before, RuleSet after, BiPredicate<Rule, Rule> isHarmful) {
-    List<RuleChange> changes = RuleChange.between(before, after);
+    List<RuleChange> changes = present.changes(before, after);
     List<String> rules = new ArrayList<>();
     for (int i = 0; i < after.rules().size(); i++) {
       Rule next = after.rules().get(i);
       if (changes.get(i).kind() == RuleChange.Kind.CHANGED
           && present.rulesNamed(next.name()).stream()
               .filter(old -> old.untilNs() == Long.MAX_VALUE)
-              .anyMatch(old -> isHarmful.test(old.written(), next))) {
+              .anyMatch(old -> isHarmful.test(old.latestText(), next))) {
         rules.add(next.name());
       }
     }

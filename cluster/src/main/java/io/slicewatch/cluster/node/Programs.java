@@ -96,7 +96,8 @@ public final class Programs {
         change.suspended(),
         edit == null ? null : edit.removed(),
         change.adjusts(),
-        change.placesByOwnKey());
+        change.placesByOwnKey(),
+        change.lengthens());
   }
 
   private static Map<String, String> textOf(Change change) {

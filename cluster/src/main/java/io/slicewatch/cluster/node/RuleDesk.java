@@ -168,7 +168,7 @@ public final class RuleDesk implements Actor {
     Job started =
         new Job(apply, map, merge, before, compile(map, merge), new HashMap<>(), new HashSet<>());
     bounds.check(apply.request.author().team(), map.settings(), before, started.rules);
-    replaced.checkRoom(programs.latest(map), RuleChange.between(before, started.rules));
+    replaced.checkRoom(programs.latest(map), changes(started));
     Request change = changeFor(started);
     job = started;
     List<Hazard> hazards = new ArrayList<>();
@@ -243,6 +243,10 @@ public final class RuleDesk implements Actor {
     }
   }
 
+  private List<RuleChange> changes(Job of) {
+    return programs.latest(of.base).changes(of.before, of.rules);
+  }
+
   private Request changeFor(Job started) {
     Change last = started.base.changes().getLast();
     Map<String, String> files = started.merge.files();
@@ -252,7 +256,7 @@ public final class RuleDesk implements Actor {
       // Every node must be able to compile it for ever, so it is tried before it is kept.
       programs.compile(started.base, edit.files());
     }
-    List<RuleChange> changes = RuleChange.between(started.before, started.rules);
+    List<RuleChange> changes = changes(started);
     Revision revision =
         Revision.between(started.apply.request.author(), last.ruleFiles(), files, changes);
     List<String> edited =
@@ -298,7 +302,7 @@ public final class RuleDesk implements Actor {
       hasPast.put(rule.name(), rule.eventNames().stream().anyMatch(typesBefore::contains));
     }
     List<RuleOutcome> outcomes =
-        RuleChange.between(done.before, done.rules).stream()
+        changes(done).stream()
             .map(each -> outcome(each, hasPast.getOrDefault(each.rule(), false)))
             .toList();
     List<String> warnings =

@@ -197,7 +197,7 @@ final class Reports {
     Map<String, Long> byAge = new LinkedHashMap<>();
     if (stats != null) {
       for (int state = 0; state < stats.byState().length; state++) {
-        byState.put(rule.stateName(state), stats.byState()[state]);
+        byState.merge(rule.stateName(state), stats.byState()[state], Long::sum);
       }
       for (int age = 0; age < stats.byAge().length; age++) {
         byAge.put(

@@ -70,6 +70,7 @@ final class Cases {
   void setShape(RuleShape shape) {
     this.shape = shape;
     presumption.setShape(shape);
+    marks.setShape(shape);
   }
 
   /**

@@ -41,9 +41,22 @@ final class Editions {
       }
       passedNs[rule] = editNs;
       if (tracker != null) {
-        tracker.reach(editNs);
-        tracker.follow(current(rule));
+        follow(tracker, current(rule), editNs);
       }
+    }
+  }
+
+  /** Doubt ends when hidden instances have timed out, so it must last longer if they do. */
+  private static void follow(Tracker tracker, RuleVersion edited, long editNs) {
+    long addedNs = edited.addedWaitNs(editNs - 1, editNs);
+    tracker.reach(editNs);
+    if (addedNs > 0) {
+      tracker.cases.marks.prolong(editNs, addedNs);
+      tracker.cases.lull.prolong(editNs, addedNs);
+    }
+    tracker.follow(edited);
+    if (addedNs > 0) {
+      tracker.reconsider(editNs);
     }
   }
 

@@ -56,7 +56,7 @@ final class LateSuspects {
    * B". A new one could then only reach the same state, with a later deadline.
    */
   private static boolean endsHarmlessly(RuleVersion version) {
-    Rule rule = version.rule();
+    Rule rule = version.written();
     return rule.states().size() == 2
         && version.levels().length == 1
         && rule.variables().isEmpty()

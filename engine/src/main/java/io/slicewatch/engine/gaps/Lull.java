@@ -134,6 +134,12 @@ final class Lull {
     }
   }
 
+  /** Puts off the lulls that are not complete when timers get longer. */
+  void prolong(long nowNs, long byNs) {
+    pass(nowNs - 1);
+    busy.choose((_, _) -> 0).forEach(each -> put(each, Value.later(untilNs(each), byNs)));
+  }
+
   /** Frees what no step after a time can need. */
   void pass(long timeNs) {
     cutNs = timeNs;

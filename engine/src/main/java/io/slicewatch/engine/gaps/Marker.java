@@ -224,9 +224,7 @@ final class Marker {
   }
 
   private void notePart(Binding part, int trigger, long timeNs, long errorNs) {
-    long expiryNs = Value.later(timeNs, cases.shape().lifeAfterPartNs(part.mask()));
-    marks.putPart(
-        part, trigger, timeNs, errorNs, Value.later(expiryNs, 2L * Protocol.MAX_ERROR_NS));
+    marks.putPart(part, trigger, timeNs, errorNs, cases.shape().partEndNs(part.mask(), timeNs));
   }
 
   /** The mark of a step that is given with its row is deferred. */

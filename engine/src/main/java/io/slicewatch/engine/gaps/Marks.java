@@ -55,17 +55,22 @@ final class Marks {
   private final SpillingMap map;
   private final Timeline timeline;
   private final Instances rows;
-  private final long extensionNs;
+
   private final int rule;
   private final int fullMask;
+  private long extensionNs;
 
   Marks(RuleShape shape, Timeline timeline, Instances rows, Room room) {
     this.map = SpillingMap.ofWholeBindings(room, rows, shape, this::fingerprint);
     this.timeline = timeline;
     this.rows = rows;
-    this.extensionNs = Math.max(LEAST_RESPITE_NS, shape.quietLifetimeNs());
     this.rule = shape.version.index();
     this.fullMask = shape.version.fullMask();
+    setShape(shape);
+  }
+
+  void setShape(RuleShape shape) {
+    extensionNs = Math.max(LEAST_RESPITE_NS, shape.quietLifetimeNs());
   }
 
   boolean isEmpty() {
@@ -178,6 +183,22 @@ final class Marks {
       }
     }
     map.trim();
+  }
+
+  /** Puts off the expiry, and so the limit, of each mark that is live when timers get longer. */
+  void prolong(long nowNs, long byNs) {
+    tidy(nowNs);
+    map.forEachChosen((_, bytes) -> expiryNs(bytes) >= nowNs, binding -> prolong(binding, byNs));
+  }
+
+  private void prolong(Binding binding, long byNs) {
+    byte[] bytes = Objects.requireNonNull(map.get(binding));
+    ByteReader in = new ByteReader(bytes, 0, bytes.length);
+    long timeNs = in.readLong();
+    long expiryNs = Value.later(readLater(timeNs, in), byNs);
+    ByteWriter out = start(timeNs, expiryNs);
+    out.writeRaw(bytes, in.skip(0), bytes.length - in.skip(0));
+    map.put(binding, out.toArray(), expiryNs);
   }
 
   /** Removes the marks of whole bindings whose doubt no gap accounts for any longer. */

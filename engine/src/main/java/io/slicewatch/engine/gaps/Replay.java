@@ -5,7 +5,6 @@ import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.gaps.Marks.Mark;
 import io.slicewatch.engine.gaps.Marks.PartMark;
 import io.slicewatch.rules.program.Line;
-import io.slicewatch.wire.Protocol;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -68,11 +67,10 @@ final class Replay {
 
   /** Adds the last events that had a part of a flat rule's binding. */
   void add(PartMark part, int mask) {
-    long lifeNs = Value.later(shape.lifeAfterPartNs(mask), 2L * Protocol.MAX_ERROR_NS);
-    if (Value.later(part.timeNs(), lifeNs) >= standing.openedNs()) {
+    if (shape.partEndNs(mask, part.timeNs()) >= standing.openedNs()) {
       addPart(part.timeNs(), part.trigger(), part.errorNs());
     }
-    if (Value.later(part.earlierNs(), lifeNs) >= standing.openedNs()) {
+    if (shape.partEndNs(mask, part.earlierNs()) >= standing.openedNs()) {
       addPart(part.earlierNs(), Step.TIMER, part.earlierErrorNs());
     }
   }

@@ -8,6 +8,7 @@ import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.rules.program.Timer;
+import io.slicewatch.wire.Protocol;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -83,6 +84,7 @@ public final class RuleShape {
   private final Map<Long, Boolean> freezes = new HashMap<>();
   private final Map<Boolean, States> states = new HashMap<>();
   private final Map<Integer, Long> lifeAfterPartNs = new HashMap<>();
+  private final Map<RuleVersion, RuleShape> earlier = new HashMap<>();
 
   public RuleShape(RuleVersion version) {
     Rule rule = version.rule();
@@ -380,8 +382,17 @@ public final class RuleShape {
     return longestStayNs;
   }
 
-  /** Returns how long an instance can live after a writer with this mask. */
-  long lifeAfterPartNs(int mask) {
+  /** Returns until when a writer with this mask, at a time, can bear on the rows that open. */
+  long partEndNs(int mask, long timeNs) {
+    RuleShape then =
+        version.addedWaitNs(timeNs, version.nextEditNs() - 1) == 0
+            ? this
+            : earlier.computeIfAbsent(version.asOf(timeNs), RuleShape::new);
+    long lifeNs = Value.later(then.lifeAfterPartNs(mask), 2L * Protocol.MAX_ERROR_NS);
+    return version.prolongedNs(timeNs, Value.later(timeNs, lifeNs));
+  }
+
+  private long lifeAfterPartNs(int mask) {
     States states = states(true);
     return lifeAfterPartNs.computeIfAbsent(
         mask,

@@ -514,7 +514,7 @@ final class Tracker {
     }
   }
 
-  private void reconsider(long nowNs) {
+  void reconsider(long nowNs) {
     presumption.reconsider(nowNs);
     isQuiet = false;
     Arrays.fill(interests, null);

@@ -46,7 +46,7 @@ final class MatchDoubts {
    *
    * @param unsureNs the last time at which a race or a drop left a match open, if one did
    * @param sinceNs a gap from this time up to {@code lastNs} could have changed a match
-   * @param untilNs the last time at which any of that can matter
+   * @param untilNs the last time at which any of that can matter, unless timers are lengthened
    */
   private record Mark(long unsureNs, long sinceNs, long lastNs, long untilNs) {
     static final Mark NONE = new Mark(NO_TIME, Long.MAX_VALUE, NO_TIME, NO_TIME);
@@ -231,6 +231,10 @@ final class MatchDoubts {
     }
   }
 
+  private long endNs(Mark mark) {
+    return engine.program().rule(rule).prolongedNs(Long.MIN_VALUE, mark.untilNs);
+  }
+
   /** Joins the marks of a binding and of its parts. */
   private @Nullable Mark markOf(Binding binding, long timeNs) {
     Mark all = null;
@@ -248,7 +252,7 @@ final class MatchDoubts {
   private @Nullable Mark stored(Binding binding, long timeNs) {
     byte[] bytes = marks.get(binding);
     Mark mark = bytes == null ? null : Mark.of(bytes);
-    if (mark == null || mark.untilNs < timeNs) {
+    if (mark == null || endNs(mark) < timeNs) {
       return null;
     } else if (lastGapNs(mark.sinceNs, mark.lastNs, timeNs) != NO_TIME) {
       return mark;
@@ -328,7 +332,12 @@ final class MatchDoubts {
   void advance(long cutNs) {
     reach(cutNs);
     for (Binding due; (due = marks.firstDueBy(cutNs)) != null; ) {
-      marks.remove(due);
+      Mark mark = Mark.of(Objects.requireNonNull(marks.get(due)));
+      if (endNs(mark) > cutNs) {
+        marks.put(due, mark.toBytes(), endNs(mark));
+      } else {
+        marks.remove(due);
+      }
     }
     marks.trim();
     if (marks.size() == 0) {

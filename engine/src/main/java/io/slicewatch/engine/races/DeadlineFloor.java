@@ -33,8 +33,6 @@ final class DeadlineFloor {
     Rule text = steps.rule.written();
     for (int state = 0; state < text.states().size(); state++) {
       switch (text.states().get(state).deadline()) {
-        case null -> {}
-        case Deadline.After after -> shortestNs = Math.min(shortestNs, after.durationNs());
         case Deadline.At(Expr.Binary sum)
             when sum.operator() == Expr.Operator.ADD
                 && sum.left() instanceof Expr.VariableRef variable
@@ -44,11 +42,13 @@ final class DeadlineFloor {
           sinces.add(new Since(variable.index(), duration.value(), keeping(text, variable, state)));
         }
         case Deadline.At _ -> shortestNs = 0;
+        case null, default -> {}
       }
     }
-    Timer last = steps.rule.timer(steps.rule.stateCount() - 1);
-    // An edit may have added this state, with a duration of its own.
-    shortestNs = last.durationNs() > 0 ? Math.min(shortestNs, last.durationNs()) : shortestNs;
+    for (int state = 0; state < steps.rule.stateCount(); state++) {
+      long fixedNs = steps.rule.timer(state).durationNs();
+      shortestNs = fixedNs > 0 ? Math.min(shortestNs, fixedNs) : shortestNs;
+    }
   }
 
   private static boolean holdsOnlyTimes(Rule text, Expr.VariableRef variable) {

@@ -263,7 +263,7 @@ final class Orders {
   private List<InstanceState> anyInstance(int level, long byNs) {
     byte[] variables = steps.rule.variables().count() == 0 ? InstanceState.NO_VARIABLES : null;
     List<InstanceState> any = new ArrayList<>(List.of(InstanceState.ABSENT));
-    Endings.states(steps.rule, level).stream()
+    Endings.states(steps.rule.asOf(byNs), level).stream()
         .forEach(state -> any.add(steps.enteredBy(state, variables, byNs)));
     return any;
   }

@@ -174,7 +174,7 @@ final class RuleRaces {
   }
 
   boolean timersStartTimers() {
-    return steps.timersStartTimers;
+    return steps.timersStartTimers || rule().addedWaitNs(Long.MIN_VALUE, Timer.NEVER) > 0;
   }
 
   /** No deadline after a time follows from an event before the one that this returns. */

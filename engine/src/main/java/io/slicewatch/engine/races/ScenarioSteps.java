@@ -58,11 +58,9 @@ final class ScenarioSteps {
     this.rule = rule;
     this.commutation = new Commutation(rule);
     this.timersStartTimers =
-        IntStream.range(0, rule.stateCount())
-            .mapToObj(state -> rule.timer(state).lines())
-            .flatMap(Arrays::stream)
-            .anyMatch(line ->
-                line.target() >= 0 && rule.timer(rule.writtenState(line.target())).exists());
+        rule.written().states().stream()
+            .flatMap(state -> state.after().stream())
+            .anyMatch(line -> line.target() >= 0 && rule.timer(line.target()).exists());
     this.hasRoughSums = commutation.hasRoughSums();
     this.declared = rule.variables();
     this.glimpse = glimpse;
@@ -274,6 +272,11 @@ final class ScenarioSteps {
     work++;
     frame.timer(before.deadlineNs());
     Line[] lines = rule.timer(before.state()).lines();
+    if (moment.isOpen() && rule.timer(before.state()).isLengthenedAt(moment.possible().lastNs())) {
+      // The rest of the wait is open too, and so covers a deadline that came before the edit.
+      return List.of(
+          scenario.with(level, moved(before, lines[0], before.variables(), false, moment)));
+    }
     return take(before, lines, true, moment, 0).stream()
         .map(taken ->
             after(scenario, level, taken.after, taken.line, new Failure(moment.timeNs(), span)))

@@ -89,7 +89,9 @@ final class BindingWindows {
   private long runEndNs(WindowPlan plan) {
     return plan.quietLifeNs == Timer.NEVER
         ? Timer.NEVER
-        : Times.plus(runUntilNs, Times.plus(plan.quietLifeNs, WindowPlan.SLACK_NS));
+        : plan.version.prolongedNs(
+            Long.MIN_VALUE,
+            Times.plus(runUntilNs, Times.plus(plan.quietLifeNs, WindowPlan.SLACK_NS)));
   }
 
   /** Stores what can still matter after a cut, or removes the binding. This ends its use. */

@@ -206,9 +206,10 @@ final class RuleWindows {
       needsEveryEvent = !holdsAnyway;
       isSettled = holdsAnyway || ranges.isSettled(false);
     }
+    long lifeNs = Times.plus(now.quietLifeNs, now.version.addedWaitNs(Long.MIN_VALUE, timeNs));
     long reachNs =
         now.steers
-            ? Times.plus(now.longestNs, Times.plus(now.quietLifeNs, WindowPlan.SLACK_NS))
+            ? Times.plus(now.longestNs, Times.plus(lifeNs, WindowPlan.SLACK_NS))
             : now.longestNs;
     long fromNs = isInRun ? owner.runFromNs : step != null ? step.earliestNs : timeNs;
     return new IndirectDoubt(
@@ -239,12 +240,13 @@ final class RuleWindows {
     if (current != null && current.timeNs > cutNs) {
       return;
     }
-    open.values().forEach(owner -> owner.save(plan, cutNs));
+    WindowPlan now = plan(cutNs);
+    open.values().forEach(owner -> owner.save(now, cutNs));
     forgetStretch();
     for (long doneNs = Long.MIN_VALUE; doneNs < cutNs && map.size() > 0; ) {
       List<Binding> due = new ArrayList<>();
       doneNs = map.forEachDue(doneNs, cutNs, due::add);
-      due.forEach(binding -> new BindingWindows(binding, plan, map).save(plan, cutNs));
+      due.forEach(binding -> new BindingWindows(binding, now, map).save(now, cutNs));
       relieve();
     }
     map.trim();

@@ -53,7 +53,10 @@ public final class WindowPlan {
    */
   final boolean countsLikeEvents;
 
-  /** The longest that an instance lasts without an event of its own binding that changes it. */
+  /**
+   * The longest that an instance lasts without an event of its own binding that changes it, by the
+   * first text's timers.
+   */
   final long quietLifeNs;
 
   private final Rule rule;
@@ -209,7 +212,10 @@ public final class WindowPlan {
     return compiled;
   }
 
-  /** For how long an event can bear on a binding that has no other, or {@link Timer#NEVER}. */
+  /**
+   * For how long an event can bear on a binding that has no other, by the first text's timers, or
+   * {@link Timer#NEVER}.
+   */
   public long effectNs() {
     return !keepsInstances && windows.isEmpty()
         ? 0

@@ -48,7 +48,8 @@ class EarlyStopsTest {
             Map.of(),
             null,
             true,
-            false));
+            false,
+            true));
     Program stopped = Program.of(history, given.program.seed());
     RandomGaps gaps = new RandomGaps(given);
     gaps.add(RandomGaps.Fate.values()[seed % RandomGaps.Fate.values().length]);

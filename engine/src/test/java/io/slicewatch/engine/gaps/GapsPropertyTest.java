@@ -405,7 +405,7 @@ class GapsPropertyTest {
         });
   }
 
-  private static RandomGaps someGaps(RandomCase given) {
+  static RandomGaps someGaps(RandomCase given) {
     RandomGaps gaps = new RandomGaps(given);
     for (int i = given.random.nextInt(1, 4); i > 0; i--) {
       gaps.add(Fate.values()[given.random.nextInt(Fate.values().length)]);
@@ -523,8 +523,7 @@ class GapsPropertyTest {
   }
 
   /** Returns the violations that are not in the truth. */
-  private static List<Finding> unfounded(
-      RuleSet rules, List<Verdict> verdicts, List<Finding> truth) {
+  static List<Finding> unfounded(RuleSet rules, List<Verdict> verdicts, List<Finding> truth) {
     List<Finding> left = new ArrayList<>(findings(verdicts, Verdict::isViolation));
     left.removeAll(Set.copyOf(truth));
     left.removeIf(told -> truth.stream().anyMatch(real -> says(told, real)));

@@ -6,7 +6,6 @@ import io.slicewatch.engine.Fleet;
 import io.slicewatch.engine.Input;
 import io.slicewatch.engine.RandomCase;
 import io.slicewatch.engine.Verdict;
-import io.slicewatch.engine.gaps.RandomGaps.Fate;
 import io.slicewatch.engine.lookups.Lookups;
 import io.slicewatch.reference.LookupMiss;
 import io.slicewatch.reference.TraceEvent;
@@ -28,10 +27,7 @@ class MissesUnderGapsTest {
   void eachMissIsReportedAndEachReportIsOfANewMiss(int seed) {
     RandomCase given = new RandomCase(seed, 1, 120);
     Rule rule = given.rules.rules().getFirst();
-    RandomGaps gaps = new RandomGaps(given);
-    for (int i = given.random.nextInt(1, 4); i > 0; i--) {
-      gaps.add(Fate.values()[given.random.nextInt(Fate.values().length)]);
-    }
+    RandomGaps gaps = GapsPropertyTest.someGaps(given);
     List<Verdict> verdicts =
         Fleet.restless(given.program, given.random).run(gaps.inputs(), given.endNs);
 

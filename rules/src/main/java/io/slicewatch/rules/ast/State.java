@@ -17,6 +17,15 @@ public record State(
     @Nullable Deadline deadline,
     List<Transition> after,
     Place place) {
+  /** The same state, whose timer has another fixed duration. */
+  public State withDuration(long durationNs) {
+    return new State(name, on, new Deadline.After(durationNs), after, place);
+  }
+
+  public State withLines(List<Transition> newOn, List<Transition> newAfter) {
+    return new State(name, newOn, deadline, newAfter, place);
+  }
+
   /** The {@code on} lines and then the {@code after} lines. */
   public List<Transition> transitions() {
     return after.isEmpty() ? on : Stream.concat(on.stream(), after.stream()).toList();

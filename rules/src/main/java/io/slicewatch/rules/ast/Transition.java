@@ -55,4 +55,8 @@ public record Transition(
     assignments.forEach(set -> set.value().forEach(parts::add));
     return parts.stream().anyMatch(Expr.Time.class::isInstance);
   }
+
+  public Transition withTarget(int other) {
+    return new Transition(triggers, guard, assignments, failure, other, place);
+  }
 }

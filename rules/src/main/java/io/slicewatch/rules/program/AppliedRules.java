@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  *     change that release 0.1.0 made, where every new key was a new version
  * @param placesByOwnKey whether a version that starts here may be {@linkplain OwnKeys placed by its
  *     own key}. No version ever changes its places
+ * @param lengthens whether lengthening a timer that fails applies in place too. It is false for a
+ *     change that a release before 0.2.0 made
  */
 public record AppliedRules(
     RuleSet rules,
@@ -33,7 +35,8 @@ public record AppliedRules(
     Map<String, String> suspended,
     @Nullable List<String> removed,
     boolean adjusts,
-    boolean placesByOwnKey) {
+    boolean placesByOwnKey,
+    boolean lengthens) {
   /** The time of a change that lanes already route for, but whose time is not yet fixed. */
   public static final long PENDING = Long.MAX_VALUE;
 
@@ -45,7 +48,17 @@ public record AppliedRules(
       Set<Integer> retired,
       @Nullable List<String> removed,
       boolean adjusts) {
-    this(rules, fromNs, acceptedTypes, retired, Map.of(), Map.of(), removed, adjusts, false);
+    this(
+        rules,
+        fromNs,
+        acceptedTypes,
+        retired,
+        Map.of(),
+        Map.of(),
+        removed,
+        adjusts,
+        false,
+        adjusts);
   }
 
   /** A whole set of rules. */
@@ -56,7 +69,16 @@ public record AppliedRules(
   /** Returns this change with another {@link #placesByOwnKey}. */
   public AppliedRules placingByOwnKey(boolean isOn) {
     return new AppliedRules(
-        rules, fromNs, acceptedTypes, retired, earlyStopsNs, suspended, removed, adjusts, isOn);
+        rules,
+        fromNs,
+        acceptedTypes,
+        retired,
+        earlyStopsNs,
+        suspended,
+        removed,
+        adjusts,
+        isOn,
+        lengthens);
   }
 
   /** The history of rules that start at a time, before which any of their events may be unseen. */

@@ -1,6 +1,7 @@
 package io.slicewatch.rules.program;
 
 import io.slicewatch.rules.EventDeclaration;
+import io.slicewatch.rules.Lengthening;
 import io.slicewatch.rules.RuleChange;
 import io.slicewatch.rules.RuleKey;
 import io.slicewatch.rules.ast.Rule;
@@ -140,7 +141,7 @@ final class Linker {
           .forEach(old -> old.successors.put(change.fromNs(), successor));
       return successor;
     } else if (kind == RuleChange.Kind.ADJUSTED) {
-      version.addText(change.fromNs(), rule);
+      version.adjust(change.fromNs(), rule);
     }
     version.latest = rule;
     return version;
@@ -148,7 +149,11 @@ final class Linker {
 
   private static RuleChange.Kind kindOf(VersionHistory version, Rule rule, AppliedRules change) {
     if (change.adjusts()) {
-      return RuleChange.kindOf(version.latest, rule);
+      RuleChange.Kind kind = RuleChange.kindOf(version.latest, rule);
+      boolean fits =
+          Lengthening.between(version.latest, rule).isEmpty()
+              || (change.lengthens() && version.hasRoomFor(rule));
+      return fits ? kind : RuleChange.Kind.CHANGED;
     }
     return RuleKey.of(rule) == version.key ? RuleChange.Kind.UNCHANGED : RuleChange.Kind.CHANGED;
   }

@@ -2,8 +2,11 @@ package io.slicewatch.rules.program;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.slicewatch.rules.RuleChange;
 import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.RuleInfo;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -83,6 +86,24 @@ public final class Program {
   /** The versions of the rule of this name, oldest first. */
   public List<RuleVersion> rulesNamed(String name) {
     return rulesByName.getOrDefault(name, List.of());
+  }
+
+  /**
+   * What a change would do to each rule. Unlike {@link RuleChange#between}, this knows which
+   * versions have had their timers lengthened so often that another such edit makes a new one.
+   */
+  public List<RuleChange> changes(RuleSet current, RuleSet next) {
+    List<RuleChange> changes = new ArrayList<>(RuleChange.between(current, next));
+    for (int i = 0; i < next.rules().size(); i++) {
+      Rule text = next.rules().get(i);
+      List<RuleVersion> versions = rulesNamed(text.name());
+      if (changes.get(i).kind() == RuleChange.Kind.ADJUSTED
+          && !versions.isEmpty()
+          && !versions.getLast().history.hasRoomFor(text)) {
+        changes.set(i, new RuleChange(text.name(), RuleChange.Kind.CHANGED));
+      }
+    }
+    return changes;
   }
 
   /** The versions that stop before their removal. See {@link RuleVersion#verdictsUntilNs()}. */

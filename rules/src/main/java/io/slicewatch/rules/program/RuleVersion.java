@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * removed, and its instances are forgotten. A time that has not come is {@link Long#MAX_VALUE}.
  *
  * <p>Edits of messages and limits make no new version. They, and the forgetting of a replaced
- * version's busy instances, are {@linkplain Splicer spliced} into its lines.
+ * version's busy instances, are {@linkplain Splicer spliced} into its lines. So are {@linkplain
+ * LongerTimers longer timers}.
  *
  * <p>A program has every version that there has ever been, and a node has several programs. So the
  * lines are made only when they are first asked for. Whatever goes through all of a program's
@@ -159,6 +160,27 @@ public final class RuleVersion {
     return written;
   }
 
+  /** The text that was applied last, of those that made no new version. */
+  public Rule latestText() {
+    return history.texts.lastEntry().getValue();
+  }
+
+  /**
+   * The sum of what the edits after one time, and up to another, have added to timers. No instance
+   * whose life had a bound can live longer than that past it.
+   */
+  public long addedWaitNs(long afterNs, long untilNs) {
+    return spliced().longerTimers.addedWaitNs(afterNs, untilNs);
+  }
+
+  /**
+   * By when an instance has timed out, given that moment by the timers as they were at a time.
+   * Whether a step is before the result does not depend on the edits after that step.
+   */
+  public long prolongedNs(long afterNs, long endNs) {
+    return spliced().longerTimers.prolongedNs(afterNs, endNs);
+  }
+
   /** The machine that runs, with every edit spliced in. */
   public Rule rule() {
     return spliced().rule;
@@ -256,20 +278,21 @@ public final class RuleVersion {
     return !written.windows().isEmpty();
   }
 
-  /** This may rise once the version is replaced, to at most {@link #mostStates()}. */
+  /** This may rise with an edit, to at most {@link #mostStates()}. */
   public int stateCount() {
     return timers().length;
   }
 
   /** The state of {@link #written()} whose lines a state has. */
   public int writtenState(int state) {
-    return state % written().states().size();
+    return spliced().longerTimers.writtenState(state, written.states().size());
   }
 
   public int mostStates() {
-    return Lingering.mostStates(written());
+    return Lingering.mostStates(written) + LongerTimers.mostAddedStates(written);
   }
 
+  /** The copies that an edit makes of a state with a timer share its name. */
   public String stateName(int state) {
     return rule().states().get(state).name();
   }

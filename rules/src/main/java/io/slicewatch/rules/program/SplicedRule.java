@@ -15,6 +15,7 @@ import java.util.TreeSet;
 final class SplicedRule {
   final Rule rule;
   final Timer[] timers;
+  final LongerTimers longerTimers;
   final NavigableMap<Long, Handover> handovers = new TreeMap<>();
 
   /** The times of the edits that change lines. */
@@ -39,11 +40,14 @@ final class SplicedRule {
             ? Lingering.addTo(
                 last, successors.firstEntry().getValue().texts.firstEntry().getValue())
             : last;
-    this.rule = successors.isEmpty() ? joined : Splicer.replaced(joined, widened, handovers);
+    Rule replaced = successors.isEmpty() ? joined : Splicer.replaced(joined, widened, handovers);
+    int ownStates = joined.states().size();
+    this.longerTimers = history.longerTimers.through(texts.lastKey());
+    this.rule = longerTimers.addTo(replaced, ownStates);
     this.editsNs = new TreeSet<>(texts.tailMap(history.fromNs, false).keySet());
-    if (!rule.equals(joined)) {
+    if (!replaced.equals(joined)) {
       editsNs.addAll(successors.keySet());
     }
-    this.timers = Timer.compile(rule);
+    this.timers = Timer.compile(rule, state -> longerTimers.lengthenedNs(state, ownStates));
   }
 }

@@ -29,7 +29,8 @@ final class Splicer {
   private Splicer() {}
 
   /**
-   * Joins texts that differ only in messages and in the guards of failing lines.
+   * Joins texts whose lines differ only in messages and in the guards of failing lines. Timers keep
+   * their first durations, for {@link LongerTimers} to add to.
    *
    * @param texts by the time from which each is in force
    */
@@ -162,7 +163,8 @@ final class Splicer {
     return fates;
   }
 
-  private static Transition during(
+  /** A line that is taken only from a time on, and before any other. */
+  static Transition during(
       Transition line, List<Trigger> triggers, long fromNs, @Nullable Long untilNs) {
     Expr rest = line.guard();
     if (untilNs != null) {

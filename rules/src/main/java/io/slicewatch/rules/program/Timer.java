@@ -5,6 +5,7 @@ import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.State;
 import io.slicewatch.wire.EventSchema;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A state's deadline and its {@code after} lines. */
@@ -17,18 +18,21 @@ public final class Timer {
   private final long durationNs;
   private final @Nullable Node computed;
   private final Line[] lines;
+  private final long lengthenedNs;
 
-  private Timer(State state) {
+  private Timer(State state, long lengthenedNs) {
+    this.lengthenedNs = lengthenedNs;
     this.durationNs = state.deadline() instanceof Deadline.After after ? after.durationNs() : 0;
     this.computed =
         state.deadline() instanceof Deadline.At at ? Node.compile(at.timeNs(), NO_FIELDS) : null;
     this.lines = new Line[state.after().size()];
   }
 
-  static Timer[] compile(Rule rule) {
+  /** Compiles each state's, given the time of the edit that lengthens it, or {@link #NEVER}. */
+  static Timer[] compile(Rule rule, IntToLongFunction lengthenedNs) {
     Timer[] timers = new Timer[rule.states().size()];
     for (int state = 0; state < timers.length; state++) {
-      timers[state] = new Timer(rule.states().get(state));
+      timers[state] = new Timer(rule.states().get(state), lengthenedNs.applyAsLong(state));
     }
     for (int state = 0; state < timers.length; state++) {
       State source = rule.states().get(state);
@@ -61,6 +65,11 @@ public final class Timer {
     return lines;
   }
 
+  /** Whether a deadline at a time only leads to more waiting, since an edit has lengthened it. */
+  public boolean isLengthenedAt(long timeNs) {
+    return lengthenedNs <= timeNs && lengthenedNs != NEVER;
+  }
+
   /** The deadline of a state that is not computed and is entered at this time. */
   public long fixedDeadlineNs(long entryNs) {
     return fixedDeadlineNs(entryNs, durationNs);
@@ -80,7 +89,7 @@ public final class Timer {
     return Math.max(earliestNs, computed.number(frame));
   }
 
-  private static long later(long timeNs, long durationNs) {
+  static long later(long timeNs, long durationNs) {
     long sum = timeNs + durationNs;
     return sum < timeNs ? NEVER : sum;
   }

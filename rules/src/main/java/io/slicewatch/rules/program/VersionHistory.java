@@ -69,6 +69,7 @@ final class VersionHistory {
   /** The text that was applied last. */
   Rule latest;
 
+  LongerTimers longerTimers = LongerTimers.NONE;
   int ownParameter = OwnKeys.NONE;
   long drainFromNs = Long.MAX_VALUE;
   long untilNs = Long.MAX_VALUE;
@@ -93,7 +94,18 @@ final class VersionHistory {
     addText(fromNs, rule);
   }
 
-  void addText(long timeNs, Rule text) {
+  /** Whether the states fit that a text's longer timers would add. */
+  boolean hasRoomFor(Rule text) {
+    return longerTimers.followedBy(AppliedRules.PENDING, latest, text).addedStates()
+        <= LongerTimers.mostAddedStates(latest);
+  }
+
+  void adjust(long timeNs, Rule text) {
+    longerTimers = longerTimers.followedBy(timeNs, latest, text);
+    addText(timeNs, text);
+  }
+
+  private void addText(long timeNs, Rule text) {
     texts.put(timeNs, isOfFirstRelease ? FirstRelease.withStates(text) : text);
   }
 

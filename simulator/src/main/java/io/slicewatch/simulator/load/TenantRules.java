@@ -3,6 +3,7 @@ package io.slicewatch.simulator.load;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.joining;
 
+import io.slicewatch.reference.RandomLengthening;
 import io.slicewatch.reference.RandomRules;
 import java.util.List;
 import java.util.Map;
@@ -14,14 +15,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes one tenant's rule file. All its names start with the tenant's, so tenants never meet. */
 public final class TenantRules {
-  /** How much of the language rules use. Beyond the core they are always random. */
+  /** How much of the language rules use. With windows or look-ups they are always random. */
   public enum Language {
     CORE,
     WITH_WINDOWS,
-    WITH_LOOKUPS;
+    WITH_LOOKUPS,
+
+    /** The core, where most edits lengthen timers. */
+    WITH_LONGER_TIMERS;
 
     /** Each has ranges of seeds, so that the others give the runs that they always have. */
     public static Language of(long seed) {
+      if (seed / 1_000_000_000 == 4) {
+        return WITH_LONGER_TIMERS;
+      }
       return seed < 1_000_000_000 ? CORE : seed / 1_000_000_000 == 2 ? WITH_LOOKUPS : WITH_WINDOWS;
     }
   }
@@ -108,14 +115,16 @@ public final class TenantRules {
   private final RandomGenerator random;
   private final @Nullable RandomRules generator;
   private final Map<String, String> rules = new TreeMap<>();
+  private final boolean lengthens;
   private int limit = 8;
   private int named;
 
   TenantRules(String tenant, RandomGenerator random, boolean mayBeRandom, Language language) {
     this.tenant = tenant;
     this.random = random;
+    this.lengthens = language == Language.WITH_LONGER_TIMERS;
     this.generator =
-        (random.nextBoolean() || language != Language.CORE) && mayBeRandom
+        (random.nextBoolean() || (language != Language.CORE && !lengthens)) && mayBeRandom
             ? new RandomRules(random, TICK_NS)
             : null;
     if (generator != null && language == Language.WITH_LOOKUPS) {
@@ -132,11 +141,11 @@ public final class TenantRules {
   }
 
   public String text() {
-    String events = generator == null ? PAYMENT_EVENTS : generator.declarations();
+
     String text =
         COUNTING
             + SUMMING.replace("~", Integer.toString(limit))
-            + events
+            + events()
             + String.join("", rules.values());
     String types =
         DECLARATION.matcher(text).results().map(found -> found.group(1)).collect(joining(" or "));
@@ -146,6 +155,10 @@ public final class TenantRules {
                 .formatted(witness(), SERIAL, types, SENT))
         .replaceAll("\\be(\\d)\\b", "@_e$1")
         .replace("@", tenant);
+  }
+
+  private String events() {
+    return generator == null ? PAYMENT_EVENTS : generator.declarations();
   }
 
   /** The name of the rule that fails once for each accepted event, at its effective time. */
@@ -161,8 +174,16 @@ public final class TenantRules {
         : MILLISECONDS.toNanos(Long.parseLong(found.get(chooser.nextInt(found.size())).group(1)));
   }
 
-  /** Adds a rule, rewrites or removes one, or changes only messages and limits. */
+  /**
+   * Adds a rule, rewrites or removes one, changes only messages and limits, or lengthens timers.
+   */
   public void edit() {
+    if (lengthens && random.nextInt(4) > 0) {
+      rules.replaceAll((_, text) ->
+          RandomLengthening.of(
+              text, rule -> (events() + rule).replace("@", tenant), TICK_NS, random));
+      return;
+    }
     List<String> names = List.copyOf(rules.keySet());
     int choice = names.isEmpty() ? 0 : random.nextInt(4);
     String name = choice == 0 ? newName() : names.get(random.nextInt(names.size()));
