@@ -41,9 +41,11 @@ class LongerTimersUnderGapsTest {
     return IntStream.concat(RandomCase.seedsOfWholeLanguage(160), RandomCase.seedsOfLookups(20));
   }
 
-  private static boolean isOfAnyRule(int seed) { return seed >= RandomCase.WHOLE_LANGUAGE || seed % 4 == 0; }
+  private static boolean isOfAnyRule(int seed) {
+    return seed >= RandomCase.WHOLE_LANGUAGE || seed % 4 == 0;
+  }
 
-private static RandomCase given(int seed) {
+  private static RandomCase given(int seed) {
     Function<RandomCase, String> file =
         isOfAnyRule(seed)
             ? each -> each.writer.file(1)
@@ -142,7 +144,8 @@ private static RandomCase given(int seed) {
         Fleet.restless(program, given.random).run(Input.accepted(given.trace), given.endNs);
 
     assertThat(verdicts)
-        .filteredOn(verdict -> verdict.timeNs() < program.rule(0).drainFromNs() || verdict.rule().oldText())
+        .filteredOn(
+            verdict -> verdict.timeNs() < program.rule(0).drainFromNs() || verdict.rule().oldText())
         .filteredOn(verdict -> verdict.isViolation() || verdict.suspect())
         .map(v -> new Finding(true, v.rule().name(), v.binding(), v.timeNs(), v.message()))
         .as(given.text)

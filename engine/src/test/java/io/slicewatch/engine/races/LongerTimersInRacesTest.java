@@ -43,13 +43,14 @@ final class LongerTimersInRacesTest {
           program, trace.stamped, trace.endNs + RacedTrace.RUN_ON_NS, entryEvents);
     }
 
-    long worstErrorNs() { return 
-        trace.stamped.stream()
-            .mapToLong(each -> Math.max(each.earlyNs(), each.lateNs()))
-            .max()
-            .orElseThrow(); }
+    long worstErrorNs() {
+      return trace.stamped.stream()
+          .mapToLong(each -> Math.max(each.earlyNs(), each.lateNs()))
+          .max()
+          .orElseThrow();
+    }
 
-List<Verdict> whole(Program program) {
+    List<Verdict> whole(Program program) {
       return trace.verdicts(shards(program, 1000).sieving(false).whole());
     }
 
@@ -115,8 +116,8 @@ List<Verdict> whole(Program program) {
         .containsExactlyInAnyOrderElementsOf(Fleet.json(whole));
 
     // A deadline is judged only after those that race with it, so by then the edit is known.
-long judgedNs = trial.edited.lastEditNs() - 2 * trial.worstErrorNs();
-Predicate<Verdict> isEarlier = verdict -> verdict.timeNs() < judgedNs;
+    long judgedNs = trial.edited.lastEditNs() - 2 * trial.worstErrorNs();
+    Predicate<Verdict> isEarlier = verdict -> verdict.timeNs() < judgedNs;
     assertThat(trial.whole(trial.edited.unaware()).stream().filter(isEarlier).map(Verdict::toJson))
         .as("%s", trial.edited)
         .containsExactlyInAnyOrderElementsOf(Fleet.json(whole.stream().filter(isEarlier).toList()));
