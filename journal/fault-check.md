@@ -78,7 +78,7 @@ could reach nothing. It now gives them three current members after each drain.
 `alerts --follow` began to let alerts pass a storm, and the check required the log's order of it. Since a3fc858 there are
 two such commands. One has `--show-cursor`, and is held to the log's order like the three HTTP followers. The default one must
 get the same IDs as each list, as often, in any order. A second reader found this as strict as before: sorted lists are
-compared and not sets, so a skip and a repeat both show, and `CheckerTest` plants each. Only the order of the default command
+compared and not sets, so a skip and a repeat both show, and `HistoryCheckerTest` plants each. Only the order of the default command
 is no longer judged, and the docs no longer promise it. Printed waits are to the first follower, which may now be the one ahead.
 
 ## On real machines
@@ -189,7 +189,7 @@ With the old clients but a lane's primary as the victim of the empty disk, that 
 was also late news, as [the manual](../docs/http.md) says. The check did not know that. The timing and the workload are unchanged.
 
 A first change allowed any doubt about the keys of that post, and a reviewing model rejected it as too broad. `FirstPost` allows only doubt that blames a `late` gap, for the keys of that one post or for its rule at its time, and only if a fault overlaps it.
-`CheckerTest` shows each of those bounds. The failed history was not kept, and 15 runs with the fault moved about that moment did not make the post late again, so this form has met only planted histories.
+`HistoryCheckerTest` shows each of those bounds. The failed history was not kept, and 15 runs with the fault moved about that moment did not make the post late again, so this form has met only planted histories.
 
 ## Two tests that failed by chance
 
@@ -214,7 +214,7 @@ A model tester who wrote none of the code ran these on real processes, on seven 
 | Late news after an edit; a backtest of a sampled feed | [N1200](bugs/N1200-stopped-text-is-not-withdrawn.md) and [N1202](bugs/N1202-backtest-misses-sampling.md). Both were found by reading, and no random run met them |
 
 **The upgrade** gave 14 needless `late` verdicts. A source that posts promises with no `error_ms` was exact under 8f41992a, and has 50 ms now. So the bounds of its first events after the upgrade reach into time that was judged by its old promise.
-They are accepted, and are also a gap of that second. A control that stated `error_ms=50` throughout passed. This is not fixed: state the error before upgrading.
+They are accepted, and are also a gap of that second. A control that stated `error_ms=50` throughout passed. That was [N1360](bugs/N1360-upgrade-makes-a-poster-late.md).
 
 Teams under load, and Kafka's new formats, were only read.
 

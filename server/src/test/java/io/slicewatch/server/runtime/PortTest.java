@@ -13,7 +13,7 @@ import io.netty.handler.ssl.SslProvider;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.ClientListener;
 import io.slicewatch.server.http.Answer;
-import io.slicewatch.server.http.Route;
+import io.slicewatch.server.http.HttpRoute;
 import io.slicewatch.server.security.ClusterKey;
 import io.slicewatch.server.security.Guard;
 import io.slicewatch.server.security.Role;
@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
@@ -49,10 +50,10 @@ class PortTest {
   private final TestNode node;
 
   PortTest(@TempDir Path folder) throws IOException {
-    List<Route> routes =
+    List<HttpRoute> routes =
         List.of(
-            new Route("POST", "/echo", null, 100, call -> Answer.ok("text/plain", call.body())),
-            new Route("POST", "/slow", null, 40 << 20, _ -> slowly()));
+            new HttpRoute("POST", "/echo", null, 100, call -> Answer.ok("text/plain", call.body())),
+            new HttpRoute("POST", "/slow", null, 40 << 20, _ -> slowly()));
     node = new TestNode(folder, 1, 0, 0, null, routes);
     node.spawnEcho(Address.log(0, LANE), context -> context.listen(LANE, echoing("lane")));
     node.spawnEcho(
@@ -289,6 +290,10 @@ class PortTest {
           .isInstanceOf(IOException.class);
 
       assertThat(sources).hasSizeGreaterThan(TestNode.OPEN_FILES / 2);
+      CompletableFuture<byte[]> shown = new CompletableFuture<>();
+      node.spawnEcho(Address.log(0, LANE + 1), context -> context.listen(LANE + 1, noting(shown)));
+      assertThatThrownBy(() -> openLane(LANE + 1)).isInstanceOf(IOException.class);
+      assertThat(shown.orTimeout(60, SECONDS).join()).containsExactly(7);
       assertThat(http("/echo", "", "let in")).endsWith("let in");
       openLane(Protocol.DIRECTORY).close();
     } finally {
@@ -317,6 +322,32 @@ class PortTest {
       }
 
       assertThat(room).isGreaterThan(TestNode.OPEN_FILES / 2);
+      assertThat(node.port.turnsSourcesAway()).isFalse();
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
+  void standbysThatTheirLanesAreTooBusyToCloseStillLeaveRoomForASource() throws IOException {
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      for (int lane = LANE + 1; lane <= LANE + 2; lane++) {
+        int standby = Protocol.standbyFor(lane);
+        node.spawnEcho(Address.log(0, lane), context -> context.listen(standby, echoing("busy")));
+        assertThatThrownBy(
+                () -> {
+                  for (int i = 0; i < TestNode.OPEN_FILES; i++) {
+                    sockets.add(openLane(standby));
+                  }
+                })
+            .isInstanceOf(IOException.class);
+      }
+
+      sockets.add(openLane(LANE));
+
       assertThat(node.port.turnsSourcesAway()).isFalse();
     } finally {
       for (Socket socket : sockets) {
@@ -415,6 +446,20 @@ class PortTest {
   private static byte[] readFrame(Socket socket) throws IOException {
     DataInputStream in = new DataInputStream(socket.getInputStream());
     return in.readNBytes(in.readInt());
+  }
+
+  private ClientListener noting(CompletableFuture<byte[]> turnedAway) {
+    return new ClientListener() {
+      @Override
+      public Connection accept(Client client) {
+        return echoing("lane").accept(client);
+      }
+
+      @Override
+      public void turnedAway(byte[] firstFrame) {
+        turnedAway.complete(firstFrame);
+      }
+    };
   }
 
   private ClientListener parking() {
