@@ -33,7 +33,9 @@ public final class LengthenedCase {
     texts = new StringBuilder(text);
     for (long editNs : editsNs) {
       text = RandomLengthening.of(text, file -> file, given.tickNs, given.random);
-      history.add(new AppliedRules(RuleSet.compile(text), editNs, given.rules.events().keySet()));
+      history.add(
+          new AppliedRules(RuleSet.compile(text), editNs, given.rules.events().keySet())
+              .lengthening());
       texts.append("\nFrom ").append(editNs).append(":\n").append(text);
     }
     program = Program.of(history, given.program.seed());

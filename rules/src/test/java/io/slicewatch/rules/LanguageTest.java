@@ -115,7 +115,9 @@ class LanguageTest {
           expect no a if n > 1 after b                | expect no a if n > 9 after b                | ADJUSTED
           expect no b after a if n > 1                | expect no b after a if n > 9                | CHANGED
           expect a at most 3 times in any 1s          | expect a at most 4 times in any 1s          | CHANGED
-          expect a followed by b within 1s            | expect a followed by b within 2s            | CHANGED
+          expect a followed by b within 1s            | expect a followed by b within 2s            | ADJUSTED
+          expect a followed by b within 2s            | expect a followed by b within 1s            | CHANGED
+          expect b only after a within 1s             | expect b only after a within 2s             | CHANGED
           """)
   void onlyMessagesAndTheLimitsOfFailingLinesAreAdjustedInPlace(
       String before, String after, Kind kind) {
@@ -198,7 +200,7 @@ class LanguageTest {
             """
             event a(extra: text, k: key)
             rule added per k { expect a at most once }
-            rule edited per k { expect a every 61s }
+            rule edited per k { expect a every 59s }
             rule same per k { about "New words." owner "us" shadow  # and a comment
               expect a every 1m }
             """);

@@ -1,8 +1,8 @@
 package io.slicewatch.cluster.node;
 
 import io.slicewatch.cluster.clock.ClusterClock;
-import io.slicewatch.cluster.control.OperatorReply.RuleOutcome;
 import io.slicewatch.cluster.control.OperatorReply;
+import io.slicewatch.cluster.control.OperatorReply.RuleOutcome;
 import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.map.Change;

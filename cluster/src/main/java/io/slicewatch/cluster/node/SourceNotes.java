@@ -30,7 +30,7 @@ final class SourceNotes {
       return List.of();
     }
     List<AppliedRules> history = new ArrayList<>(present.history());
-    history.add(new AppliedRules(next, AppliedRules.PENDING, Set.of()));
+    history.add(new AppliedRules(next, AppliedRules.PENDING, Set.of()).lengthening());
     Program planned = Program.of(history, present.seed());
     List<String> notes = new ArrayList<>();
     affected.forEach(before -> compare(before, planned.latestType(before.name()), notes));

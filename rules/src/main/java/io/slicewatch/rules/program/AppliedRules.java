@@ -48,17 +48,7 @@ public record AppliedRules(
       Set<Integer> retired,
       @Nullable List<String> removed,
       boolean adjusts) {
-    this(
-        rules,
-        fromNs,
-        acceptedTypes,
-        retired,
-        Map.of(),
-        Map.of(),
-        removed,
-        adjusts,
-        false,
-        adjusts);
+    this(rules, fromNs, acceptedTypes, retired, Map.of(), Map.of(), removed, adjusts, false, false);
   }
 
   /** A whole set of rules. */
@@ -79,6 +69,21 @@ public record AppliedRules(
         adjusts,
         isOn,
         lengthens);
+  }
+
+  /** Returns this change with {@link #lengthens} set. */
+  public AppliedRules lengthening() {
+    return new AppliedRules(
+        rules,
+        fromNs,
+        acceptedTypes,
+        retired,
+        earlyStopsNs,
+        suspended,
+        removed,
+        adjusts,
+        placesByOwnKey,
+        true);
   }
 
   /** The history of rules that start at a time, before which any of their events may be unseen. */

@@ -1,7 +1,7 @@
 package io.slicewatch.rules.program;
 
 import io.slicewatch.rules.Lengthening;
-import io.slicewatch.rules.Lingering;
+import io.slicewatch.rules.LingeringStates;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.State;
 import io.slicewatch.rules.ast.Transition;
@@ -16,8 +16,8 @@ import java.util.List;
  * has the new duration. An instance that entered earlier goes to the <em>remainder</em> at its old
  * deadline, and there waits for the difference.
  *
- * <p>The copies come after the text's own states. Those of {@link Lingering} follow, and never
- * move, since a version that has been replaced is edited no more.
+ * <p>The copies come after the text's own states. Those of {@link LingeringStates} follow, and
+ * never move, since a version that has been replaced is edited no more.
  */
 final class LongerTimers {
   static final LongerTimers NONE = new LongerTimers(List.of());
@@ -37,7 +37,8 @@ final class LongerTimers {
   static int mostAddedStates(Rule text) {
     long timers = text.states().stream().filter(each -> Lengthening.isPossible(text, each)).count();
     return (int)
-        Math.min(2 * MOST_EDITS_OF_A_TIMER * timers, Rule.MAX_STATES - Lingering.mostStates(text));
+        Math.min(
+            2 * MOST_EDITS_OF_A_TIMER * timers, Rule.MAX_STATES - LingeringStates.mostStates(text));
   }
 
   int addedStates() {
