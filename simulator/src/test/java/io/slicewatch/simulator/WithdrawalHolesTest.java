@@ -38,8 +38,10 @@ class WithdrawalHolesTest {
 
   @Test
   void theRuleIsEditedBeforeTheNewcomerConnects() {
-    editBeforeTheNewcomerConnects(RULE.replace("5s", "6s"));
-  }
+    editBeforeTheNewcomerConnects(RULE.replace("5s", "4s")); }
+
+@Test
+void theTimerIsLengthenedBeforeTheNewcomerConnects() { editBeforeTheNewcomerConnects(RULE.replace("5s", "6s")); }
 
   @Test
   void theRuleIsRenamedBeforeTheNewcomerConnects() {

@@ -170,7 +170,7 @@ class RuleChangesTest {
   @Test
   void aReplacedVersionWithNoInstancesIsRetiredAndARepeatedApplyStillNamesTheEdit() {
     try (ControlRig rig = ControlRig.started(1, 3, 3)) {
-      apply(rig, EVENTS + rule("r", "a", 1), false);
+      apply(rig, EVENTS + rule("r", "a", 3), false);
       OperatorReply.Applied first =
           (OperatorReply.Applied) apply(rig, EVENTS + rule("r", "a", 2), false);
       rig.run(40);

@@ -1,5 +1,6 @@
 package io.slicewatch.simulator.shard;
 
+import io.slicewatch.cluster.control.OperatorReply.RuleOutcome;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.OperatorReply;
@@ -69,7 +70,8 @@ class EditsThatNeedFreshTest {
           state open { after 1s fail "still open" -> open }
         }
         """;
-    Map<String, String> slower = Map.of("all", nagging.replace("1s", "20s"));
+    // A longer timer alone would apply in place.
+Map<String, String> slower = Map.of("all", nagging.replace("1s", "20s").replace("open", "used"));
     try (ShardRig rig = new ShardRig(nagging)) {
       Application bank = rig.source("bank", "use");
       bank.emit("use", CARD);
@@ -94,7 +96,26 @@ class EditsThatNeedFreshTest {
     }
   }
 
-  private static Message edit(ShardRig rig, String rules, boolean fresh) {
+  @Test
+void anEditThatOnlyLengthensItAppliesToItsInstances() {
+ String nagging = """
+        event use(account: key, card: key)
+        rule nag per card { state start { on use -> open } state open { after 9s fail "x" -> open } }
+        """;
+ Map<String, String> slower = Map.of("all", nagging.replace("9s", "20s"));
+ try (ShardRig rig = new ShardRig(nagging)) {
+  rig.source("bank", "use").emit("use", CARD);
+
+  assertThat(rig.operator.await(new OperatorRequest.ApplyRules(slower, false, false)).orElseThrow())
+    .isInstanceOfSatisfying(OperatorReply.Applied.class, applied -> assertThat(applied.rules()).containsExactly(new RuleOutcome("nag", RuleOutcome.Kind.ADJUSTED, false)));
+  rig.run(15);
+  assertThat(rig.subscriber.verdicts()).isEmpty();
+  rig.run(30);
+  assertThat(rig.violated("nag", "card")).containsExactly("c", "c");
+ }
+}
+
+private static Message edit(ShardRig rig, String rules, boolean fresh) {
     Map<String, String> files = Map.of("all", rules.replace("1m", "2m"));
     return rig.operator.await(new OperatorRequest.ApplyRules(files, fresh, false)).orElseThrow();
   }
