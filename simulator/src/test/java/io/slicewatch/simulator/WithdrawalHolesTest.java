@@ -38,10 +38,13 @@ class WithdrawalHolesTest {
 
   @Test
   void theRuleIsEditedBeforeTheNewcomerConnects() {
-    editBeforeTheNewcomerConnects(RULE.replace("5s", "4s")); }
+    editBeforeTheNewcomerConnects(RULE.replace("5s", "4s"));
+  }
 
-@Test
-void theTimerIsLengthenedBeforeTheNewcomerConnects() { editBeforeTheNewcomerConnects(RULE.replace("5s", "6s")); }
+  @Test
+  void theTimerIsLengthenedBeforeTheNewcomerConnects() {
+    editBeforeTheNewcomerConnects(RULE.replace("5s", "6s"));
+  }
 
   @Test
   void theRuleIsRenamedBeforeTheNewcomerConnects() {

@@ -4,10 +4,7 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.rules.program.Program;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -173,15 +170,7 @@ public final class BindingMap {
     return (has(event) && test.test(event)) || anyExtending(event, test);
   }
 
-  /** Returns the bindings that contain an event's binding, each after those inside it. */
-  public List<Binding> containing(Binding event) {
-    List<Binding> found = new ArrayList<>(0);
-    forEachContaining(event, found::add);
-    Collections.sort(found);
-    return found;
-  }
-
-  /** Visits those, in no fixed order. The visitor must not change the map. */
+  /** Visits the bindings that contain an event's, in any order, and must not change the map. */
   public void forEachContaining(Binding event, Consumer<Binding> visitor) {
     anyContaining(
         event,

@@ -74,16 +74,16 @@ final class DoubtCodec {
 
   static void readMap(ByteReader in, BindingMap map, Predicate<Binding> isWanted) {
     for (int left = in.readCount(); left > 0; left--) {
-      readEntry(in, map, isWanted);
+      readEntry(in, map::put, isWanted);
     }
   }
 
-  static void readEntry(ByteReader in, BindingMap map, Predicate<Binding> isWanted) {
+  static void readEntry(ByteReader in, BindingMap.Visitor taker, Predicate<Binding> isWanted) {
     Binding binding = readBinding(in);
     byte[] value = in.readBytes();
     long dueNs = in.readLong();
     if (isWanted.test(binding)) {
-      map.put(binding, value, dueNs);
+      taker.visit(binding, value, dueNs);
     }
   }
 

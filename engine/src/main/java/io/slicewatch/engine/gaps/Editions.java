@@ -50,12 +50,11 @@ final class Editions {
   private static void follow(Tracker tracker, RuleVersion edited, long editNs) {
     long addedNs = edited.addedWaitNs(editNs - 1, editNs);
     tracker.reach(editNs);
+    tracker.cases.marks.tidy(editNs);
+    tracker.follow(edited);
     if (addedNs > 0) {
       tracker.cases.marks.prolong(editNs, addedNs);
       tracker.cases.lull.prolong(editNs, addedNs);
-    }
-    tracker.follow(edited);
-    if (addedNs > 0) {
       tracker.reconsider(editNs);
     }
   }

@@ -187,7 +187,6 @@ final class Marks {
 
   /** Puts off the expiry, and so the limit, of each mark that is live when timers get longer. */
   void prolong(long nowNs, long byNs) {
-    tidy(nowNs);
     map.forEachChosen((_, bytes) -> expiryNs(bytes) >= nowNs, binding -> prolong(binding, byNs));
   }
 

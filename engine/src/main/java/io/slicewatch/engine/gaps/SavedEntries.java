@@ -10,7 +10,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -88,23 +87,9 @@ public final class SavedEntries {
   }
 
   /** Reads the rest of a piece, after its two indexes. */
-  public static void read(ByteReader in, BindingMap map, Predicate<Binding> isWanted) {
+  public static void read(ByteReader in, BindingMap.Visitor taker, Predicate<Binding> isWanted) {
     while (in.hasMore()) {
-      DoubtCodec.readEntry(in, map, isWanted);
-    }
-  }
-
-  /** Does the same, and joins each value with the one that its binding has already. */
-  public static void read(
-      ByteReader in, BindingMap map, Predicate<Binding> isWanted, BinaryOperator<byte[]> join) {
-    while (in.hasMore()) {
-      Binding binding = DoubtCodec.readBinding(in);
-      byte[] value = in.readBytes();
-      long dueNs = in.readLong();
-      byte[] before = map.get(binding);
-      if (isWanted.test(binding)) {
-        map.put(binding, before == null ? value : join.apply(before, value), dueNs);
-      }
+      DoubtCodec.readEntry(in, taker, isWanted);
     }
   }
 

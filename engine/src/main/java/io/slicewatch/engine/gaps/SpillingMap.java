@@ -201,12 +201,7 @@ public final class SpillingMap {
 
   /** Takes in the rest of a piece of {@link SavedEntries}, after its two indexes. */
   public void read(ByteReader in, Predicate<Binding> isWanted) {
-    while (in.hasMore()) {
-      Entry entry = Entry.read(in);
-      if (isWanted.test(entry.binding())) {
-        put(entry.binding(), entry.value(), entry.dueNs());
-      }
-    }
+    SavedEntries.read(in, this::put, isWanted);
   }
 
   /**

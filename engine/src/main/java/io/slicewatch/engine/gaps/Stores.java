@@ -34,9 +34,9 @@ record Stores(Cases cases, HeldBack heldBack, BindingMap dropKeys) {
     switch (in.readCount()) {
       case CASES -> cases.table.read(in, isWanted);
       case MARKS -> cases.marks.map().read(in, isWanted);
-      case ABANDONED -> SavedEntries.read(in, cases.abandoned.map(), isWanted);
-      case LULLS -> SavedEntries.read(in, cases.lull.map(), isWanted);
-      case DROP_KEYS -> SavedEntries.read(in, dropKeys, isWanted);
+      case ABANDONED -> SavedEntries.read(in, cases.abandoned.map()::put, isWanted);
+      case LULLS -> SavedEntries.read(in, cases.lull.map()::put, isWanted);
+      case DROP_KEYS -> SavedEntries.read(in, dropKeys::put, isWanted);
       case HELD_BACK -> in.readAll(ByteReader::readBytes).forEach(b -> heldBack.read(b, isNew));
       case OLD_HELD_BACK -> readOldHeldBack(in);
       case OLD_ENDED_INSTANCES -> {}

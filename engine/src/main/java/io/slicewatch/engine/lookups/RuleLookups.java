@@ -303,7 +303,7 @@ final class RuleLookups {
 
   private void restoreRest(ByteReader piece) {
     BindingMap rest = new BindingMap(room, engine.program(), new int[0]);
-    SavedEntries.read(piece, rest, _ -> true);
+    SavedEntries.read(piece, rest::put, _ -> true);
     rest.forEach((key, value, _) -> {
       ByteReader in = new ByteReader(value, 0, value.length);
       if (key.equals(Binding.EMPTY)) {

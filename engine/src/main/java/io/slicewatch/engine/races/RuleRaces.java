@@ -19,6 +19,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -285,23 +286,24 @@ final class RuleRaces {
   void readEntries(ByteReader in, Predicate<Binding> isWanted) {
     switch (in.readCount()) {
       case 0 -> raced.read(in, isWanted);
-      case 1 -> SavedEntries.read(in, crossings, isWanted);
-      case 2 -> SavedEntries.read(in, heldBack, isWanted, RuleRaces::union);
+      case 1 -> SavedEntries.read(in, crossings::put, isWanted);
+      case 2 -> SavedEntries.read(in, this::addHeldBack, isWanted);
       case 3 -> timeErrors.read(in, isWanted);
-      case 4 -> SavedEntries.read(in, frozen, isWanted);
-      case 5 -> SavedEntries.read(in, busy.parents, isWanted);
+      case 4 -> SavedEntries.read(in, frozen::put, isWanted);
+      case 5 -> SavedEntries.read(in, busy.parents::put, isWanted);
       case 6 -> busy.marks.read(in, isWanted);
       default -> throw new IllegalArgumentException("a snapshot has races of an unknown kind");
     }
   }
 
-  private static byte[] union(byte[] ids, byte[] more) {
+  private void addHeldBack(Binding binding, byte[] more, long dueNs) {
+    byte[] ids = Objects.requireNonNullElse(heldBack.get(binding), more);
     long[] all = new long[(ids.length + more.length) / Long.BYTES];
     ByteBuffer.allocate(ids.length + more.length).put(ids).put(more).flip().asLongBuffer().get(all);
     long[] distinct = Arrays.stream(all).distinct().toArray();
     ByteBuffer joined = ByteBuffer.allocate(distinct.length * Long.BYTES);
     joined.asLongBuffer().put(distinct);
-    return joined.array();
+    heldBack.put(binding, joined.array(), dueNs);
   }
 
   /** Takes in the maps as format 1 had them. */

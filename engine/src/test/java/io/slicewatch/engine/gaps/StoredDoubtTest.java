@@ -169,7 +169,7 @@ class StoredDoubtTest {
     }
     Binding parent = pair(3, 0).project(1);
 
-    assertThat(map.containing(parent))
+    assertThat(containing(map, parent))
         .isEqualTo(dues.keySet().stream().filter(binding -> binding.contains(parent)).toList());
     List<Long> inOrder = new ArrayList<>();
     for (Binding due = map.firstDueBy(1_000_000); due != null; due = map.firstDueBy(1_000_000)) {
@@ -200,7 +200,7 @@ class StoredDoubtTest {
     }
 
     assertThat(room.usedBytes()).isLessThan(fullBytes * 5 / 4);
-    assertThat(map.containing(pair(3, 0).project(1))).hasSize(live / 1000);
+    assertThat(containing(map, pair(3, 0).project(1))).hasSize(live / 1000);
     map.clear();
     assertThat(room.usedBytes()).isZero();
   }
@@ -217,5 +217,11 @@ class StoredDoubtTest {
     byte[] keys = Arrays.copyOf(first, first.length + second.length);
     System.arraycopy(second, 0, keys, first.length, second.length);
     return new Binding(3, keys);
+  }
+
+  private static List<Binding> containing(BindingMap map, Binding event) {
+    List<Binding> found = new ArrayList<>();
+    map.forEachContaining(event, found::add);
+    return found.stream().sorted().toList();
   }
 }

@@ -1,9 +1,9 @@
 package io.slicewatch.simulator.shard;
 
-import io.slicewatch.cluster.control.OperatorReply.RuleOutcome;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.OperatorReply;
+import io.slicewatch.cluster.control.OperatorReply.RuleOutcome;
 import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.simulator.load.Application;
@@ -71,7 +71,8 @@ class EditsThatNeedFreshTest {
         }
         """;
     // A longer timer alone would apply in place.
-Map<String, String> slower = Map.of("all", nagging.replace("1s", "20s").replace("open", "used"));
+    Map<String, String> slower =
+        Map.of("all", nagging.replace("1s", "20s").replace("open", "used"));
     try (ShardRig rig = new ShardRig(nagging)) {
       Application bank = rig.source("bank", "use");
       bank.emit("use", CARD);
@@ -97,25 +98,33 @@ Map<String, String> slower = Map.of("all", nagging.replace("1s", "20s").replace(
   }
 
   @Test
-void anEditThatOnlyLengthensItAppliesToItsInstances() {
- String nagging = """
+  void anEditThatOnlyLengthensItAppliesToItsInstances() {
+    String nagging =
+        """
         event use(account: key, card: key)
         rule nag per card { state start { on use -> open } state open { after 9s fail "x" -> open } }
         """;
- Map<String, String> slower = Map.of("all", nagging.replace("9s", "20s"));
- try (ShardRig rig = new ShardRig(nagging)) {
-  rig.source("bank", "use").emit("use", CARD);
+    Map<String, String> slower = Map.of("all", nagging.replace("9s", "20s"));
+    try (ShardRig rig = new ShardRig(nagging)) {
+      rig.source("bank", "use").emit("use", CARD);
 
-  assertThat(rig.operator.await(new OperatorRequest.ApplyRules(slower, false, false)).orElseThrow())
-    .isInstanceOfSatisfying(OperatorReply.Applied.class, applied -> assertThat(applied.rules()).containsExactly(new RuleOutcome("nag", RuleOutcome.Kind.ADJUSTED, false)));
-  rig.run(15);
-  assertThat(rig.subscriber.verdicts()).isEmpty();
-  rig.run(30);
-  assertThat(rig.violated("nag", "card")).containsExactly("c", "c");
- }
-}
+      assertThat(
+              rig.operator
+                  .await(new OperatorRequest.ApplyRules(slower, false, false))
+                  .orElseThrow())
+          .isInstanceOfSatisfying(
+              OperatorReply.Applied.class,
+              applied ->
+                  assertThat(applied.rules())
+                      .containsExactly(new RuleOutcome("nag", RuleOutcome.Kind.ADJUSTED, false)));
+      rig.run(15);
+      assertThat(rig.subscriber.verdicts()).isEmpty();
+      rig.run(30);
+      assertThat(rig.violated("nag", "card")).containsExactly("c", "c");
+    }
+  }
 
-private static Message edit(ShardRig rig, String rules, boolean fresh) {
+  private static Message edit(ShardRig rig, String rules, boolean fresh) {
     Map<String, String> files = Map.of("all", rules.replace("1m", "2m"));
     return rig.operator.await(new OperatorRequest.ApplyRules(files, fresh, false)).orElseThrow();
   }
