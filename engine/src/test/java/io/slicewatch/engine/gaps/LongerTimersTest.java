@@ -84,6 +84,40 @@ class LongerTimersTest extends Scenarios {
     assertThat(verdicts("r")).endsWith("over 300 no hold", "alive 390 inconclusive");
   }
 
+  /** The row ignores the release, so only a mark tells that it may have moved a hidden instance. */
+  @Test
+  void soDoesTheMemoryOfAStepThatNoRowTook() {
+    lengthen(
+        """
+        rule r per hold {
+          state start { on hold -> held  on capture fail "not released" }
+          state held  { on release -> freed  after 5s -> done }
+          state freed { after 30s fail "ran out" -> done }
+        }
+        """,
+        300);
+    retire(80, 85, "hold");
+    trace.release(88, "alive").capture(388, "alive", 1).capture(389, "alive", 1);
+
+    assertThat(verdicts("r")).endsWith("alive 388 inconclusive", "alive 389 not released");
+  }
+
+  @Test
+  void aKeyMustBeQuietForTheNewDurationToLoseItsDoubt() {
+    lengthen(
+        """
+        rule r per account, hold {
+          state start { on hold if amount > 100 -> held  on hold fail "no large hold" }
+          state held  { on close -> held  after 30s fail "ran out" -> done }
+        }
+        """,
+        300);
+    retire(50, 55, "hold");
+    trace.close(75, "a").close(95, "a").hold(395, "a", "alive").hold(400, "b", "over");
+
+    assertThat(verdicts("r")).endsWith("a,alive 395 inconclusive", "b,over 400 no large hold");
+  }
+
   @Test
   void soDoesTheDoubtFromAMatchThatIsOpen() {
     lengthen(

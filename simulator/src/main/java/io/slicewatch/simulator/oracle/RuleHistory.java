@@ -5,6 +5,7 @@ import io.slicewatch.reference.Finding;
 import io.slicewatch.reference.Interpreter;
 import io.slicewatch.reference.LookupValues;
 import io.slicewatch.reference.TraceEvent;
+import io.slicewatch.rules.Lengthening;
 import io.slicewatch.rules.RuleChange;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.Deadline;
@@ -28,7 +29,7 @@ final class RuleHistory {
     final long fromNs;
     final boolean knowsItsPast;
 
-    /** The first text and those that changed only its messages or limits, by their times. */
+    /** The first text and those that applied in place, by their times. */
     final TreeMap<Long, Rule> texts = new TreeMap<>();
 
     /** When another text replaced it, or it was removed. */
@@ -44,6 +45,20 @@ final class RuleHistory {
       this.fromNs = fromNs;
       this.knowsItsPast = knowsItsPast;
       texts.put(fromNs, rule);
+    }
+
+    /** A version takes eight lengthenings for each timer that can have them. */
+    private boolean takesInPlace(Rule next) {
+      Rule later = next;
+      long lengthenings = 0;
+      for (Rule earlier : texts.descendingMap().values()) {
+        lengthenings += Lengthening.between(earlier, later).size();
+        later = earlier;
+      }
+      long timers =
+          rule.states().stream().filter(state -> Lengthening.isPossible(rule, state)).count();
+      return RuleChange.kindOf(texts.lastEntry().getValue(), next) != RuleChange.Kind.CHANGED
+          && lengthenings <= 8 * timers;
     }
 
     boolean readsTime() {
@@ -125,7 +140,7 @@ final class RuleHistory {
     if (rule != null
         && last != null
         && last.removedNs == Long.MAX_VALUE
-        && RuleChange.kindOf(last.rule, rule) != RuleChange.Kind.CHANGED) {
+        && last.takesInPlace(rule)) {
       last.texts.put(fromNs, rule);
       return;
     }

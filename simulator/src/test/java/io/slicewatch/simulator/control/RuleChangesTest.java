@@ -36,7 +36,7 @@ class RuleChangesTest {
     try (ControlRig rig = ControlRig.started(1, 3, 3)) {
       apply(
           rig,
-          EVENTS + rule("kept", "a", 1) + rule("edited", "a", 1) + rule("gone", "b", 1),
+          EVENTS + rule("kept", "a", 1) + rule("edited", "a", 3) + rule("gone", "b", 1),
           false);
       List<Change> before = rig.map(1).changes();
 
