@@ -1,6 +1,5 @@
 package io.slicewatch.microbench;
 
-import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Sources;
@@ -8,7 +7,8 @@ import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.order.Inbox;
 import io.slicewatch.engine.order.Router;
 import io.slicewatch.engine.order.SourceNames;
-import io.slicewatch.engine.order.TraceSink;
+import io.slicewatch.engine.rows.Engine;
+import io.slicewatch.engine.rows.EngineSink;
 import io.slicewatch.rules.program.Program;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,7 +81,7 @@ final class RoutedShards {
     for (int shard = 0; hasNewFrontier && shard < SHARDS; shard++) {
       Engine engine = engines.get(shard);
       Inbox inbox = inboxes.get(shard);
-      while (inbox.advance(TraceSink.of(engine), _ -> frontierNs)) {}
+      while (inbox.advance(new EngineSink(engine), _ -> frontierNs)) {}
       inbox.release(engine::cutNs, Long.MAX_VALUE);
     }
     hasNewFrontier = false;

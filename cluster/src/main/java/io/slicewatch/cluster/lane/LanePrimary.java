@@ -1,6 +1,7 @@
 package io.slicewatch.cluster.lane;
 
 import io.slicewatch.cluster.clock.ClusterClock;
+import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.feed.Feed;
 import io.slicewatch.cluster.feed.FeedMessage;
 import io.slicewatch.cluster.log.Log;
@@ -8,11 +9,11 @@ import io.slicewatch.cluster.log.LogMessage;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LaneLoad;
 import io.slicewatch.cluster.map.MapUpdate;
-import io.slicewatch.cluster.node.NodeServices;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.ClientListener;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.wire.ClockReading;
 import io.slicewatch.wire.DataFrame;
@@ -72,7 +73,7 @@ final class LanePrimary implements ClientListener {
   private final PostWatermark postWatermark;
   private final RefusedPosts refusedPosts;
   private final PostedSources postedSources;
-  private final Posts posts;
+  private final PostIntake posts;
   private final OvertakingCheck overtaking;
   private final Admission admission;
   private final Misfits misfits;
@@ -146,7 +147,7 @@ final class LanePrimary implements ClientListener {
     misfits = new Misfits(services.programs(), map);
     postedSources = new PostedSources(draft, watch, registry, gaps, bridges);
     posts =
-        new Posts(
+        new PostIntake(
             draft,
             clock,
             postedSources,
