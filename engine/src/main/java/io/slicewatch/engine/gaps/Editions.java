@@ -54,7 +54,7 @@ final class Editions {
     tracker.follow(edited);
     if (addedNs > 0) {
       tracker.cases.marks.prolong(editNs, addedNs);
-      tracker.cases.lull.prolong(editNs, addedNs);
+      tracker.cases.quiet.prolong(editNs, addedNs);
       tracker.reconsider(editNs);
     }
   }
