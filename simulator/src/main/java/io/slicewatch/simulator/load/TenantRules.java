@@ -21,17 +21,8 @@ public final class TenantRules {
     WITH_WINDOWS,
     WITH_LOOKUPS,
 
-    /** The core, where most edits lengthen timers. */
-    WITH_LONGER_TIMERS;
-
-    /** Each has ranges of seeds, so that the others give the runs that they always have. */
-    public static Language of(long seed) {
-      if (seed / 1_000_000_000 == 4) {
-        return WITH_LONGER_TIMERS;
-      }
-      return seed < 1_000_000_000 ? CORE : seed / 1_000_000_000 == 2 ? WITH_LOOKUPS : WITH_WINDOWS;
-    }
-  }
+/** The core, where most edits lengthen timers. */
+WITH_LONGER_TIMERS }
 
   /** The field that numbers a tenant's events. */
   public static final String SERIAL = "serial";
