@@ -18,7 +18,7 @@ record SeedFeatures(Language language, boolean hasZones, boolean isCrowded) {
       case 2 -> new SeedFeatures(Language.WITH_LOOKUPS, false, false);
       case 1, 3 -> new SeedFeatures(Language.WITH_WINDOWS, false, false);
       case 4 -> new SeedFeatures(Language.WITH_LONGER_TIMERS, false, false);
-case 5 -> new SeedFeatures(Language.WITH_WINDOWS, true, false);
+      case 5 -> new SeedFeatures(Language.WITH_WINDOWS, true, false);
       default -> new SeedFeatures(of(seed % 3 * RANGE).language, seed % 2 == 0, seed / 3 % 3 == 0);
     };
   }

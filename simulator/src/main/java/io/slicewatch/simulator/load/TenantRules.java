@@ -21,8 +21,9 @@ public final class TenantRules {
     WITH_WINDOWS,
     WITH_LOOKUPS,
 
-/** The core, where most edits lengthen timers. */
-WITH_LONGER_TIMERS }
+    /** The core, where most edits lengthen timers. */
+    WITH_LONGER_TIMERS
+  }
 
   /** The field that numbers a tenant's events. */
   public static final String SERIAL = "serial";
