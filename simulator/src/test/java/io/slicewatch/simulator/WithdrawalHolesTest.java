@@ -38,6 +38,11 @@ class WithdrawalHolesTest {
 
   @Test
   void theRuleIsEditedBeforeTheNewcomerConnects() {
+    editBeforeTheNewcomerConnects(RULE.replace("5s", "4s"));
+  }
+
+  @Test
+  void theTimerIsLengthenedBeforeTheNewcomerConnects() {
     editBeforeTheNewcomerConnects(RULE.replace("5s", "6s"));
   }
 
