@@ -1,13 +1,13 @@
 package io.slicewatch.emitter;
 
-import java.util.concurrent.TimeUnit;
-import java.util.LinkedHashMap;
 import io.slicewatch.emitter.host.HostSenders;
 import io.slicewatch.emitter.host.LastHook;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -88,7 +88,8 @@ final class ExitHook {
       awaitQuiet();
       closeInRounds();
     } finally {
-      CompletableFuture<?> unused = NOT_HALTED.completeOnTimeout(true, HALT_WAIT.toNanos(), TimeUnit.NANOSECONDS);
+      CompletableFuture<?> unused =
+          NOT_HALTED.completeOnTimeout(true, HALT_WAIT.toNanos(), TimeUnit.NANOSECONDS);
     }
   }
 
@@ -138,7 +139,9 @@ final class ExitHook {
     return OPEN.keySet().stream().mapToLong(emitter -> emitter.session().ring().activity()).sum();
   }
 
-  /** Gives a closed source's late events to a new incarnation, and to another once that has ended. */
+  /**
+   * Gives a closed source's late events to a new incarnation, and to another once that has ended.
+   */
   private static final class Successor implements BiFunction<Event, Boolean, EmitStatus> {
     private volatile Emitter closed;
     private final SourcePlan plan;

@@ -3,9 +3,6 @@ package io.slicewatch.emitter;
 import static io.slicewatch.emitter.Holds.HOLD;
 import static io.slicewatch.emitter.Holds.hold;
 
-import java.util.stream.IntStream;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.CompletableFuture;
 import io.slicewatch.emitter.host.ClusterEndpoint;
 import io.slicewatch.emitter.host.HostSenders;
 import io.slicewatch.emitter.sender.Sender;
@@ -19,8 +16,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A process for {@link ProcessTest} to run. It takes its cluster from the environment. */
@@ -87,8 +87,8 @@ final class Application {
   }
 
   /**
-   * The JVM picks their order, so some start before the emitter's hook and some after it. Each holds
-   * its own monitor, and starts a thread that never ends.
+   * The JVM picks their order, so some start before the emitter's hook and some after it. Each
+   * holds its own monitor, and starts a thread that never ends.
    */
   private static void addManyHooks(Emitter emitter) {
     for (int i = 0; i < HOOKS; i++) {
@@ -112,24 +112,25 @@ final class Application {
   private static void addUnseenHooks(Emitter emitter) {
     AtomicInteger unstarted = new AtomicInteger(200);
     for (int i = 0; i < unstarted.get(); i++) {
-      Runtime.getRuntime().addShutdownHook(
-          new Thread("slicewatch-last-hook") {
-            private boolean isLast;
+      Runtime.getRuntime()
+          .addShutdownHook(
+              new Thread("slicewatch-last-hook") {
+                private boolean isLast;
 
-            @Override
-            public synchronized void start() {
-              isLast = unstarted.decrementAndGet() == 0;
-              super.start();
-            }
+                @Override
+                public synchronized void start() {
+                  isLast = unstarted.decrementAndGet() == 0;
+                  super.start();
+                }
 
-            @Override
-            public void run() {
-              if (isLast) {
-                Emitter.await(emitter.session().ended(), Duration.ofSeconds(5));
-                IntStream.range(0, HOOKS).forEach(n -> hold(emitter, "from-hook").emit());
-              }
-            }
-          });
+                @Override
+                public void run() {
+                  if (isLast) {
+                    Emitter.await(emitter.session().ended(), Duration.ofSeconds(5));
+                    IntStream.range(0, HOOKS).forEach(n -> hold(emitter, "from-hook").emit());
+                  }
+                }
+              });
     }
   }
 

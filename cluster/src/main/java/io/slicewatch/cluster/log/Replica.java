@@ -1,9 +1,9 @@
 package io.slicewatch.cluster.log;
 
-import java.util.function.Consumer;
-import java.util.function.BooleanSupplier;
-import java.util.List;
 import io.slicewatch.cluster.log.LogMessage.InSegment;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /** A copy of the open segment that has been written by this process from its start. */
 abstract sealed class Replica permits LogPrimary, LogBackup {
@@ -36,12 +36,17 @@ abstract sealed class Replica permits LogPrimary, LogBackup {
   }
 
   /** Reads committed entries, and drops the answer if by then it is no longer wanted. */
-  final void readCommitted(long offset, int maxBytes, BooleanSupplier isWanted, Consumer<List<byte[]>> done) {
-    reader.read(offset, tail.committed(), maxBytes, entries -> {
-      if (isWanted.getAsBoolean()) {
-        done.accept(entries);
-      }
-    });
+  final void readCommitted(
+      long offset, int maxBytes, BooleanSupplier isWanted, Consumer<List<byte[]>> done) {
+    reader.read(
+        offset,
+        tail.committed(),
+        maxBytes,
+        entries -> {
+          if (isWanted.getAsBoolean()) {
+            done.accept(entries);
+          }
+        });
   }
 
   final void tell(InSegment message) {

@@ -1,25 +1,27 @@
 package io.slicewatch.emitter.host;
 
-import java.util.stream.Stream;
-import java.util.concurrent.TimeoutException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 
 /**
  * A shutdown hook that runs a task once the application's own hooks have ended.
  *
- * <p>Java has no list of hooks. But the exiting thread starts them one after another, and then joins
- * them in the same order. So the earlier hooks have ended when it joins this one, and the later ones
- * are the threads that were made before this one started, and began to run just after it.
+ * <p>Java has no list of hooks. But the exiting thread starts them one after another, and then
+ * joins them in the same order. So the earlier hooks have ended when it joins this one, and the
+ * later ones are the threads that were made before this one started, and began to run just after
+ * it.
  *
  * <p>A later hook on a virtual thread cannot be seen, so the task must allow for one that still
  * runs. If a wait takes over five minutes, the task is not run.
  */
 public final class LastHook extends Thread {
-  /** Copies of this library in one JVM know each other's hooks by this, and do not wait for them. */
+  /**
+   * Copies of this library in one JVM know each other's hooks by this, and do not wait for them.
+   */
   private static final String NAME = "slicewatch-last-hook";
 
   private static final long POLL_MS = 2;
@@ -86,14 +88,20 @@ public final class LastHook extends Thread {
 
   private boolean hasStartedAllHooks() {
     return Stream.of(exiting.getStackTrace())
-        .anyMatch(frame -> frame.getClassName().equals(Thread.class.getName()) && frame.getMethodName().equals("join"));
+        .anyMatch(frame ->
+            frame.getClassName().equals(Thread.class.getName())
+                && frame.getMethodName().equals("join"));
   }
 
   private boolean isLaterHook(Thread thread) {
-    return thread.getId() < firstNewId && !startedBefore.contains(thread) && !thread.getName().equals(NAME);
+    return thread.getId() < firstNewId
+        && !startedBefore.contains(thread)
+        && !thread.getName().equals(NAME);
   }
 
-  /** {@link Thread#join} waits on the thread's monitor, so a joiner that is woken must block on it. */
+  /**
+   * {@link Thread#join} waits on the thread's monitor, so a joiner that is woken must block on it.
+   */
   private synchronized boolean isBeingJoined() throws InterruptedException {
     if (exiting.getState() != State.WAITING) {
       return false;
