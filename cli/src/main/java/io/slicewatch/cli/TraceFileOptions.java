@@ -1,7 +1,7 @@
 package io.slicewatch.cli;
 
 import io.slicewatch.traces.Resources;
-import io.slicewatch.traces.Times;
+import io.slicewatch.traces.TimeParser;
 import io.slicewatch.traces.TraceException;
 import io.slicewatch.traces.TraceOptions;
 import io.slicewatch.traces.TraceSummary;
@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.ZoneId;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options of the commands that read a trace. */
@@ -69,22 +70,13 @@ final class TraceFileOptions {
       description = "Read a file first line first, even if it has no sources and is newest first.")
   boolean keepOrder;
 
-  @Option(
-      names = "--events-in",
-      paramLabel = "NAME",
-      description = "The member of each object that holds its event, or an array of them.")
-  @Nullable String eventsIn;
-
-  @Option(
-      names = "--debezium",
-      description = "Read changes of rows in Debezium's envelope. Each has its table as its type.")
-  boolean isDebezium;
+  @Mixin WrappingOptions wrapping = new WrappingOptions();
 
   @Option(
       names = "--time-unit",
       paramLabel = "s|ms|us|ns",
       description = "The unit of times that are numbers. Default: the one that gives 1990 to 2200.")
-  Times.@Nullable Unit timeUnit;
+  TimeParser.@Nullable Unit timeUnit;
 
   // Takes times that name no zone. It is off because a guess would shift them by hours without a
   // word. Give it when you know the export's zone. See journal/switches.md.
@@ -111,8 +103,8 @@ final class TraceFileOptions {
         zone,
         exactKeys,
         keepOrder,
-        eventsIn,
-        isDebezium);
+        wrapping.eventsIn,
+        wrapping.isDebezium);
   }
 
   Resources resources() {

@@ -2,7 +2,7 @@ package io.slicewatch.emitter;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.emitter.host.Destination;
+import io.slicewatch.emitter.host.ClusterEndpoint;
 import io.slicewatch.emitter.host.HostSenders;
 import io.slicewatch.emitter.sender.Sender;
 import io.slicewatch.wire.Request.Ending;
@@ -69,6 +69,23 @@ class ProcessTest {
   }
 
   @Test
+  void theSourceStaysOpenUntilEveryHookHasEnded() throws Exception {
+    assertThat(start("many hooks").waitFor()).isZero();
+    assertThat(node.lane.only().texts()).hasSize(Application.HOOKS).containsOnly("from-hook 1");
+    assertThat(node.lane.only().ending).isEqualTo(Ending.CLEAN);
+  }
+
+  @Test
+  void theEventsOfAHookThatCannotBeSeenAreDeliveredToo() throws Exception {
+    assertThat(start("unseen hooks").waitFor()).isZero();
+    assertThat(node.lane.sources())
+        .allMatch(source -> source.ending == Ending.CLEAN)
+        .flatMap(FakeLane.Source::texts)
+        .hasSize(Application.HOOKS)
+        .containsOnly("from-hook 1");
+  }
+
+  @Test
   void anExitWithBusyThreadsLosesNoEventAndLeavesNoSourceOpen() throws Exception {
     Process process = start("busy");
     List<String> emitted = process.inputReader().lines().toList();
@@ -104,7 +121,7 @@ class ProcessTest {
   @Test
   void aStackThatOverflowsInsideEmitHoldsUpNoLaterEvent() throws Exception {
     // With all but the copying compiled, that is the deepest call, and it comes after the claim.
-    String exclude = "-XX:CompileCommand=exclude,io.slicewatch.emitter.spool.Words::copy";
+    String exclude = "-XX:CompileCommand=exclude,io.slicewatch.emitter.spool.AtomicWords::copy";
     assertThat(start("overflow", "-Xbatch", "-XX:TieredStopAtLevel=1", exclude).waitFor()).isZero();
     assertThat(node.lane.only().texts()).startsWith("before 1").endsWith("deep 1", "after 1");
   }
@@ -128,7 +145,7 @@ class ProcessTest {
 
   @Test
   void connectOutwaitsASlowStartOfItsOwnProcess() {
-    Sender sender = HostSenders.of(Destination.of(cluster, null, spools));
+    Sender sender = HostSenders.of(ClusterEndpoint.of(cluster, null, spools));
     sender
         .platform()
         .execute(() -> Emitter.await(new CompletableFuture<>(), Duration.ofSeconds(3)));

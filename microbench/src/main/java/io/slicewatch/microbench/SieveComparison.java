@@ -3,14 +3,14 @@ package io.slicewatch.microbench;
 import static io.slicewatch.microbench.RacingPayments.SECOND;
 import static io.slicewatch.microbench.RacingPayments.TICK_NS;
 
-import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.RuleStats;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.order.Inbox;
-import io.slicewatch.engine.order.TraceSink;
+import io.slicewatch.engine.rows.Engine;
+import io.slicewatch.engine.rows.EngineSink;
 import io.slicewatch.engine.sieve.Sieve;
 import io.slicewatch.microbench.PaymentLanes.Flaws;
 import io.slicewatch.microbench.PaymentLanes.Routed;
@@ -100,7 +100,7 @@ public final class SieveComparison {
         Engine engine = engines.get(shard);
         for (boolean more = true; more; ) {
           long turnNs = System.nanoTime();
-          more = inboxes.get(shard).advance(TraceSink.of(engine), stopNs, frontierNs);
+          more = inboxes.get(shard).advance(new EngineSink(engine), stopNs, frontierNs);
           longestNs = Math.max(longestNs, System.nanoTime() - turnNs);
         }
         inboxes.get(shard).release(engine::cutNs, Long.MAX_VALUE);
@@ -131,11 +131,12 @@ public final class SieveComparison {
   private SieveComparison(Variant variant, int rate, boolean isAlone) {
     String more =
         IntStream.range(31, variant == Variant.FIFTY_RULES ? 76 : 0)
-            .mapToObj(Traffic.WITHIN_TOLERANCE::formatted)
+            .mapToObj(TrafficMix.WITHIN_TOLERANCE::formatted)
             .collect(Collectors.joining());
-    String rules = Traffic.fourRules() + TOTAL + more.replaceAll("(?<=hold|capture|release)0", "");
+    String rules =
+        TrafficMix.fourRules() + TOTAL + more.replaceAll("(?<=hold|capture|release)0", "");
     if (variant == Variant.HOLD_ONLY) {
-      rules = Traffic.fourRules().replaceAll("(capture|release)\\(account: key,", "$1(");
+      rules = TrafficMix.fourRules().replaceAll("(capture|release)\\(account: key,", "$1(");
     }
     this.variant = variant;
     this.program =

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.slicewatch.rules.RuleChange.Kind;
+import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.ast.RuleText;
+import io.slicewatch.rules.program.RuleWarnings;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -115,7 +118,9 @@ class LanguageTest {
           expect no a if n > 1 after b                | expect no a if n > 9 after b                | ADJUSTED
           expect no b after a if n > 1                | expect no b after a if n > 9                | CHANGED
           expect a at most 3 times in any 1s          | expect a at most 4 times in any 1s          | CHANGED
-          expect a followed by b within 1s            | expect a followed by b within 2s            | CHANGED
+          expect a followed by b within 1s            | expect a followed by b within 2s            | ADJUSTED
+          expect a followed by b within 2s            | expect a followed by b within 1s            | CHANGED
+          expect b only after a within 1s             | expect b only after a within 2s             | CHANGED
           """)
   void onlyMessagesAndTheLimitsOfFailingLinesAreAdjustedInPlace(
       String before, String after, Kind kind) {
@@ -198,7 +203,7 @@ class LanguageTest {
             """
             event a(extra: text, k: key)
             rule added per k { expect a at most once }
-            rule edited per k { expect a every 61s }
+            rule edited per k { expect a every 59s }
             rule same per k { about "New words." owner "us" shadow  # and a comment
               expect a every 1m }
             """);
@@ -230,7 +235,7 @@ class LanguageTest {
           k, j { state s { on e -> t } state t { on a on b on d after 1s fail "x" -> done } }         | 'd' goes to every shard
           """)
   void warnsOfLikelyMistakes(String body, String warning) {
-    assertThat(Warnings.of(rule(body))).singleElement().asString().contains(warning);
+    assertThat(RuleWarnings.of(rule(body))).singleElement().asString().contains(warning);
   }
 
   @ParameterizedTest
@@ -252,9 +257,9 @@ class LanguageTest {
 
   @Test
   void aRuleThatCleansUpAfterItselfHasNoWarning() {
-    assertThat(Warnings.of(rule("k { expect a only after b within 1d }"))).isEmpty();
-    assertThat(Warnings.of(rule("k { expect a followed by b within 1d }"))).isEmpty();
-    assertThat(Warnings.of(rule("k, j { expect e followed by b within 1d }"))).isEmpty();
+    assertThat(RuleWarnings.of(rule("k { expect a only after b within 1d }"))).isEmpty();
+    assertThat(RuleWarnings.of(rule("k { expect a followed by b within 1d }"))).isEmpty();
+    assertThat(RuleWarnings.of(rule("k, j { expect e followed by b within 1d }"))).isEmpty();
   }
 
   @Test

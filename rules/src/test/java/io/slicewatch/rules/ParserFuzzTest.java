@@ -3,7 +3,11 @@ package io.slicewatch.rules;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.ast.RuleText;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.program.RuleWarnings;
+import io.slicewatch.rules.syntax.Diagnostic;
+import io.slicewatch.rules.syntax.RuleException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -81,7 +85,7 @@ class ParserFuzzTest {
       return false;
     }
     assertThat(Program.of(rules).rules()).hasSameSizeAs(rules.rules());
-    assertThat(Warnings.of(rules)).allMatch(warning -> warning.startsWith("rules:"));
+    assertThat(RuleWarnings.of(rules)).allMatch(warning -> warning.startsWith("rules:"));
     StringBuilder events = new StringBuilder();
     rules
         .declarations()

@@ -2,8 +2,8 @@ package io.slicewatch.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.cluster.control.Reply;
-import io.slicewatch.cluster.control.Request;
+import io.slicewatch.cluster.control.OperatorReply;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.cluster.lane.PostDesk;
@@ -12,8 +12,8 @@ import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.rules.RuleSet;
+import io.slicewatch.simulator.cluster.FakePort;
 import io.slicewatch.simulator.cluster.Operator;
-import io.slicewatch.simulator.cluster.Port;
 import io.slicewatch.simulator.cluster.Shape;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -151,11 +151,67 @@ class PostLeasesTest extends ClusterScenario {
     run(1500);
     List<Message> answers = offerCapture();
     run(10_000);
-    assertThat(answers).containsExactly(new Port.Unavailable());
+    assertThat(answers).containsExactly(new FakePort.Unavailable());
     restartTroubled();
     world.network().healAll();
 
     assertOnlyAPlantedViolationStands();
+  }
+
+  /**
+   * The wall clock is set before that process, after it, or both. The gap must still hold the post,
+   * and spare a violation from before the node stopped.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "false, 0, 60",
+    "false, 0, -60",
+    "false, 8, 0",
+    "false, -60, 0",
+    "true, 0, 60",
+    "true, 0, -8",
+    "true, 8, 8",
+    "true, -60, 60",
+    "true, 600, 0"
+  })
+  void whateverIsDoneToItsWallClock(boolean losesPower, int wrongThenS, int wrongLaterS) {
+    cluster.openPorts();
+    post(healthy, "hold", "earlier");
+    run(10_000);
+    world.network().isolate(troubled);
+    restartTroubled(losesPower, wrongThenS);
+    run(30_000);
+    post(healthy, "hold", "a");
+    run(1500);
+    offerCapture();
+    run(10_000);
+    restartTroubled(losesPower, wrongLaterS);
+    world.network().healAll();
+    plant();
+
+    assertThat(standing()).containsExactly("earlier", "planted");
+  }
+
+  /** One node turns a post away 30 s into an outage, of which the cluster's guess loses most. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aGuessOfTheTimeDoesNotMoveThatGapToBeforeTheOutage(boolean restartsAgain) {
+    cluster.openPorts();
+    post(healthy, "hold", "earlier");
+    run(10_000);
+    cluster.hosts().forEach(host -> host.losePower());
+    cluster.hosts().forEach(host -> host.setWallError(Duration.ofMinutes(-10)));
+    run(30_000);
+    cluster.boot(world.host(troubled));
+    offerCapture();
+    run(20_000);
+    if (restartsAgain) {
+      restartTroubled();
+    }
+    cluster.hosts().stream().filter(host -> !host.running()).forEach(cluster::boot);
+    plant();
+
+    assertThat(standing()).containsExactly("earlier", "planted");
   }
 
   @Test
@@ -173,6 +229,16 @@ class PostLeasesTest extends ClusterScenario {
 
   private void restartTroubled() {
     world.host(troubled).kill();
+    cluster.boot(world.host(troubled));
+  }
+
+  private void restartTroubled(boolean losesPower, int wallErrorS) {
+    if (losesPower) {
+      world.host(troubled).losePower();
+    } else {
+      world.host(troubled).kill();
+    }
+    world.host(troubled).setWallError(Duration.ofSeconds(wallErrorS));
     cluster.boot(world.host(troubled));
   }
 
@@ -215,7 +281,7 @@ class PostLeasesTest extends ClusterScenario {
     assertThat(subscriber.verdicts()).anyMatch(each -> each.binding().containsValue("a"));
 
     if (isDrained) {
-      operator.await(new Request.Drain(troubled, false));
+      operator.await(new OperatorRequest.Drain(troubled, false));
     } else {
       dismissAll();
     }
@@ -349,9 +415,9 @@ class PostLeasesTest extends ClusterScenario {
     int node = leadsALane ? leader : troubled;
     postHolds(0, 70);
     List<Message> answers = new ArrayList<>();
-    operator.ask(Address.agent(node), new Request.HandOver(), answers::add);
+    operator.ask(Address.agent(node), new OperatorRequest.HandOver(), answers::add);
     postHolds(70, 120);
-    assertThat(answers).hasOnlyElementsOfType(Reply.Done.class).isNotEmpty();
+    assertThat(answers).hasOnlyElementsOfType(OperatorReply.Done.class).isNotEmpty();
     // Its address goes with it, as a pod's does.
     world.host(node).losePower();
     postHolds(120, 200);

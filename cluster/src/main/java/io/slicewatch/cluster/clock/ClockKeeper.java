@@ -20,8 +20,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Time runs at the {@linkplain ClockRates median rate} of the nodes' monotonic clocks. If the
  * leader's clock stops, the others' probes show it to be behind, and it catches up. If it may have
- * jumped, there is a {@link LeapTrial}. No wall clock is believed: time has only a slow {@link
- * Lean} towards their median.
+ * jumped, there is a {@link LeapCheck}. No wall clock is believed: time has only a slow {@link
+ * SkewCorrection} towards their median.
  */
 public final class ClockKeeper {
   private static final Logger LOG = LoggerFactory.getLogger(ClockKeeper.class);
@@ -61,9 +61,9 @@ public final class ClockKeeper {
   private ClockElection election;
   private final Map<Integer, Claim> claims = new TreeMap<>();
   private final ClockRates rates = new ClockRates();
-  private final LeapTrial trial;
-  private final Lean lean;
-  private final LoneClock lone;
+  private final LeapCheck leapCheck;
+  private final SkewCorrection correction;
+  private final UnconfirmedClock lone;
   private final Objections pushed = new Objections();
   private final Objections heldBack = new Objections();
   private int upsets;
@@ -81,15 +81,18 @@ public final class ClockKeeper {
   /** How far the network may have shifted the election, until a prompt vote has checked it. */
   private long uncheckedShiftNs;
 
+  /** Whether that check must come, from a clock that ran on, or else the time is a guess. */
+  private boolean isProvisional;
+
   public ClockKeeper(SlewedClock clock, int self, long nowNs) {
     this.clock = clock;
     this.self = self;
     this.upsets = clock.upsets();
     this.upsetAtNs = nowNs;
-    this.trial = new LeapTrial(clock);
+    this.leapCheck = new LeapCheck(clock);
     this.election = new ClockElection(self, nowNs);
-    this.lone = new LoneClock(clock);
-    this.lean = new Lean(nowNs);
+    this.lone = new UnconfirmedClock(clock);
+    this.correction = new SkewCorrection(nowNs);
     this.probedNs = nowNs;
     this.keptNs = nowNs - 2 * ABSENCE_NS;
     clock.noticeStopAnew();
@@ -101,15 +104,16 @@ public final class ClockKeeper {
     long nowNs = trip.returnedNs();
     forgetWhatAJumpSpoiled(nowNs);
     clock.noteGuess(vote.guess());
-    if (clock.wasUpsetSince(trip.sentNs())) {
+    if (clock.wasUpsetSince(trip.sentNs()) || trip.isNegative()) {
       return;
     }
     if (vote.basis() == ClockVote.Basis.RUNNING) {
       lone.hearRunning(node, machineOf(node, map), nowNs);
+      clock.lastRunningVotes.put(node, vote);
     }
     if (node != self) {
       rates.record(node, trip);
-      goBack(trial.hear(node, vote, trip), nowNs);
+      goBack(leapCheck.hear(node, vote, trip), nowNs);
     }
     election.count(node, vote, notBeforeNs, nowNs);
     ClockElection.Result result = clock.isSet() ? null : election.result(map.voters(), nowNs);
@@ -128,13 +132,19 @@ public final class ClockKeeper {
       electedNs = nowNs;
       long shiftNs = election.shiftNs(result);
       uncheckedShiftNs = shiftNs > ClockElection.NEGLIGIBLE_NS ? shiftNs : 0;
+      isProvisional = election.isProvisional();
       keep(nowNs, 0);
       LOG.info(
           "Cluster time was {} from the votes {}",
           result.isGuess() || isReset ? "guessed" : "set",
           election.describeVotes(result));
     } else if (uncheckedShiftNs > 0 && node != self) {
-      reviewElection(vote, (nowNs - notBeforeNs) / 2, nowNs);
+      long halfTripNs = Math.abs(nowNs - notBeforeNs) / 2;
+      if (isProvisional) {
+        confirmElection(vote, halfTripNs, nowNs);
+      } else {
+        reviewElection(vote, halfTripNs, nowNs);
+      }
     }
     if (clock.isSet()) {
       hearRestarted(node, vote, nowNs);
@@ -238,6 +248,22 @@ public final class ClockKeeper {
     uncheckedShiftNs = 0;
   }
 
+  /**
+   * The stated error has kept the other clocks from following this one, so they are still right.
+   */
+  private void confirmElection(ClockVote vote, long halfTripNs, long nowNs) {
+    long offsetNs = vote.nowNs() - (nowNs - halfTripNs);
+    long shiftNs = Math.abs(offsetNs - clock.targetOffsetNs());
+    if (vote.basis() == ClockVote.Basis.RUNNING
+        && halfTripNs <= ClockElection.NEGLIGIBLE_NS
+        && shiftNs <= 2 * uncheckedShiftNs + Protocol.driftNs(nowNs - electedNs)) {
+      clock.aimAt(offsetNs);
+      errorNs = Math.max(errorNs, shiftNs);
+      uncheckedShiftNs = 0;
+      isProvisional = false;
+    }
+  }
+
   /** Answers another node's probe, or returns null while this one is not sure of the time. */
   public ClockMessage.@Nullable Reading answer(
       int node, ClockMessage.Probe probe, long nowNs, ClusterMap map) {
@@ -253,9 +279,14 @@ public final class ClockKeeper {
       clock.confirm(probe.earliestNs());
     }
     if (vote == null
-        ? trial.isOpen(nowNs)
+        ? leapCheck.isOpen(nowNs)
         : lone.holdsBack(node, machineOf(node, map), probe.bootId(), vote, clock.nowNs(), nowNs)) {
       return null;
+    }
+    // A node that takes a provisional time could lead next, and would not know to check it.
+    if (isProvisional && (vote != null || nowNs - electedNs >= LONGEST_REVIEW_NS)) {
+      isProvisional = false;
+      clock.noteGuess(clock.guess().next(clock.nowNs()));
     }
     hearPushed(node, probe, nowNs);
     followMedianRate(nowNs);
@@ -273,7 +304,7 @@ public final class ClockKeeper {
         probe.sentNs(),
         clock.nowNs() - slewingNs,
         Math.max(errorNs, clock.ownErrorNs() - slewingNs),
-        lean.errorNs(),
+        correction.errorNs(),
         clock.calendarSkewNs(),
         clock.guess());
   }
@@ -323,12 +354,12 @@ public final class ClockKeeper {
     forgetWhatAJumpSpoiled(nowNs);
     gain = rates.medianGain(nowNs);
     measureSkew(nowNs);
-    long leanNs = lean.tick(clock.calendarSkewNs(), clock.longestDurationNs(), nowNs);
-    clock.setLeanError(lean.errorNs());
+    long leanNs = correction.tick(clock.calendarSkewNs(), clock.longestDurationNs(), nowNs);
+    clock.setLeanError(correction.errorNs());
     if (leanNs != 0) {
       clock.aimAt(clock.targetOffsetNs() + leanNs);
     }
-    if (!trial.isOpen(nowNs) && nowNs - probedNs > SURELY_LEADING_NS) {
+    if (!leapCheck.isOpen(nowNs) && nowNs - probedNs > SURELY_LEADING_NS) {
       keep(nowNs, ABSENCE_NS / 2);
     }
   }

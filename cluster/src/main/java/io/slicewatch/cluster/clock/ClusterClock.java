@@ -53,8 +53,16 @@ public interface ClusterClock {
    * When the cluster last went on after an outage or a jump whose length no clock could tell. Any
    * duration that spans it may be wrong.
    */
-  default Guess guess() {
-    return Guess.NONE;
+  default TimeGuess guess() {
+    return TimeGuess.NONE;
+  }
+
+  /**
+   * The earliest time that a moment of this process can have, or 0. If a guess has lost time,
+   * counting back from now would reach further, into what was judged before the process began.
+   */
+  default long countsBackToNs() {
+    return 0;
   }
 
   /** A time that the cluster reached with no guess after a given one. It may be 0. */

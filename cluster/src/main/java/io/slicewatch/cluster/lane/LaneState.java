@@ -1,7 +1,11 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.cluster.entries.LaneFrontier;
+import io.slicewatch.cluster.entries.LaneSource;
+import io.slicewatch.cluster.entries.RefusedEvent;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.runtime.Codec;
+import io.slicewatch.cluster.runtime.CompactForm;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.order.SourceNames;
 import io.slicewatch.wire.EventSchema;
@@ -42,7 +46,7 @@ final class LaneState implements RecordSink {
 
   private final Map<Integer, Source> byRef = new LinkedHashMap<>();
   private final Map<Identity, Source> byIdentity = new HashMap<>();
-  private final Map<List<EventSchema>, Declarations> declarations = new LinkedHashMap<>();
+  private final Map<List<EventSchema>, DeclaredTypes> declarations = new LinkedHashMap<>();
   private final Map<String, Long> firstUseNs = new TreeMap<>();
   private final Map<String, Long> postedNs = new TreeMap<>();
 
@@ -57,7 +61,8 @@ final class LaneState implements RecordSink {
   private final Map<String, Note.SenderDelay> senderDelays = new TreeMap<>();
   private final GapsAhead gapsAhead = new GapsAhead();
   private final LastTimes lastTimes = new LastTimes();
-  private Declarations passingTypes = new Declarations(List.of());
+  private final RecentRefusals recentRefusals = new RecentRefusals();
+  private DeclaredTypes passingTypes = new DeclaredTypes(List.of());
   private @Nullable Source passing;
   private Receipts receipts = new Receipts();
   private KeyOwners keyOwners = new KeyOwners();
@@ -90,11 +95,11 @@ final class LaneState implements RecordSink {
   }
 
   byte[] toHead() {
-    return Codec.pack(head());
+    return Codec.pack(head(true));
   }
 
   LaneState copy() {
-    return of(head());
+    return of(head(false));
   }
 
   void apply(long entryOffset, byte[] entry) {
@@ -115,7 +120,7 @@ final class LaneState implements RecordSink {
       if (source.ref() < 0 || !source.ended()) {
         continue;
       }
-      if (source.phase == Note.Phase.RETIRED && !source.info.host().equals(Posts.HOST)) {
+      if (source.phase == Note.Phase.RETIRED && !source.info.host().equals(PostIntake.HOST)) {
         retired.add(source);
       } else if (source.phaseOffset < trimOffset) {
         refs.add(source.ref());
@@ -202,6 +207,10 @@ final class LaneState implements RecordSink {
     return receipts;
   }
 
+  RecentRefusals recentRefusals() {
+    return recentRefusals;
+  }
+
   KeyOwners keyOwners() {
     return keyOwners;
   }
@@ -233,7 +242,7 @@ final class LaneState implements RecordSink {
     return openSources;
   }
 
-  Collection<Declarations> declarations() {
+  Collection<DeclaredTypes> declarations() {
     return declarations.values();
   }
 
@@ -374,10 +383,10 @@ final class LaneState implements RecordSink {
           nextRef = opened.ref() + 1;
         }
       }
-      case Note.Types types -> passingTypes = new Declarations(types.schemas());
+      case Note.Types types -> passingTypes = new DeclaredTypes(types.schemas());
       case Note.Passing next -> {
         SourceInfo info =
-            new SourceInfo(next.name(), next.incarnation(), Posts.HOST, 0, true, List.of());
+            new SourceInfo(next.name(), next.incarnation(), PostIntake.HOST, 0, true, List.of());
         passing = new Source(LaneSource.PASSING, info, 0, passingTypes);
         passing.nextSequence = next.nextSequence();
       }
@@ -396,6 +405,7 @@ final class LaneState implements RecordSink {
       }
       case Note.Rehosted moved -> source(moved.ref()).rehost(moved.host());
       case Note.Bookmarked marked -> source(marked.ref()).bookmark = marked.bookmark();
+      case Note.RefusedLines lines -> recentRefusals.put(lines);
       case Note.Obsolete _ -> {}
       case Note.Silent silent -> source(silent.ref()).silentNs = silent.forNs();
       case Note.Returned returned -> source(returned.ref()).isBack = returned.isBack();
@@ -456,13 +466,13 @@ final class LaneState implements RecordSink {
     idleWeight += idleWeightOf(source);
   }
 
-  private Declarations share(List<EventSchema> schemas) {
-    Declarations shared = declarations.computeIfAbsent(schemas, Declarations::new);
+  private DeclaredTypes share(List<EventSchema> schemas) {
+    DeclaredTypes shared = declarations.computeIfAbsent(schemas, DeclaredTypes::new);
     shared.users++;
     return shared;
   }
 
-  private void release(Declarations shared) {
+  private void release(DeclaredTypes shared) {
     if (--shared.users == 0) {
       declarations.remove(shared.schemas);
     }
@@ -484,8 +494,8 @@ final class LaneState implements RecordSink {
     return new Identity(info.name(), info.incarnation(), visit);
   }
 
-  private LaneHead head() {
-    Map<Declarations, Integer> indexes = new HashMap<>();
+  private LaneHead head(boolean isCompact) {
+    Map<DeclaredTypes, Integer> indexes = new HashMap<>();
     declarations.values().forEach(each -> indexes.put(each, indexes.size()));
     List<LaneHead.StoredSource> stored = new ArrayList<>();
     for (Source s : byRef.values()) {
@@ -500,7 +510,7 @@ final class LaneState implements RecordSink {
         firstUseNs,
         postedNs,
         List.copyOf(declarations.keySet()),
-        stored,
+        isCompact ? List.of() : stored,
         voters,
         unsettled,
         receipts.stored(),
@@ -515,7 +525,9 @@ final class LaneState implements RecordSink {
         trouble,
         postGap,
         gapsAhead.stored(),
-        List.copyOf(senderDelays.values()));
+        List.copyOf(senderDelays.values()),
+        recentRefusals.stored(),
+        isCompact ? CompactForm.encode(new LaneHead.SourceList(stored)) : null);
   }
 
   private static LaneState of(LaneHead head) {
@@ -531,6 +543,9 @@ final class LaneState implements RecordSink {
     state.postGap = Objects.requireNonNullElse(head.postGap(), state.postGap);
     if (head.senderDelays() != null) {
       head.senderDelays().forEach(state::note);
+    }
+    if (head.recentRefusals() != null) {
+      head.recentRefusals().forEach(state::note);
     }
     state.gapsAhead.restore(Objects.requireNonNullElse(head.gapsAhead(), List.of()));
     state.beganNs = head.beganNs();
@@ -548,7 +563,7 @@ final class LaneState implements RecordSink {
     if (head.lastTimes() != null) {
       state.lastTimes.restore(head.lastTimes());
     }
-    for (LaneHead.StoredSource s : head.sources()) {
+    for (LaneHead.StoredSource s : head.allSources()) {
       List<EventSchema> schemas = head.declarations().get(s.declarations());
       List<EventSchema> logged = Objects.requireNonNullElse(s.logged(), schemas);
       Source source =

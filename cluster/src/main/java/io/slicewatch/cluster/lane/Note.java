@@ -44,7 +44,8 @@ sealed interface Note {
           SenderDelay.class,
           BackWithoutNews.class,
           ActsOnceAccepted.class,
-          PromisedBeforeGuess.class);
+          PromisedBeforeGuess.class,
+          RefusedLines.class);
 
   /**
    * A source's first contact.
@@ -129,7 +130,7 @@ sealed interface Note {
   record Types(List<EventSchema> schemas) implements Note {}
 
   /**
-   * Says whose the records under {@link LaneSource#PASSING} are, up to the next such note. All
+   * Says whose the records under {@code LaneSource.PASSING} are, up to the next such note. All
    * events of posts are logged so, and reading them needs nothing from outside their entry.
    */
   record Passing(String name, long incarnation, long nextSequence) implements Note {}
@@ -150,6 +151,17 @@ sealed interface Note {
    * @param listing see {@link Source#listing}
    */
   record Declared(int ref, List<String> types, long listing) implements Note {}
+
+  /**
+   * The events of a post that became gaps. See {@link RecentRefusals}.
+   *
+   * @param source a hash of the source's identity
+   * @param firstSequence that of the post, from which its events are numbered
+   * @param knownFrom the runs have all of the source's refusals from this number on
+   */
+  record RefusedLines(
+      long source, long firstSequence, int knownFrom, List<RecentRefusals.RefusedRun> runs)
+      implements Note {}
 
   /** A relayed log's agent is on another host than it was. */
   record Rehosted(int ref, String host) implements Note {}

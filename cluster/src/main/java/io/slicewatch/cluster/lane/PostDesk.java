@@ -6,11 +6,11 @@ import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.MapUpdate;
-import io.slicewatch.cluster.node.NodeServices;
 import io.slicewatch.cluster.runtime.Actor;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.Protocol;
@@ -187,6 +187,9 @@ public final class PostDesk implements Actor {
     long pauseNs;
     int unansweredCopies;
 
+    /** Whether a copy that was read by older rules got no answer, and so may have been taken. */
+    boolean mayBeTaken;
+
     /** Null while its key is being claimed. */
     Context.@Nullable Timer resending;
 
@@ -261,7 +264,8 @@ public final class PostDesk implements Actor {
     swept = newer;
     if (posts != null) {
       long untilNs = clock.nowNs() - (context.monotonicNs() - posts.untilNs());
-      unlogged.add(new KeptOut(earliestAt(posts.fromNs()) - clock.errorNs(), untilNs));
+      long fromNs = Math.max(earliestAt(posts.fromNs()) - clock.errorNs(), clock.countsBackToNs());
+      unlogged.add(new KeptOut(fromNs, Math.max(fromNs, untilNs)));
     }
     if (posts != null || newer.holdsPost()) {
       renewLease();
@@ -330,6 +334,7 @@ public final class PostDesk implements Actor {
             lane,
             timedByArrival ? arrival.earliestNs() - arrival.errorNs() : Long.MAX_VALUE,
             context.monotonicNs());
+    sent.mayBeTaken = before != null && (before.mayBeTaken || before.unansweredCopies > 1);
     open.put(sent.forward.id(), sent);
     if (timedByArrival) {
       renewLease();
@@ -480,7 +485,7 @@ public final class PostDesk implements Actor {
     }
     Post.Taken taken = answer.taken();
     if (taken == null) {
-      context.send(post.caller, answer.answer());
+      context.send(post.caller, post.mayBeTaken ? new Unanswered(post.lane) : answer.answer());
       return;
     }
     giveBack(post.forward.post(), taken);

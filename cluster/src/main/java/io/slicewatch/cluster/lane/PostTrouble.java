@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import io.slicewatch.cluster.clock.ClusterClock;
+import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.wire.Protocol;
 import java.time.Duration;
@@ -30,12 +31,12 @@ final class PostTrouble {
   private static final long STEP_NS = Duration.ofSeconds(1).toNanos();
 
   private final ClusterClock clock;
-  private final Draft draft;
+  private final EntryDraft draft;
   private final SourceGaps gaps;
   private final PostedTypes types;
   private long lastPostNs;
 
-  PostTrouble(ClusterClock clock, Draft draft, SourceGaps gaps, PostedTypes types) {
+  PostTrouble(ClusterClock clock, EntryDraft draft, SourceGaps gaps, PostedTypes types) {
     this.clock = clock;
     this.draft = draft;
     this.gaps = gaps;
@@ -181,7 +182,7 @@ final class PostTrouble {
     all.stream()
         .collect(groupingBy(type -> continues ? 0 : types.delayNs(type), TreeMap::new, toList()))
         .forEach((delayNs, alike) ->
-            gaps.stretch(Posts.HOST, alike, startNs - delayNs, endNs, Gap.Reason.DELAYED));
+            gaps.stretch(PostIntake.HOST, alike, startNs - delayNs, endNs, Gap.Reason.DELAYED));
     if (untilNs >= logged.untilNs()) {
       draft.note(new Note.PostGap(all, continues ? logged.fromNs() : fromNs, untilNs));
     }

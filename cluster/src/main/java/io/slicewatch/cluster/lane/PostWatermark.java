@@ -3,6 +3,7 @@ package io.slicewatch.cluster.lane;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.cluster.clock.ClusterClock;
+import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.runtime.Context;
@@ -54,7 +55,7 @@ final class PostWatermark {
 
   private final Context context;
   private final ClusterClock clock;
-  private final Draft draft;
+  private final EntryDraft draft;
   private final PostedTypes types;
   private final PostTrouble trouble;
   private final Map<Integer, Word> wordByNode = new TreeMap<>();
@@ -63,7 +64,11 @@ final class PostWatermark {
   private long lastRound;
 
   PostWatermark(
-      Context context, ClusterClock clock, Draft draft, PostedTypes types, PostTrouble trouble) {
+      Context context,
+      ClusterClock clock,
+      EntryDraft draft,
+      PostedTypes types,
+      PostTrouble trouble) {
     this.context = context;
     this.clock = clock;
     this.draft = draft;

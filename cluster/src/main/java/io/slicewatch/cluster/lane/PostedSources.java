@@ -31,14 +31,19 @@ final class PostedSources {
 
   private static final long ALL_TYPES = 1;
 
-  private final Draft draft;
+  private final EntryDraft draft;
   private final SourceGaps gaps;
-  private final Watch watch;
-  private final Registry registry;
+  private final SourceWatch watch;
+  private final SourceRegistry registry;
   private final Bridges bridges;
   private final Map<String, Long> acceptedByType = new TreeMap<>();
 
-  PostedSources(Draft draft, Watch watch, Registry registry, SourceGaps gaps, Bridges bridges) {
+  PostedSources(
+      EntryDraft draft,
+      SourceWatch watch,
+      SourceRegistry registry,
+      SourceGaps gaps,
+      Bridges bridges) {
     this.draft = draft;
     this.gaps = gaps;
     this.watch = watch;
@@ -59,7 +64,8 @@ final class PostedSources {
               + Receipts.KEPT_FOR.toMinutes()
               + " minutes");
     }
-    return part.ownTimes() != null && registry.objectionTo(hello(part, Posts.HOST, nowNs)) != null
+    return part.ownTimes() != null
+            && registry.objectionTo(hello(part, PostIntake.HOST, nowNs)) != null
         ? new Post.Busy("the lane has as many sources or event types as it can hold")
         : null;
   }
@@ -101,7 +107,7 @@ final class PostedSources {
     Source source = registry.open(hello, draft.state().nextPostedRef(), nowNs);
     gather(source, post);
     String host = hello.source().host();
-    if (!host.equals(Posts.HOST) && !host.equals(source.info.host())) {
+    if (!host.equals(PostIntake.HOST) && !host.equals(source.info.host())) {
       draft.note(new Note.Rehosted(source.ref(), host));
     }
     if (isNew && hello.earliestNs() <= 1) {
@@ -187,7 +193,7 @@ final class PostedSources {
     if (nextSequence <= source.nextSequence) {
       return;
     }
-    Declarations types = writer.types();
+    DeclaredTypes types = writer.types();
     long taken = types == null ? 0 : LongStream.of(types.taken).sum();
     draft.note(
         new Note.Wrote(
@@ -221,8 +227,10 @@ final class PostedSources {
             : own.promiseNs() - own.errorNs();
     watch.promised(source, promiseNs, nowNs);
     watch.stated(source, own.promiseNs());
-    if (source.promiseNs > source.postedPromiseNs) {
-      draft.note(new Note.Promised(source.ref(), source.promiseNs));
+    // The lane may have taken more for granted, which says nothing of when events happened.
+    long givenNs = Math.min(source.promiseNs, Math.max(promiseNs, source.impliedPromiseNs()));
+    if (givenNs > source.postedPromiseNs) {
+      draft.note(new Note.Promised(source.ref(), givenNs));
     }
   }
 
@@ -263,12 +271,12 @@ final class PostedSources {
   private static String hostOf(Post post) {
     String host = post.relay() == null ? null : post.relay().host();
     return host == null || host.isEmpty() || host.getBytes(UTF_8).length > Protocol.MAX_NAME_BYTES
-        ? Posts.HOST
+        ? PostIntake.HOST
         : host;
   }
 
   static SourceInfo info(Post.Part part) {
-    return info(part, Posts.HOST);
+    return info(part, PostIntake.HOST);
   }
 
   /** A node's numbers run through all its posts, whatever their sources. */

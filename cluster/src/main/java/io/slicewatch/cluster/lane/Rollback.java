@@ -1,7 +1,8 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.map.ClusterMap;
-import io.slicewatch.cluster.node.NodeServices;
+import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.wire.Protocol;
 import java.util.List;
@@ -19,7 +20,7 @@ final class Rollback {
   private static final int ENTRIES_A_TICK = 2000;
 
   private final NodeServices services;
-  private final Draft draft;
+  private final EntryDraft draft;
   private final SourceGaps gaps;
   private final long termStartNs;
 
@@ -28,7 +29,7 @@ final class Rollback {
 
   private boolean awaitsShards;
 
-  Rollback(NodeServices services, Draft draft, SourceGaps gaps) {
+  Rollback(NodeServices services, EntryDraft draft, SourceGaps gaps) {
     this.services = services;
     this.draft = draft;
     this.gaps = gaps;

@@ -1,6 +1,6 @@
 package io.slicewatch.cluster.map;
 
-import io.slicewatch.rules.TeamNames;
+import io.slicewatch.rules.syntax.TeamNames;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -93,6 +93,13 @@ public record Change(
   /** The size of some rule files. */
   public static long chars(Map<String, String> files) {
     return files.values().stream().mapToLong(String::length).sum();
+  }
+
+  /**
+   * Whether a longer timer applies in place. That came in the same release as placing by own keys.
+   */
+  public boolean lengthens() {
+    return placesByOwnKey;
   }
 
   public Change withFiles(Map<String, String> files) {

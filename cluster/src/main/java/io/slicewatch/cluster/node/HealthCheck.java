@@ -6,6 +6,7 @@ import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
+import io.slicewatch.cluster.services.DiskBudget;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

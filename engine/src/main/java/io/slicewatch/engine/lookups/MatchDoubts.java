@@ -3,10 +3,11 @@ package io.slicewatch.engine.lookups;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.IndirectDoubt;
 import io.slicewatch.engine.Times;
+import io.slicewatch.engine.gaps.Doubts;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
@@ -46,7 +47,7 @@ final class MatchDoubts {
    *
    * @param unsureNs the last time at which a race or a drop left a match open, if one did
    * @param sinceNs a gap from this time up to {@code lastNs} could have changed a match
-   * @param untilNs the last time at which any of that can matter
+   * @param untilNs the last time at which any of that can matter, unless timers are lengthened
    */
   private record Mark(long unsureNs, long sinceNs, long lastNs, long untilNs) {
     static final Mark NONE = new Mark(NO_TIME, Long.MAX_VALUE, NO_TIME, NO_TIME);
@@ -73,7 +74,8 @@ final class MatchDoubts {
 
   final SpillingMap marks;
 
-  private final Engine engine;
+  private final EngineCore engine;
+  private final Doubts gapDoubts;
   private final int rule;
   private final Rule text;
   private final List<String> origins;
@@ -97,10 +99,11 @@ final class MatchDoubts {
   private long lastAskedNs = NO_TIME;
   private long dismissedNs = NO_TIME;
 
-  MatchDoubts(Engine engine, int rule, Room room, LookupReports reports) {
+  MatchDoubts(EngineCore engine, Doubts gapDoubts, int rule, Room room, LookupReports reports) {
     RuleVersion version = engine.program().rule(rule);
     WindowPlan plan = new WindowPlan(version);
     this.engine = engine;
+    this.gapDoubts = gapDoubts;
     this.rule = rule;
     this.text = version.written();
     this.noticedNs = Times.plus(version.fromNs(), -1);
@@ -210,8 +213,7 @@ final class MatchDoubts {
     List<Stretch> known = gaps;
     if (known == null) {
       known =
-          engine
-              .gaps()
+          gapDoubts
               .gapsKnown(rule, Math.max(noticedNs, engine.cutNs(rule)))
               .filter(gap -> Lookups.couldChangeMatch(text, gap.gap()))
               .toList();
@@ -231,6 +233,10 @@ final class MatchDoubts {
     }
   }
 
+  private long endNs(Mark mark) {
+    return engine.program().rule(rule).prolongedNs(Long.MIN_VALUE, mark.untilNs);
+  }
+
   /** Joins the marks of a binding and of its parts. */
   private @Nullable Mark markOf(Binding binding, long timeNs) {
     Mark all = null;
@@ -248,7 +254,7 @@ final class MatchDoubts {
   private @Nullable Mark stored(Binding binding, long timeNs) {
     byte[] bytes = marks.get(binding);
     Mark mark = bytes == null ? null : Mark.of(bytes);
-    if (mark == null || mark.untilNs < timeNs) {
+    if (mark == null || endNs(mark) < timeNs) {
       return null;
     } else if (lastGapNs(mark.sinceNs, mark.lastNs, timeNs) != NO_TIME) {
       return mark;
@@ -328,7 +334,12 @@ final class MatchDoubts {
   void advance(long cutNs) {
     reach(cutNs);
     for (Binding due; (due = marks.firstDueBy(cutNs)) != null; ) {
-      marks.remove(due);
+      Mark mark = Mark.of(Objects.requireNonNull(marks.get(due)));
+      if (endNs(mark) > cutNs) {
+        marks.put(due, mark.toBytes(), endNs(mark));
+      } else {
+        marks.remove(due);
+      }
     }
     marks.trim();
     if (marks.size() == 0) {

@@ -1,8 +1,8 @@
 package io.slicewatch.engine.races;
 
 import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.Engine;
-import io.slicewatch.engine.Glimpse;
+import io.slicewatch.engine.EngineCore;
+import io.slicewatch.engine.StepState;
 import io.slicewatch.engine.Times;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Reach;
@@ -42,7 +42,7 @@ final class ScenarioSteps {
   long work;
 
   private final Variables declared;
-  private final Glimpse glimpse;
+  private final StepState glimpse;
   private final BitSet storingInPlace;
   private final boolean storesTimes;
   private final boolean keepsErrors;
@@ -54,15 +54,13 @@ final class ScenarioSteps {
   private final BitSet ignoringVariables = new BitSet();
 
   /** The glimpse is scratch space, which all rules of an engine may share. */
-  ScenarioSteps(RuleVersion rule, Glimpse glimpse) {
+  ScenarioSteps(RuleVersion rule, StepState glimpse) {
     this.rule = rule;
     this.commutation = new Commutation(rule);
     this.timersStartTimers =
-        IntStream.range(0, rule.stateCount())
-            .mapToObj(state -> rule.timer(state).lines())
-            .flatMap(Arrays::stream)
-            .anyMatch(line ->
-                line.target() >= 0 && rule.timer(rule.writtenState(line.target())).exists());
+        rule.written().states().stream()
+            .flatMap(state -> state.after().stream())
+            .anyMatch(line -> line.target() >= 0 && rule.timer(line.target()).exists());
     this.hasRoughSums = commutation.hasRoughSums();
     this.declared = rule.variables();
     this.glimpse = glimpse;
@@ -79,11 +77,11 @@ final class ScenarioSteps {
   }
 
   /** Returns a binding's instances as an engine has them. The binding is at a level. */
-  Scenario read(Engine engine, Binding binding) {
+  Scenario read(EngineCore engine, Binding binding) {
     int[] levels = rule.levels();
     InstanceState[] instances = new InstanceState[levelOf(binding.mask()) + 1];
     for (int level = 0; level < instances.length; level++) {
-      engine.glimpse(rule.index(), binding.project(levels[level]), glimpse);
+      engine.stepState(rule.index(), binding.project(levels[level]), glimpse);
       instances[level] = plain(InstanceState.of(glimpse, declared, held(glimpse.storedErrorNs)));
     }
     return new Scenario(instances, List.of());
@@ -148,7 +146,7 @@ final class ScenarioSteps {
   /** The instance that a binding's own event steps, or copies. */
   InstanceState met(Scenario scenario) {
     InstanceState original = scenario.original(scenario.top());
-    return original.state() == Glimpse.ABSENT ? fresh : original;
+    return original.state() == StepState.ABSENT ? fresh : original;
   }
 
   /**
@@ -233,10 +231,10 @@ final class ScenarioSteps {
     List<Scenario> outcomes = List.of(scenario);
     for (int level = scenario.top(); level >= 0; level--) {
       InstanceState before = scenario.instances()[level];
-      boolean isCopy = before.state() == Glimpse.ABSENT && event.route().level() == level;
+      boolean isCopy = before.state() == StepState.ABSENT && event.route().level() == level;
       if (isCopy) {
         before = scenario.original(level);
-        boolean isFresh = before.state() == Glimpse.ABSENT && event.timeNs() < rule.drainFromNs();
+        boolean isFresh = before.state() == StepState.ABSENT && event.timeNs() < rule.drainFromNs();
         before = isFresh ? fresh : before;
         before = before.storing(held(event.errorNs()));
       }
@@ -274,6 +272,11 @@ final class ScenarioSteps {
     work++;
     frame.timer(before.deadlineNs());
     Line[] lines = rule.timer(before.state()).lines();
+    if (moment.isOpen() && rule.timer(before.state()).isLengthenedAt(moment.possible().lastNs())) {
+      // The rest of the wait is open too, and so covers a deadline that came before the edit.
+      return List.of(
+          scenario.with(level, moved(before, lines[0], before.variables(), false, moment)));
+    }
     return take(before, lines, true, moment, 0).stream()
         .map(taken ->
             after(scenario, level, taken.after, taken.line, new Failure(moment.timeNs(), span)))

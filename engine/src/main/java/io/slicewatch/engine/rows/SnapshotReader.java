@@ -141,7 +141,7 @@ final class SnapshotReader implements Restore {
     ranges.add(range);
     engine.readHead(in, ranges.size() == 1, version);
     codec = new RowCodec(engine.sources(), version);
-    rings = new RingRestore(engine, bridge, range, overlapping);
+    rings = new RingRestore(engine, engine.rings(), bridge, range, overlapping);
     isOfOlderFormat |= version < Chunks.VERSION;
     rows = 0;
   }
@@ -180,9 +180,11 @@ final class SnapshotReader implements Restore {
     Prefetch prefetch = table.store.prefetch;
     for (int i = 0; i < pending; i++) {
       prefetch.add(table.index, pendingKeys[i].hash, Prefetch.NO_ROW);
-      for (Kin kin : table.kins) {
+      for (PartialIndex partial : table.partials) {
         prefetch.add(
-            kin.index, pendingKeys[i].hash(kin.mask), Prefetch.withoutLinks(table.layout.shape));
+            partial.index,
+            pendingKeys[i].hash(partial.mask),
+            Prefetch.withoutLinks(table.layout.shape));
       }
     }
     prefetch.fetchLookups();

@@ -3,17 +3,17 @@ package io.slicewatch.engine.gaps;
 import static io.slicewatch.engine.Tallyfin.at;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Restore;
 import io.slicewatch.engine.Snapshot;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleSet;
-import io.slicewatch.rules.program.EventType;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.program.RoutedType;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -110,7 +110,7 @@ class ForgottenStateTest {
   }
 
   private void shut(Engine engine, String key, int second) {
-    EventType type = program.typesNamed("shut").getFirst();
+    RoutedType type = program.typesNamed("shut").getFirst();
     byte[] fields =
         TraceEvent.of("shut", "shop", at(second), Map.of("case", key)).encode(type.schema(), false);
     EventBlock block = new EventBlock(1);

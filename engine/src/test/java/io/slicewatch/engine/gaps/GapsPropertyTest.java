@@ -12,9 +12,9 @@ import io.slicewatch.engine.gaps.GapNotice.Ended;
 import io.slicewatch.engine.gaps.GapNotice.Opened;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.engine.gaps.RandomGaps.Fate;
-import io.slicewatch.engine.lookups.Lookups;
 import io.slicewatch.reference.Finding;
 import io.slicewatch.reference.Interpreter;
+import io.slicewatch.reference.LookupMiss;
 import io.slicewatch.reference.LookupValues;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleSet;
@@ -173,7 +173,7 @@ class GapsPropertyTest {
     return text.append("}").toString();
   }
 
-  /** Here only a lull ends doubt. The trace is sparse, so that some bindings have one. */
+  /** Here only a quiet time ends doubt. The trace is sparse, so that some bindings have one. */
   @ParameterizedTest
   @MethodSource("seeds")
   void andDoesWhenAParentsEventRenewsTimers(int seed) {
@@ -405,7 +405,7 @@ class GapsPropertyTest {
         });
   }
 
-  private static RandomGaps someGaps(RandomCase given) {
+  static RandomGaps someGaps(RandomCase given) {
     RandomGaps gaps = new RandomGaps(given);
     for (int i = given.random.nextInt(1, 4); i > 0; i--) {
       gaps.add(Fate.values()[given.random.nextInt(Fate.values().length)]);
@@ -463,14 +463,12 @@ class GapsPropertyTest {
     LookupValues.addTo(given.trace, given.rules).forEach(old::apply);
     old.advance(given.endNs);
     List<Finding> expected = new ArrayList<>(old.findings());
+    expected.addAll(LookupMiss.findings(given.trace, given.rules, given.rules.rules().getFirst()));
     for (Finding suspect : old.suspects()) {
       expected.remove(suspect);
       expected.add(new Finding(false, suspect.rule(), suspect.binding(), suspect.timeNs(), ""));
     }
-    assertThat(
-            findings(
-                verdicts,
-                v -> v.rule().version() == oldVersion && !v.reason().startsWith(Lookups.NO_MATCH)))
+    assertThat(findings(verdicts, v -> v.rule().version() == oldVersion))
         .as(given.text)
         .isEqualTo(expected.stream().sorted().toList());
     assertThat(verdicts)
@@ -525,8 +523,7 @@ class GapsPropertyTest {
   }
 
   /** Returns the violations that are not in the truth. */
-  private static List<Finding> unfounded(
-      RuleSet rules, List<Verdict> verdicts, List<Finding> truth) {
+  static List<Finding> unfounded(RuleSet rules, List<Verdict> verdicts, List<Finding> truth) {
     List<Finding> left = new ArrayList<>(findings(verdicts, Verdict::isViolation));
     left.removeAll(Set.copyOf(truth));
     left.removeIf(told -> truth.stream().anyMatch(real -> says(told, real)));

@@ -7,9 +7,9 @@ import io.slicewatch.engine.Interest;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;
-import io.slicewatch.rules.program.EventType;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
+import io.slicewatch.rules.program.RoutedType;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -77,7 +77,7 @@ class FamiliesTest {
 
   private byte[] fields(String name, long amount) {
     Map<String, Object> fields = Map.of("account", "a", "id", "i", "amount", amount);
-    EventType type = families.program().latestType(name);
+    RoutedType type = families.program().latestType(name);
     return TraceEvent.of(name, "app", 5, fields).encode(type.schema(), false);
   }
 
@@ -185,7 +185,7 @@ class FamiliesTest {
     sums.start(rows);
     for (String name : List.of("open", "shut")) {
       int tally = addends.start(1);
-      for (long amount : List.of(5L, 20L, 10L)) {
+      for (long amount : name.equals("open") ? List.of(5L, 20L, 10L) : List.of(3L, 1L, 8L)) {
         byte[] fields = fields(name, amount);
         matches.reserve(1, 0);
         matches.fieldsAt[matches.size] = matches.addBytes(fields, 0, fields.length);
@@ -199,7 +199,8 @@ class FamiliesTest {
 
     assertThat(after != null).isEqualTo(isSure);
     assertThat(marks).containsExactly(0);
-    assertThat(after == null ? 100 : after.words[2 * after.shape.stamps][0]).isEqualTo(100);
+    RowColumns result = after == null ? rows : after;
+    assertThat(result.words[2 * result.shape.stamps][0]).isEqualTo(isSure ? 100 + 35 - 12 : 100);
   }
 
   @Test
@@ -209,7 +210,7 @@ class FamiliesTest {
     boolean[][] shutInOpen = {new boolean[3], {false, false, true}};
 
     family.watch(
-        1, new Interest(new boolean[2], shutInOpen, new boolean[2], Interest.Sieve.ALL, false));
+        1, new Interest(new boolean[2], shutInOpen, new boolean[2], Interest.ByKey.ALL, false));
     assertThat(step("shut", 1, 0b11)).isEqualTo(0b10);
 
     family.watch(1, Interest.IDLE);
@@ -263,7 +264,7 @@ class FamiliesTest {
             }
             """);
 
-    assertThat(Obstacles.ofSteps(family, 0))
+    assertThat(SieveObstacles.ofSteps(family, 0))
         .containsExactly(
             "close, since it names no id",
             "shut in a, since it reads the time, which is only known within a bound",

@@ -4,17 +4,17 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Restore;
 import io.slicewatch.engine.Snapshot;
 import io.slicewatch.engine.Sources;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;
-import io.slicewatch.rules.program.EventType;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.program.RoutedType;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -78,7 +78,7 @@ class SiblingsTest {
   }
 
   private static int openBothAndTakeBack(Engine engine) {
-    EventType hold = engine.program().latestType("hold");
+    RoutedType hold = engine.program().latestType("hold");
     EventBlock block = new EventBlock(2);
     for (String account : ACCOUNTS) {
       TraceEvent event = TraceEvent.of("hold", "app", 5, Map.of("account", account, "hold", "h"));

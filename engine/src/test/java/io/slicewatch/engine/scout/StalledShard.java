@@ -1,7 +1,6 @@
 package io.slicewatch.engine.scout;
 
 import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Input;
 import io.slicewatch.engine.PositionRange;
@@ -13,10 +12,11 @@ import io.slicewatch.engine.Verdicts;
 import io.slicewatch.engine.order.Inbox;
 import io.slicewatch.engine.order.Router;
 import io.slicewatch.engine.order.SourceNames;
-import io.slicewatch.engine.order.TraceSink;
-import io.slicewatch.rules.program.EventType;
+import io.slicewatch.engine.rows.Engine;
+import io.slicewatch.engine.rows.EngineSink;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
+import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -66,7 +66,7 @@ final class StalledShard implements AutoCloseable {
     }
   }
 
-  private void route(Input.Event input, EventType type) {
+  private void route(Input.Event input, RoutedType type) {
     String source = input.event().source();
     if (!sources.contains(source)) {
       names.put(sources.size(), source, 0);
@@ -89,7 +89,7 @@ final class StalledShard implements AutoCloseable {
   /** Runs the engine for at most {@code stepNs} of event time, and the scout as far as it goes. */
   void turn(long commonNs, Map<String, Long> overdue, long stepNs) {
     inbox.advance(
-        TraceSink.of(engine),
+        new EngineSink(engine),
         rule -> {
           long cutNs = engine.cutNs(rule);
           long frontierNs = cutNs < 0 || stepNs > commonNs - cutNs ? commonNs : cutNs + stepNs;

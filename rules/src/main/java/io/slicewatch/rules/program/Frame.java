@@ -1,7 +1,7 @@
 package io.slicewatch.rules.program;
 
-import io.slicewatch.rules.RuleText;
 import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.ast.RuleText;
 import java.util.Arrays;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +53,7 @@ public final class Frame {
   }
 
   /** Sets the event, whose fields start at {@code offset}, for the steps that follow. */
-  public void event(EventType type, byte[] bytes, int offset, long timeNs) {
+  public void event(RoutedType type, byte[] bytes, int offset, long timeNs) {
     if (ownCells.length < type.usedCells()) {
       ownCells = new long[type.usedCells()];
     }
@@ -61,7 +61,7 @@ public final class Frame {
     event(bytes, offset, ownCells, 0, timeNs);
   }
 
-  /** Does the same for an event that has been {@linkplain EventType#decode decoded}. */
+  /** Does the same for an event that has been {@linkplain RoutedType#decode decoded}. */
   @SuppressWarnings("ReferenceEquality")
   public void event(byte[] bytes, int offset, long[] cells, int firstCell, long timeNs) {
     // Storing a reference runs the collector's barrier, and a block's events share their arrays.
@@ -99,6 +99,7 @@ public final class Frame {
     }
   }
 
+  /** A variable's number. That of a text is 0, whichever rule used the frame before. */
   public long number(int variable) {
     return numbers[variable];
   }
@@ -118,11 +119,13 @@ public final class Frame {
 
   /** Copies UTF-8 into a text variable. */
   public void setText(int variable, byte[] utf8, int offset, int length) {
+    numbers[variable] = 0;
     texts[variable].copy(utf8, offset, length);
   }
 
   /** Gives a text variable this length, and returns its buffer to be filled from index 0. */
   public byte[] reserveText(int variable, int length) {
+    numbers[variable] = 0;
     return texts[variable].reserve(length);
   }
 
@@ -255,7 +258,7 @@ public final class Frame {
   }
 
   /** Leaves the old values staged. */
-  private void assign(int[] variables, Node[] values) {
+  private void assign(int[] variables, ExprNode[] values) {
     for (int i = 0; i < variables.length; i++) {
       if (values[i].isText) {
         Text value = values[i].text(this, left);
@@ -283,7 +286,7 @@ public final class Frame {
       if (!line.showsPart(i, stampedNs())) {
         continue;
       }
-      Node part = line.messageParts[i];
+      ExprNode part = line.messageParts[i];
       switch (part.type) {
         case KEY, TEXT -> out.append(part.text(this, left));
         case INT -> out.append(part.number(this));

@@ -1,8 +1,9 @@
 package io.slicewatch.rules.program;
 
-import io.slicewatch.rules.EventDeclaration;
+import io.slicewatch.rules.Lengthening;
 import io.slicewatch.rules.RuleChange;
 import io.slicewatch.rules.RuleKey;
+import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.wire.EventSchema;
 import java.util.ArrayList;
@@ -27,14 +28,14 @@ import java.util.stream.Stream;
  * that it had when it was replaced.
  *
  * <p>Running sources may follow any declaration that an event has had. So a field that one of these
- * lacks is {@linkplain EventType#isDispensable dispensable} for as long as no rule uses it.
+ * lacks is {@linkplain RoutedType#isDispensable dispensable} for as long as no rule uses it.
  */
 final class Linker {
-  final List<EventType> types = new ArrayList<>();
-  final Map<String, List<EventType>> typesByName = new HashMap<>();
+  final List<RoutedType> types = new ArrayList<>();
+  final Map<String, List<RoutedType>> typesByName = new HashMap<>();
 
   /** By event, the type through which it reaches the rules that were applied last. */
-  final Map<String, EventType> inForce = new HashMap<>();
+  final Map<String, RoutedType> inForce = new HashMap<>();
 
   private final List<VersionHistory> versions = new ArrayList<>();
   private final Map<String, List<VersionHistory>> versionsByName = new HashMap<>();
@@ -140,7 +141,7 @@ final class Linker {
           .forEach(old -> old.successors.put(change.fromNs(), successor));
       return successor;
     } else if (kind == RuleChange.Kind.ADJUSTED) {
-      version.addText(change.fromNs(), rule);
+      version.adjust(change.fromNs(), rule);
     }
     version.latest = rule;
     return version;
@@ -148,7 +149,11 @@ final class Linker {
 
   private static RuleChange.Kind kindOf(VersionHistory version, Rule rule, AppliedRules change) {
     if (change.adjusts()) {
-      return RuleChange.kindOf(version.latest, rule);
+      RuleChange.Kind kind = RuleChange.kindOf(version.latest, rule);
+      boolean fits =
+          Lengthening.between(version.latest, rule).isEmpty()
+              || (change.lengthens() && version.hasRoomFor(rule));
+      return fits ? kind : RuleChange.Kind.CHANGED;
     }
     return RuleKey.of(rule) == version.key ? RuleChange.Kind.UNCHANGED : RuleChange.Kind.CHANGED;
   }
@@ -177,7 +182,7 @@ final class Linker {
       version.connect(event -> Objects.requireNonNull(inForce.get(event)), this::joined, timeNs);
     }
     for (VersionHistory version : draining) {
-      Map<String, EventType> present = version.presentTypes();
+      Map<String, RoutedType> present = version.presentTypes();
       version.connect(
           event ->
               typeFor(Objects.requireNonNull(present.get(event)).declaration(), List.of(version)),
@@ -187,14 +192,14 @@ final class Linker {
   }
 
   /** Adds a type that no source sends, and that is not found by its name. */
-  private EventType joined(EventType own, List<EventSchema.Field> lookedUp) {
+  private RoutedType joined(RoutedType own, List<EventSchema.Field> lookedUp) {
     types.add(
-        new EventType(
+        new RoutedType(
             types.size(), own.declaration().followedBy(lookedUp), own.dispensableFields()));
     return types.getLast();
   }
 
-  private EventType typeFor(EventDeclaration event, Collection<VersionHistory> users) {
+  private RoutedType typeFor(EventDeclaration event, Collection<VersionHistory> users) {
     Set<String> dispensable = new TreeSet<>();
     for (EventSchema.Field field : event.schema().fields()) {
       if (!field.isPresence()
@@ -205,13 +210,13 @@ final class Linker {
     if (!dispensable.isEmpty()) {
       users.forEach(version -> dispensable.removeAll(version.fieldsUsed(event.name())));
     }
-    List<EventType> named = typesByName.computeIfAbsent(event.name(), _ -> new ArrayList<>());
-    for (EventType type : named) {
+    List<RoutedType> named = typesByName.computeIfAbsent(event.name(), _ -> new ArrayList<>());
+    for (RoutedType type : named) {
       if (type.declaration().equals(event) && type.dispensableFields().equals(dispensable)) {
         return type;
       }
     }
-    EventType type = new EventType(types.size(), event, dispensable);
+    RoutedType type = new RoutedType(types.size(), event, dispensable);
     types.add(type);
     named.add(type);
     return type;

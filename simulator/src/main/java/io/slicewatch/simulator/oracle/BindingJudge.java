@@ -73,9 +73,9 @@ final class BindingJudge {
     this.touchedFromNs = noLaterThanLossOr(gaps.anyFromNs());
   }
 
-  Tally tally() {
+  OracleTally tally() {
     long suspects = verdicts.stream().filter(Verdict::suspect).count();
-    return new Tally(failures, violations.size(), demanded, suspects);
+    return new OracleTally(failures, violations.size(), demanded, suspects);
   }
 
   /**
@@ -174,9 +174,16 @@ final class BindingJudge {
    *
    * @param lateNs the earliest time of a partly late event that can change an instance
    * @param late all that are partly late, whose own failures are excused
+   * @param stamped the interpreter's findings for the accepted events at their stamps. An overflow
+   *     among them stops the instance, even if the true times would have spared it
    */
   void checkConclusive(
-      RuleHistory history, long untilNs, boolean mayDoubtDates, long lateNs, List<TrueEvent> late) {
+      RuleHistory history,
+      long untilNs,
+      boolean mayDoubtDates,
+      long lateNs,
+      List<TrueEvent> late,
+      List<Finding> stamped) {
     long doubtedNs = Math.min(lateNs, gaps.lastingFromNs());
     List<Window> certain = new ArrayList<>();
     for (Version version : history.versions()) {
@@ -186,7 +193,7 @@ final class BindingJudge {
         long beforeNs = Math.min(doubtedNs, version.replacedNs);
         List<TrueEvent> seen =
             slice.events().stream().filter(event -> event.timeNs() >= version.fromNs).toList();
-        Races.certainFailures(
+        RaceOracle.certainFailures(
                 version, binding, seen, lossNs, Math.min(beforeNs, scale.toTrueTime(untilNs)))
             .stream()
             .map(this::around)
@@ -197,6 +204,11 @@ final class BindingJudge {
     }
     late.forEach(event -> certain.remove(around(event.timeNs())));
     certain.removeIf(window -> window.untilNs() > untilNs);
+    if (history.versions().stream().anyMatch(version -> !version.rule.windows().isEmpty())) {
+      stamped.stream()
+          .filter(finding -> !finding.isViolation())
+          .forEach(overflow -> certain.removeIf(window -> window.untilNs() >= overflow.timeNs()));
+    }
     certain.sort(Comparator.comparingLong(Window::untilNs));
     demanded = certain.size();
     List<Verdict> left = new ArrayList<>(verdicts);

@@ -12,9 +12,9 @@ import io.slicewatch.rules.ast.Transition;
 import io.slicewatch.rules.ast.Trigger;
 import io.slicewatch.simulator.invariants.Invariant;
 import io.slicewatch.simulator.load.Emission;
-import io.slicewatch.simulator.load.History;
-import io.slicewatch.simulator.load.History.Cause;
 import io.slicewatch.simulator.load.Tenant;
+import io.slicewatch.simulator.load.TenantHistory;
+import io.slicewatch.simulator.load.TenantHistory.Cause;
 import io.slicewatch.simulator.oracle.RuleHistory.Version;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -37,7 +37,7 @@ final class RuleJudge {
   private static final long RUN_ON_NS = SECONDS.toNanos(5);
 
   /** A reported gap may miss a lost event's time by this much, since only its bounds are known. */
-  private static final long COVER_NS = SECONDS.toNanos(1);
+  static final long COVER_NS = SECONDS.toNanos(1);
 
   private static final int MASS_LOSS = 1_000;
 
@@ -50,6 +50,7 @@ final class RuleJudge {
   private final TimeScale scale;
   private final List<Lookup> lookups;
   private final List<Verdict> openMatches;
+  private final List<Verdict> missReports;
   private final Set<Trigger> triggers = new LinkedHashSet<>();
   private final Set<String> types;
   private final Set<String> changingTypes;
@@ -64,17 +65,17 @@ final class RuleJudge {
     this.trace = trace;
     this.history = history;
     this.openMatches = verdicts.stream().filter(RuleJudge::tellsOfOpenMatch).toList();
+    this.missReports = verdicts.stream().filter(RuleJudge::tellsOfMiss).toList();
     List<Verdict> rest =
         verdicts.stream()
-            .filter(verdict ->
-                !tellsOfOpenMatch(verdict) && !verdict.reason().startsWith(Lookups.NO_MATCH))
+            .filter(verdict -> !tellsOfOpenMatch(verdict) && !tellsOfMiss(verdict))
             .toList();
     this.verdicts = rest.stream().filter(verdict -> !verdict.isAboutWholeRule()).toList();
     this.gapReports = rest.stream().filter(Verdict::isAboutWholeRule).toList();
     this.lookups =
         history.versions().stream().flatMap(version -> version.rule.lookups().stream()).toList();
     this.untilNs = untilNs;
-    this.scale = new TimeScale(trace.events(), tenant.history());
+    this.scale = new TimeScale(trace.events(), tenant.history(), tenant.isJudgedInTrueTime());
     history.versions().forEach(version -> triggers.addAll(version.rule.triggers()));
     this.types =
         history.versions().stream()
@@ -112,7 +113,11 @@ final class RuleJudge {
     return !verdict.suspect() && verdict.reason().startsWith(Lookups.UNSURE);
   }
 
-  Tally judge() {
+  private static boolean tellsOfMiss(Verdict verdict) {
+    return verdict.reason().startsWith(Lookups.NO_MATCH);
+  }
+
+  OracleTally judge() {
     BindingJudge.Gaps gaps = gaps();
     checkGapReports(gaps);
     List<TrueEvent> accepted = accepted(_ -> false);
@@ -137,7 +142,9 @@ final class RuleJudge {
     ToLongFunction<Map<String, String>> unsureNs =
         binding -> unsure.stream().mapToLong(each -> each.firstNs(binding)).min().orElseThrow();
     checkOpenMatches(unsureNs, gaps);
-    Tally tally = Tally.NONE;
+    new MissJudge(stamped(accepted), lost(), scale)
+        .judge(history, missReports, openMatches, untilNs);
+    OracleTally tally = OracleTally.NONE;
     for (Map<String, String> binding : bindings) {
       Slice slice = sliceOf(binding);
       List<Verdict> own = reported.getOrDefault(binding, List.of());
@@ -153,7 +160,8 @@ final class RuleJudge {
           untilNs,
           mayDoubtDates,
           Math.min(firstChangeNs(late), unsureNs.applyAsLong(binding)),
-          late);
+          late,
+          stamped.getOrDefault(binding, List.of()));
       tally = tally.plus(judge.tally());
     }
     return tally;
@@ -185,8 +193,15 @@ final class RuleJudge {
   }
 
   private Map<Map<String, String>, List<Finding>> atTheirStamps(List<TrueEvent> accepted) {
-    List<TraceEvent> stamped = accepted.stream().map(event -> event.at(event.stampNs())).toList();
-    return byBinding(history.interpret(stamped, untilNs, false));
+    return byBinding(history.interpret(stamped(accepted), untilNs, false));
+  }
+
+  private static List<TraceEvent> stamped(List<TrueEvent> accepted) {
+    return accepted.stream().map(event -> event.at(event.stampNs())).toList();
+  }
+
+  private List<TrueEvent> lost() {
+    return events.stream().filter(event -> !event.isAccepted()).toList();
   }
 
   /**
@@ -251,14 +266,14 @@ final class RuleJudge {
     return lost.getCount() > MASS_LOSS ? lost.getMin() : Long.MAX_VALUE;
   }
 
-  private long firstGapNs(Predicate<History.PossibleGap> chosen) {
+  private long firstGapNs(Predicate<TenantHistory.PossibleGap> chosen) {
     long firstNs =
         events.stream()
             .filter(trace::mayBeTooUncertain)
             .mapToLong(TrueEvent::earliestNs)
             .min()
             .orElse(Long.MAX_VALUE);
-    for (History.PossibleGap gap : tenant.history().possibleGaps()) {
+    for (TenantHistory.PossibleGap gap : tenant.history().possibleGaps()) {
       if (chosen.test(gap) && !Collections.disjoint(gap.types(), types)) {
         // A gap starts at the last promise in the log, which may be older than the last answer.
         Emission after = gap.after();
@@ -274,15 +289,15 @@ final class RuleJudge {
    * Every gap that was reported had a cause, and every lost event lies in one that was reported.
    */
   private void checkGapReports(BindingJudge.Gaps gaps) {
-    List<TrueEvent> lost = events.stream().filter(event -> !event.isAccepted()).toList();
+    List<TrueEvent> lost = lost();
     Invariant.NO_NEEDLESS_DOUBT.require(
         gapReports.isEmpty() || gaps.anyFromNs() != Long.MAX_VALUE || !lost.isEmpty(),
         () -> "no fault allows " + gapReports.getFirst().toJson());
     List<Verdict.Gap> reported =
         gapReports.stream().flatMap(verdict -> verdict.gaps().stream()).distinct().toList();
     for (TrueEvent event : lost) {
-      long fromNs = scale.toClusterTime(event.earliestNs()) - COVER_NS;
-      long toNs = scale.toClusterTime(event.latestNs()) + COVER_NS;
+      long fromNs = scale.toClusterTime(event, event.earliestNs()) - COVER_NS;
+      long toNs = scale.toClusterTime(event, event.latestNs()) + COVER_NS;
       Invariant.NO_SILENT_MISS.require(
           history.versions().stream().noneMatch(version -> reads(version, event))
               || reported.stream().anyMatch(gap -> gap.fromNs() <= toNs && gap.untilNs() >= fromNs)

@@ -22,11 +22,12 @@ public final class Host {
   @Nullable Long branch;
 
   boolean full;
+  boolean keepsClientsWaiting;
 
   /** Whether the process has ended, and the kernel runs on and refuses connections. */
   boolean wasKilled;
 
-  private final World world;
+  private final SimulatedWorld world;
   private final int id;
   private final String endpoint;
   private final SplittableRandom random;
@@ -45,7 +46,7 @@ public final class Host {
   private boolean paused;
   private boolean hidesUnslewedClock;
 
-  Host(World world, int id, String endpoint) {
+  Host(SimulatedWorld world, int id, String endpoint) {
     this.world = world;
     this.id = id;
     this.endpoint = endpoint;
@@ -202,6 +203,11 @@ public final class Host {
   /** Makes a node refuse new connections to lanes, as one does that is out of open files. */
   public void setFull(boolean isFull) {
     full = isFull;
+  }
+
+  /** Has the node tell its lanes that clients are stuck in its queue for handshakes. */
+  public void setKeepsClientsWaiting(boolean keepsClientsWaiting) {
+    this.keepsClientsWaiting = keepsClientsWaiting;
   }
 
   public void pause() {

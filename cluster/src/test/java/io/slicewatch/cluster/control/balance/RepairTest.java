@@ -24,9 +24,26 @@ class RepairTest {
             .with(new ShardCopy(103, 3, 0, MIDDLE, false, false, false))
             .with(new ShardCopy(104, nodeOfLiveHalves, MIDDLE + 1, -1, false, true, false))
             .with(new ShardCopy(105, 3, MIDDLE + 1, -1, false, false, false));
-    Plan plan = new Plan(map, Loads.NONE);
+    MovePlan plan = new MovePlan(map, Loads.NONE);
     Repair.finishMoves(plan, proven);
     return plan.map().shards().stream().filter(ShardCopy::leaving).map(ShardCopy::id).toList();
+  }
+
+  /** Node 0 shares a zone with node 1, and a machine with node 2. */
+  @Test
+  void aNodeThatCanPairWithNoOtherGetsNoHalfOfASplit() {
+    Model model = new Model(1, 3, 2, 1);
+    ClusterMap map = model.map.with(model.member(0).withZone("a"));
+    map = map.with(model.member(1).withZone("a")).with(model.member(2).withZone("b"));
+    MovePlan plan = new MovePlan(map, Loads.NONE);
+
+    assertThat(plan.hasAPair()).isTrue();
+    Range range = Range.of(map).getFirst();
+    plan.cut(range, List.of(1L << 40, 1L << 41, 1L << 42));
+    assertThat(plan.map().shards())
+        .filteredOn(copy -> !model.map.shards().contains(copy) && !copy.leaving())
+        .hasSize(8)
+        .allMatch(copy -> copy.node() != 0);
   }
 
   @Test
