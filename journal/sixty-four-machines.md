@@ -27,4 +27,25 @@ each machine's own core, and processors differ by up to twofold. The tunnels' CP
 | One is paused | 8.0 s | 3.0 s |
 
 **So failover takes under half as long, but misses 3 s, and calm stretches are worse than they were.** The cause of that was not traced. The load's machines were about 85% busy and up to 1.3 s late, which
-counts as latency, and the median clock error was 7.6 ms where it had been 2. **Whether 1.28M/s keeps up is still open.** It needs at least 40 load machines.
+counts as latency, and the median clock error was 7.6 ms where it had been 2.
+
+## Again, with enough cores for the load
+
+Commit 7d39550d, on the same kind of servers. The sixteen load machines now had three cores each, and were under a third busy. The load was 1.28M events/s from 12,800 sources.
+
+| Run | Result |
+|---|---|
+| From a cold start | Void, since the first load machine missed the start. Under the other fifteen, alerts were up to 17 s late, and came within 2 s only after 95 s. Their verdicts were right |
+| On the same nodes, now warm, for 140 s after 40 | All 16,979 verdicts were right, and none inconclusive. 7.0 CPU-s per million, 28 moves, and p99 3.3 s with both faults in it. The busiest node had 1.6 times the mean |
+
+| In the warm run | Worst alert | Accepting again within |
+|---|---|---|
+| With no fault, in each 5 s | 1.0 to 1.3 s | |
+| A lane's primary loses power | 3.7 s | 2.1 s |
+| One is paused | 4.1 s | 2.4 s |
+| Moves that followed the power loss | 3.3 s | 0.7 s |
+
+**So 1.28M/s keeps up, and the poor calm stretches above came with the busy load machines.** Failover still misses 3 s, and a cold start is slow.
+
+The first load machine was not slow to connect, as we had thought. It was idle, most likely in `rules apply`, which it alone calls before it connects, while the others' sources were connecting.
+Apply the rules before the load connects. The three nodes that every source called first had no idle CPU in the cold start, so give sources a name that has many nodes' addresses.
