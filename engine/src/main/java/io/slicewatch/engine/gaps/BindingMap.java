@@ -1,5 +1,6 @@
 package io.slicewatch.engine.gaps;
 
+import java.util.List;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.engine.Binding;
@@ -101,7 +102,11 @@ public final class BindingMap {
     return parts;
   }
 
-  public boolean has(Binding binding) {
+  void warm(List<Binding> bindings) {
+ if (slots != null) { slots.warm(bindings.stream().mapToInt(this::hash).toArray()); }
+}
+
+public boolean has(Binding binding) {
     return slots != null && find(slots, binding) != Slots.NONE;
   }
 
@@ -111,7 +116,8 @@ public final class BindingMap {
   }
 
   public void put(Binding binding, byte[] value, long dueNs) {
-    int print = fingerprint.of(binding, value, dueNs) * hash(binding);
+    int print = fingerprint.of(binding, value, dueNs);
+print = print == 0 ? 0 : print * hash(binding);
     int slot = slots == null ? Slots.NONE : find(slots, binding);
     if (slots == null || slot == Slots.NONE) {
       count(binding, 1);
@@ -274,7 +280,7 @@ public final class BindingMap {
 
   private int find(Slots in, Binding binding) {
     int slot = in.first(0, hash(binding));
-    while (slot != Slots.NONE && !in.binding(slot).equals(binding)) {
+    while (slot != Slots.NONE && !in.holds(slot, binding)) {
       slot = in.next(0, slot);
     }
     return slot;

@@ -136,7 +136,9 @@ public final class Room {
       return bytes;
     }
 
-    void putBytes(long offset, byte[] bytes) {
+    boolean matches(long offset, byte[] bytes) { return Memory.matches(base + offset, bytes, 0, bytes.length); }
+
+void putBytes(long offset, byte[] bytes) {
       Memory.write(base + offset, bytes, 0, bytes.length);
     }
 

@@ -49,9 +49,9 @@ public final class SpillingMap {
   private long archivedDigest;
   private int hand;
 
-  /** Makes a map whose bindings may be looked for by their parts in these masks. */
+  /** Makes a map with no digest, whose bindings may be looked for by their parts in some masks. */
   public SpillingMap(Room room, Program program, int[] partMasks, SpillSpace space) {
-    this(room, program, partMasks, space, BindingMap.WHOLE_VALUE);
+    this(room, program, partMasks, space, (_, _, _) -> 0);
   }
 
   private SpillingMap(
@@ -97,7 +97,10 @@ public final class SpillingMap {
                 || (orLarger && archive.mayHave(hash(~mask, keysHash)))));
   }
 
-  public boolean has(Binding binding) {
+  /** Brings the entries of a few dozen bindings into the processor's cache together. */
+public void warm(List<Binding> bindings) { near.warm(bindings); }
+
+public boolean has(Binding binding) {
     fetch(binding);
     return near.has(binding);
   }

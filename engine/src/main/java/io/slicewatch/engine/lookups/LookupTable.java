@@ -22,7 +22,9 @@ final class LookupTable {
   /** An event with more possible lists of cells than this keeps only what they have in common. */
   private static final int MOST_POSSIBLE = 8;
 
-  final Lookup lookup;
+  private static final int FETCHED_EVENTS = 64;
+
+final Lookup lookup;
 
   /** The cells of the event that asks: its keys, and those that it gets. */
   final int[] askedKeys;
@@ -89,8 +91,11 @@ final class LookupTable {
    */
   long join(List<JoinedEvent> events, long horizonNs) {
     mostEarlyNs = 0;
-    for (JoinedEvent event : events) {
-      if ((event.layout.answers >>> index & 1) != 0 && !event.isLate) {
+    for (int from = 0; from < events.size(); from += FETCHED_EVENTS) {
+ fetch(events.subList(from, Math.min(events.size(), from + FETCHED_EVENTS)));
+}
+for (JoinedEvent event : events) {
+      if (isAnsweredBy(event) && !event.isLate) {
         expect(event);
       }
     }
@@ -107,7 +112,20 @@ final class LookupTable {
     return knownNs;
   }
 
-  private void expect(JoinedEvent event) {
+  private boolean isAnsweredBy(JoinedEvent event) { return (event.layout.answers >>> index & 1) != 0; }
+
+/** Opens the stamped keys of a few events together. */
+private void fetch(List<JoinedEvent> events) {
+ List<Binding> keys = new ArrayList<>(events.size());
+ for (JoinedEvent event : events) {
+  Binding key = isAskedBy(event) ? Cells.keys(index, event.cells, askedKeys) : isAnsweredBy(event) ? Cells.keys(index, event.cells, originKeys) : null;
+  if (key != null) { keys.add(key); }
+ }
+ map.warm(keys);
+ keys.forEach(this::origins);
+}
+
+private void expect(JoinedEvent event) {
     mostEarlyNs = Math.max(mostEarlyNs, event.placeNs - event.time.earliestNs());
     Binding stampedKey = Cells.keys(index, event.cells, originKeys);
     byte[][] stamped = Cells.pick(event.cells, taken);

@@ -20,9 +20,11 @@ import java.util.Objects;
  * <p>In the rule's map, the binding has its <em>head</em>: the fields here, and each log's last few
  * entries. Each full chunk of a log is under the binding with one more key, which numbers it.
  */
-final class BindingWindows {
+final class BindingWindows implements Series.ChunkStore {
   private static final int CHUNK_KEY = 1 << Rule.MAX_PARAMETERS;
-  private static final long NO_TIME = Long.MIN_VALUE;
+  private static final int CHUNK_NAME_BYTES = 9;
+private static final int SERIES_BITS = 9;
+private static final long NO_TIME = Long.MIN_VALUE;
 
   final Binding binding;
   final WindowLog[] logs;
@@ -51,21 +53,22 @@ final class BindingWindows {
 
   private final SpillingMap map;
 
-  /** By window, where the last step's window began. */
-  private final long[] starts;
+  /** The head stays as long and as soon due as it was, since to move it in the map is dear. */
+private int headBytes;
+
+private long headDueNs = NO_TIME;
 
   BindingWindows(Binding binding, WindowPlan plan, SpillingMap map) {
     this.binding = binding;
     this.map = map;
     this.logs = new WindowLog[plan.windows.size()];
-    this.starts = new long[logs.length];
-    Arrays.setAll(
-        logs,
-        window -> new WindowLog(plan.windows.get(window), level -> new Chunks(window, level)));
+    for (int window = 0; window < logs.length; window++) { logs[window] = new WindowLog(plan.windows.get(window), window, this); }
     byte[] head = map.get(binding);
     if (head != null) {
       ByteReader in = new ByteReader(head, 0, head.length);
-      runFromNs = in.readVarint() + NO_TIME;
+      headBytes = head.length;
+headDueNs = in.readLong();
+runFromNs = in.readVarint() + NO_TIME;
       runUntilNs = in.readVarint() + NO_TIME;
       isRunInDoubt = in.readByte() != 0;
       for (WindowLog log : logs) {
@@ -74,12 +77,7 @@ final class BindingWindows {
     }
   }
 
-  /** The first entry in the window of a step, by the times as they are stamped. */
-  long start(int window, long timeNs) {
-    WindowLog log = logs[window];
-    starts[window] = log.firstFrom(Times.plus(timeNs, -log.window.durationNs()), starts[window]);
-    return starts[window];
-  }
+  
 
   /** Whether the effect of the last run may have lasted until a time. */
   boolean isInRunAt(long timeNs, WindowPlan plan) {
@@ -95,7 +93,7 @@ final class BindingWindows {
   }
 
   /** Stores what can still matter after a cut, or removes the binding. This ends its use. */
-  void save(WindowPlan plan, long cutNs) {
+  void save(WindowPlan plan, long cutNs, ByteWriter out) {
     boolean keepsRun = isInRunAt(cutNs, plan) && (isRunInDoubt || plan.quietLifeNs != Timer.NEVER);
     long dueNs = keepsRun ? runEndNs(plan) : NO_TIME;
     for (WindowLog log : logs) {
@@ -103,56 +101,63 @@ final class BindingWindows {
       dueNs = lastNs == NO_TIME ? dueNs : Math.max(dueNs, Times.plus(lastNs, keptNs(log)));
     }
     if (dueNs <= cutNs) {
-      Arrays.stream(logs).forEach(WindowLog::discard);
+      for (WindowLog log : logs) { log.discard(); }
       map.remove(binding);
       return;
     }
-    ByteWriter out = new ByteWriter(128);
+    dueNs = headDueNs > cutNs ? Math.min(dueNs, headDueNs) : dueNs;
+out.clear();
+out.writeLong(dueNs);
     out.writeVarint(runFromNs - NO_TIME);
     out.writeVarint(runUntilNs - NO_TIME);
     out.writeByte(isRunInDoubt ? 1 : 0);
     for (WindowLog log : logs) {
       log.save(out, Times.plus(cutNs, -keptNs(log)));
     }
-    map.put(binding, out.toArray(), dueNs);
+    int needed = out.size() + PackedRows.SPARE_BYTES;
+byte[] head = new byte[needed <= headBytes ? headBytes : needed + headBytes / 2];
+System.arraycopy(out.array(), 0, head, 0, out.size());
+map.put(binding, head, dueNs);
   }
 
   private static long keptNs(WindowLog log) {
     return Times.plus(log.window.durationNs(), WindowPlan.SLACK_NS);
   }
 
-  private final class Chunks implements Series.ChunkStore {
-    private final int window;
-    private final int level;
 
-    Chunks(int window, int level) {
-      this.window = window;
-      this.level = level;
+  /** Adds the keys of the chunks that the next step is likely to read. */
+  void addFarChunks(List<Binding> keys) {
+    for (WindowLog log : logs) {
+      if (log.entries.isInChunk(log.lastStart())) {
+        keys.add(key(log.entries.number, log.lastStart() / Series.CHUNK_ROWS));
+      }
     }
+  }
 
-    private Binding key(long chunk) {
-      byte[] number = Keys.pack(window + "-" + level + "-" + chunk);
-      return new Binding(
-          binding.mask() | CHUNK_KEY,
-          ByteBuffer.allocate(binding.keys().length + number.length)
-              .put(binding.keys())
-              .put(number)
-              .array());
+  private Binding key(int series, long chunk) {
+    // Any ASCII is a key, and this has seven bits of the two numbers in each character.
+    byte[] name = new byte[CHUNK_NAME_BYTES];
+    long bits = chunk << SERIES_BITS | series;
+    for (int i = 1; i < name.length; i++, bits >>>= 7) {
+      name[i] = (byte) (bits & 0x7F);
     }
+    byte[] keys = Arrays.copyOf(binding.keys(), binding.keys().length + 1 + name.length);
+    Keys.pack(name, 0, name.length, keys, binding.keys().length);
+    return new Binding(binding.mask() | CHUNK_KEY, keys);
+  }
 
-    @Override
-    public byte[] get(long chunk) {
-      return Objects.requireNonNull(map.get(key(chunk)), "a chunk of a window");
-    }
+  @Override
+  public byte[] get(int series, long chunk) {
+    return Objects.requireNonNull(map.get(key(series, chunk)), "a chunk of a window");
+  }
 
-    @Override
-    public void put(long chunk, byte[] rows) {
-      map.put(key(chunk), rows, Timer.NEVER);
-    }
+  @Override
+  public void put(int series, long chunk, byte[] rows) {
+    map.put(key(series, chunk), rows, Timer.NEVER);
+  }
 
-    @Override
-    public void remove(long chunk) {
-      map.remove(key(chunk));
-    }
+  @Override
+  public void remove(int series, long chunk) {
+    map.remove(key(series, chunk));
   }
 }

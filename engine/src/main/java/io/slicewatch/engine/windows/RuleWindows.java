@@ -1,5 +1,7 @@
 package io.slicewatch.engine.windows;
 
+import java.util.Objects;
+import java.util.function.Function;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.EngineCore;
@@ -27,7 +29,10 @@ final class RuleWindows {
   private static final String UNSETTLED =
       "window: error bounds or dropped events leave open which events a window held, and the rule may not be broken by all that it could have";
 
-  final SpillingMap map;
+  /** The windows of so many events are fetched together. */
+private static final int FETCHED_EVENTS = 64;
+
+final SpillingMap map;
 
   private final EngineCore engine;
   private final int rule;
@@ -35,6 +40,9 @@ final class RuleWindows {
   private final ByteWriter fields = new ByteWriter(64);
   private WindowPlan plan;
   private Map<Binding, BindingWindows> open = new LinkedHashMap<>();
+
+/** The next steps of a block, which have their windows and have yet to enter them. */
+private final ArrayDeque<WindowStep> fetched = new ArrayDeque<>();
 
   /** The steps that have been looked ahead at, and that the rule's rows have yet to reach. */
   private final ArrayDeque<WindowStep> coming = new ArrayDeque<>();
@@ -61,16 +69,16 @@ final class RuleWindows {
 
   /** Forgets what has been looked ahead at. Nothing may have been applied since the last cut. */
   void forgetStretch() {
-    open = new LinkedHashMap<>();
-    coming.clear();
+    open = open.isEmpty() ? open : LinkedHashMap.newLinkedHashMap(open.size());
+fetched.clear();
+coming.clear();
     current = null;
   }
 
   /** Takes in an event of a stretch, or one from around it, before the rule's rows do. */
-  void lookAt(Route route, Binding binding, EventBlock block, int event) {
-    WindowStep step = enter(route, binding, block, event);
-    if (step.timeNs > engine.cutNs(rule)) {
-      coming.add(step);
+  void lookAt(Route route, EventBlock block, int event) { WindowStep step = enter(route, block, event);
+    block.setWindowStep(event, route, step);
+if (step.timeNs > engine.cutNs(rule)) { coming.add(step);
     } else {
       step.owner.reached++;
     }
@@ -84,26 +92,77 @@ final class RuleWindows {
       step =
           step != null && step.isOf(route, block, event)
               ? coming.remove()
-              : enter(route, Binding.of(route, block, event), block, event);
+              : enter(route, block, event);
       current = step;
       reach(step, (block.flags(event) & EventBlock.LATE) != 0);
     }
     block.setWindowStep(event, route, step);
   }
 
-  private WindowStep enter(Route route, Binding binding, EventBlock block, int event) {
-    BindingWindows owner =
-        open.computeIfAbsent(binding, _ -> new BindingWindows(binding, plan, map));
-    WindowStep step = new WindowStep(owner, route, engine.sources(), block, event);
-    byte[] bytes = block.bytes(event);
-    int offset = block.offset(event);
-    offsets =
-        offsets.length < route.type().fieldTypes().length
-            ? new int[route.type().fieldTypes().length]
-            : offsets;
-    fields.clear();
-    fields.writeRaw(
-        bytes, offset, route.type().locateFields(bytes, offset, step.isDropped, offsets) - offset);
+  /** Returns an event's step. Fetched ones that the engine has passed over are dropped. */
+private WindowStep stepOf(Route route, EventBlock block, int event) {
+ WindowStep step = takeFetched(route, block, event);
+ if (step == null) {
+  fetch(block, event);
+  step = Objects.requireNonNull(takeFetched(route, block, event));
+ }
+ return step;
+}
+
+private @Nullable WindowStep takeFetched(Route route, EventBlock block, int event) {
+ WindowStep step = fetched.poll();
+ while (step != null && !step.isOf(route, block, event)) { step = fetched.poll(); }
+ return step;
+}
+
+private void fetch(EventBlock block, int first) {
+ Route[] routes = engine.program().rule(rule).routes().toArray(new Route[0]);
+int end = Math.min(block.size(), first + FETCHED_EVENTS);
+ List<Binding> bindings = new ArrayList<>(end - first);
+ for (int event = first; event < end; event++) {
+  for (Route route : routes) {
+   if (takes(route, block, event)) {
+    locateFields(route, block, event);
+    bindings.add(Binding.of(route, block.bytes(event), offsets));
+   }
+  }
+ }
+ map.warm(bindings);
+ List<Binding> chunks = new ArrayList<>(end - first);
+ Function<Binding, BindingWindows> opener = binding -> {
+  BindingWindows owner = new BindingWindows(binding, plan, map);
+  owner.addFarChunks(chunks);
+  return owner;
+ };
+ for (int event = first; event < end; event++) {
+  for (Route route : routes) {
+   if (takes(route, block, event)) {
+    BindingWindows owner = open.computeIfAbsent(bindings.get(fetched.size()), opener);
+    fetched.add(new WindowStep(owner, route, engine.sources(), block, event));
+   }
+  }
+ }
+ map.warm(chunks);
+}
+
+private static boolean takes(Route route, EventBlock block, int event) {
+ return route.type().index() == block.type(event) && route.hasWindows() && route.appliesAt(block.timeNs(event));
+}
+
+/** Fills {@link #offsets}, and returns where the event's fields end. */
+private int locateFields(Route route, EventBlock block, int event) {
+ int count = route.type().fieldTypes().length;
+ offsets = offsets.length < count ? new int[count] : offsets;
+ return route.type().locateFields(block.bytes(event), block.offset(event), block.flags(event) != 0, offsets);
+}
+
+private WindowStep enter(Route route, EventBlock block, int event) {
+ WindowStep step = stepOf(route, block, event);
+ BindingWindows owner = step.owner;
+ byte[] bytes = block.bytes(event);
+ int offset = block.offset(event);
+ fields.clear();
+ fields.writeRaw(bytes, offset, locateFields(route, block, event) - offset);
     List<WindowPlan.@Nullable Intake> intakes = plan.intakes(route);
     for (int window = 0; window < owner.logs.length; window++) {
       WindowLog log = owner.logs[window];
@@ -129,10 +188,10 @@ final class RuleWindows {
       writeValue(step, window);
     }
     step.fields = fields.toArray();
-    owner.steps.add(step);
+    step.place = owner.steps.size();
+owner.steps.add(step);
     owner.worstErrorNs = Math.max(owner.worstErrorNs, step.errorNs());
     owner.hasDrops |= step.mayHaveEntered != 0;
-    block.setWindowStep(event, route, step);
     return step;
   }
 
@@ -154,7 +213,7 @@ final class RuleWindows {
   private void writeValue(WindowStep step, int window) {
     WindowLog log = step.owner.logs[window];
     WindowRange range = new WindowRange(log);
-    range.add(step.owner.start(window, step.timeNs), step.ends[window], true);
+    range.add(log.startAt(step.timeNs), step.ends[window], true);
     fields.writeSigned(range.value().low());
     if (log.window.kind() == Window.Kind.SUM) {
       fields.writeSigned(range.second().low());
@@ -241,12 +300,12 @@ final class RuleWindows {
       return;
     }
     WindowPlan now = plan(cutNs);
-    open.values().forEach(owner -> owner.save(now, cutNs));
+    open.values().forEach(owner -> owner.save(now, cutNs, fields));
     forgetStretch();
     for (long doneNs = Long.MIN_VALUE; doneNs < cutNs && map.size() > 0; ) {
       List<Binding> due = new ArrayList<>();
       doneNs = map.forEachDue(doneNs, cutNs, due::add);
-      due.forEach(binding -> new BindingWindows(binding, now, map).save(now, cutNs));
+      due.forEach(binding -> new BindingWindows(binding, now, map).save(now, cutNs, fields));
       relieve();
     }
     map.trim();

@@ -5,7 +5,6 @@ import io.slicewatch.engine.ByteWriter;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,31 +15,44 @@ import org.jspecify.annotations.Nullable;
 final class Series {
   static final int CHUNK_ROWS = 32;
 
-  /** Holds one list's chunks, by their numbers. */
+  /** Times and totals grow, so the rows after the last chunk get room for larger differences. */
+  private static final int SPARE_BITS = 3;
+
+  /** Holds the chunks of several lists, by the lists' numbers and their own. */
   interface ChunkStore {
-    byte[] get(long chunk);
+    byte[] get(int series, long chunk);
 
-    void put(long chunk, byte[] rows);
+    void put(int series, long chunk, byte[] rows);
 
-    void remove(long chunk);
+    void remove(int series, long chunk);
   }
 
   private static final long[] NO_ROWS = {};
 
+  final int number;
+
   private final int width;
   private final ChunkStore store;
 
-  /** The first row that is kept, and the first that is in no stored chunk. */
+  /** The first row that is kept, the first in no stored chunk, and the first that was not read. */
   private long first;
 
   private long unstored;
+  private long unread;
   private long size;
-  private long[] recent = NO_ROWS;
-  private @Nullable Map<Long, long[]> loaded;
-  private long lastChunk = -1;
-  private long[] lastRows = NO_ROWS;
 
-  Series(int width, ChunkStore store) {
+  /** The rows from the second of those to the third, and the later ones. */
+  private @Nullable PackedRows tail;
+
+  private long[] added = NO_ROWS;
+  private long lastChunk = -1;
+  private @Nullable PackedRows lastRows;
+
+  /** The chunks that were used before that one. */
+  private @Nullable Map<Long, PackedRows> loaded;
+
+  Series(int number, int width, ChunkStore store) {
+    this.number = number;
     this.width = width;
     this.store = store;
   }
@@ -53,42 +65,63 @@ final class Series {
     return size;
   }
 
+  boolean isInChunk(long row) {
+    return first <= row && row < unstored;
+  }
+
+  /** Whether the rows up to one fill a chunk that has not been stored. */
+  boolean fillsChunk(long endRow) {
+    return endRow - unstored >= CHUNK_ROWS;
+  }
+
   /** Adds a row, whose numbers must then be {@linkplain #set set}. */
   void grow() {
-    int needed = (int) (++size - unstored) * width;
-    if (needed > recent.length) {
-      recent = Arrays.copyOf(recent, 2 * needed);
+    int needed = (int) (++size - unread) * width;
+    if (needed > added.length) {
+      added = Arrays.copyOf(added, 2 * needed - width);
     }
   }
 
   /** Sets a number of the last row. */
   void set(int column, long value) {
-    recent[(int) (size - 1 - unstored) * width + column] = value;
+    added[(int) (size - 1 - unread) * width + column] = value;
   }
 
   long get(long row, int column) {
-    if (row >= unstored) {
-      return recent[(int) (row - unstored) * width + column];
-    } else if (row / CHUNK_ROWS != lastChunk) {
-      Map<Long, long[]> chunks = loaded == null ? new HashMap<>() : loaded;
-      loaded = chunks;
-      lastChunk = row / CHUNK_ROWS;
-      lastRows = chunks.computeIfAbsent(lastChunk, this::load);
+    if (row >= unread) {
+      return added[(int) (row - unread) * width + column];
     }
-    return lastRows[(int) (row % CHUNK_ROWS) * width + column];
+    PackedRows rows = row >= unstored && tail != null ? tail : chunk(row / CHUNK_ROWS);
+    return rows.get((int) row & (CHUNK_ROWS - 1), column);
   }
 
-  private long[] load(long chunk) {
-    byte[] bytes = store.get(chunk);
-    return readRows(new ByteReader(bytes, 0, bytes.length), CHUNK_ROWS);
+  private PackedRows chunk(long chunk) {
+    return chunk == lastChunk && lastRows != null ? lastRows : load(chunk);
   }
 
-  /** Reads what {@link #save} wrote. */
+  private PackedRows load(long chunk) {
+    PackedRows rows = null;
+    if (lastRows != null) {
+      loaded = loaded == null ? new HashMap<>() : loaded;
+      loaded.put(lastChunk, lastRows);
+      rows = loaded.get(chunk);
+    }
+    if (rows == null) {
+      byte[] bytes = store.get(number, chunk);
+      rows = new PackedRows(new ByteReader(bytes, 0, bytes.length), width, CHUNK_ROWS);
+    }
+    lastChunk = chunk;
+    lastRows = rows;
+    return rows;
+  }
+
+  /** Reads what {@link #save} wrote, from an array that has spare bytes for {@link PackedRows}. */
   void read(ByteReader in) {
     first = in.readVarint() * CHUNK_ROWS;
     size = first + in.readVarint();
-    unstored = size - size % CHUNK_ROWS;
-    recent = readRows(in, (int) (size - unstored));
+    unread = size;
+    unstored = size & -CHUNK_ROWS;
+    tail = size == unstored ? null : new PackedRows(in, width, (int) (size - unstored));
   }
 
   /**
@@ -96,38 +129,41 @@ final class Series {
    */
   void save(ByteWriter out, long fromRow, long endRow) {
     long firstChunk = Math.max(first, fromRow) / CHUNK_ROWS;
-    LongStream.range(first / CHUNK_ROWS, Math.min(firstChunk, unstored / CHUNK_ROWS))
-        .forEach(store::remove);
+    removeChunksBefore(firstChunk);
+    int start = out.size();
     for (long chunk = Math.max(firstChunk, unstored / CHUNK_ROWS);
         chunk < endRow / CHUNK_ROWS;
         chunk++) {
-      ByteWriter rows = new ByteWriter(4 * CHUNK_ROWS * width);
-      writeRows(rows, chunk * CHUNK_ROWS, (chunk + 1) * CHUNK_ROWS);
-      store.put(chunk, rows.toArray());
+      writeRows(out, chunk * CHUNK_ROWS, CHUNK_ROWS);
+      out.writeLong(0);
+      store.put(number, chunk, Arrays.copyOfRange(out.array(), start, out.size()));
+      out.truncate(start);
     }
     out.writeVarint(firstChunk);
     out.writeVarint(endRow - firstChunk * CHUNK_ROWS);
-    writeRows(out, endRow - endRow % CHUNK_ROWS, endRow);
+    writeRows(out, endRow & -CHUNK_ROWS, (int) endRow & (CHUNK_ROWS - 1));
   }
 
   /** Removes every stored chunk. This ends its use. */
   void discard() {
-    LongStream.range(first / CHUNK_ROWS, unstored / CHUNK_ROWS).forEach(store::remove);
+    removeChunksBefore(Long.MAX_VALUE);
   }
 
-  /** Each number is written as its difference from the one above. */
-  private void writeRows(ByteWriter out, long fromRow, long endRow) {
-    int start = (int) (fromRow - unstored) * width;
-    for (int i = start; i < (endRow - unstored) * width; i++) {
-      out.writeSigned(recent[i] - (i - start < width ? 0 : recent[i - width]));
+  private void removeChunksBefore(long end) {
+    for (long chunk = first / CHUNK_ROWS; chunk < Math.min(end, unstored / CHUNK_ROWS); chunk++) {
+      store.remove(number, chunk);
     }
   }
 
-  private long[] readRows(ByteReader in, int rows) {
-    long[] numbers = new long[(rows + 1) * width];
-    for (int i = 0; i < rows * width; i++) {
-      numbers[i] = in.readSigned() + (i < width ? 0 : numbers[i - width]);
+  private void writeRows(ByteWriter out, long fromRow, int rows) {
+    int spareBits = rows < CHUNK_ROWS ? SPARE_BITS : 0;
+    int inTail = (int) (unread - fromRow);
+    if (rows > 0 && inTail <= 0) {
+      PackedRows.write(added, -inTail * width, (rows - inTail) * width, width, spareBits, out);
+    } else if (rows > 0 && tail != null && !tail.writeWith(added, rows - inTail, out)) {
+      long[] all = new long[rows * width];
+      Arrays.setAll(all, i -> get(fromRow + i / width, i % width));
+      PackedRows.write(all, 0, all.length, width, spareBits, out);
     }
-    return numbers;
   }
 }

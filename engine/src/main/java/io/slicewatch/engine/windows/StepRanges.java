@@ -143,7 +143,7 @@ final class StepRanges {
     WindowLog log = owner.logs[window];
     WindowRange range = new WindowRange(log);
     long end = step.ends[window];
-    long start = Math.min(end, owner.start(window, step.timeNs));
+    long start = Math.min(end, log.startAt(step.timeNs));
     long errorNs = log.worstErrorNs;
     if (errorNs == 0 && step.errorNs() == 0) {
       range.add(start, end, true);

@@ -1,5 +1,8 @@
 package io.slicewatch.engine.windows;
 
+import io.slicewatch.engine.Times;
+import io.slicewatch.rules.ast.Rule;
+import java.util.Arrays;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.rules.ast.Window;
@@ -30,7 +33,9 @@ final class WindowLog {
    */
   private static final int SUM_COLUMNS = 4;
 
-  final Window window;
+  private static final Series[] NO_SERIES = {};
+
+final Window window;
 
   /** How many entries the rule's rows have reached. Later ones have only been looked ahead at. */
   long applied;
@@ -41,17 +46,27 @@ final class WindowLog {
   /** The last moment at which an event may have entered that has no entry. */
   long lastDropNs = Long.MIN_VALUE;
 
-  private final IntFunction<Series.ChunkStore> stores;
-  private final Series entries;
-  private final List<Series> greatest = new ArrayList<>(0);
+  final Series entries;
 
-  /** Makes an empty log, given a store for the entries and one for each series above them. */
-  WindowLog(Window window, IntFunction<Series.ChunkStore> stores) {
+private final Series.ChunkStore store;
+private Series[] greatest = NO_SERIES;
+
+/** Where the last step's window began. */
+private long start;
+
+/** Only for a max or a min: the run that was last asked about, and its greatest value. */
+private long knownFrom;
+
+private long knownEnd;
+private long knownMost;
+
+/** Makes an empty log for the window at an index. */
+WindowLog(Window window, int index, Series.ChunkStore store) {
     this.window = window;
-    this.stores = stores;
+    this.store = store;
     int values =
         window.kind() == Window.Kind.SUM ? SUM_COLUMNS : window.kind().mayBeAbsent() ? 1 : 0;
-    this.entries = new Series(VALUE + values, stores.apply(0));
+    this.entries = new Series(index, VALUE + values, store);
   }
 
   long first() {
@@ -92,8 +107,7 @@ final class WindowLog {
       for (int level = 0; level(level).size() % Series.CHUNK_ROWS == 0; level++) {
         long end = level(level).size();
         long most = scan(level, end - Series.CHUNK_ROWS, end);
-        if (level == greatest.size()) {
-          greatest.add(new Series(1, stores.apply(level + 1)));
+        if (level == greatest.length) { addLevel();
         }
         level(level + 1).grow();
         level(level + 1).set(0, most);
@@ -116,7 +130,20 @@ final class WindowLog {
   }
 
   /** The greatest value of a run, or for a min the greatest complement. */
-  long greatest(long first, long last) {
+  long greatest(long from, long end) {
+ boolean hasSlid = first() <= knownFrom && knownFrom <= from && from < knownEnd && knownEnd <= end;
+ long most = search(hasSlid ? knownEnd : from, end);
+ if (hasSlid && most < knownMost) {
+  boolean stays = search(knownFrom, from) < knownMost;
+  most = stays ? knownMost : Math.max(most, search(from, knownEnd));
+ }
+ knownFrom = from;
+ knownEnd = end;
+ knownMost = most;
+ return most;
+}
+
+private long search(long first, long last) {
     long most = Long.MIN_VALUE;
     long from = first;
     long end = last;
@@ -144,8 +171,22 @@ final class WindowLog {
   }
 
   private Series level(int level) {
-    return level == 0 ? entries : greatest.get(level - 1);
-  }
+    return level == 0 ? entries : greatest[level - 1]; }
+
+private Series addLevel() {
+ greatest = Arrays.copyOf(greatest, greatest.length + 1);
+ greatest[greatest.length - 1] = new Series(greatest.length * Rule.MAX_WINDOWS + entries.number, 1, store);
+ return level(greatest.length);
+}
+
+/** The first entry in the window of a step, by the times as they are stamped. */
+long startAt(long timeNs) {
+ start = firstFrom(Times.plus(timeNs, -window.durationNs()), start);
+ return start;
+}
+
+/** The same for the last step that asked. */
+long lastStart() { return start; }
 
   /** The first entry at or after a time. Its cost goes by how far that is from a guess. */
   long firstFrom(long timeNs, long guess) {
@@ -177,22 +218,31 @@ final class WindowLog {
     lastDropNs = in.readVarint() + Long.MIN_VALUE;
     entries.read(in);
     applied = size();
-    for (int level = in.readCount(); level > 0; level--) {
-      greatest.add(new Series(1, stores.apply(greatest.size() + 1)));
-      greatest.getLast().read(in);
-    }
+    start = applied - in.readVarint();
+if (window.kind().mayBeAbsent()) {
+ knownEnd = applied;
+ knownFrom = applied - in.readVarint();
+ knownMost = in.readSigned();
+ for (int level = in.readCount(); level > 0; level--) { addLevel().read(in); }
+}
   }
 
   /**
-   * Keeps the applied entries from a time on, and the one before for its totals. This ends its use.
+   * Keeps the applied entries from a time on, and the one before for its totals. Older ones go only when a chunk is added, since finding them reads the oldest. This ends its use.
    */
   void save(ByteWriter out, long fromNs) {
-    long from = Math.max(0, Math.min(firstFrom(fromNs, 0), applied) - 1);
+    long from = first();
+while (entries.fillsChunk(applied) && from + Series.CHUNK_ROWS < applied && timeNs(from + Series.CHUNK_ROWS) < fromNs) { from += Series.CHUNK_ROWS; }
     long end = applied;
     out.writeVarint(worstErrorNs);
     out.writeVarint(lastDropNs - Long.MIN_VALUE);
     entries.save(out, from, end);
-    out.writeVarint(greatest.size());
+    out.writeVarint(Math.max(0, applied - start));
+if (window.kind().mayBeAbsent()) {
+ out.writeVarint(knownEnd == applied ? applied - knownFrom : 0);
+ out.writeSigned(knownMost);
+ out.writeVarint(greatest.length);
+}
     for (Series series : greatest) {
       from /= Series.CHUNK_ROWS;
       end /= Series.CHUNK_ROWS;
@@ -202,6 +252,6 @@ final class WindowLog {
 
   void discard() {
     entries.discard();
-    greatest.forEach(Series::discard);
+    for (Series series : greatest) { series.discard(); }
   }
 }

@@ -25,7 +25,7 @@ public final class WindowStep implements StepFields {
   final boolean isOutOfPlace;
 
   /** Its place among its owner's steps. */
-  final int place;
+  int place;
 
   /** By window, how many entries there are up to and including its own. */
   final long[] ends;
@@ -56,7 +56,7 @@ public final class WindowStep implements StepFields {
     this.latestNs = block.latestNs(event) - movedNs;
     this.isDropped = block.flags(event) != 0;
     this.isOutOfPlace = block.isOutOfPlace(event);
-    this.place = owner.steps.size();
+    
     this.ends = new long[owner.logs.length];
     this.source = block.source(event);
     this.sequence = block.sequence(event);
