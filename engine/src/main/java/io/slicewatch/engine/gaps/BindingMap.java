@@ -103,7 +103,9 @@ public final class BindingMap {
   }
 
   void warm(List<Binding> bindings) {
- if (slots != null) { slots.warm(bindings.stream().mapToInt(this::hash).toArray()); }
+ if (slots != null) { int[] hashes = new int[bindings.size()];
+for (int i = 0; i < hashes.length; i++) { hashes[i] = hash(bindings.get(i)); }
+slots.warm(hashes); }
 }
 
 public boolean has(Binding binding) {

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.lookups;
 
+import io.slicewatch.engine.windows.OpenEntries;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * and two that race with each other may have come in either order. So an origin is kept until
  * another has surely followed it, and is itself surely before all events to come.
  */
-final class KeyOrigins {
+final class KeyOrigins implements OpenEntries.Opened {
   /** Past this many, the two oldest are kept as one. */
   private static final int MOST_KEPT = 3;
 
@@ -28,7 +29,7 @@ final class KeyOrigins {
 
   final Binding key;
 
-  private final byte @Nullable [] stored;
+  
   private final long durationNs;
   private final int cells;
 
@@ -36,19 +37,25 @@ final class KeyOrigins {
   private final List<Origin> past = new ArrayList<>(MOST_KEPT + 1);
 
   private List<Coming> coming = List.of();
-  private int passed;
+  private byte @Nullable [] stored;
+private boolean isDecoded;
+private int passed;
   private long passedNs = Long.MIN_VALUE;
   private long dueNs = Long.MIN_VALUE;
 
-  KeyOrigins(Binding key, byte @Nullable [] stored, long durationNs, int cells) {
+  KeyOrigins(Binding key, long durationNs, int cells) {
     this.key = key;
-    this.stored = stored;
+    
     this.durationNs = durationNs;
-    this.cells = cells;
-    rewind();
+    this.cells = cells; }
+
+@Override public void read(byte[] value) { stored = value;
   }
 
-  private void rewind() {
+  /** The stored origins are decoded only as they are used, which keeps them in the cache. */
+private void decode() { if (!isDecoded) { rewind(); } }
+
+private void rewind() { isDecoded = true;
     past.clear();
     passed = 0;
     if (stored != null) {
@@ -67,7 +74,7 @@ final class KeyOrigins {
   }
 
   /** Moves on to just before an event of the block. */
-  void passTo(JoinedEvent event) {
+  void passTo(JoinedEvent event) { decode();
     while (passed < coming.size() && coming.get(passed).index < event.index) {
       passNext();
     }
@@ -191,7 +198,7 @@ final class KeyOrigins {
 
   /** Stores the origins up to a time, if the block had any. This ends its use. */
   void save(SpillingMap map, long untilNs, ByteWriter scratch) {
-    if (!coming.isEmpty() && passedNs > untilNs) {
+    if (!coming.isEmpty() && (!isDecoded || passedNs > untilNs)) {
       rewind();
     }
     while (passed < coming.size() && coming.get(passed).origin.time().stampNs() <= untilNs) {
@@ -203,8 +210,7 @@ final class KeyOrigins {
   }
 
   /** Removes a key that has come due at a time, or has it come due again. This ends its use. */
-  void review(SpillingMap map, long timeNs, ByteWriter scratch) {
-    forget(timeNs);
+  void review(SpillingMap map, long timeNs, ByteWriter scratch) { decode(); forget(timeNs);
     dueNs = Long.MIN_VALUE;
     if (past.isEmpty()) {
       map.remove(key);

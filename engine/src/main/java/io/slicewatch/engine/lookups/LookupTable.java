@@ -1,5 +1,7 @@
 package io.slicewatch.engine.lookups;
 
+import org.jspecify.annotations.Nullable;
+import io.slicewatch.engine.windows.OpenEntries;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.Times;
@@ -22,7 +24,7 @@ final class LookupTable {
   /** An event with more possible lists of cells than this keeps only what they have in common. */
   private static final int MOST_POSSIBLE = 8;
 
-  private static final int FETCHED_EVENTS = 64;
+  
 
 final Lookup lookup;
 
@@ -44,7 +46,7 @@ final Lookup lookup;
   /** Holds the origins whose keys are unknown. */
   private final Binding anyKey;
 
-  private final Map<Binding, KeyOrigins> open = new LinkedHashMap<>();
+  private final OpenEntries<KeyOrigins> open;
   private final List<byte[][]> matches = new ArrayList<>();
   private final ByteWriter scratch = new ByteWriter(128);
   private long mostEarlyNs;
@@ -63,7 +65,8 @@ final Lookup lookup;
     this.taken = lookup.taken().stream().mapToInt(each -> ofOrigin.indexOf(each.from())).toArray();
     this.missing = Cells.allOf(Cells.MISSING, given.length);
     this.unknown = Cells.allOf(Cells.UNKNOWN, given.length);
-    this.anyKey = new Binding(index, new byte[0]);
+    this.open = new OpenEntries<>(map, key -> new KeyOrigins(key, lookup.durationNs(), taken.length));
+this.anyKey = new Binding(index, new byte[0]);
     List<Lookup> earlier = rule.lookups().subList(0, index);
     boolean looksUpKeys =
         earlier.stream()
@@ -90,19 +93,19 @@ final Lookup lookup;
    * @return the same for the events that got cells here
    */
   long join(List<JoinedEvent> events, long horizonNs) {
-    mostEarlyNs = 0;
-    for (int from = 0; from < events.size(); from += FETCHED_EVENTS) {
- fetch(events.subList(from, Math.min(events.size(), from + FETCHED_EVENTS)));
+mostEarlyNs = 0;
+@Nullable KeyOrigins[] asked = new KeyOrigins[events.size()];
+for (int i = 0; i < asked.length; i++) {
+  JoinedEvent event = events.get(i);
+  if ((event.layout.answers >>> index & 1) != 0 && !event.isLate) { expect(event); }
+  asked[i] = isAskedBy(event) ? originsAskedBy(event.cells) : null;
+  if ((asked.length - 1 - i) % OpenEntries.BATCH_EVENTS == 0) { open.readAdded(); }
 }
-for (JoinedEvent event : events) {
-      if (isAnsweredBy(event) && !event.isLate) {
-        expect(event);
-      }
-    }
-    long knownNs = horizonNs;
-    for (JoinedEvent event : events) {
-      if (isAskedBy(event)) {
-        answer(event);
+long knownNs = horizonNs;
+for (int i = 0; i < asked.length; i++) {
+  JoinedEvent event = events.get(i);
+  if (isAskedBy(event)) {
+    answer(event, asked[i]);
         long movedNs = event.placeNs - event.time.stampNs();
         if (event.time.latestNs() + movedNs > horizonNs) {
           knownNs = Math.min(knownNs, event.time.earliestNs() + movedNs - 1);
@@ -112,17 +115,10 @@ for (JoinedEvent event : events) {
     return knownNs;
   }
 
-  private boolean isAnsweredBy(JoinedEvent event) { return (event.layout.answers >>> index & 1) != 0; }
-
-/** Opens the stamped keys of a few events together. */
-private void fetch(List<JoinedEvent> events) {
- List<Binding> keys = new ArrayList<>(events.size());
- for (JoinedEvent event : events) {
-  Binding key = isAskedBy(event) ? Cells.keys(index, event.cells, askedKeys) : isAnsweredBy(event) ? Cells.keys(index, event.cells, originKeys) : null;
-  if (key != null) { keys.add(key); }
- }
- map.warm(keys);
- keys.forEach(this::origins);
+  /** Returns null unless all the keys among some cells have values. */
+private @Nullable KeyOrigins originsAskedBy(byte[][] cells) {
+ Binding key = Cells.keys(index, cells, askedKeys);
+ return key == null ? null : open.add(key);
 }
 
 private void expect(JoinedEvent event) {
@@ -131,7 +127,7 @@ private void expect(JoinedEvent event) {
     byte[][] stamped = Cells.pick(event.cells, taken);
     if (event.others.isEmpty() && !event.isDropped) {
       if (stampedKey != null) {
-        origins(stampedKey)
+        open.add(stampedKey)
             .expect(
                 event.index,
                 new Origin(event.time, true, stamped, event.placeNs, List.of(), event.sinceNs));
@@ -152,15 +148,13 @@ private void expect(JoinedEvent event) {
     boolean isSure = !mayBeNone && byKey.size() == 1;
     byKey.forEach((key, possible) -> {
       byte[][] own = Objects.equals(key, stampedKey) && !event.isDropped ? stamped : null;
-      origins(key)
-          .expect(
+      open.add(key).expect(
               event.index,
               new Origin(event.time, isSure, own, event.placeNs, possible, event.sinceNs));
     });
   }
 
-  private void answer(JoinedEvent event) {
-    byte[][] stamped = findMatches(event, event.cells);
+  private void answer(JoinedEvent event, @Nullable KeyOrigins origins) { byte[][] stamped = findMatches(event, event.cells, origins);
     Cells.put(stamped, event.cells, given);
     if (event.others.isEmpty()
         && matches.size() == 1
@@ -170,7 +164,9 @@ private void expect(JoinedEvent event) {
     List<byte[][]> others = new ArrayList<>();
     addOthers(event, event.cells, others);
     for (byte[][] cells : event.others) {
-      findMatches(event, cells);
+      KeyOrigins ofOther = originsAskedBy(cells);
+open.readAdded();
+findMatches(event, cells, ofOther);
       addOthers(event, cells, others);
     }
     event.others = others.size() > MOST_POSSIBLE ? List.<byte[][]>of(Cells.common(others)) : others;
@@ -190,19 +186,16 @@ private void expect(JoinedEvent event) {
   }
 
   /** Fills {@link #matches} for an event if it has some cells, and returns the stamped one. */
-  private byte[][] findMatches(JoinedEvent event, byte[][] cells) {
-    matches.clear();
-    Binding key = Cells.keys(index, cells, askedKeys);
-    if (key == null) {
+  private byte[][] findMatches(JoinedEvent event, byte[][] cells, @Nullable KeyOrigins origins) { matches.clear(); if (origins == null) {
       matches.add(Cells.anyIs(Cells.MISSING, cells, askedKeys) ? missing : unknown);
       return missing;
     }
-    KeyOrigins origins = origins(key);
+    
     origins.passTo(event);
     long sinceNs = origins.addPossibleMatches(event.time, missing, mostEarlyNs, matches);
     if (keysReachNs > 0) {
-      origins(anyKey).passTo(event);
-      origins(anyKey).addThoseSince(sinceNs, event.time, matches);
+      open.get(anyKey).passTo(event);
+      open.get(anyKey).addThoseSince(sinceNs, event.time, matches);
     }
     if (event.isLate && (keysReachNs > 0 || !origins.stillHasMatchOf(event.time))) {
       matches.add(unknown);
@@ -211,27 +204,15 @@ private void expect(JoinedEvent event) {
     return Objects.requireNonNullElse(origins.stampedMatch(event.time), missing);
   }
 
-  private KeyOrigins origins(Binding key) {
-    KeyOrigins origins = open.get(key);
-    if (origins == null) {
-      origins = load(key);
-      open.put(key, origins);
-    }
-    return origins;
-  }
-
-  private KeyOrigins load(Binding key) {
-    return new KeyOrigins(key, map.get(key), lookup.durationNs(), taken.length);
-  }
-
   /** Stores the origins of the last block up to a time, and forgets the rest of it. */
   void save(long untilNs) {
-    open.values().forEach(origins -> origins.save(map, untilNs, scratch));
-    open.clear();
+    open.close(origins -> origins.save(map, untilNs, scratch));
   }
 
   /** Looks at a key that has come due by the rule's cut. */
   void review(Binding key, long cutNs) {
-    load(key).review(map, cutNs, scratch);
+    KeyOrigins origins = new KeyOrigins(key, lookup.durationNs(), taken.length);
+origins.read(Objects.requireNonNull(map.get(key)));
+origins.review(map, cutNs, scratch);
   }
 }

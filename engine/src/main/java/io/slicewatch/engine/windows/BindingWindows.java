@@ -20,7 +20,7 @@ import java.util.Objects;
  * <p>In the rule's map, the binding has its <em>head</em>: the fields here, and each log's last few
  * entries. Each full chunk of a log is under the binding with one more key, which numbers it.
  */
-final class BindingWindows implements Series.ChunkStore {
+final class BindingWindows implements OpenEntries.Opened, Series.ChunkStore {
   private static final int CHUNK_KEY = 1 << Rule.MAX_PARAMETERS;
   private static final int CHUNK_NAME_BYTES = 9;
 private static final int SERIES_BITS = 9;
@@ -63,8 +63,9 @@ private long headDueNs = NO_TIME;
     this.map = map;
     this.logs = new WindowLog[plan.windows.size()];
     for (int window = 0; window < logs.length; window++) { logs[window] = new WindowLog(plan.windows.get(window), window, this); }
-    byte[] head = map.get(binding);
-    if (head != null) {
+    }
+
+@Override public void read(byte[] head) {
       ByteReader in = new ByteReader(head, 0, head.length);
       headBytes = head.length;
 headDueNs = in.readLong();
@@ -72,10 +73,7 @@ runFromNs = in.readVarint() + NO_TIME;
       runUntilNs = in.readVarint() + NO_TIME;
       isRunInDoubt = in.readByte() != 0;
       for (WindowLog log : logs) {
-        log.read(in);
-      }
-    }
-  }
+        log.read(in); } }
 
   
 

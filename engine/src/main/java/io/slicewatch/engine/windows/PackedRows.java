@@ -29,34 +29,37 @@ final class PackedRows {
   private final byte[] bytes;
   private final int start;
   private final int columns;
-  private final int count;
   private final long firstSizes;
   private final long sizes;
+  private final int rowBytes;
+
+  /** Where the second row starts, and where the last ends. */
+  private final int secondAt;
+
+  private final int end;
 
   /** Views the next rows of a reader, of which there is at least one. */
   PackedRows(ByteReader in, int columns, int count) {
     this.bytes = in.array();
     this.start = in.skip(columns);
     this.columns = columns;
-    this.count = count;
-    long both = Bytes.getLong(bytes, start) & ~(-1L << Byte.SIZE * columns);
+    long both = Bytes.getLong(bytes, start) & ~(-1L << (Byte.SIZE * columns));
     this.firstSizes = both & LOW_HALVES;
-    this.sizes = both >>> 4 & LOW_HALVES;
-    in.skip(offset(firstSizes, columns) + (count - 1) * offset(sizes, columns));
+    this.sizes = (both >>> 4) & LOW_HALVES;
+    this.rowBytes = offset(sizes, columns);
+    in.skip(offset(firstSizes, columns));
+    this.secondAt = in.skip((count - 1) * rowBytes);
+    this.end = in.position();
   }
 
   long get(int row, int column) {
-    int firstAt = start + columns;
-    long first = read(firstAt + offset(firstSizes, column), size(firstSizes, column));
-    if (row == 0) {
-      return first;
-    }
-    int rowAt = firstAt + offset(firstSizes, columns) + (row - 1) * offset(sizes, columns);
-    return first + read(rowAt + offset(sizes, column), size(sizes, column));
+    long first = read(start + columns, firstSizes, column);
+    return row == 0 ? first : first + read(secondAt + (row - 1) * rowBytes, sizes, column);
   }
 
-  private long read(int at, int size) {
-    return shortened(Bytes.getLong(bytes, at), size);
+  private long read(int rowAt, long rowSizes, int column) {
+    int size = size(rowSizes, column);
+    return size == 0 ? 0 : shortened(Bytes.getLong(bytes, rowAt + offset(rowSizes, column)), size);
   }
 
   /**
@@ -65,7 +68,7 @@ final class PackedRows {
    */
   boolean writeWith(long[] more, int moreRows, ByteWriter out) {
     int before = out.size();
-    out.writeRaw(bytes, start, columns + offset(firstSizes, columns) + (count - 1) * offset(sizes, columns));
+    out.writeRaw(bytes, start, end - start);
     for (int row = 0; row < moreRows; row++) {
       for (int column = 0; column < columns; column++) {
         long difference = more[row * columns + column] - get(0, column);
@@ -107,8 +110,7 @@ final class PackedRows {
   }
 
   private static void write(long number, int size, ByteWriter out) {
-    out.writeLong(number);
-    out.truncate(out.size() - Long.BYTES + size);
+    if (size > 0) { out.writeLong(number); out.truncate(out.size() - Long.BYTES + size); }
   }
 
   private static int sizeOf(long zigzag, int spareBits) {
@@ -118,7 +120,7 @@ final class PackedRows {
 
   /** The signed number in a word's lowest bytes. */
   private static long shortened(long word, int size) {
-    return size == 0 ? 0 : word << -Byte.SIZE * size >> -Byte.SIZE * size;
+    return size == 0 ? 0 : (word << (-Byte.SIZE * size)) >> (-Byte.SIZE * size);
   }
 
   private static int size(long sizes, int column) {

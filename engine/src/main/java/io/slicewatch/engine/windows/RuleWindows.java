@@ -29,8 +29,7 @@ final class RuleWindows {
   private static final String UNSETTLED =
       "window: error bounds or dropped events leave open which events a window held, and the rule may not be broken by all that it could have";
 
-  /** The windows of so many events are fetched together. */
-private static final int FETCHED_EVENTS = 64;
+  
 
 final SpillingMap map;
 
@@ -39,7 +38,7 @@ final SpillingMap map;
   private final Frame frame;
   private final ByteWriter fields = new ByteWriter(64);
   private WindowPlan plan;
-  private Map<Binding, BindingWindows> open = new LinkedHashMap<>();
+  private final OpenEntries<BindingWindows> open;
 
 /** The next steps of a block, which have their windows and have yet to enter them. */
 private final ArrayDeque<WindowStep> fetched = new ArrayDeque<>();
@@ -56,6 +55,7 @@ private final ArrayDeque<WindowStep> fetched = new ArrayDeque<>();
     this.frame = scratch;
     this.map = new SpillingMap(room, engine.program(), new int[0], engine.spillSpace());
     this.plan = new WindowPlan(engine.program().rule(rule));
+this.open = new OpenEntries<>(map, binding -> new BindingWindows(binding, plan, map));
   }
 
   /** The plan for steps at a time, which knows of no later edit. */
@@ -69,8 +69,7 @@ private final ArrayDeque<WindowStep> fetched = new ArrayDeque<>();
 
   /** Forgets what has been looked ahead at. Nothing may have been applied since the last cut. */
   void forgetStretch() {
-    open = open.isEmpty() ? open : LinkedHashMap.newLinkedHashMap(open.size());
-fetched.clear();
+    open.forget(); fetched.clear();
 coming.clear();
     current = null;
   }
@@ -117,31 +116,17 @@ private @Nullable WindowStep takeFetched(Route route, EventBlock block, int even
 
 private void fetch(EventBlock block, int first) {
  Route[] routes = engine.program().rule(rule).routes().toArray(new Route[0]);
-int end = Math.min(block.size(), first + FETCHED_EVENTS);
- List<Binding> bindings = new ArrayList<>(end - first);
- for (int event = first; event < end; event++) {
+ for (int event = first; event < Math.min(block.size(), first + OpenEntries.BATCH_EVENTS); event++) {
   for (Route route : routes) {
    if (takes(route, block, event)) {
     locateFields(route, block, event);
-    bindings.add(Binding.of(route, block.bytes(event), offsets));
-   }
-  }
- }
- map.warm(bindings);
- List<Binding> chunks = new ArrayList<>(end - first);
- Function<Binding, BindingWindows> opener = binding -> {
-  BindingWindows owner = new BindingWindows(binding, plan, map);
-  owner.addFarChunks(chunks);
-  return owner;
- };
- for (int event = first; event < end; event++) {
-  for (Route route : routes) {
-   if (takes(route, block, event)) {
-    BindingWindows owner = open.computeIfAbsent(bindings.get(fetched.size()), opener);
+    BindingWindows owner = open.add(Binding.of(route, block.bytes(event), offsets));
     fetched.add(new WindowStep(owner, route, engine.sources(), block, event));
    }
   }
  }
+ List<Binding> chunks = new ArrayList<>();
+ for (BindingWindows owner : open.readAdded()) { owner.addFarChunks(chunks); }
  map.warm(chunks);
 }
 
@@ -255,7 +240,7 @@ owner.steps.add(step);
     BindingWindows owner =
         step != null
             ? step.owner
-            : open.computeIfAbsent(binding, _ -> new BindingWindows(binding, now, map));
+            : open.get(binding);
     boolean isInRun = now.steers && owner.isInRunAt(timeNs, now);
     boolean isSettled = !(isInRun && owner.isRunInDoubt) && !mayBeOvertaken(owner, step, latestNs);
     boolean needsEveryEvent = now.steers;
@@ -299,19 +284,28 @@ owner.steps.add(step);
     if (current != null && current.timeNs > cutNs) {
       return;
     }
-    WindowPlan now = plan(cutNs);
-    open.values().forEach(owner -> owner.save(now, cutNs, fields));
+    
+    save(cutNs);
     forgetStretch();
     for (long doneNs = Long.MIN_VALUE; doneNs < cutNs && map.size() > 0; ) {
       List<Binding> due = new ArrayList<>();
       doneNs = map.forEachDue(doneNs, cutNs, due::add);
-      due.forEach(binding -> new BindingWindows(binding, now, map).save(now, cutNs, fields));
+      for (int from = 0; from < due.size(); from += OpenEntries.BATCH_EVENTS) {
+ due.subList(from, Math.min(due.size(), from + OpenEntries.BATCH_EVENTS)).forEach(open::add);
+ open.readAdded();
+ save(cutNs);
+}
       relieve();
     }
     map.trim();
   }
 
-  void relieve() {
+  private void save(long cutNs) {
+ WindowPlan now = plan(cutNs);
+ open.close(owner -> owner.save(now, cutNs, fields));
+}
+
+void relieve() {
     map.relieve(engine.spillSpace().budget().isNearlyFull());
   }
 }
