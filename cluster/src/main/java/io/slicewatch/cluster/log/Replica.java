@@ -1,6 +1,9 @@
 package io.slicewatch.cluster.log;
 
 import io.slicewatch.cluster.log.LogMessage.InSegment;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /** A copy of the open segment that has been written by this process from its start. */
 abstract sealed class Replica permits LogPrimary, LogBackup {
@@ -13,10 +16,12 @@ abstract sealed class Replica permits LogPrimary, LogBackup {
   /** Whether the primary knows of a planned move, and waits for its owner to be ready for it. */
   boolean isMovePrepared;
 
+  private final LogReader reader;
   private int peer;
 
-  Replica(LogSite site, OpenCopy copy) {
+  Replica(LogSite site, LogReader reader, OpenCopy copy) {
     this.site = site;
+    this.reader = reader;
     enter(copy);
   }
 
@@ -28,6 +33,20 @@ abstract sealed class Replica permits LogPrimary, LogBackup {
     peer = site.peer();
     watch = new PeerWatch(site);
     isMovePrepared = false;
+  }
+
+  /** Reads committed entries, and drops the answer if by then it is no longer wanted. */
+  final void readCommitted(
+      long offset, int maxBytes, BooleanSupplier isWanted, Consumer<List<byte[]>> done) {
+    reader.read(
+        offset,
+        tail.committed(),
+        maxBytes,
+        entries -> {
+          if (isWanted.getAsBoolean()) {
+            done.accept(entries);
+          }
+        });
   }
 
   final void tell(InSegment message) {
