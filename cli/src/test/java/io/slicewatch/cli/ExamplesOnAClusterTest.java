@@ -1,5 +1,6 @@
 package io.slicewatch.cli;
 
+import java.util.Collections;
 import static io.slicewatch.cli.Processes.eventually;
 import static io.slicewatch.cli.Processes.slicewatch;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -27,7 +28,10 @@ import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Every example, on a random trace, in a cluster that loses a node and in {@code check}. */
+/**
+ * Every example, on a random trace, in a cluster that loses a node, in {@code check}, and in a
+ * backtest of what that cluster kept.
+ */
 class ExamplesOnAClusterTest {
   private static final int EVENTS = 12_000;
   private static final Duration LENGTH = Duration.ofSeconds(6);
@@ -36,8 +40,18 @@ class ExamplesOnAClusterTest {
   private static final Pattern WAIT =
       Pattern.compile("\\b(after|within|any|for|every) (\\d+)([smhd])\\b");
 
-  @Test
-  void theVerdictsAreTheSame() throws IOException {
+  /** So many of each of these break the rules that random events never do. */
+private static final String BURST =
+      """
+      25 "event":"abuse_ssh_login","host":"h","address":"x","ok":false
+      1 "event":"abuse_ssh_login","host":"h","address":"x","ok":true
+      5001 "event":"abuse_request_served","token":"t"
+      1001 "event":"bookkeeping_transfer_made"
+      1 "event":"ledgers_tier_counted","bucket":"b","tier":"proxy","messages":1
+      1 "event":"regulations_wired","wire":"w","amount":2001
+      """;
+
+@Test void theVerdictsAreTheSame() throws IOException {
     try (ScratchCluster scratch = new ScratchCluster(3, LocalCluster.freePorts(3))) {
       String text = allExamples();
       RuleSet compiled = RuleSet.compile(text);
@@ -46,12 +60,13 @@ class ExamplesOnAClusterTest {
           Files.write(scratch.folder().resolve("all.jsonl"), trace(compiled, 0)).toString();
       List<String> endpoints = scratch.cluster().endpoints();
       ClusterClient client = new ClusterClient(endpoints.subList(1, 3), null);
+      String cluster = String.join(",", endpoints);
+      slicewatch("retention", "--keep-events", "1h", "--cluster", cluster).outIfOk();
       client.applyRules(Map.of("all.rules", text), true, false);
 
       CompletableFuture<String> sent =
-          CompletableFuture.supplyAsync(() ->
-              slicewatch("send", trace, "--live", "--cluster", String.join(",", endpoints))
-                  .outIfOk());
+          CompletableFuture.supplyAsync(
+              () -> slicewatch("send", trace, "--live", "--cluster", cluster).outIfOk());
       eventually(() -> Processes.verdicts(client, ""), found -> !found.isEmpty());
       Children.kill(scratch.cluster().processes().getFirst());
       long shiftNs = JsonMapper.shared().readTree(sent.join()).path("shift_ns").asLong();
@@ -61,17 +76,36 @@ class ExamplesOnAClusterTest {
       String checked =
           slicewatch("check", rules, "--events", trace, "--until", end.toString(), "--json").out();
       List<String> expected = summaries(checked.lines().map(JsonMapper.shared()::readTree), end);
-      for (Rule rule : compiled.rules()) {
-        if (!rule.lookups().isEmpty()) {
-          assertThat(expected).anyMatch(each -> each.startsWith("violation " + rule.name()));
-        }
-      }
+      assertThat(violations(expected).stream().map(each -> each.split(" ", -1)[1]).distinct())
+          .containsAll(compiled.rules().stream().map(Rule::name).toList());
       assertThat(
               eventually(
                   () -> summaries(Processes.verdicts(client, "").stream(), end),
                   found -> found.size() >= expected.size()))
           .isEqualTo(expected);
+
+      assertThat(backtest(cluster, end, "--fresh")).isEqualTo(expected);
+      Instant since = START.plusSeconds(1).plusNanos(shiftNs);
+      List<String> ofLaterStart = violations(backtest(cluster, end, "--since=" + since));
+      // An event from before that start may have brought a failure forward.
+assertThat(ofLaterStart).isNotEmpty().allMatch(each -> failedBy(each, expected));
     }
+  }
+
+  private static List<String> backtest(String cluster, Instant end, String option) {
+    String out = slicewatch("rules", "backtest", option, "--json", "--cluster", cluster).out();
+    return summaries(out.lines().map(JsonMapper.shared()::readTree), end);
+  }
+
+  /** Whether a summary is in a sorted list, or follows another of its rule and binding there. */
+private static boolean failedBy(String violation, List<String> summaries) {
+ int place = Collections.binarySearch(summaries, violation);
+ String slice = violation.substring(0, violation.indexOf('}'));
+ return place >= 0 || (place < -1 && summaries.get(-place - 2).startsWith(slice));
+}
+
+private static List<String> violations(List<String> summaries) {
+    return summaries.stream().filter(each -> each.startsWith("violation ")).toList();
   }
 
   /** The files as one, with no name in two of them, and with no wait of over two seconds. */
@@ -123,7 +157,15 @@ class ExamplesOnAClusterTest {
       }
       lines.add(JsonMapper.shared().writeValueAsString(line));
     }
-    return lines;
+    Instant time = START.plusSeconds(4).plusNanos(shiftNs);
+for (String run : BURST.lines().toList()) {
+ String[] countAndFields = run.split(" ", 2);
+ for (int i = Integer.parseInt(countAndFields[0]); i > 0; i--) {
+  time = time.plusNanos(10);
+  lines.add("{\"source\":\"burst\",\"time\":\"%s\",%s}".formatted(time, countAndFields[1]));
+ }
+}
+return lines;
   }
 
   private static List<String> summaries(Stream<JsonNode> verdicts, Instant end) {

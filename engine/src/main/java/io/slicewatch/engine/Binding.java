@@ -38,15 +38,16 @@ public final class Binding implements Comparable<Binding> {
     int[] offsets = new int[route.type().fieldTypes().length];
     route.type().locateFields(bytes, block.offset(event), block.flags(event) != 0, offsets);
     return of(route, bytes, offsets);
-}
+  }
 
-/** Does the same, given where each of the event's fields is. */
-public static Binding of(Route route, byte[] bytes, int[] offsets) {
- if (Integer.bitCount(route.mask()) == 1) {
-  int offset = offsets[route.fieldOf(Integer.numberOfTrailingZeros(route.mask()))];
-  return new Binding(route.mask(), Arrays.copyOfRange(bytes, offset, offset + Keys.length(bytes, offset)));
- }
- ByteWriter keys = new ByteWriter(64);
+  /** Does the same, given where each of the event's fields is. */
+  public static Binding of(Route route, byte[] bytes, int[] offsets) {
+    if (Integer.bitCount(route.mask()) == 1) {
+      int offset = offsets[route.fieldOf(Integer.numberOfTrailingZeros(route.mask()))];
+      return new Binding(
+          route.mask(), Arrays.copyOfRange(bytes, offset, offset + Keys.length(bytes, offset)));
+    }
+    ByteWriter keys = new ByteWriter(64);
     for (int rest = route.mask(); rest != 0; rest &= rest - 1) {
       int offset = offsets[route.fieldOf(Integer.numberOfTrailingZeros(rest))];
       keys.writeRaw(bytes, offset, Keys.length(bytes, offset));

@@ -1,11 +1,11 @@
 package io.slicewatch.engine.gaps;
 
-import java.util.List;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.rules.program.Program;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -103,12 +103,16 @@ public final class BindingMap {
   }
 
   void warm(List<Binding> bindings) {
- if (slots != null) { int[] hashes = new int[bindings.size()];
-for (int i = 0; i < hashes.length; i++) { hashes[i] = hash(bindings.get(i)); }
-slots.warm(hashes); }
-}
+    if (slots != null) {
+      int[] hashes = new int[bindings.size()];
+      for (int i = 0; i < hashes.length; i++) {
+        hashes[i] = hash(bindings.get(i));
+      }
+      slots.warm(hashes);
+    }
+  }
 
-public boolean has(Binding binding) {
+  public boolean has(Binding binding) {
     return slots != null && find(slots, binding) != Slots.NONE;
   }
 
@@ -119,7 +123,7 @@ public boolean has(Binding binding) {
 
   public void put(Binding binding, byte[] value, long dueNs) {
     int print = fingerprint.of(binding, value, dueNs);
-print = print == 0 ? 0 : print * hash(binding);
+    print = print == 0 ? 0 : print * hash(binding);
     int slot = slots == null ? Slots.NONE : find(slots, binding);
     if (slots == null || slot == Slots.NONE) {
       count(binding, 1);

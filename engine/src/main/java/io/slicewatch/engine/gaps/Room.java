@@ -136,9 +136,11 @@ public final class Room {
       return bytes;
     }
 
-    boolean matches(long offset, byte[] bytes) { return Memory.matches(base + offset, bytes, 0, bytes.length); }
+    boolean matches(long offset, byte[] bytes) {
+      return Memory.matches(base + offset, bytes, 0, bytes.length);
+    }
 
-void putBytes(long offset, byte[] bytes) {
+    void putBytes(long offset, byte[] bytes) {
       Memory.write(base + offset, bytes, 0, bytes.length);
     }
 

@@ -1,7 +1,7 @@
 package io.slicewatch.engine.gaps;
 
-import io.slicewatch.engine.memory.Memory;
 import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.memory.Memory;
 
 /**
  * The memory of a {@link BindingMap}.
@@ -29,7 +29,7 @@ final class Slots {
   private static final int PREVIOUS = 4;
   private static final int NEXT = 8;
   private static final int LINK_BYTES = 12;
-private static final int WARMED_BYTES = 6 * Memory.LINE_BYTES;
+  private static final int WARMED_BYTES = 6 * Memory.LINE_BYTES;
 
   private final Room room;
   private final int indexes;
@@ -50,8 +50,8 @@ private static final int WARMED_BYTES = 6 * Memory.LINE_BYTES;
   private long liveBytes;
   private long fingerprintSum;
 
-/** Keeps the compiler from dropping the loads of {@link #warm}. */
-long touched;
+  /** Keeps the compiler from dropping the loads of {@link #warm}. */
+  long touched;
 
   Slots(Room room, int indexes, int capacity, long dataBytes) {
     this.room = room;
@@ -154,24 +154,32 @@ long touched;
   }
 
   /** Brings entries into the cache. Each loop takes one hop for all, so their misses overlap. */
-void warm(int[] hashes) {
- int[] found = new int[hashes.length];
- for (int i = 0; i < hashes.length; i++) {
-  touched += filter.getLong(filterWord(hashes[i]));
-  found[i] = chains.getInt(chain(0, hashes[i]));
- }
- for (int slot : found) { touched += dueNs(slot) + dataOf(get(slot, link(0) + NEXT)); }
- for (int i = 0; i < hashes.length; i++) { found[i] = withHash(found[i], 0, hashes[i]); }
- for (int at = 0; at < WARMED_BYTES; at += Memory.LINE_BYTES) {
-  for (int slot : found) { touched += data.getInt(dataOf(slot) + Math.max(0, Math.min(at, bytesOf(slot) - 4))); }
- }
-}
+  void warm(int[] hashes) {
+    int[] found = new int[hashes.length];
+    for (int i = 0; i < hashes.length; i++) {
+      touched += filter.getLong(filterWord(hashes[i]));
+      found[i] = chains.getInt(chain(0, hashes[i]));
+    }
+    for (int slot : found) {
+      touched += dueNs(slot) + dataOf(get(slot, link(0) + NEXT));
+    }
+    for (int i = 0; i < hashes.length; i++) {
+      found[i] = withHash(found[i], 0, hashes[i]);
+    }
+    for (int at = 0; at < WARMED_BYTES; at += Memory.LINE_BYTES) {
+      for (int slot : found) {
+        touched += data.getInt(dataOf(slot) + Math.max(0, Math.min(at, bytesOf(slot) - 4)));
+      }
+    }
+  }
 
-boolean holds(int slot, Binding binding) {
- return get(slot, MASK) == binding.mask() && get(slot, KEY_LENGTH) == binding.keys().length && data.matches(dataOf(slot), binding.keys());
-}
+  boolean holds(int slot, Binding binding) {
+    return get(slot, MASK) == binding.mask()
+        && get(slot, KEY_LENGTH) == binding.keys().length
+        && data.matches(dataOf(slot), binding.keys());
+  }
 
-long dueNs(int slot) {
+  long dueNs(int slot) {
     return slots.getLong(offset(slot) + DUE);
   }
 
@@ -223,8 +231,11 @@ long dueNs(int slot) {
       put(slot, FINGERPRINT, fingerprint);
       put(slot, VALUE_LENGTH, value.length);
       data.putBytes(dataOf(slot) + get(slot, KEY_LENGTH), value);
-      }
-if (spare >= 0 && dueNs != dueNs(slot)) { slots.putLong(offset(slot) + DUE, dueNs); settle(slot, get(slot, PLACE)); }
+    }
+    if (spare >= 0 && dueNs != dueNs(slot)) {
+      slots.putLong(offset(slot) + DUE, dueNs);
+      settle(slot, get(slot, PLACE));
+    }
     return spare >= 0;
   }
 

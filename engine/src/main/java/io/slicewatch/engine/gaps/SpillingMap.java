@@ -98,9 +98,11 @@ public final class SpillingMap {
   }
 
   /** Brings the entries of a few dozen bindings into the processor's cache together. */
-public void warm(List<Binding> bindings) { near.warm(bindings); }
+  public void warm(List<Binding> bindings) {
+    near.warm(bindings);
+  }
 
-public boolean has(Binding binding) {
+  public boolean has(Binding binding) {
     fetch(binding);
     return near.has(binding);
   }

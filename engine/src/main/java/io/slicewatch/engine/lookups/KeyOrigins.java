@@ -1,11 +1,11 @@
 package io.slicewatch.engine.lookups;
 
-import io.slicewatch.engine.windows.OpenEntries;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.gaps.SpillingMap;
+import io.slicewatch.engine.windows.OpenEntries;
 import io.slicewatch.wire.Protocol;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +29,6 @@ final class KeyOrigins implements OpenEntries.Opened {
 
   final Binding key;
 
-  
   private final long durationNs;
   private final int cells;
 
@@ -38,24 +37,32 @@ final class KeyOrigins implements OpenEntries.Opened {
 
   private List<Coming> coming = List.of();
   private byte @Nullable [] stored;
-private boolean isDecoded;
-private int passed;
+  private boolean isDecoded;
+  private int passed;
   private long passedNs = Long.MIN_VALUE;
   private long dueNs = Long.MIN_VALUE;
 
   KeyOrigins(Binding key, long durationNs, int cells) {
     this.key = key;
-    
-    this.durationNs = durationNs;
-    this.cells = cells; }
 
-@Override public void read(byte[] value) { stored = value;
+    this.durationNs = durationNs;
+    this.cells = cells;
+  }
+
+  @Override
+  public void read(byte[] value) {
+    stored = value;
   }
 
   /** The stored origins are decoded only as they are used, which keeps them in the cache. */
-private void decode() { if (!isDecoded) { rewind(); } }
+  private void decode() {
+    if (!isDecoded) {
+      rewind();
+    }
+  }
 
-private void rewind() { isDecoded = true;
+  private void rewind() {
+    isDecoded = true;
     past.clear();
     passed = 0;
     if (stored != null) {
@@ -74,7 +81,8 @@ private void rewind() { isDecoded = true;
   }
 
   /** Moves on to just before an event of the block. */
-  void passTo(JoinedEvent event) { decode();
+  void passTo(JoinedEvent event) {
+    decode();
     while (passed < coming.size() && coming.get(passed).index < event.index) {
       passNext();
     }
@@ -210,7 +218,9 @@ private void rewind() { isDecoded = true;
   }
 
   /** Removes a key that has come due at a time, or has it come due again. This ends its use. */
-  void review(SpillingMap map, long timeNs, ByteWriter scratch) { decode(); forget(timeNs);
+  void review(SpillingMap map, long timeNs, ByteWriter scratch) {
+    decode();
+    forget(timeNs);
     dueNs = Long.MIN_VALUE;
     if (past.isEmpty()) {
       map.remove(key);

@@ -1,11 +1,10 @@
 package io.slicewatch.engine.lookups;
 
-import org.jspecify.annotations.Nullable;
-import io.slicewatch.engine.windows.OpenEntries;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.gaps.SpillingMap;
+import io.slicewatch.engine.windows.OpenEntries;
 import io.slicewatch.rules.ast.Lookup;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.wire.Protocol;
@@ -14,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One look-up of one rule. It joins a block at a time: it first takes all the block's origins,
@@ -24,9 +24,7 @@ final class LookupTable {
   /** An event with more possible lists of cells than this keeps only what they have in common. */
   private static final int MOST_POSSIBLE = 8;
 
-  
-
-final Lookup lookup;
+  final Lookup lookup;
 
   /** The cells of the event that asks: its keys, and those that it gets. */
   final int[] askedKeys;
@@ -65,8 +63,9 @@ final Lookup lookup;
     this.taken = lookup.taken().stream().mapToInt(each -> ofOrigin.indexOf(each.from())).toArray();
     this.missing = Cells.allOf(Cells.MISSING, given.length);
     this.unknown = Cells.allOf(Cells.UNKNOWN, given.length);
-    this.open = new OpenEntries<>(map, key -> new KeyOrigins(key, lookup.durationNs(), taken.length));
-this.anyKey = new Binding(index, new byte[0]);
+    this.open =
+        new OpenEntries<>(map, key -> new KeyOrigins(key, lookup.durationNs(), taken.length));
+    this.anyKey = new Binding(index, new byte[0]);
     List<Lookup> earlier = rule.lookups().subList(0, index);
     boolean looksUpKeys =
         earlier.stream()
@@ -93,19 +92,23 @@ this.anyKey = new Binding(index, new byte[0]);
    * @return the same for the events that got cells here
    */
   long join(List<JoinedEvent> events, long horizonNs) {
-mostEarlyNs = 0;
-@Nullable KeyOrigins[] asked = new KeyOrigins[events.size()];
-for (int i = 0; i < asked.length; i++) {
-  JoinedEvent event = events.get(i);
-  if ((event.layout.answers >>> index & 1) != 0 && !event.isLate) { expect(event); }
-  asked[i] = isAskedBy(event) ? originsAskedBy(event.cells) : null;
-  if ((asked.length - 1 - i) % OpenEntries.BATCH_EVENTS == 0) { open.readAdded(); }
-}
-long knownNs = horizonNs;
-for (int i = 0; i < asked.length; i++) {
-  JoinedEvent event = events.get(i);
-  if (isAskedBy(event)) {
-    answer(event, asked[i]);
+    mostEarlyNs = 0;
+    @Nullable KeyOrigins[] asked = new KeyOrigins[events.size()];
+    for (int i = 0; i < asked.length; i++) {
+      JoinedEvent event = events.get(i);
+      if ((event.layout.answers >>> index & 1) != 0 && !event.isLate) {
+        expect(event);
+      }
+      asked[i] = isAskedBy(event) ? originsAskedBy(event.cells) : null;
+      if ((asked.length - 1 - i) % OpenEntries.BATCH_EVENTS == 0) {
+        open.readAdded();
+      }
+    }
+    long knownNs = horizonNs;
+    for (int i = 0; i < asked.length; i++) {
+      JoinedEvent event = events.get(i);
+      if (isAskedBy(event)) {
+        answer(event, asked[i]);
         long movedNs = event.placeNs - event.time.stampNs();
         if (event.time.latestNs() + movedNs > horizonNs) {
           knownNs = Math.min(knownNs, event.time.earliestNs() + movedNs - 1);
@@ -116,12 +119,12 @@ for (int i = 0; i < asked.length; i++) {
   }
 
   /** Returns null unless all the keys among some cells have values. */
-private @Nullable KeyOrigins originsAskedBy(byte[][] cells) {
- Binding key = Cells.keys(index, cells, askedKeys);
- return key == null ? null : open.add(key);
-}
+  private @Nullable KeyOrigins originsAskedBy(byte[][] cells) {
+    Binding key = Cells.keys(index, cells, askedKeys);
+    return key == null ? null : open.add(key);
+  }
 
-private void expect(JoinedEvent event) {
+  private void expect(JoinedEvent event) {
     mostEarlyNs = Math.max(mostEarlyNs, event.placeNs - event.time.earliestNs());
     Binding stampedKey = Cells.keys(index, event.cells, originKeys);
     byte[][] stamped = Cells.pick(event.cells, taken);
@@ -148,13 +151,15 @@ private void expect(JoinedEvent event) {
     boolean isSure = !mayBeNone && byKey.size() == 1;
     byKey.forEach((key, possible) -> {
       byte[][] own = Objects.equals(key, stampedKey) && !event.isDropped ? stamped : null;
-      open.add(key).expect(
+      open.add(key)
+          .expect(
               event.index,
               new Origin(event.time, isSure, own, event.placeNs, possible, event.sinceNs));
     });
   }
 
-  private void answer(JoinedEvent event, @Nullable KeyOrigins origins) { byte[][] stamped = findMatches(event, event.cells, origins);
+  private void answer(JoinedEvent event, @Nullable KeyOrigins origins) {
+    byte[][] stamped = findMatches(event, event.cells, origins);
     Cells.put(stamped, event.cells, given);
     if (event.others.isEmpty()
         && matches.size() == 1
@@ -165,8 +170,8 @@ private void expect(JoinedEvent event) {
     addOthers(event, event.cells, others);
     for (byte[][] cells : event.others) {
       KeyOrigins ofOther = originsAskedBy(cells);
-open.readAdded();
-findMatches(event, cells, ofOther);
+      open.readAdded();
+      findMatches(event, cells, ofOther);
       addOthers(event, cells, others);
     }
     event.others = others.size() > MOST_POSSIBLE ? List.<byte[][]>of(Cells.common(others)) : others;
@@ -186,11 +191,13 @@ findMatches(event, cells, ofOther);
   }
 
   /** Fills {@link #matches} for an event if it has some cells, and returns the stamped one. */
-  private byte[][] findMatches(JoinedEvent event, byte[][] cells, @Nullable KeyOrigins origins) { matches.clear(); if (origins == null) {
+  private byte[][] findMatches(JoinedEvent event, byte[][] cells, @Nullable KeyOrigins origins) {
+    matches.clear();
+    if (origins == null) {
       matches.add(Cells.anyIs(Cells.MISSING, cells, askedKeys) ? missing : unknown);
       return missing;
     }
-    
+
     origins.passTo(event);
     long sinceNs = origins.addPossibleMatches(event.time, missing, mostEarlyNs, matches);
     if (keysReachNs > 0) {
@@ -212,7 +219,7 @@ findMatches(event, cells, ofOther);
   /** Looks at a key that has come due by the rule's cut. */
   void review(Binding key, long cutNs) {
     KeyOrigins origins = new KeyOrigins(key, lookup.durationNs(), taken.length);
-origins.read(Objects.requireNonNull(map.get(key)));
-origins.review(map, cutNs, scratch);
+    origins.read(Objects.requireNonNull(map.get(key)));
+    origins.review(map, cutNs, scratch);
   }
 }

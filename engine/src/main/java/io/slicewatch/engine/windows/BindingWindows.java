@@ -8,7 +8,6 @@ import io.slicewatch.engine.gaps.SpillingMap;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.program.Timer;
 import io.slicewatch.wire.Keys;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -23,8 +22,8 @@ import java.util.Objects;
 final class BindingWindows implements OpenEntries.Opened, Series.ChunkStore {
   private static final int CHUNK_KEY = 1 << Rule.MAX_PARAMETERS;
   private static final int CHUNK_NAME_BYTES = 9;
-private static final int SERIES_BITS = 9;
-private static final long NO_TIME = Long.MIN_VALUE;
+  private static final int SERIES_BITS = 9;
+  private static final long NO_TIME = Long.MIN_VALUE;
 
   final Binding binding;
   final WindowLog[] logs;
@@ -54,28 +53,31 @@ private static final long NO_TIME = Long.MIN_VALUE;
   private final SpillingMap map;
 
   /** The head stays as long and as soon due as it was, since to move it in the map is dear. */
-private int headBytes;
+  private int headBytes;
 
-private long headDueNs = NO_TIME;
+  private long headDueNs = NO_TIME;
 
   BindingWindows(Binding binding, WindowPlan plan, SpillingMap map) {
     this.binding = binding;
     this.map = map;
     this.logs = new WindowLog[plan.windows.size()];
-    for (int window = 0; window < logs.length; window++) { logs[window] = new WindowLog(plan.windows.get(window), window, this); }
+    for (int window = 0; window < logs.length; window++) {
+      logs[window] = new WindowLog(plan.windows.get(window), window, this);
     }
+  }
 
-@Override public void read(byte[] head) {
-      ByteReader in = new ByteReader(head, 0, head.length);
-      headBytes = head.length;
-headDueNs = in.readLong();
-runFromNs = in.readVarint() + NO_TIME;
-      runUntilNs = in.readVarint() + NO_TIME;
-      isRunInDoubt = in.readByte() != 0;
-      for (WindowLog log : logs) {
-        log.read(in); } }
-
-  
+  @Override
+  public void read(byte[] head) {
+    ByteReader in = new ByteReader(head, 0, head.length);
+    headBytes = head.length;
+    headDueNs = in.readLong();
+    runFromNs = in.readVarint() + NO_TIME;
+    runUntilNs = in.readVarint() + NO_TIME;
+    isRunInDoubt = in.readByte() != 0;
+    for (WindowLog log : logs) {
+      log.read(in);
+    }
+  }
 
   /** Whether the effect of the last run may have lasted until a time. */
   boolean isInRunAt(long timeNs, WindowPlan plan) {
@@ -99,13 +101,15 @@ runFromNs = in.readVarint() + NO_TIME;
       dueNs = lastNs == NO_TIME ? dueNs : Math.max(dueNs, Times.plus(lastNs, keptNs(log)));
     }
     if (dueNs <= cutNs) {
-      for (WindowLog log : logs) { log.discard(); }
+      for (WindowLog log : logs) {
+        log.discard();
+      }
       map.remove(binding);
       return;
     }
     dueNs = headDueNs > cutNs ? Math.min(dueNs, headDueNs) : dueNs;
-out.clear();
-out.writeLong(dueNs);
+    out.clear();
+    out.writeLong(dueNs);
     out.writeVarint(runFromNs - NO_TIME);
     out.writeVarint(runUntilNs - NO_TIME);
     out.writeByte(isRunInDoubt ? 1 : 0);
@@ -113,15 +117,14 @@ out.writeLong(dueNs);
       log.save(out, Times.plus(cutNs, -keptNs(log)));
     }
     int needed = out.size() + PackedRows.SPARE_BYTES;
-byte[] head = new byte[needed <= headBytes ? headBytes : needed + headBytes / 2];
-System.arraycopy(out.array(), 0, head, 0, out.size());
-map.put(binding, head, dueNs);
+    byte[] head = new byte[needed <= headBytes ? headBytes : needed + headBytes / 2];
+    System.arraycopy(out.array(), 0, head, 0, out.size());
+    map.put(binding, head, dueNs);
   }
 
   private static long keptNs(WindowLog log) {
     return Times.plus(log.window.durationNs(), WindowPlan.SLACK_NS);
   }
-
 
   /** Adds the keys of the chunks that the next step is likely to read. */
   void addFarChunks(List<Binding> keys) {

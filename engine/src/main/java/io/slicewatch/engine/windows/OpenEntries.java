@@ -1,13 +1,14 @@
 package io.slicewatch.engine.windows;
 
-import java.util.function.Consumer;
+import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.gaps.SpillingMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
-import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.gaps.SpillingMap;
+
 /**
  * The entries of a map that a stretch of events uses, as objects on the heap. Those of a few dozen
  * events are read together, so that their misses in the processor's cache overlap.
@@ -32,11 +33,12 @@ public final class OpenEntries<T extends OpenEntries.Opened> {
   /** Takes a map, and what makes the object of a key that has no value. */
   public OpenEntries(SpillingMap map, Function<Binding, T> empty) {
     this.map = map;
-    this.adder = key -> {
-      keys.add(key);
-      all.add(empty.apply(key));
-      return all.getLast();
-    };
+    this.adder =
+        key -> {
+          keys.add(key);
+          all.add(empty.apply(key));
+          return all.getLast();
+        };
   }
 
   /** Returns a key's entry, which lacks its stored value until {@link #readAdded}. */
@@ -50,7 +52,9 @@ public final class OpenEntries<T extends OpenEntries.Opened> {
     map.warm(keys.subList(first, keys.size()));
     for (; read < keys.size(); read++) {
       byte[] value = map.get(keys.get(read));
-      if (value != null) { all.get(read).read(value); }
+      if (value != null) {
+        all.get(read).read(value);
+      }
     }
     return all.subList(first, read);
   }
@@ -65,7 +69,9 @@ public final class OpenEntries<T extends OpenEntries.Opened> {
   /** Has each entry stored, and forgets them. By now most have left the cache again. */
   public void close(Consumer<T> saver) {
     for (int i = 0; i < all.size(); i++) {
-      if (i % BATCH_EVENTS == 0) { map.warm(keys.subList(i, Math.min(keys.size(), i + BATCH_EVENTS))); }
+      if (i % BATCH_EVENTS == 0) {
+        map.warm(keys.subList(i, Math.min(keys.size(), i + BATCH_EVENTS)));
+      }
       saver.accept(all.get(i));
     }
     forget();

@@ -1,9 +1,9 @@
 package io.slicewatch.engine.windows;
 
-import io.slicewatch.wire.Varints;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.Bytes;
+import io.slicewatch.wire.Varints;
 
 /**
  * Rows of up to seven numbers, in bytes that are read and added to without being decoded. Each
@@ -96,7 +96,7 @@ final class PackedRows {
         spread |= Varints.zigzag(numbers[at] - first);
       }
       int size = sizeOf(spread, spareBits);
-      sizes |= (long) size << Byte.SIZE * column;
+      sizes |= (long) size << (Byte.SIZE * column);
       out.writeByte(size << 4 | sizeOf(Varints.zigzag(first), 0));
     }
     for (int at = from; at < from + columns; at++) {
@@ -110,7 +110,10 @@ final class PackedRows {
   }
 
   private static void write(long number, int size, ByteWriter out) {
-    if (size > 0) { out.writeLong(number); out.truncate(out.size() - Long.BYTES + size); }
+    if (size > 0) {
+      out.writeLong(number);
+      out.truncate(out.size() - Long.BYTES + size);
+    }
   }
 
   private static int sizeOf(long zigzag, int spareBits) {
@@ -124,7 +127,7 @@ final class PackedRows {
   }
 
   private static int size(long sizes, int column) {
-    return (int) (sizes >>> Byte.SIZE * column) & 0xFF;
+    return (int) (sizes >>> (Byte.SIZE * column)) & 0xFF;
   }
 
   private static int offset(long sizes, int column) {

@@ -1,7 +1,5 @@
 package io.slicewatch.engine.windows;
 
-import java.util.Objects;
-import java.util.function.Function;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.EngineCore;
@@ -18,9 +16,8 @@ import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.wire.Varints;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,9 +26,7 @@ final class RuleWindows {
   private static final String UNSETTLED =
       "window: error bounds or dropped events leave open which events a window held, and the rule may not be broken by all that it could have";
 
-  
-
-final SpillingMap map;
+  final SpillingMap map;
 
   private final EngineCore engine;
   private final int rule;
@@ -40,8 +35,8 @@ final SpillingMap map;
   private WindowPlan plan;
   private final OpenEntries<BindingWindows> open;
 
-/** The next steps of a block, which have their windows and have yet to enter them. */
-private final ArrayDeque<WindowStep> fetched = new ArrayDeque<>();
+  /** The next steps of a block, which have their windows and have yet to enter them. */
+  private final ArrayDeque<WindowStep> fetched = new ArrayDeque<>();
 
   /** The steps that have been looked ahead at, and that the rule's rows have yet to reach. */
   private final ArrayDeque<WindowStep> coming = new ArrayDeque<>();
@@ -55,7 +50,7 @@ private final ArrayDeque<WindowStep> fetched = new ArrayDeque<>();
     this.frame = scratch;
     this.map = new SpillingMap(room, engine.program(), new int[0], engine.spillSpace());
     this.plan = new WindowPlan(engine.program().rule(rule));
-this.open = new OpenEntries<>(map, binding -> new BindingWindows(binding, plan, map));
+    this.open = new OpenEntries<>(map, binding -> new BindingWindows(binding, plan, map));
   }
 
   /** The plan for steps at a time, which knows of no later edit. */
@@ -69,15 +64,18 @@ this.open = new OpenEntries<>(map, binding -> new BindingWindows(binding, plan, 
 
   /** Forgets what has been looked ahead at. Nothing may have been applied since the last cut. */
   void forgetStretch() {
-    open.forget(); fetched.clear();
-coming.clear();
+    open.forget();
+    fetched.clear();
+    coming.clear();
     current = null;
   }
 
   /** Takes in an event of a stretch, or one from around it, before the rule's rows do. */
-  void lookAt(Route route, EventBlock block, int event) { WindowStep step = enter(route, block, event);
+  void lookAt(Route route, EventBlock block, int event) {
+    WindowStep step = enter(route, block, event);
     block.setWindowStep(event, route, step);
-if (step.timeNs > engine.cutNs(rule)) { coming.add(step);
+    if (step.timeNs > engine.cutNs(rule)) {
+      coming.add(step);
     } else {
       step.owner.reached++;
     }
@@ -99,55 +97,65 @@ if (step.timeNs > engine.cutNs(rule)) { coming.add(step);
   }
 
   /** Returns an event's step. Fetched ones that the engine has passed over are dropped. */
-private WindowStep stepOf(Route route, EventBlock block, int event) {
- WindowStep step = takeFetched(route, block, event);
- if (step == null) {
-  fetch(block, event);
-  step = Objects.requireNonNull(takeFetched(route, block, event));
- }
- return step;
-}
-
-private @Nullable WindowStep takeFetched(Route route, EventBlock block, int event) {
- WindowStep step = fetched.poll();
- while (step != null && !step.isOf(route, block, event)) { step = fetched.poll(); }
- return step;
-}
-
-private void fetch(EventBlock block, int first) {
- Route[] routes = engine.program().rule(rule).routes().toArray(new Route[0]);
- for (int event = first; event < Math.min(block.size(), first + OpenEntries.BATCH_EVENTS); event++) {
-  for (Route route : routes) {
-   if (takes(route, block, event)) {
-    locateFields(route, block, event);
-    BindingWindows owner = open.add(Binding.of(route, block.bytes(event), offsets));
-    fetched.add(new WindowStep(owner, route, engine.sources(), block, event));
-   }
+  private WindowStep stepOf(Route route, EventBlock block, int event) {
+    WindowStep step = takeFetched(route, block, event);
+    if (step == null) {
+      fetch(block, event);
+      step = Objects.requireNonNull(takeFetched(route, block, event));
+    }
+    return step;
   }
- }
- List<Binding> chunks = new ArrayList<>();
- for (BindingWindows owner : open.readAdded()) { owner.addFarChunks(chunks); }
- map.warm(chunks);
-}
 
-private static boolean takes(Route route, EventBlock block, int event) {
- return route.type().index() == block.type(event) && route.hasWindows() && route.appliesAt(block.timeNs(event));
-}
+  private @Nullable WindowStep takeFetched(Route route, EventBlock block, int event) {
+    WindowStep step = fetched.poll();
+    while (step != null && !step.isOf(route, block, event)) {
+      step = fetched.poll();
+    }
+    return step;
+  }
 
-/** Fills {@link #offsets}, and returns where the event's fields end. */
-private int locateFields(Route route, EventBlock block, int event) {
- int count = route.type().fieldTypes().length;
- offsets = offsets.length < count ? new int[count] : offsets;
- return route.type().locateFields(block.bytes(event), block.offset(event), block.flags(event) != 0, offsets);
-}
+  private void fetch(EventBlock block, int first) {
+    Route[] routes = engine.program().rule(rule).routes().toArray(new Route[0]);
+    for (int event = first;
+        event < Math.min(block.size(), first + OpenEntries.BATCH_EVENTS);
+        event++) {
+      for (Route route : routes) {
+        if (takes(route, block, event)) {
+          locateFields(route, block, event);
+          BindingWindows owner = open.add(Binding.of(route, block.bytes(event), offsets));
+          fetched.add(new WindowStep(owner, route, engine.sources(), block, event));
+        }
+      }
+    }
+    List<Binding> chunks = new ArrayList<>();
+    for (BindingWindows owner : open.readAdded()) {
+      owner.addFarChunks(chunks);
+    }
+    map.warm(chunks);
+  }
 
-private WindowStep enter(Route route, EventBlock block, int event) {
- WindowStep step = stepOf(route, block, event);
- BindingWindows owner = step.owner;
- byte[] bytes = block.bytes(event);
- int offset = block.offset(event);
- fields.clear();
- fields.writeRaw(bytes, offset, locateFields(route, block, event) - offset);
+  private static boolean takes(Route route, EventBlock block, int event) {
+    return route.type().index() == block.type(event)
+        && route.hasWindows()
+        && route.appliesAt(block.timeNs(event));
+  }
+
+  /** Fills {@link #offsets}, and returns where the event's fields end. */
+  private int locateFields(Route route, EventBlock block, int event) {
+    int count = route.type().fieldTypes().length;
+    offsets = offsets.length < count ? new int[count] : offsets;
+    return route
+        .type()
+        .locateFields(block.bytes(event), block.offset(event), block.flags(event) != 0, offsets);
+  }
+
+  private WindowStep enter(Route route, EventBlock block, int event) {
+    WindowStep step = stepOf(route, block, event);
+    BindingWindows owner = step.owner;
+    byte[] bytes = block.bytes(event);
+    int offset = block.offset(event);
+    fields.clear();
+    fields.writeRaw(bytes, offset, locateFields(route, block, event) - offset);
     List<WindowPlan.@Nullable Intake> intakes = plan.intakes(route);
     for (int window = 0; window < owner.logs.length; window++) {
       WindowLog log = owner.logs[window];
@@ -174,7 +182,7 @@ private WindowStep enter(Route route, EventBlock block, int event) {
     }
     step.fields = fields.toArray();
     step.place = owner.steps.size();
-owner.steps.add(step);
+    owner.steps.add(step);
     owner.worstErrorNs = Math.max(owner.worstErrorNs, step.errorNs());
     owner.hasDrops |= step.mayHaveEntered != 0;
     return step;
@@ -237,10 +245,7 @@ owner.steps.add(step);
   /** See {@link Windows#doubt}. */
   IndirectDoubt doubt(Binding binding, @Nullable WindowStep step, long timeNs, long latestNs) {
     WindowPlan now = plan(timeNs);
-    BindingWindows owner =
-        step != null
-            ? step.owner
-            : open.get(binding);
+    BindingWindows owner = step != null ? step.owner : open.get(binding);
     boolean isInRun = now.steers && owner.isInRunAt(timeNs, now);
     boolean isSettled = !(isInRun && owner.isRunInDoubt) && !mayBeOvertaken(owner, step, latestNs);
     boolean needsEveryEvent = now.steers;
@@ -284,28 +289,28 @@ owner.steps.add(step);
     if (current != null && current.timeNs > cutNs) {
       return;
     }
-    
+
     save(cutNs);
     forgetStretch();
     for (long doneNs = Long.MIN_VALUE; doneNs < cutNs && map.size() > 0; ) {
       List<Binding> due = new ArrayList<>();
       doneNs = map.forEachDue(doneNs, cutNs, due::add);
       for (int from = 0; from < due.size(); from += OpenEntries.BATCH_EVENTS) {
- due.subList(from, Math.min(due.size(), from + OpenEntries.BATCH_EVENTS)).forEach(open::add);
- open.readAdded();
- save(cutNs);
-}
+        due.subList(from, Math.min(due.size(), from + OpenEntries.BATCH_EVENTS)).forEach(open::add);
+        open.readAdded();
+        save(cutNs);
+      }
       relieve();
     }
     map.trim();
   }
 
   private void save(long cutNs) {
- WindowPlan now = plan(cutNs);
- open.close(owner -> owner.save(now, cutNs, fields));
-}
+    WindowPlan now = plan(cutNs);
+    open.close(owner -> owner.save(now, cutNs, fields));
+  }
 
-void relieve() {
+  void relieve() {
     map.relieve(engine.spillSpace().budget().isNearlyFull());
   }
 }

@@ -1,14 +1,11 @@
 package io.slicewatch.engine.windows;
 
-import io.slicewatch.engine.Times;
-import io.slicewatch.rules.ast.Rule;
-import java.util.Arrays;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.Times;
+import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.Window;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.IntFunction;
+import java.util.Arrays;
 
 /**
  * The events that one window of one binding has had, in the trace's order. Each is an
@@ -35,7 +32,7 @@ final class WindowLog {
 
   private static final Series[] NO_SERIES = {};
 
-final Window window;
+  final Window window;
 
   /** How many entries the rule's rows have reached. Later ones have only been looked ahead at. */
   long applied;
@@ -48,20 +45,20 @@ final Window window;
 
   final Series entries;
 
-private final Series.ChunkStore store;
-private Series[] greatest = NO_SERIES;
+  private final Series.ChunkStore store;
+  private Series[] greatest = NO_SERIES;
 
-/** Where the last step's window began. */
-private long start;
+  /** Where the last step's window began. */
+  private long start;
 
-/** Only for a max or a min: the run that was last asked about, and its greatest value. */
-private long knownFrom;
+  /** Only for a max or a min: the run that was last asked about, and its greatest value. */
+  private long knownFrom;
 
-private long knownEnd;
-private long knownMost;
+  private long knownEnd;
+  private long knownMost;
 
-/** Makes an empty log for the window at an index. */
-WindowLog(Window window, int index, Series.ChunkStore store) {
+  /** Makes an empty log for the window at an index. */
+  WindowLog(Window window, int index, Series.ChunkStore store) {
     this.window = window;
     this.store = store;
     int values =
@@ -107,7 +104,8 @@ WindowLog(Window window, int index, Series.ChunkStore store) {
       for (int level = 0; level(level).size() % Series.CHUNK_ROWS == 0; level++) {
         long end = level(level).size();
         long most = scan(level, end - Series.CHUNK_ROWS, end);
-        if (level == greatest.length) { addLevel();
+        if (level == greatest.length) {
+          addLevel();
         }
         level(level + 1).grow();
         level(level + 1).set(0, most);
@@ -131,19 +129,20 @@ WindowLog(Window window, int index, Series.ChunkStore store) {
 
   /** The greatest value of a run, or for a min the greatest complement. */
   long greatest(long from, long end) {
- boolean hasSlid = first() <= knownFrom && knownFrom <= from && from < knownEnd && knownEnd <= end;
- long most = search(hasSlid ? knownEnd : from, end);
- if (hasSlid && most < knownMost) {
-  boolean stays = search(knownFrom, from) < knownMost;
-  most = stays ? knownMost : Math.max(most, search(from, knownEnd));
- }
- knownFrom = from;
- knownEnd = end;
- knownMost = most;
- return most;
-}
+    boolean hasSlid =
+        first() <= knownFrom && knownFrom <= from && from < knownEnd && knownEnd <= end;
+    long most = search(hasSlid ? knownEnd : from, end);
+    if (hasSlid && most < knownMost) {
+      boolean stays = search(knownFrom, from) < knownMost;
+      most = stays ? knownMost : Math.max(most, search(from, knownEnd));
+    }
+    knownFrom = from;
+    knownEnd = end;
+    knownMost = most;
+    return most;
+  }
 
-private long search(long first, long last) {
+  private long search(long first, long last) {
     long most = Long.MIN_VALUE;
     long from = first;
     long end = last;
@@ -171,22 +170,26 @@ private long search(long first, long last) {
   }
 
   private Series level(int level) {
-    return level == 0 ? entries : greatest[level - 1]; }
+    return level == 0 ? entries : greatest[level - 1];
+  }
 
-private Series addLevel() {
- greatest = Arrays.copyOf(greatest, greatest.length + 1);
- greatest[greatest.length - 1] = new Series(greatest.length * Rule.MAX_WINDOWS + entries.number, 1, store);
- return level(greatest.length);
-}
+  private Series addLevel() {
+    greatest = Arrays.copyOf(greatest, greatest.length + 1);
+    greatest[greatest.length - 1] =
+        new Series(greatest.length * Rule.MAX_WINDOWS + entries.number, 1, store);
+    return level(greatest.length);
+  }
 
-/** The first entry in the window of a step, by the times as they are stamped. */
-long startAt(long timeNs) {
- start = firstFrom(Times.plus(timeNs, -window.durationNs()), start);
- return start;
-}
+  /** The first entry in the window of a step, by the times as they are stamped. */
+  long startAt(long timeNs) {
+    start = firstFrom(Times.plus(timeNs, -window.durationNs()), start);
+    return start;
+  }
 
-/** The same for the last step that asked. */
-long lastStart() { return start; }
+  /** The same for the last step that asked. */
+  long lastStart() {
+    return start;
+  }
 
   /** The first entry at or after a time. Its cost goes by how far that is from a guess. */
   long firstFrom(long timeNs, long guess) {
@@ -219,30 +222,37 @@ long lastStart() { return start; }
     entries.read(in);
     applied = size();
     start = applied - in.readVarint();
-if (window.kind().mayBeAbsent()) {
- knownEnd = applied;
- knownFrom = applied - in.readVarint();
- knownMost = in.readSigned();
- for (int level = in.readCount(); level > 0; level--) { addLevel().read(in); }
-}
+    if (window.kind().mayBeAbsent()) {
+      knownEnd = applied;
+      knownFrom = applied - in.readVarint();
+      knownMost = in.readSigned();
+      for (int level = in.readCount(); level > 0; level--) {
+        addLevel().read(in);
+      }
+    }
   }
 
   /**
-   * Keeps the applied entries from a time on, and the one before for its totals. Older ones go only when a chunk is added, since finding them reads the oldest. This ends its use.
+   * Keeps the applied entries from a time on, and the one before for its totals. Older ones go only
+   * when a chunk is added, since finding them reads the oldest. This ends its use.
    */
   void save(ByteWriter out, long fromNs) {
     long from = first();
-while (entries.fillsChunk(applied) && from + Series.CHUNK_ROWS < applied && timeNs(from + Series.CHUNK_ROWS) < fromNs) { from += Series.CHUNK_ROWS; }
+    while (entries.fillsChunk(applied)
+        && from + Series.CHUNK_ROWS < applied
+        && timeNs(from + Series.CHUNK_ROWS) < fromNs) {
+      from += Series.CHUNK_ROWS;
+    }
     long end = applied;
     out.writeVarint(worstErrorNs);
     out.writeVarint(lastDropNs - Long.MIN_VALUE);
     entries.save(out, from, end);
     out.writeVarint(Math.max(0, applied - start));
-if (window.kind().mayBeAbsent()) {
- out.writeVarint(knownEnd == applied ? applied - knownFrom : 0);
- out.writeSigned(knownMost);
- out.writeVarint(greatest.length);
-}
+    if (window.kind().mayBeAbsent()) {
+      out.writeVarint(knownEnd == applied ? applied - knownFrom : 0);
+      out.writeSigned(knownMost);
+      out.writeVarint(greatest.length);
+    }
     for (Series series : greatest) {
       from /= Series.CHUNK_ROWS;
       end /= Series.CHUNK_ROWS;
@@ -252,6 +262,8 @@ if (window.kind().mayBeAbsent()) {
 
   void discard() {
     entries.discard();
-    for (Series series : greatest) { series.discard(); }
+    for (Series series : greatest) {
+      series.discard();
+    }
   }
 }

@@ -56,7 +56,7 @@ public final class WindowStep implements StepFields {
     this.latestNs = block.latestNs(event) - movedNs;
     this.isDropped = block.flags(event) != 0;
     this.isOutOfPlace = block.isOutOfPlace(event);
-    
+
     this.ends = new long[owner.logs.length];
     this.source = block.source(event);
     this.sequence = block.sequence(event);

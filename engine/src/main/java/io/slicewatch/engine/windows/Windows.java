@@ -63,7 +63,9 @@ public final class Windows {
       for (Route route : program.type(around.type(event)).routes()) {
         int rule = route.rule().index();
         if (route.hasWindows() && rules.get(rule) && route.appliesAt(timeNs)) {
-          if (engine.range().overlaps(Binding.of(route, around, event).range(program, route.rule()))) {
+          if (engine
+              .range()
+              .overlaps(Binding.of(route, around, event).range(program, route.rule()))) {
             of(rule).lookAt(route, around, event);
             boolean isOpen = timeNs > engine.cutNs(rule) && around.latestNs(event) > horizonNs;
             untilNs = isOpen ? Math.min(untilNs, timeNs - 1) : untilNs;
@@ -112,12 +114,12 @@ public final class Windows {
 
   private RuleWindows of(int rule) {
     RuleWindows windows = byRule.get(rule);
-if (windows == null) {
- frame = frame == null ? new Frame() : frame;
- windows = new RuleWindows(engine, rule, room, frame);
- byRule.put(rule, windows);
-}
-return windows;
+    if (windows == null) {
+      frame = frame == null ? new Frame() : frame;
+      windows = new RuleWindows(engine, rule, room, frame);
+      byRule.put(rule, windows);
+    }
+    return windows;
   }
 
   /** Copies the windows of the bindings in part of the engine's range. */
