@@ -41,7 +41,8 @@ record DoubtAnswers(Races races, Windows windows, Lookups lookups) implements Ot
                 binding,
                 Windows.stepOf(block, event, route),
                 block.timeNs(event),
-                latestNs)
+                latestNs,
+                block.source(event))
             : IndirectDoubt.NONE;
     return rule.hasLookups()
         ? doubt.and(lookups.doubt(rule.index(), binding, block, event, latestNs))
@@ -53,7 +54,7 @@ record DoubtAnswers(Races races, Windows windows, Lookups lookups) implements Ot
       Binding binding, RuleVersion rule, long deadlineNs, long latestNs) {
     IndirectDoubt doubt =
         rule.hasWindows()
-            ? windows.doubt(rule.index(), binding, null, deadlineNs, latestNs)
+            ? windows.doubt(rule.index(), binding, null, deadlineNs, latestNs, null)
             : IndirectDoubt.NONE;
     return rule.hasLookups()
         ? doubt.and(lookups.doubt(rule.index(), binding, deadlineNs, latestNs))

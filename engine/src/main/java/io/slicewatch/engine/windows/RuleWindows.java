@@ -191,14 +191,20 @@ final class RuleWindows {
   }
 
   /** See {@link Windows#doubt}. */
-  IndirectDoubt doubt(Binding binding, @Nullable WindowStep step, long timeNs, long latestNs) {
+  IndirectDoubt doubt(
+      Binding binding,
+      @Nullable WindowStep step,
+      long timeNs,
+      long latestNs,
+      @Nullable Integer source) {
     WindowPlan now = plan(timeNs);
     BindingWindows owner =
         step != null
             ? step.owner
             : open.computeIfAbsent(binding, _ -> new BindingWindows(binding, now, map));
     boolean isInRun = now.steers && owner.isInRunAt(timeNs, now);
-    boolean isSettled = !(isInRun && owner.isRunInDoubt) && !mayBeOvertaken(owner, step, latestNs);
+    boolean isSettled =
+        !(isInRun && owner.isRunInDoubt) && !mayBeOvertaken(owner, step, latestNs, source);
     boolean needsEveryEvent = now.steers;
     if (step != null && isSettled) {
       StepRanges ranges = new StepRanges(now, step);
@@ -222,7 +228,8 @@ final class RuleWindows {
    * Whether an event that is later in the trace, and reads a window, may have come before a failure
    * of a rule with instances. Races try it with its stamped values, which it would not then have.
    */
-  private boolean mayBeOvertaken(BindingWindows owner, @Nullable WindowStep step, long latestNs) {
+  private boolean mayBeOvertaken(
+      BindingWindows owner, @Nullable WindowStep step, long latestNs, @Nullable Integer source) {
     if (!plan.keepsInstances || (step != null && plan.countsLikeEvents)) {
       return false;
     }
@@ -231,7 +238,9 @@ final class RuleWindows {
             ? new StepRanges(plan, step).laterRacers()
             : owner.steps.subList(owner.reached, owner.steps.size()).stream()
                 .takeWhile(later -> later.timeNs - owner.worstErrorNs < latestNs)
-                .filter(later -> !later.isOutOfPlace && later.earliestNs < latestNs);
+                .filter(later -> !later.isOutOfPlace && later.earliestNs < latestNs)
+                .filter(later ->
+                    source == null || !later.sharesOrderWith(engine.sources().incarnation(source)));
     return racers.anyMatch(later -> plan.readsWindow(later.route.trigger()));
   }
 

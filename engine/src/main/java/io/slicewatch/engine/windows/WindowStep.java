@@ -82,6 +82,11 @@ public final class WindowStep implements StepFields {
     return Math.max(timeNs - earliestNs, latestNs - timeNs);
   }
 
+  /** Whether it is of this incarnation of a source, which keeps its events in order. */
+  boolean sharesOrderWith(long other) {
+    return incarnation == other && Sources.isOrdered(other);
+  }
+
   boolean hasEntered(int window) {
     return (entered >>> window & 1) != 0;
   }
@@ -91,7 +96,7 @@ public final class WindowStep implements StepFields {
    */
   boolean precedes(WindowStep later) {
     return latestNs <= later.earliestNs
-        || (incarnation == later.incarnation && Sources.isOrdered(incarnation))
+        || later.sharesOrderWith(incarnation)
         || (source == later.source && sequence == later.sequence)
         || Tags.proves(later.tagNs, later.tagGiver, timeNs, incarnation, nameInTags);
   }

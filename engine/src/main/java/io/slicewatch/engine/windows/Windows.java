@@ -87,10 +87,16 @@ public final class Windows {
    *
    * @param step null for a deadline, or for an event that binds only some parameters
    * @param latestNs the last moment at which that may truly have come
+   * @param source that of the event, or null for a deadline
    */
   public IndirectDoubt doubt(
-      int rule, Binding binding, @Nullable WindowStep step, long timeNs, long latestNs) {
-    return of(rule).doubt(binding, step, timeNs, latestNs);
+      int rule,
+      Binding binding,
+      @Nullable WindowStep step,
+      long timeNs,
+      long latestNs,
+      @Nullable Integer source) {
+    return of(rule).doubt(binding, step, timeNs, latestNs, source);
   }
 
   /**

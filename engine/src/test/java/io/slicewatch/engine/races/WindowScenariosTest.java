@@ -7,6 +7,8 @@ import io.slicewatch.engine.gaps.GapNotice;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Windows under error bounds, drops and gaps. Times are in ms. */
 class WindowScenariosTest extends StampedScenarios {
@@ -35,6 +37,25 @@ class WindowScenariosTest extends StampedScenarios {
         new GapNotice.Opened(
             at(fromMs), new Gap(9, "quiet", List.of("a"), at(fromMs), Gap.Reason.SILENT)));
     notice(new GapNotice.Ended(at(untilMs), 9, at(untilMs), wasEmpty));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"x, violation", "y, suspect"})
+  void aReaderDoesNotOvertakeAParentsEventOfItsOwnSource(String source, String kind) {
+    emit(500, 5, "x", "child", 1);
+    emit(1000, 5, "x", "parent");
+    emit(1001, 5, source, "child", 1);
+
+    String rules =
+        """
+        event parent(k: key) event child(k: key, j: key, n: int)
+        rule r per k, j {
+          window w = sum(child.n) in any 4s
+          state start { on child -> open }
+          state open  { on parent fail "closed"  on child if w > 200 fail "too much" }
+        }
+        """;
+    assertThat(failures(rules)).containsExactly(kind + " 1000");
   }
 
   @Test

@@ -72,12 +72,17 @@ final class MissJudge {
     return false;
   }
 
-  /** A dropped event has its keys, so it can miss too. Only the bounds of its stamp are known. */
+  /**
+   * A dropped event has its keys, so it can miss too. Its stamp is within its bounds, or is just
+   * what a clock that had stopped read.
+   */
   private boolean isMiss(Version version, TrueEvent dropped, LookupMiss told) {
     long timeNs = told.timeNs();
     Stream<TraceEvent> before = stamped.stream().filter(event -> event.timeNs() < timeNs);
-    return scale.toClusterTime(dropped.earliestNs()) - RuleJudge.COVER_NS <= timeNs
-        && timeNs <= scale.toClusterTime(dropped.latestNs()) + RuleJudge.COVER_NS
+    boolean isInBounds =
+        scale.toClusterTime(dropped.earliestNs()) - RuleJudge.COVER_NS <= timeNs
+            && timeNs <= scale.toClusterTime(dropped.latestNs()) + RuleJudge.COVER_NS;
+    return (isInBounds || timeNs == dropped.emission().readingNs())
         && misses(version, Stream.concat(before, Stream.of(dropped.at(timeNs)))).contains(told);
   }
 

@@ -1,0 +1,12 @@
+# N1323: the cluster guesses the time though no machine lost power
+
+State: open
+
+**Found by** seeds 6900000130 and 6900000210 of the simulator, at `f29c649f`: 2 of 250 with only kills, losses of power, suspensions and delays. Each is a `clock` gap, and no verdict is false.
+
+**Cause.** [N490](N490-time-comes-back-10-ms-behind.md) makes the time a guess unless it is known to 2 ms. In both seeds most nodes restart while the network is slow and machines are suspended.
+In the first, no witness is exact to better than 2.08 ms. In the second, the votes take 73 ms to reach the leader, which cannot wait for a prompt one, since other nodes need the time too.
+
+**Not done.** The oracle once excused such guesses, which also hid needless ones. Sparing them takes timers that carry the election's error.
+
+**Test.** Both seeds are in `seeds.csv`, where they are expected to break `NO_NEEDLESS_DOUBT`.
