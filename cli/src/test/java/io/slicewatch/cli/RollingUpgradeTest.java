@@ -68,6 +68,9 @@ class RollingUpgradeTest {
             status.path("nodes").findValues("pid").size() == NODES
                 && status.path("ready").asBoolean());
     run("rules", "apply", Files.writeString(folder.resolve("a.rules"), RULES).toString()).outIfOk();
+    String version = slicewatch("--version").outIfOk().strip();
+    assertThat(version).matches("Slicewatch [0-9.]+(\\+[0-9a-f]{7,}(-dirty)?)?, level \\d+");
+    assertThat(run("status").outIfOk()).contains(version.replace("Slicewatch", "Release"));
     CompletableFuture<Void> load =
         CompletableFuture.runAsync(this::post, Thread::startVirtualThread);
 

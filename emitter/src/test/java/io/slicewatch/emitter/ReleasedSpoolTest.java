@@ -6,16 +6,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.zip.GZIPInputStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Never replace the stored spool: every later release must adopt it. */
+/** Never replace a stored spool: every later release must adopt it. */
 class ReleasedSpoolTest {
   /** Its emitter was cut off, emitted at 300 ms and twice at 600 ms, and was killed. */
-  @Test
-  void whatRelease8f41992aLeftIsSentWithItsTimes() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"baf7057", "8f41992a"})
+  void whatAReleaseLeftIsSentWithItsTimes(String release) throws IOException {
     VirtualHost host = new VirtualHost(1);
     try (InputStream in =
-        new GZIPInputStream(getClass().getResourceAsStream("/8f41992a.spool.gz"))) {
+        new GZIPInputStream(getClass().getResourceAsStream("/" + release + ".spool.gz"))) {
       byte[] bytes = in.readAllBytes();
       host.allocate(bytes.length, 0).buffer().put(0, bytes);
     }
