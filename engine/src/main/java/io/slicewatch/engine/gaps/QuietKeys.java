@@ -60,7 +60,7 @@ final class QuietKeys {
       events[trigger] = true;
     }
     return new Interest(
-        events, own.untraced(), own.timers(), Interest.Sieve.ALL, own.expectsTimeouts());
+        events, own.untraced(), own.timers(), Interest.ByKey.ALL, own.expectsTimeouts());
   }
 
   void accepted(Occasion.Event event) {
@@ -132,6 +132,12 @@ final class QuietKeys {
     if (untilNs > untilNs(binding)) {
       busy.put(binding, ByteBuffer.allocate(Long.BYTES).putLong(untilNs).array(), untilNs);
     }
+  }
+
+  /** Puts off the lulls that are not complete when timers get longer. */
+  void prolong(long nowNs, long byNs) {
+    pass(nowNs - 1);
+    busy.choose((_, _) -> 0).forEach(each -> put(each, Value.later(untilNs(each), byNs)));
   }
 
   /** Frees what no step after a time can need. */
