@@ -1,6 +1,5 @@
 package io.slicewatch.cli;
 
-import java.util.Collections;
 import static io.slicewatch.cli.Processes.eventually;
 import static io.slicewatch.cli.Processes.slicewatch;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +41,7 @@ class ExamplesOnAClusterTest {
       Pattern.compile("\\b(after|within|any|for|every) (\\d+)([smhd])\\b");
 
   /** So many of each of these break the rules that random events never do. */
-private static final String BURST =
+  private static final String BURST =
       """
       25 "event":"abuse_ssh_login","host":"h","address":"x","ok":false
       1 "event":"abuse_ssh_login","host":"h","address":"x","ok":true
@@ -51,7 +51,8 @@ private static final String BURST =
       1 "event":"regulations_wired","wire":"w","amount":2001
       """;
 
-@Test void theVerdictsAreTheSame() throws IOException {
+  @Test
+  void theVerdictsAreTheSame() throws IOException {
     try (ScratchCluster scratch = new ScratchCluster(3, LocalCluster.freePorts(3))) {
       String text = allExamples();
       RuleSet compiled = RuleSet.compile(text);
@@ -88,7 +89,7 @@ private static final String BURST =
       Instant since = START.plusSeconds(1).plusNanos(shiftNs);
       List<String> ofLaterStart = violations(backtest(cluster, end, "--since=" + since));
       // An event from before that start may have brought a failure forward.
-assertThat(ofLaterStart).isNotEmpty().allMatch(each -> failedBy(each, expected));
+      assertThat(ofLaterStart).isNotEmpty().allMatch(each -> failedBy(each, expected));
     }
   }
 
@@ -98,13 +99,13 @@ assertThat(ofLaterStart).isNotEmpty().allMatch(each -> failedBy(each, expected))
   }
 
   /** Whether a summary is in a sorted list, or follows another of its rule and binding there. */
-private static boolean failedBy(String violation, List<String> summaries) {
- int place = Collections.binarySearch(summaries, violation);
- String slice = violation.substring(0, violation.indexOf('}'));
- return place >= 0 || (place < -1 && summaries.get(-place - 2).startsWith(slice));
-}
+  private static boolean failedBy(String violation, List<String> summaries) {
+    int place = Collections.binarySearch(summaries, violation);
+    String slice = violation.substring(0, violation.indexOf('}'));
+    return place >= 0 || (place < -1 && summaries.get(-place - 2).startsWith(slice));
+  }
 
-private static List<String> violations(List<String> summaries) {
+  private static List<String> violations(List<String> summaries) {
     return summaries.stream().filter(each -> each.startsWith("violation ")).toList();
   }
 
@@ -158,14 +159,14 @@ private static List<String> violations(List<String> summaries) {
       lines.add(JsonMapper.shared().writeValueAsString(line));
     }
     Instant time = START.plusSeconds(4).plusNanos(shiftNs);
-for (String run : BURST.lines().toList()) {
- String[] countAndFields = run.split(" ", 2);
- for (int i = Integer.parseInt(countAndFields[0]); i > 0; i--) {
-  time = time.plusNanos(10);
-  lines.add("{\"source\":\"burst\",\"time\":\"%s\",%s}".formatted(time, countAndFields[1]));
- }
-}
-return lines;
+    for (String run : BURST.lines().toList()) {
+      String[] countAndFields = run.split(" ", 2);
+      for (int i = Integer.parseInt(countAndFields[0]); i > 0; i--) {
+        time = time.plusNanos(10);
+        lines.add("{\"source\":\"burst\",\"time\":\"%s\",%s}".formatted(time, countAndFields[1]));
+      }
+    }
+    return lines;
   }
 
   private static List<String> summaries(Stream<JsonNode> verdicts, Instant end) {
