@@ -70,7 +70,7 @@ final class Abandoned {
       dropsByBinding.remove(binding);
     } else {
       ByteWriter out = new ByteWriter(256);
-      DoubtCodec.writeAll(out, drops, DoubtCodec::writeNotice);
+      out.writeAll(drops, DoubtCodec::writeNotice);
       dropsByBinding.put(binding, out.toArray(), Timer.NEVER);
     }
   }

@@ -48,15 +48,11 @@ public final class BindingMap {
 
   /** Makes a map whose bindings may be looked for by their parts in these masks. */
   public BindingMap(Room room, Program program, int[] partMasks) {
-    this(room, program, partMasks, WHOLE_VALUE);
+    this(room, program.keyHasher(), partMasks, WHOLE_VALUE);
   }
 
   /** Does the same for values of which only a part goes into the {@link #digest}. */
-  BindingMap(Room room, Program program, int[] partMasks, Fingerprint fingerprint) {
-    this(room, program.keyHasher(), partMasks, fingerprint);
-  }
-
-  private BindingMap(Room room, Hasher64 keyHasher, int[] partMasks, Fingerprint fingerprint) {
+  BindingMap(Room room, Hasher64 keyHasher, int[] partMasks, Fingerprint fingerprint) {
     this.fingerprint = fingerprint;
     this.room = room;
     this.keyHasher = keyHasher;
@@ -71,11 +67,6 @@ public final class BindingMap {
   /** A hash of the entries, which is 0 if there are none. It takes no time. */
   long digest() {
     return slots == null ? 0 : slots.digest();
-  }
-
-  /** Whether any binding has none of the parts' masks. */
-  boolean hasWhole() {
-    return size() > partCount();
   }
 
   /** Returns false only if neither a binding with this hash nor any partial binding is here. */
@@ -105,9 +96,7 @@ public final class BindingMap {
   void warm(List<Binding> bindings) {
     if (slots != null) {
       int[] hashes = new int[bindings.size()];
-      for (int i = 0; i < hashes.length; i++) {
-        hashes[i] = hash(bindings.get(i));
-      }
+      Arrays.setAll(hashes, i -> hash(bindings.get(i)));
       slots.warm(hashes);
     }
   }
@@ -179,7 +168,14 @@ public final class BindingMap {
 
   /** Whether any binding that contains an event's passes a test, which must not change the map. */
   boolean anyContaining(Binding event, Predicate<Binding> test) {
-    return (has(event) && test.test(event)) || anyExtending(event, test);
+    boolean isFound = has(event) && test.test(event);
+    int index = indexOf(event.mask()) + 1;
+    int slot = slots == null || index == 0 ? Slots.NONE : slots.first(index, hash(event));
+    for (; slots != null && slot != Slots.NONE && !isFound; slot = slots.next(index, slot)) {
+      Binding binding = slots.binding(slot);
+      isFound = binding.contains(event) && test.test(binding);
+    }
+    return isFound;
   }
 
   /** Visits the bindings that contain an event's, in any order, and must not change the map. */
@@ -267,21 +263,6 @@ public final class BindingMap {
       visitDue(2 * place + 1, timeNs, visitor);
       visitDue(2 * place + 2, timeNs, visitor);
     }
-  }
-
-  /** Whether a larger binding that contains an event's passes a test. It stops at the first. */
-  private boolean anyExtending(Binding event, Predicate<Binding> test) {
-    int index = indexOf(event.mask()) + 1;
-    if (slots != null && index > 0) {
-      int slot = slots.first(index, hash(event));
-      for (; slot != Slots.NONE; slot = slots.next(index, slot)) {
-        Binding binding = slots.binding(slot);
-        if (binding.contains(event) && test.test(binding)) {
-          return true;
-        }
-      }
-    }
-    return false;
   }
 
   private int find(Slots in, Binding binding) {

@@ -34,9 +34,9 @@ record Decision(
     out.writeString(message);
     out.writeByte(cause == null ? 0 : 1);
     if (cause != null) {
-      DoubtCodec.writeCause(out, cause);
+      DoubtCodec.writeCause(cause, out);
     }
-    DoubtCodec.writeAll(out, drops, DoubtCodec::writeNotice);
+    out.writeAll(drops, DoubtCodec::writeNotice);
     out.writeByte(isOwed ? 1 : 0);
   }
 

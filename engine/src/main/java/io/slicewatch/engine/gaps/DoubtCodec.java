@@ -4,9 +4,7 @@ import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
-import java.util.Collection;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
 /** Cases and their parts as bytes, which is how both memory and snapshots hold them. */
@@ -35,10 +33,10 @@ final class DoubtCodec {
             | (doubt.reported ? REPORTED : 0)
             | (doubt.hasInexactTimes ? INEXACT_TIMES : 0));
     for (int level = 0; level < doubt.base.length; level++) {
-      writeWorld(out, doubt.base[level].only());
-      writeAll(out, doubt.possible[level].worlds(), DoubtCodec::writeWorld);
+      writeWorld(doubt.base[level].only(), out);
+      out.writeAll(doubt.possible[level].worlds(), DoubtCodec::writeWorld);
     }
-    writeAll(out, doubt.drops, DoubtCodec::writeNotice);
+    out.writeAll(doubt.drops, DoubtCodec::writeNotice);
     if (!doubt.straying.equals(Straying.NONE) || !doubt.leeway.equals(Leeway.NONE)) {
       doubt.straying.write(out, doubt.nextNs);
       doubt.leeway.write(out, doubt.nextNs);
@@ -66,12 +64,6 @@ final class DoubtCodec {
     return doubt;
   }
 
-  static <T> void writeAll(
-      ByteWriter out, Collection<? extends T> items, BiConsumer<ByteWriter, T> writer) {
-    out.writeVarint(items.size());
-    items.forEach(item -> writer.accept(out, item));
-  }
-
   static void readMap(ByteReader in, BindingMap map, Predicate<Binding> isWanted) {
     for (int left = in.readCount(); left > 0; left--) {
       readEntry(in, map::put, isWanted);
@@ -87,10 +79,10 @@ final class DoubtCodec {
     }
   }
 
-  static void writeNotice(ByteWriter out, GapNotice notice) {
+  static void writeNotice(GapNotice notice, ByteWriter out) {
     if (notice instanceof Stretch joined && !joined.parts().isEmpty()) {
       out.writeVarint(PARTS_FOLLOW);
-      writeAll(out, joined.parts(), ByteWriter::writeLong);
+      out.writeAll(joined.parts(), (each, to) -> to.writeLong(each));
     }
     out.writeBytes(notice.encode());
   }
@@ -117,7 +109,7 @@ final class DoubtCodec {
     return new Binding(in.readCount(), in.readBytes());
   }
 
-  static void writeCause(ByteWriter out, Cause cause) {
+  static void writeCause(Cause cause, ByteWriter out) {
     out.writeSigned(cause.types());
     out.writeLong(cause.fromNs());
     out.writeSigned(cause.untilNs() - cause.fromNs());
@@ -129,15 +121,15 @@ final class DoubtCodec {
     return new Cause(types, fromNs, fromNs + in.readSigned());
   }
 
-  private static void writeWorld(ByteWriter out, World world) {
+  private static void writeWorld(World world, ByteWriter out) {
     Cause cause = world.cause();
     out.writeSigned(
         ((long) world.owed() << Integer.SIZE) + world.state() * 2L + (cause == null ? 0 : 1));
     if (cause != null) {
-      writeCause(out, cause);
+      writeCause(cause, out);
     }
-    writeValue(out, world.deadlineNs());
-    writeAll(out, List.of(world.variables()), DoubtCodec::writeValue);
+    writeValue(world.deadlineNs(), out);
+    out.writeAll(List.of(world.variables()), DoubtCodec::writeValue);
   }
 
   private static World readWorld(ByteReader in) {
@@ -150,7 +142,7 @@ final class DoubtCodec {
         head >> 1, variables, deadlineNs, cause, (int) ((owedAndHead - head) >> Integer.SIZE));
   }
 
-  private static void writeValue(ByteWriter out, Value value) {
+  private static void writeValue(Value value, ByteWriter out) {
     if (value.equals(World.NO_DEADLINE)) {
       out.writeByte(NO_DEADLINE);
     } else if (!value.text().isEmpty()) {

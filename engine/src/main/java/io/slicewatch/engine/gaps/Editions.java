@@ -41,21 +41,17 @@ final class Editions {
       }
       passedNs[rule] = editNs;
       if (tracker != null) {
-        follow(tracker, current(rule), editNs);
+        long addedNs = current(rule).addedWaitNs(editNs - 1, editNs);
+        tracker.reach(editNs);
+        tracker.cases.marks.tidy(editNs);
+        tracker.follow(current(rule));
+        if (addedNs > 0) {
+          // Doubt ends when hidden instances have timed out, so it must last longer if they do.
+          tracker.cases.marks.prolong(editNs, addedNs);
+          tracker.cases.quiet.prolong(editNs, addedNs);
+          tracker.reconsider(editNs);
+        }
       }
-    }
-  }
-
-  /** Doubt ends when hidden instances have timed out, so it must last longer if they do. */
-  private static void follow(Tracker tracker, RuleVersion edited, long editNs) {
-    long addedNs = edited.addedWaitNs(editNs - 1, editNs);
-    tracker.reach(editNs);
-    tracker.cases.marks.tidy(editNs);
-    tracker.follow(edited);
-    if (addedNs > 0) {
-      tracker.cases.marks.prolong(editNs, addedNs);
-      tracker.cases.quiet.prolong(editNs, addedNs);
-      tracker.reconsider(editNs);
     }
   }
 

@@ -56,7 +56,7 @@ final class HeldBack {
       DoubtCodec.writeBinding(out, binding);
       out.writeLong(position);
       out.writeLong(timeNs);
-      DoubtCodec.writeCause(out, cause);
+      DoubtCodec.writeCause(cause, out);
       out.writeVarint(serial);
       out.writeBytes(verdict);
       out.writeLong(latestNs);

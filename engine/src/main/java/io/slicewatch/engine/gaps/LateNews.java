@@ -56,7 +56,7 @@ public record LateNews(
       out.writeString(parameter);
       out.writeString(key);
     });
-    DoubtCodec.writeNotice(out, stretch);
+    DoubtCodec.writeNotice(stretch, out);
     out.writeLong(fromNs);
     out.writeLong(astrayNs);
     out.writeVarint(errorNs);

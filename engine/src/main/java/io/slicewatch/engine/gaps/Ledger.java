@@ -113,7 +113,7 @@ final class Ledger {
   void write(ByteWriter out) {
     List<GapNotice> all = new ArrayList<>(notices);
     all.addAll(skews.notices());
-    DoubtCodec.writeAll(out, all, DoubtCodec::writeNotice);
+    out.writeAll(all, DoubtCodec::writeNotice);
   }
 
   void read(ByteReader in) {

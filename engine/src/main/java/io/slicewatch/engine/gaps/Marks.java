@@ -268,9 +268,4 @@ final class Marks {
   SpillingMap map() {
     return map;
   }
-
-  /** Reads a snapshot of format 1 or 2. */
-  void read(ByteReader in, Predicate<Binding> isWanted) {
-    DoubtCodec.readMap(in, map.near, isWanted);
-  }
 }

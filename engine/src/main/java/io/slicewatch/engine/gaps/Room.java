@@ -144,10 +144,6 @@ public final class Room {
       Memory.write(base + offset, bytes, 0, bytes.length);
     }
 
-    void copy(Area from, long fromOffset, long offset, int length) {
-      Memory.copy(from.base + fromOffset, base + offset, length);
-    }
-
     void free() {
       setSize(0);
       if (cleanable != null) {

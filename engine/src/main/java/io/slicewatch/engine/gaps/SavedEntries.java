@@ -116,7 +116,7 @@ public final class SavedEntries {
     ByteWriter out = new ByteWriter(64);
     out.writeVarint(from.rule);
     out.writeVarint(from.mapIndex);
-    DoubtCodec.writeAll(out, bundles, ByteWriter::writeBytes);
+    out.writeAll(bundles, (each, to) -> to.writeBytes(each));
     return out.toArray();
   }
 

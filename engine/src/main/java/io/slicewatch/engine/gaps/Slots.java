@@ -2,6 +2,8 @@ package io.slicewatch.engine.gaps;
 
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.memory.Memory;
+import java.util.Arrays;
+import java.util.List;
 
 /**
  * The memory of a {@link BindingMap}.
@@ -193,7 +195,20 @@ final class Slots {
 
   /** Adds an entry, which is in each index for which its hash is not 0. */
   void add(Binding binding, int[] hashes, byte[] value, long dueNs, int fingerprint) {
-    int slot = take(binding.mask(), binding.keys().length, value.length, dueNs, fingerprint);
+    int slot = size < everUsed ? at(size) : ++everUsed;
+    slots.putLong(offset(slot) + DUE, dueNs);
+    int bytes = padded(binding.keys().length + value.length);
+    if (bytes > bytesOf(slot)) {
+      slots.putLong(offset(slot) + DATA, dataEnd);
+      dataEnd += bytes;
+    }
+    put(slot, MASK, binding.mask());
+    put(slot, KEY_LENGTH, binding.keys().length);
+    put(slot, VALUE_LENGTH, value.length);
+    put(slot, FINGERPRINT, fingerprint);
+    fingerprintSum += fingerprint;
+    liveBytes += bytes;
+    settle(slot, size++);
     data.putBytes(dataOf(slot), binding.keys());
     data.putBytes(dataOf(slot) + binding.keys().length, value);
     for (int index = 0; index < indexes; index++) {
@@ -205,21 +220,10 @@ final class Slots {
   void addAll(Slots from) {
     for (int place = 0; place < from.size; place++) {
       int old = from.at(place);
-      int keyLength = from.get(old, KEY_LENGTH);
-      int valueLength = from.get(old, VALUE_LENGTH);
-      int slot =
-          take(
-              from.get(old, MASK),
-              keyLength,
-              valueLength,
-              from.dueNs(old),
-              from.get(old, FINGERPRINT));
-      data.copy(from.data, from.dataOf(old), dataOf(slot), keyLength + valueLength);
-      for (int index = 0; index < indexes; index++) {
-        link(slot, index, from.get(old, link(index) + HASH));
-      }
+      int[] hashes = new int[indexes];
+      Arrays.setAll(hashes, index -> from.get(old, link(index) + HASH));
+      add(from.binding(old), hashes, from.value(old), from.dueNs(old), from.get(old, FINGERPRINT));
     }
-    renewFilter();
   }
 
   /** Changes an entry where it is, or returns false if the value does not fit there. */
@@ -253,29 +257,7 @@ final class Slots {
   }
 
   void free() {
-    slots.free();
-    chains.free();
-    order.free();
-    data.free();
-    filter.free();
-  }
-
-  private int take(int mask, int keyLength, int valueLength, long dueNs, int fingerprint) {
-    int slot = size < everUsed ? at(size) : ++everUsed;
-    slots.putLong(offset(slot) + DUE, dueNs);
-    int bytes = padded(keyLength + valueLength);
-    if (bytes > bytesOf(slot)) {
-      slots.putLong(offset(slot) + DATA, dataEnd);
-      dataEnd += bytes;
-    }
-    put(slot, MASK, mask);
-    put(slot, KEY_LENGTH, keyLength);
-    put(slot, VALUE_LENGTH, valueLength);
-    put(slot, FINGERPRINT, fingerprint);
-    fingerprintSum += fingerprint;
-    liveBytes += bytes;
-    settle(slot, size++);
-    return slot;
+    List.of(slots, chains, order, data, filter).forEach(Room.Area::free);
   }
 
   /** Puts a slot in the heap, starting from a place that is free for it. */

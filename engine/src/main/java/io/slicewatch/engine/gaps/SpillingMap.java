@@ -59,7 +59,7 @@ public final class SpillingMap {
     this.keyHasher = program.keyHasher();
     this.space = space;
     this.partMasks = partMasks;
-    this.near = new BindingMap(room, program, partMasks, print);
+    this.near = new BindingMap(room, keyHasher, partMasks, print);
     this.archive = new Archive(room, program, space, this::hashes);
   }
 
@@ -77,7 +77,7 @@ public final class SpillingMap {
   }
 
   boolean hasWhole() {
-    return archived > archivedParts || near.hasWhole();
+    return archived > archivedParts || near.size() > near.partCount();
   }
 
   public long size() {

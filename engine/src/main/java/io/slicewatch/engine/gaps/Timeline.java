@@ -435,8 +435,8 @@ final class Timeline {
     List<Entry> entries = new ArrayList<>(closed);
     openByTypes.values().forEach(entries::addAll);
     List<Stretch> notices = entries.stream().map(Entry::stretch).toList();
-    DoubtCodec.writeAll(out, notices, DoubtCodec::writeNotice);
-    DoubtCodec.writeAll(out, windows, DoubtCodec::writeCause);
+    out.writeAll(notices, DoubtCodec::writeNotice);
+    out.writeAll(windows, DoubtCodec::writeCause);
   }
 
   /** Adds what {@link #write} wrote to what is here. */

@@ -69,7 +69,7 @@ final class Tracker {
     this.judge = new Judge(cases, edges, engine, sink, room);
     this.losses = new Losses(cases, judge, edges);
     BindingMap dropKeys =
-        new BindingMap(room, engine.program(), cases.shape().partMasks, (_, _, _) -> 0);
+        new BindingMap(room, engine.program().keyHasher(), cases.shape().partMasks, (_, _, _) -> 0);
     pastDoubts.keepKeysIn(dropKeys);
     this.stores = new Stores(cases, judge.heldBack, dropKeys);
     this.timeline = cases.timeline;
@@ -579,7 +579,7 @@ final class Tracker {
       judge.heldBack.readOld(DoubtCodec.readBinding(in), in);
     }
     if (hasMarks) {
-      cases.marks.read(in, isWanted);
+      DoubtCodec.readMap(in, cases.marks.map().near, isWanted);
     } else if (!presumption.isExact()) {
       blur(presumption.causeAt(cutNs));
       presumption.reconsider(cutNs);

@@ -3,14 +3,15 @@ package io.slicewatch.engine.races;
 import io.slicewatch.engine.Times;
 import io.slicewatch.rules.ast.Deadline;
 import io.slicewatch.rules.ast.Expr;
+import io.slicewatch.rules.ast.Reach;
 import io.slicewatch.rules.ast.Rule;
-import io.slicewatch.rules.ast.State;
 import io.slicewatch.rules.ast.Transition;
 import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.Timer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Tells how soon a timer that has yet to start can fire. A deadline with {@code since} is a stored
@@ -60,19 +61,13 @@ final class DeadlineFloor {
 
   /** The states from which arrows that do not set a variable lead to a target. */
   private static BitSet keeping(Rule text, Expr.VariableRef variable, int target) {
+    Predicate<Transition> keeps =
+        line -> line.assignments().stream().noneMatch(set -> set.variable().equals(variable));
+    Predicate<Transition> leads =
+        line -> line.target() >= 0 && Reach.from(text, line.target(), keeps).get(target);
     BitSet states = new BitSet();
-    for (int known = -1; known != states.cardinality(); ) {
-      known = states.cardinality();
-      for (int index = 0; index < text.states().size(); index++) {
-        State state = text.states().get(index);
-        for (Transition line : state.transitions()) {
-          if (line.target() >= 0
-              && (line.target() == target || states.get(line.target()))
-              && line.assignments().stream().noneMatch(set -> set.variable().equals(variable))) {
-            states.set(index);
-          }
-        }
-      }
+    for (int i = 0; i < text.states().size(); i++) {
+      states.set(i, text.states().get(i).transitions().stream().anyMatch(keeps.and(leads)));
     }
     return states;
   }

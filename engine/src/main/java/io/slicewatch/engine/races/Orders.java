@@ -1,5 +1,6 @@
 package io.slicewatch.engine.races;
 
+import io.slicewatch.rules.ast.State;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -212,18 +213,10 @@ final class Orders {
   private List<Scenario> fire(Scenario scenario, int level, Span racing) {
 
     InstanceState instance = scenario.instances()[level];
+    State written = steps.rule.written().states().get(steps.rule.writtenState(instance.state()));
     // Unknown values let a timer take any line, and the moments of later timers would multiply.
     boolean mayMultiply =
-        instance.variables() == null
-            && steps.timersStartTimers
-            && steps
-                    .rule
-                    .written()
-                    .states()
-                    .get(steps.rule.writtenState(instance.state()))
-                    .after()
-                    .size()
-                > 1;
+        instance.variables() == null && steps.timersStartTimers && written.after().size() > 1;
     if (!instance.hasOpenTimer() && !mayMultiply) {
       return steps.timer(scenario, level, instance.deadline(), racing);
     }

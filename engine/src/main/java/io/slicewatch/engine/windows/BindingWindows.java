@@ -23,6 +23,7 @@ final class BindingWindows implements OpenEntries.Opened, Series.ChunkStore {
   private static final int CHUNK_KEY = 1 << Rule.MAX_PARAMETERS;
   private static final int CHUNK_NAME_BYTES = 9;
   private static final int SERIES_BITS = 9;
+  private static final byte[] NO_HEAD = {};
   private static final long NO_TIME = Long.MIN_VALUE;
 
   final Binding binding;
@@ -53,7 +54,7 @@ final class BindingWindows implements OpenEntries.Opened, Series.ChunkStore {
   private final SpillingMap map;
 
   /** The head stays as long and as soon due as it was, since to move it in the map is dear. */
-  private int headBytes;
+  private byte[] head = NO_HEAD;
 
   private long headDueNs = NO_TIME;
 
@@ -69,7 +70,7 @@ final class BindingWindows implements OpenEntries.Opened, Series.ChunkStore {
   @Override
   public void read(byte[] head) {
     ByteReader in = new ByteReader(head, 0, head.length);
-    headBytes = head.length;
+    this.head = head;
     headDueNs = in.readLong();
     runFromNs = in.readVarint() + NO_TIME;
     runUntilNs = in.readVarint() + NO_TIME;
@@ -117,7 +118,7 @@ final class BindingWindows implements OpenEntries.Opened, Series.ChunkStore {
       log.save(out, Times.plus(cutNs, -keptNs(log)));
     }
     int needed = out.size() + PackedRows.SPARE_BYTES;
-    byte[] head = new byte[needed <= headBytes ? headBytes : needed + headBytes / 2];
+    head = needed <= head.length ? head : new byte[needed + head.length / 2];
     System.arraycopy(out.array(), 0, head, 0, out.size());
     map.put(binding, head, dueNs);
   }

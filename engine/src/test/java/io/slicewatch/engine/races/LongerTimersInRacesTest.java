@@ -5,15 +5,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.slicewatch.engine.Fleet;
 import io.slicewatch.engine.LengthenedCase;
 import io.slicewatch.engine.RandomCase;
+import io.slicewatch.engine.Tallyfin;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.reference.Finding;
 import io.slicewatch.reference.TraceEvent;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.wire.Tags;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -59,6 +68,38 @@ final class LongerTimersInRacesTest {
           .filter(each -> each.binding().equals(binding))
           .toList();
     }
+  }
+
+  @Test
+  void instancesThatStartAfterTheEditStayInTheSievePastTheOldDuration() {
+    String rule = "event a(k: key) event b(k: key) rule r per k { expect a followed by b within ";
+    Program program =
+        Program.of(
+            List.of(
+                AppliedRules.always(RuleSet.compile(rule + "5s }")),
+                new AppliedRules(RuleSet.compile(rule + "1m }"), Tallyfin.at(0), Set.of())
+                    .lengthening()),
+            0);
+    List<Stamped> events = new ArrayList<>();
+    for (int second = 0; second < 40; second++) {
+      TraceEvent event =
+          TraceEvent.of(
+              second < 20 ? "a" : "b",
+              "s",
+              Tallyfin.at(10 + second),
+              Map.of("k", "k" + second % 20));
+      events.add(new Stamped(event, 1000, 1000, Tags.NONE));
+    }
+    AtomicLong taken = new AtomicLong();
+    RacingShards shards =
+        new RacingShards(program, events, Tallyfin.at(200), 1)
+            .sieving(true)
+            .inTurns(
+                Integer.MAX_VALUE,
+                engine -> taken.set(Objects.requireNonNull(engine.sieve()).taken(0)));
+
+    assertThat(shards.whole().verdicts).isEmpty();
+    assertThat(taken).hasValue(events.size());
   }
 
   static IntStream seeds() {
