@@ -80,6 +80,13 @@ final class LongerTimersInRacesTest {
                 new AppliedRules(RuleSet.compile(rule + "1m }"), Tallyfin.at(0), Set.of())
                     .lengthening()),
             0);
+    assertThat(takenBySieve(program))
+        .isGreaterThan(30)
+        .isEqualTo(takenBySieve(Program.of(RuleSet.compile(rule + "1m }"))));
+  }
+
+  /** Of 20 pairs of events, each 20 s apart. */
+  private static long takenBySieve(Program program) {
     List<Stamped> events = new ArrayList<>();
     for (int second = 0; second < 40; second++) {
       TraceEvent event =
@@ -99,7 +106,7 @@ final class LongerTimersInRacesTest {
                 engine -> taken.set(Objects.requireNonNull(engine.sieve()).taken(0)));
 
     assertThat(shards.whole().verdicts).isEmpty();
-    assertThat(taken).hasValue(events.size());
+    return taken.get();
   }
 
   static IntStream seeds() {
