@@ -39,4 +39,4 @@ Each process had four threads that emitted without end, and three hooks that emi
 | `System.exit` on a virtual thread | 25 | 77,397 | 0 | 0 of 15 | 0 |
 | Hooks on virtual threads | 25 | 53,102 | 6 | 6 of 15 | 0 |
 
-None of the six was a hook's. In a second run that checked for it, each such event was a busy thread's last, which the JVM halted in.
+None of the six was a hook's. In 15 more such exits, 14 events were not delivered, each a busy thread's last, and one source was left open for an adopter. The JVM halts in those threads' `emit`.
