@@ -5,6 +5,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.rules.program.Program;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -101,6 +102,16 @@ public final class BindingMap {
     return parts;
   }
 
+  void warm(List<Binding> bindings) {
+    if (slots != null) {
+      int[] hashes = new int[bindings.size()];
+      for (int i = 0; i < hashes.length; i++) {
+        hashes[i] = hash(bindings.get(i));
+      }
+      slots.warm(hashes);
+    }
+  }
+
   public boolean has(Binding binding) {
     return slots != null && find(slots, binding) != Slots.NONE;
   }
@@ -111,7 +122,8 @@ public final class BindingMap {
   }
 
   public void put(Binding binding, byte[] value, long dueNs) {
-    int print = fingerprint.of(binding, value, dueNs) * hash(binding);
+    int print = fingerprint.of(binding, value, dueNs);
+    print = print == 0 ? 0 : print * hash(binding);
     int slot = slots == null ? Slots.NONE : find(slots, binding);
     if (slots == null || slot == Slots.NONE) {
       count(binding, 1);
@@ -274,7 +286,7 @@ public final class BindingMap {
 
   private int find(Slots in, Binding binding) {
     int slot = in.first(0, hash(binding));
-    while (slot != Slots.NONE && !in.binding(slot).equals(binding)) {
+    while (slot != Slots.NONE && !in.holds(slot, binding)) {
       slot = in.next(0, slot);
     }
     return slot;
