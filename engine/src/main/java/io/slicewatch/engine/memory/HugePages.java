@@ -19,6 +19,7 @@ public final class HugePages {
   private static final int READ_WRITE = 0x3;
   private static final int PRIVATE_ANONYMOUS = 0x22;
   private static final int ADVISE_HUGE = 14;
+  private static final int POPULATE_WRITE = 23;
   private static final int MAY_MOVE = 1;
   private static final MethodHandle MMAP =
       link(
@@ -92,6 +93,20 @@ public final class HugePages {
       throw new IllegalStateException("cannot map memory", e);
     }
     throw new OutOfMemoryError("the system has no memory for more rows");
+  }
+
+  /**
+   * Has Linux back the writable parts of a range with memory, and changes no contents. It goes a
+   * piece at a time, since no thread can map memory meanwhile.
+   */
+  public static void populate(long address, long bytes) {
+    try {
+      for (long done = 0; done < bytes; done += BYTES) {
+        MADVISE.invokeExact(address + done, Math.min(BYTES, bytes - done), POPULATE_WRITE);
+      }
+    } catch (Throwable e) {
+      throw new IllegalStateException("cannot populate memory", e);
+    }
   }
 
   public static void unmap(long address, long bytes) {

@@ -1,0 +1,42 @@
+package io.slicewatch.server.process;
+
+import io.slicewatch.engine.memory.HugePages;
+import java.lang.management.ManagementFactory;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import javax.management.JMException;
+import javax.management.ObjectName;
+
+/**
+ * Has the system give the heap its memory before it is needed. Otherwise the collector is the first
+ * to touch it, in a pause, just when a backlog grows. In a virtual machine that can take ten times
+ * as long as the collection. {@code AlwaysPreTouch} would hold up the node's start for as long. See
+ * journal/after-a-kill.md.
+ */
+final class HeapWarmUp {
+  private static final Pattern BOUNDS = Pattern.compile("\\[0x(\\p{XDigit}+), 0x(\\p{XDigit}+)\\)");
+
+  private HeapWarmUp() {}
+
+  /** Returns the size of the heap's address range, or 0 if the collector does not tell it. */
+  static long run() {
+    Matcher bounds = BOUNDS.matcher(describeHeap());
+    if (!bounds.find()) {
+      return 0;
+    }
+    long start = Long.parseUnsignedLong(bounds.group(1), 16);
+    long bytes = Long.parseUnsignedLong(bounds.group(2), 16) - start;
+    HugePages.populate(start, bytes);
+    return bytes;
+  }
+
+  private static String describeHeap() {
+    try {
+      ObjectName commands = new ObjectName("com.sun.management:type=DiagnosticCommand");
+      return (String)
+          ManagementFactory.getPlatformMBeanServer().invoke(commands, "gcHeapInfo", null, null);
+    } catch (JMException e) {
+      throw new IllegalStateException("the JVM does not describe its heap", e);
+    }
+  }
+}
