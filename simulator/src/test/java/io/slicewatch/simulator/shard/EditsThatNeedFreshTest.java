@@ -3,6 +3,7 @@ package io.slicewatch.simulator.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.OperatorReply;
+import io.slicewatch.cluster.control.OperatorReply.RuleOutcome;
 import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.simulator.load.Application;
@@ -69,7 +70,9 @@ class EditsThatNeedFreshTest {
           state open { after 1s fail "still open" -> open }
         }
         """;
-    Map<String, String> slower = Map.of("all", nagging.replace("1s", "20s"));
+    // A longer timer alone would apply in place.
+    Map<String, String> slower =
+        Map.of("all", nagging.replace("1s", "20s").replace("open", "used"));
     try (ShardRig rig = new ShardRig(nagging)) {
       Application bank = rig.source("bank", "use");
       bank.emit("use", CARD);
@@ -91,6 +94,33 @@ class EditsThatNeedFreshTest {
 
       assertThat(rig.subscriber.verdicts()).hasSize(told + 1);
       assertThat(rig.violated("nag", "card")).contains("c").endsWith("later");
+    }
+  }
+
+  @Test
+  void anEditThatOnlyLengthensItAppliesToItsInstances() {
+    String nagging =
+        """
+        event use(account: key, card: key)
+        rule nag per card { state start { on use -> open } state open { after 9s fail "x" -> open } }
+        """;
+    Map<String, String> slower = Map.of("all", nagging.replace("9s", "20s"));
+    try (ShardRig rig = new ShardRig(nagging)) {
+      rig.source("bank", "use").emit("use", CARD);
+
+      assertThat(
+              rig.operator
+                  .await(new OperatorRequest.ApplyRules(slower, false, false))
+                  .orElseThrow())
+          .isInstanceOfSatisfying(
+              OperatorReply.Applied.class,
+              applied ->
+                  assertThat(applied.rules())
+                      .containsExactly(new RuleOutcome("nag", RuleOutcome.Kind.ADJUSTED, false)));
+      rig.run(15);
+      assertThat(rig.subscriber.verdicts()).isEmpty();
+      rig.run(30);
+      assertThat(rig.violated("nag", "card")).containsExactly("c", "c");
     }
   }
 
