@@ -37,8 +37,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Those at the end of the log always come first, then those whose entries are still in memory,
  * then the {@linkplain Subscribers#mostUrgent most urgent} of the rest. A group that reaches the
  * next joins it, so the fifty shards of a restarted node cost one pass over the log, not fifty.
- * Catching up gets a third of the thread at most, or two thirds if alerts are waiting for it. If
- * they are not, it gives way to this node's copies that are short of CPU.
+ * Catching up gets a third of the thread at most, or two thirds if alerts are waiting for it.
  */
 public final class Feed {
   /** A delivery is routed inside the processor's cache, unless that would make its batches tiny. */
@@ -263,8 +262,7 @@ public final class Feed {
     if (catchUp != null) {
       catchUp.cancel();
     }
-    long restNs = Math.max(2 * workedNs, services.cpuPriority().restNs(workedNs, startNs));
-    catchUp = context.schedule(awaited ? workedNs / 2 : restNs, this::catchUp);
+    catchUp = context.schedule(awaited ? workedNs / 2 : workedNs * 2, this::catchUp);
   }
 
   /** Sends the first group one delivery of its next entries, stopping where the second group is. */
