@@ -85,8 +85,8 @@ public final class CompilerWarmUp {
   private int violations;
 
   /**
-   * Starts it and the {@link HeapWarmUp} in the background, on a node whose {@code --memory} shows that it is meant for a
-   * heavy load. Elsewhere it would not repay its 8 CPU-seconds.
+   * Starts it and the {@link HeapWarmUp} in the background, on a node whose {@code --memory} shows
+   * that it is meant for a heavy load. Elsewhere it would not repay its 8 CPU-seconds.
    */
   public static void startIfLarge(@Nullable Long memoryBytes) {
     if (memoryBytes != null && memoryBytes >= LEAST_MEMORY_BYTES && Machine.cores() > 1) {

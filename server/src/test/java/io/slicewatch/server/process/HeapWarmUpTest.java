@@ -10,7 +10,8 @@ import org.junit.jupiter.api.Test;
 class HeapWarmUpTest {
   @Test
   void itFindsTheWholeHeapAndChangesNothingInIt() {
-    assumeTrue(ManagementFactory.getGarbageCollectorMXBeans().getFirst().getName().startsWith("G1"));
+    assumeTrue(
+        ManagementFactory.getGarbageCollectorMXBeans().getFirst().getName().startsWith("G1"));
     long[] before = new SplittableRandom(1).longs(1 << 20).toArray();
 
     assertThat(HeapWarmUp.run()).isEqualTo(Runtime.getRuntime().maxMemory());
