@@ -33,7 +33,8 @@ public final class FeedTick {
     return SHORTEST_NS * (1 + Math.min(peers / PEERS_PER_TICK, MOST_TICKS_FOR_PEERS));
   }
 
-  static long of(ClusterMap map, int rules) {
+  /** The tick under so many rules. */
+  public static long of(ClusterMap map, int rules) {
     int byRules = Math.min(rules / RULES_PER_TICK, MOST_TICKS_FOR_RULES);
     return Math.max(of(map), SHORTEST_NS * (1 + byRules));
   }

@@ -64,6 +64,10 @@ final class Checker {
 
   private final Runnable reload;
   private Context.@Nullable Timer turn;
+
+  /** Brings a turn for input that was left to the twin, unless another comes first. */
+  private Context.@Nullable Timer putOffTurn;
+
   private boolean hasWorkLeft;
   private long lagNs;
   private boolean turnedAtEnd;
@@ -99,9 +103,18 @@ final class Checker {
           deliveries.forEach(this::take);
         };
     if (site.crashes.finishes(taking)) {
-      turnAfter(0);
+      turnForInput();
     } else {
       reload.run();
+    }
+  }
+
+  private void turnForInput() {
+    long waitNs = scouting.isOut() ? 0 : pace.leftToTwinNs();
+    if (waitNs == 0) {
+      turnAfter(0);
+    } else if (putOffTurn == null) {
+      putOffTurn = site.context.schedule(waitNs, () -> turnAfter(0));
     }
   }
 
@@ -156,6 +169,10 @@ final class Checker {
 
   private void turn() {
     turn = null;
+    if (putOffTurn != null) {
+      putOffTurn.cancel();
+      putOffTurn = null;
+    }
     long startNs = site.context.monotonicNs();
     Frontiers frontiers = intake.frontiers();
     long[] beforeNs = new long[site.program().rules().size()];

@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.shard;
 
+import org.jspecify.annotations.Nullable;
+import io.slicewatch.cluster.feed.FeedTick;
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.node.CpuPriority;
 import io.slicewatch.cluster.runtime.Address;
@@ -22,7 +24,10 @@ final class TurnPace {
   private final ShardSite site;
   private final CpuPriority cpuPriority;
   private final Rank rank = new Rank();
+  private final AlternateTicks alternateTicks;
+
   private List<ShardCopy> others = List.of();
+  private @Nullable ShardCopy liveTwin;
   private boolean live;
   private boolean isGivingPiece;
   private boolean isBeingCopied;
@@ -39,6 +44,7 @@ final class TurnPace {
     this.cpuPriority = site.services.cpuPriority();
     this.restsUntilNs = site.context.monotonicNs();
     this.toldNs = restsUntilNs - TELL_NS;
+    this.alternateTicks = new AlternateTicks(restsUntilNs);
     mapChanged();
   }
 
@@ -50,6 +56,11 @@ final class TurnPace {
             .filter(other ->
                 other.id() != site.copy.id() && ShardSite.rangeOf(other).overlaps(site.range))
             .toList();
+    liveTwin =
+        site.twins().stream()
+            .filter(twin -> live && twin.live() && site.map().isUp(twin.node()))
+            .findFirst()
+            .orElse(null);
     isBeingCopied =
         live && others.stream().anyMatch(other -> !other.live() && site.map().isUp(other.node()));
   }
@@ -86,6 +97,7 @@ final class TurnPace {
       }
       lastCpuNs = cpuNs;
     }
+    alternateTicks.review(backloggedNs, nowNs);
     backlogged = backlogNs > 0;
     lastNs = nowNs;
     restsUntilNs = nowNs + restNs(role, nowNs - startNs, nowNs);
@@ -127,6 +139,17 @@ final class TurnPace {
     isGivingPiece = isGiving;
     restsUntilNs = hasEnded ? site.context.monotonicNs() : restsUntilNs;
     return hasEnded;
+  }
+
+  /** How long new input may wait, since the twin checks it in this tick. */
+  long leftToTwinNs() {
+    if (liveTwin == null) {
+      return 0;
+    }
+    return alternateTicks.waitNs(
+        Rank.winsTies(site.copy.id(), liveTwin.id()),
+        FeedTick.of(site.map(), site.program().latest().rules().size()),
+        site.services.clock().nowNs());
   }
 
   /** The time until the next turn may start. */
