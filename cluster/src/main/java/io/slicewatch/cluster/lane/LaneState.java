@@ -1,7 +1,11 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.cluster.entries.LaneFrontier;
+import io.slicewatch.cluster.entries.LaneSource;
+import io.slicewatch.cluster.entries.RefusedEvent;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.runtime.Codec;
+import io.slicewatch.cluster.runtime.CompactForm;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.order.SourceNames;
 import io.slicewatch.wire.EventSchema;
@@ -91,11 +95,11 @@ final class LaneState implements RecordSink {
   }
 
   byte[] toHead() {
-    return Codec.pack(head());
+    return Codec.pack(head(true));
   }
 
   LaneState copy() {
-    return of(head());
+    return of(head(false));
   }
 
   void apply(long entryOffset, byte[] entry) {
@@ -116,7 +120,7 @@ final class LaneState implements RecordSink {
       if (source.ref() < 0 || !source.ended()) {
         continue;
       }
-      if (source.phase == Note.Phase.RETIRED && !source.info.host().equals(Posts.HOST)) {
+      if (source.phase == Note.Phase.RETIRED && !source.info.host().equals(PostIntake.HOST)) {
         retired.add(source);
       } else if (source.phaseOffset < trimOffset) {
         refs.add(source.ref());
@@ -382,7 +386,7 @@ final class LaneState implements RecordSink {
       case Note.Types types -> passingTypes = new DeclaredTypes(types.schemas());
       case Note.Passing next -> {
         SourceInfo info =
-            new SourceInfo(next.name(), next.incarnation(), Posts.HOST, 0, true, List.of());
+            new SourceInfo(next.name(), next.incarnation(), PostIntake.HOST, 0, true, List.of());
         passing = new Source(LaneSource.PASSING, info, 0, passingTypes);
         passing.nextSequence = next.nextSequence();
       }
@@ -490,7 +494,7 @@ final class LaneState implements RecordSink {
     return new Identity(info.name(), info.incarnation(), visit);
   }
 
-  private LaneHead head() {
+  private LaneHead head(boolean isCompact) {
     Map<DeclaredTypes, Integer> indexes = new HashMap<>();
     declarations.values().forEach(each -> indexes.put(each, indexes.size()));
     List<LaneHead.StoredSource> stored = new ArrayList<>();
@@ -506,7 +510,7 @@ final class LaneState implements RecordSink {
         firstUseNs,
         postedNs,
         List.copyOf(declarations.keySet()),
-        stored,
+        isCompact ? List.of() : stored,
         voters,
         unsettled,
         receipts.stored(),
@@ -522,7 +526,8 @@ final class LaneState implements RecordSink {
         postGap,
         gapsAhead.stored(),
         List.copyOf(senderDelays.values()),
-        recentRefusals.stored());
+        recentRefusals.stored(),
+        isCompact ? CompactForm.encode(new LaneHead.SourceList(stored)) : null);
   }
 
   private static LaneState of(LaneHead head) {
@@ -558,7 +563,7 @@ final class LaneState implements RecordSink {
     if (head.lastTimes() != null) {
       state.lastTimes.restore(head.lastTimes());
     }
-    for (LaneHead.StoredSource s : head.sources()) {
+    for (LaneHead.StoredSource s : head.allSources()) {
       List<EventSchema> schemas = head.declarations().get(s.declarations());
       List<EventSchema> logged = Objects.requireNonNullElse(s.logged(), schemas);
       Source source =

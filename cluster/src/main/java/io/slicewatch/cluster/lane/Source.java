@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.cluster.entries.LaneSource;
 import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.SourceInfo;
 import io.slicewatch.wire.SourceKind;
@@ -208,7 +209,7 @@ final class Source {
 
   /** Whether its times come from its host's monotonic clock, through an emitter or an agent. */
   boolean countsBack() {
-    return ref < 0 ? !info.host().equals(Posts.HOST) : !info.ownTimes();
+    return ref < 0 ? !info.host().equals(PostIntake.HOST) : !info.ownTimes();
   }
 
   boolean ended() {

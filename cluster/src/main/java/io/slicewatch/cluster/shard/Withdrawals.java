@@ -12,6 +12,7 @@ import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.gaps.LateNews;
 import io.slicewatch.engine.gaps.Withdrawer;
+import io.slicewatch.engine.lookups.Lookups;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -54,7 +55,7 @@ final class Withdrawals {
     Search(ShardSite site, List<LateNews> news) {
       this.news = news;
       this.unstoredBatches = new ArrayList<>(site.publisher.unpublished());
-      this.withdrawer = new Withdrawer(site.program(), site.range, news);
+      this.withdrawer = new Withdrawer(site.program(), site.range, news, Lookups::couldSpare);
       long fromNs = news.stream().mapToLong(LateNews::fromNs).min().orElseThrow();
       this.question = new FindSince(site.context.random().nextLong(), fromNs);
     }

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * inbox.add(input, offset, batch);
- * while (inbox.advance(TraceSink.of(engine), rule -> frontierNs)) {}
+ * while (inbox.advance(new EngineSink(engine), rule -> frontierNs)) {}
  * inbox.release(engine::cutNs, maxBytes);
  * </pre>
  */
