@@ -36,7 +36,7 @@ class RuleChangesTest {
     try (ControlRig rig = ControlRig.started(1, 3, 3)) {
       apply(
           rig,
-          EVENTS + rule("kept", "a", 1) + rule("edited", "a", 1) + rule("gone", "b", 1),
+          EVENTS + rule("kept", "a", 1) + rule("edited", "a", 3) + rule("gone", "b", 1),
           false);
       List<Change> before = rig.map(1).changes();
 
@@ -170,7 +170,7 @@ class RuleChangesTest {
   @Test
   void aReplacedVersionWithNoInstancesIsRetiredAndARepeatedApplyStillNamesTheEdit() {
     try (ControlRig rig = ControlRig.started(1, 3, 3)) {
-      apply(rig, EVENTS + rule("r", "a", 1), false);
+      apply(rig, EVENTS + rule("r", "a", 3), false);
       OperatorReply.Applied first =
           (OperatorReply.Applied) apply(rig, EVENTS + rule("r", "a", 2), false);
       rig.run(40);
