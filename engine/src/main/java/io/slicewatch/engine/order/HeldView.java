@@ -135,6 +135,11 @@ final class HeldView {
     return endNs;
   }
 
+  /** Returns how far a stretch can go towards a time, with at most so many events in memory. */
+  long lastWithAtMost(int events, long afterNs, long untilNs) {
+    return lastTime(afterNs, untilNs, ns -> count(batches, afterNs, ns) <= events);
+  }
+
   private long count(List<Batch> some, long afterNs, long untilNs) {
     return some.stream().mapToLong(batch -> events(batch, afterNs, untilNs)).sum();
   }

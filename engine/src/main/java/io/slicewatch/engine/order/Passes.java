@@ -26,6 +26,12 @@ final class Passes {
 
   private static final int LEAST_WINDOW_EVENTS = 2048;
 
+  /** A filter sorts nothing, so its window may grow to this many times its surroundings. */
+  private static final int FILTERED_SURROUNDINGS = 12;
+
+  /** It then holds no more events than this many windows are meant to. */
+  private static final int FILTERED_WINDOWS = 4;
+
   /** A window's arrays, here and in the engine, for each event that it is meant to hold. */
   private static final int WINDOW_BYTES_PER_EVENT = 1024;
 
@@ -247,7 +253,8 @@ final class Passes {
     Lookahead lookahead = sink.lookahead();
     if (lookahead != null
         && !(lookahead.isIdle() && view.bounds(cutNs, untilNs).equals(Bounds.NONE))) {
-      return tryWithRaces(sink, lookahead, cohort, rules, view, lengthened(view, cohort, untilNs));
+      long stopNs = lengthened(view, cohort, untilNs, sink.filter() != null);
+      return tryWithRaces(sink, lookahead, cohort, rules, view, stopNs);
     }
     Supplier<Outcome> work =
         () -> {
@@ -279,10 +286,16 @@ final class Passes {
    * Makes a window at least as long as its surroundings, which are work too and settle nothing. It
    * does not become large by that.
    */
-  private long lengthened(HeldView view, Cohort cohort, long untilNs) {
+  private long lengthened(HeldView view, Cohort cohort, long untilNs, boolean isFiltered) {
     long afterNs = view.lookBackNs(cohort.cutNs());
     long beyondNs = 2 * view.bounds(untilNs, untilNs).spanNs();
-    long wantedNs = Times.plus(cohort.cutNs(), cohort.cutNs() - afterNs + beyondNs);
+    long aroundNs = cohort.cutNs() - afterNs + beyondNs;
+    long wantedNs = Times.plus(cohort.cutNs(), aroundNs);
+    if (isFiltered && untilNs < cohort.stopNs()) {
+      long worthNs = Times.plus(cohort.cutNs(), FILTERED_SURROUNDINGS * aroundNs);
+      int mostEvents = FILTERED_WINDOWS * windowEvents;
+      wantedNs = Math.max(wantedNs, view.lastWithAtMost(mostEvents, cohort.cutNs(), worthNs));
+    }
     LongPredicate isSmall = ns -> !isLarge(view, afterNs, Times.plus(ns, beyondNs));
     long endNs = Math.clamp(wantedNs, untilNs, Math.max(untilNs, cohort.stopNs()));
     return endNs > untilNs && isSmall.test(untilNs)
