@@ -49,9 +49,9 @@ public final class SpillingMap {
   private long archivedDigest;
   private int hand;
 
-  /** Makes a map whose bindings may be looked for by their parts in these masks. */
+  /** Makes a map with no digest, whose bindings may be looked for by their parts in some masks. */
   public SpillingMap(Room room, Program program, int[] partMasks, SpillSpace space) {
-    this(room, program, partMasks, space, BindingMap.WHOLE_VALUE);
+    this(room, program, partMasks, space, (_, _, _) -> 0);
   }
 
   private SpillingMap(
@@ -95,6 +95,11 @@ public final class SpillingMap {
         || (archived > 0
             && (mayConcern(mask, keysHash)
                 || (orLarger && archive.mayHave(hash(~mask, keysHash)))));
+  }
+
+  /** Brings the entries of a few dozen bindings into the processor's cache together. */
+  public void warm(List<Binding> bindings) {
+    near.warm(bindings);
   }
 
   public boolean has(Binding binding) {
