@@ -15,6 +15,9 @@ final class EarlyEntries {
   private static final long GATHER_NS = 1_000_000;
   private static final int MAX_REPLIES_A_QUIET_TICK = 24;
 
+  /** Among more sources someone is nearly always flushing, however few replies a tick has. */
+  private static final int MAX_SOURCES_OF_A_QUIET_LANE = 256;
+
   private final Context context;
   private final EntryDraft draft;
   private Context.@Nullable Timer timer;
@@ -28,7 +31,7 @@ final class EarlyEntries {
   }
 
   void replyWaits(boolean awaited) {
-    if (Math.max(++repliesThisTick, repliesLastTick) <= MAX_REPLIES_A_QUIET_TICK && awaited) {
+    if (Math.max(++repliesThisTick, repliesLastTick) <= MAX_REPLIES_A_QUIET_TICK && draft.state().openSources() <= MAX_SOURCES_OF_A_QUIET_LANE && awaited) {
       postWaits();
     }
   }

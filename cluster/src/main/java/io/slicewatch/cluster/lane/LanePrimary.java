@@ -421,11 +421,6 @@ final class LanePrimary implements ClientListener {
     }
   }
 
-  /** Notes a reply that needed no commit, since a lane that has many is not quiet. */
-  void countReply() {
-    earlyEntries.replyWaits(false);
-  }
-
   void afterCommit(Runnable reply) {
     afterCommit(reply, true);
   }
