@@ -1,5 +1,6 @@
 package io.slicewatch.engine.order;
 
+import io.slicewatch.engine.rows.EngineSink;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.EventBlock;
@@ -41,6 +42,36 @@ class WideBoundsTest implements TraceSink {
   void eachEventIsShownAFewTimesOrIsInACrowd(int boundMs, boolean isCrowd) {
     Inbox inbox = new Inbox(PROGRAM, sources, null);
     inbox.limitCrowds(60_000 * 540, 1);
+    fill(inbox, boundMs);
+
+    long endNs = START_NS + EVENTS * APART_NS;
+    while (inbox.advance(this, _ -> endNs, _ -> Long.MAX_VALUE)) {
+      inbox.release(engine::cutNs, 20 << 20);
+    }
+
+    assertThat(engine.cutNs(0)).isEqualTo(endNs);
+    assertThat(shown).isLessThan(3L * EVENTS);
+    assertThat(!verdicts.isEmpty()).isEqualTo(isCrowd);
+    engine.close();
+  }
+
+  @Test
+  void aSieveTakesABacklogInFewPassesOfBoundedSize() {
+    Inbox inbox = new Inbox(PROGRAM, sources, null);
+    engine.useSieve();
+    fill(inbox, 30);
+    long endNs = START_NS + EVENTS * APART_NS;
+
+    inbox.advance(new EngineSink(engine), _ -> endNs, _ -> Long.MAX_VALUE);
+    assertThat((engine.cutNs(0) - START_NS) / APART_NS).isBetween(1L, 65_536L);
+    long cutNs = engine.cutNs(0);
+    inbox.advance(new EngineSink(engine), _ -> endNs, _ -> Long.MAX_VALUE);
+
+    assertThat((engine.cutNs(0) - cutNs) / APART_NS).isBetween(120_000L, 131_073L);
+    engine.close();
+  }
+
+  private static void fill(Inbox inbox, int boundMs) {
     SourceNames names = new SourceNames();
     names.put(0, "shop", 7);
     Router router = new Router(PROGRAM, List.of(PositionRange.ALL), names);
@@ -54,15 +85,6 @@ class WideBoundsTest implements TraceSink {
       }
     }
 
-    long endNs = START_NS + EVENTS * APART_NS;
-    while (inbox.advance(this, _ -> endNs, _ -> Long.MAX_VALUE)) {
-      inbox.release(engine::cutNs, 20 << 20);
-    }
-
-    assertThat(engine.cutNs(0)).isEqualTo(endNs);
-    assertThat(shown).isLessThan(3L * EVENTS);
-    assertThat(!verdicts.isEmpty()).isEqualTo(isCrowd);
-    engine.close();
   }
 
   @Override

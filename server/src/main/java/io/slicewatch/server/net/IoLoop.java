@@ -29,12 +29,12 @@ import org.slf4j.LoggerFactory;
  * A thread that serves sockets, timers and tasks.
  *
  * <p>Waking a thread costs more than reading a small frame. So a loop that gets thousands of frames
- * a second stops waiting on its sockets, and visits them every {@link #PACE_NS}: one wake-up then
+ * a second stops waiting on its sockets, and visits them every {@link #PACE_NS} and with its timers: one wake-up then
  * serves dozens of frames, and senders have nobody to wake. A quiet loop answers at once.
  */
 public final class IoLoop extends SingleThreadIoEventLoop {
   private static final boolean EPOLL = loadEpoll();
-  private static final long PACE_NS = 10_000_000;
+  private static final long PACE_NS = 15_000_000;
   private static final long WINDOW_NS = 100_000_000;
   private static final int BUSY_FRAMES_PER_WINDOW = 100;
   private static final long MAX_TASKS_BETWEEN_READS_MS = 10;
@@ -188,7 +188,7 @@ public final class IoLoop extends SingleThreadIoEventLoop {
       windowStartNs = nowNs;
     }
     if (busy && !hasTasks() && !hasScheduledTasks()) {
-      LockSupport.parkNanos(lastVisitNs + PACE_NS - nowNs);
+      LockSupport.parkNanos(Math.min(lastVisitNs + PACE_NS - nowNs, delayNanos(ticker().nanoTime())));
       lastVisitNs = System.nanoTime();
     }
     int handled = super.runIo();
