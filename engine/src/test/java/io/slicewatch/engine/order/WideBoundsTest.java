@@ -1,5 +1,6 @@
 package io.slicewatch.engine.order;
 
+import org.junit.jupiter.api.Test;
 import io.slicewatch.engine.rows.EngineSink;
 import static org.assertj.core.api.Assertions.assertThat;
 
