@@ -31,7 +31,9 @@ final class EarlyEntries {
   }
 
   void replyWaits(boolean awaited) {
-    if (Math.max(++repliesThisTick, repliesLastTick) <= MAX_REPLIES_A_QUIET_TICK && draft.state().openSources() <= MAX_SOURCES_OF_A_QUIET_LANE && awaited) {
+    if (Math.max(++repliesThisTick, repliesLastTick) <= MAX_REPLIES_A_QUIET_TICK
+        && draft.state().openSources() <= MAX_SOURCES_OF_A_QUIET_LANE
+        && awaited) {
       postWaits();
     }
   }

@@ -121,7 +121,7 @@ final class EmitterSession implements ClientListener.Connection, FrameIntake.Ref
     // A write costs less now than after the commit, when the socket has left the processor's cache.
     boolean isAnswered = frame.takesEarlierAck() && hasUnaskedAck();
     if (isAnswered || (hasWritten && hasUnaskedAck())) {
-      
+
       sendUnaskedAck(lane.reading(frame.stampNs(), nowNs - client.waitedNs()));
     }
     boolean waitsForCommit = frame.wantsAck() && !isAnswered;

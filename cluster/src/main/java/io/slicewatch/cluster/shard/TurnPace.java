@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.shard;
 
-import org.jspecify.annotations.Nullable;
 import io.slicewatch.cluster.feed.FeedTick;
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.runtime.Address;
@@ -8,6 +7,7 @@ import io.slicewatch.cluster.services.CpuPriority;
 import io.slicewatch.cluster.shard.ShardMessage.Standing;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a copy may take its next turn. A copy that alerts wait for claims its node's {@link

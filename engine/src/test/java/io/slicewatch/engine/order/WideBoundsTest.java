@@ -1,7 +1,5 @@
 package io.slicewatch.engine.order;
 
-import org.junit.jupiter.api.Test;
-import io.slicewatch.engine.rows.EngineSink;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.EventBlock;
@@ -11,6 +9,7 @@ import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.rows.Engine;
+import io.slicewatch.engine.rows.EngineSink;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.wire.Keys;
@@ -19,6 +18,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -85,7 +85,6 @@ class WideBoundsTest implements TraceSink {
         router.clear();
       }
     }
-
   }
 
   @Override

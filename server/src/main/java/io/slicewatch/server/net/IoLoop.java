@@ -29,8 +29,9 @@ import org.slf4j.LoggerFactory;
  * A thread that serves sockets, timers and tasks.
  *
  * <p>Waking a thread costs more than reading a small frame. So a loop that gets thousands of frames
- * a second stops waiting on its sockets, and visits them every {@link #PACE_NS} and with its timers: one wake-up then
- * serves dozens of frames, and senders have nobody to wake. A quiet loop answers at once.
+ * a second stops waiting on its sockets, and visits them every {@link #PACE_NS} and with its
+ * timers: one wake-up then serves dozens of frames, and senders have nobody to wake. A quiet loop
+ * answers at once.
  */
 public final class IoLoop extends SingleThreadIoEventLoop {
   private static final boolean EPOLL = loadEpoll();
@@ -188,7 +189,8 @@ public final class IoLoop extends SingleThreadIoEventLoop {
       windowStartNs = nowNs;
     }
     if (busy && !hasTasks() && !hasScheduledTasks()) {
-      LockSupport.parkNanos(Math.min(lastVisitNs + PACE_NS - nowNs, delayNanos(ticker().nanoTime())));
+      LockSupport.parkNanos(
+          Math.min(lastVisitNs + PACE_NS - nowNs, delayNanos(ticker().nanoTime())));
       lastVisitNs = System.nanoTime();
     }
     int handled = super.runIo();
