@@ -52,7 +52,19 @@ Three more were tightened with [N130](N130-proofs-through-readers.md), [N156](N1
 
 - Seed 61000300 once had a needless suspect for an event that was sent 49 s late, where the oracle's limit on its bound may be too small. In 62000289 posts that were stamped after a jump were refused as future, and the oracle looked for their gap at the stated time. Both pass now only because their histories have changed.
 - The oracle still accepts a suspect in place of a violation from a rule that reads dates, while wall clocks are wrong (V14).
-- `faultcheck` fails a run in which its cramped source drops over 1,000 events in a second, as after a long outage. That is a lawful mass loss, but the check expects each drop to keep its keys. It has happened with 1,107 and 1,035 drops, and it failed `LocalFaultsTest` on two cores that others used too, where recovery was slow.
+
+## A lawful mass loss in the fault check
+
+`faultcheck` failed a run in which its cramped source dropped over 1,000 events in a row, since it expected each drop to keep its keys. That happened with 1,107, 1,035 and 1,015 drops.
+
+A model that had written neither the check nor the product traced the last: `local --seed 1 --seconds 60 --rate 500`, on two busy cores, with 424 alerts said to be lost.
+
+- Nothing was accepted for 46 s. `LOST_IN_OUTAGE` keeps every node down for 15 s, waits 10 s more and then vouches. Until then the cluster must wait, and the processes were slow to start.
+- Three storms of captures fell in that time, so the buffer never emptied. The loss was reported with its exact size, over 57 ms.
+- A separate script counted the record. The 444 holds that were open then, and not captured, all had a suspect that named the gap. Every other failing hold had its verdict.
+
+So the check was wrong. `PaymentMassLosses` now takes a report only if both ends of its stretch are at recorded drops. A hold that was live then may be a suspect, which must be listed, with its failure's message and time.
+No more drops may lack a verdict than the size exceeds 1,000. `PaymentMassLossesTest` plants eight mistakes. The same record now passes, and the run was not repeated.
 
 ## On a starved machine
 

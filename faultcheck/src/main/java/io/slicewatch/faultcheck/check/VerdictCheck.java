@@ -17,7 +17,7 @@ import java.util.stream.LongStream;
 
 /** Compares the verdicts that readers got with those that the {@link VerdictOracle} expects. */
 final class VerdictCheck {
-  private static final int MOST_KEYED_DROPS = 1000;
+  static final int MOST_KEYED_DROPS = 1000;
   private static final int LEAST_SAMPLED_LOSS = 1_000_000;
   private static final int SAMPLE_SIZE = 250;
 
@@ -35,6 +35,9 @@ final class VerdictCheck {
   /** Slices that fail, but that a reported mass loss could have saved. */
   private final Set<Slice> inMassLoss = new HashSet<>();
 
+  /** Holds' failures that are listed as suspects, since a mass loss could have saved them. */
+  private final Set<Failure> suspectedInMassLoss = new HashSet<>();
+
   VerdictCheck(List<Entry> history, PromiseResults findings) {
     this.history = history;
     this.findings = findings;
@@ -50,8 +53,10 @@ final class VerdictCheck {
     List<ReceivedVerdict> ours =
         all.stream().filter(v -> !began.shared() || isOf(began, v)).toList();
     checkMassLosses(ours);
+    PaymentMassLosses losses = new PaymentMassLosses(history, oracle.bounds, ours);
+    noteSuspectsOf(losses, ours);
     checkFailures(ours.stream().filter(v -> v.violation() || v.isRace()).toList());
-    checkDoubts(ours.stream().filter(v -> !v.violation() && !v.isRace()).toList());
+    checkDoubts(ours.stream().filter(v -> !v.violation() && !v.isRace()).toList(), losses);
     checkSuspects(ours);
     for (Entry.RulesEdited edit : only(Entry.RulesEdited.class, history)) {
       findings.require(
@@ -65,6 +70,18 @@ final class VerdictCheck {
               verdict.isOfOldText() == verdict.message().equals("edition 1"),
               () -> "the wrong mark of an old text on " + verdict);
         }
+      }
+    }
+  }
+
+  private void noteSuspectsOf(PaymentMassLosses losses, List<ReceivedVerdict> verdicts) {
+    Map<Failure, TimeSpan> dueAt = new HashMap<>();
+    oracle.failures.forEach(due -> dueAt.put(new Failure(due.slice(), due.message()), due.time()));
+    for (ReceivedVerdict verdict : verdicts) {
+      Failure failure = new Failure(verdict.slice(), verdict.message());
+      TimeSpan time = dueAt.get(failure);
+      if (time != null && time.contains(verdict.timeNs()) && losses.couldHaveSaved(verdict)) {
+        suspectedInMassLoss.add(failure);
       }
     }
   }
@@ -157,13 +174,14 @@ final class VerdictCheck {
             Promise.NO_LOST_ALERT,
             found.stream().anyMatch(ReceivedVerdict::violation)
                 || !due.certain()
-                || inMassLoss.contains(due.slice()),
+                || inMassLoss.contains(due.slice())
+                || suspectedInMassLoss.contains(failure),
             () -> "nobody got " + due);
       } else {
         mayBeSuspects.add(failure);
         findings.require(
             Promise.RACES_ARE_REPORTED,
-            !found.isEmpty() || !due.certain(),
+            !found.isEmpty() || !due.certain() || suspectedInMassLoss.contains(failure),
             () -> "no verdict of either kind for " + due);
       }
       findings.require(Promise.STABLE_IDS, found.size() <= 1, () -> "two IDs for " + found);
@@ -202,7 +220,7 @@ final class VerdictCheck {
     };
   }
 
-  private void checkDoubts(List<ReceivedVerdict> doubts) {
+  private void checkDoubts(List<ReceivedVerdict> doubts, PaymentMassLosses losses) {
     Set<Gap> gaps = new HashSet<>();
     oracle.drops.forEach(drop -> gaps.addAll(gapsOf(drop)));
     Set<Gap> reportedGaps = new HashSet<>();
@@ -215,10 +233,13 @@ final class VerdictCheck {
         explained =
             gaps.contains(gap)
                 || gapOracle.explains(doubt)
+                || losses.isReport(doubt)
                 || (doubt.rule().equals("answered") && oracle.inSilence(doubt.timeNs()));
       } else {
         reportedSlices.add(doubt.slice());
-        explained = oracle.doubtful.contains(doubt.slice());
+        explained =
+            oracle.doubtful.contains(doubt.slice())
+                || suspectedInMassLoss.contains(new Failure(doubt.slice(), doubt.message()));
       }
       explained |= firstPosts.stream().anyMatch(post -> post.explains(doubt));
       findings.require(Promise.NO_NEEDLESS_DOUBT, explained, doubt::toString);
@@ -234,7 +255,19 @@ final class VerdictCheck {
                   r -> r.rule().equals(stretch.rule()) && stretch.time().contains(r.timeNs())),
           () -> "no report of " + stretch);
     }
+    Map<String, Long> unkeyed = new HashMap<>();
     for (VerdictOracle.Drop drop : oracle.drops) {
+      if (losses.standsFor(drop)) {
+        String rule = drop.slice().rule();
+        // A hold whose capture was lost still fails on the accepted events.
+        findings.require(
+            Promise.DROPS_ARE_REPORTED,
+            reportedSlices.contains(drop.slice())
+                || (!oracle.lostItsCapture(drop.slice())
+                    && unkeyed.merge(rule, 1L, Long::sum) <= losses.mostUnkeyed(rule)),
+            () -> "no verdict in a mass loss for " + drop);
+        continue;
+      }
       findings.require(
           Promise.DROPS_ARE_REPORTED,
           reportedSlices.contains(drop.slice()) || !drop.certain(),

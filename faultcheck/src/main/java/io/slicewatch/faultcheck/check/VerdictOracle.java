@@ -204,6 +204,12 @@ final class VerdictOracle {
     return event != null && event.lost();
   }
 
+  /** Whether this is a slice of the rule {@code settled} whose capture was dropped. */
+  boolean lostItsCapture(Slice slice) {
+    Sent hold = byTypeAndKey.get("hold " + slice.key());
+    return slice.rule().equals("settled") && hold != null && wasLost("capture", hold);
+  }
+
   /** When the event of this type in the same story happened. */
   TimeSpan timeOf(String type, Sent story) {
     Sent event = byTypeAndKey.get(type + " " + story.key());

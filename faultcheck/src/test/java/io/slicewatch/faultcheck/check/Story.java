@@ -202,10 +202,10 @@ final class Story {
     ObjectNode json =
         (ObjectNode)
             JsonMapper.shared()
-                .readTree(json("mass", "inconclusive", rule, "", "", fromMs, "late"));
+                .readTree(json("mass " + rule, "inconclusive", rule, "", "", fromMs, "late"));
     json.put("lost_events", size);
     ((ObjectNode) json.path("gaps").path(0)).put("until", Timestamps.format(untilMs * MILLISECOND));
-    verdicts.put("mass", json.toString());
+    verdicts.put("mass " + rule, json.toString());
   }
 
   void race(String id, String rule, String key, String message, long timeMs) {
@@ -214,6 +214,11 @@ final class Story {
             JsonMapper.shared().readTree(json(id, "inconclusive", rule, key, message, timeMs, ""));
     json.put("suspect", true).put("reason", "race: too close to order").remove("gaps");
     verdicts.put(id, json.toString());
+  }
+
+  void suspectOfOverflow(String id, String rule, String key, String message, long timeMs) {
+    verdicts.put(id, json(id, "inconclusive", rule, key, message, timeMs, "overflow"));
+    mark(id, "suspect", true);
   }
 
   void doubt(String id, String rule, String key, long timeMs) {

@@ -1,0 +1,94 @@
+package io.slicewatch.faultcheck.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.faultcheck.history.Entry;
+import java.util.Collection;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Over 1,000 captures are lost from 20,000 to 20,100 ms, while another hold is open. */
+class PaymentMassLossesTest {
+  private final Story story = new Story();
+
+  @BeforeEach
+  void loseCaptures() {
+    for (int i = 0; i <= 1000; i++) {
+      String key = "r-h" + i;
+      long lostMs = 20_000L + i / 10;
+      story.sent("hold", "r-m", key, 0, 19_900);
+      story.entries.add(new Entry.Sent("capture", "", key, 0, Story.span(lostMs, lostMs), true));
+      story.suspectOfOverflow(key, "settled", key, "not captured", 24_900);
+      if (i < 1000) {
+        story.doubt("keyed " + i, "ends_with_account", "r-m " + key, lostMs);
+      }
+    }
+    for (String rule : List.of("settled", "ends_with_account")) {
+      story.massLoss(rule, 1001, 20_000, 20_100);
+    }
+    suspectHold("r-meanwhile", 18_000);
+  }
+
+  @Test
+  void aHoldThatWasOpenMayBeASuspect() {
+    assertThat(broken()).isEmpty();
+  }
+
+  @Test
+  void itStillNeedsAVerdict() {
+    story.verdicts.remove("r-meanwhile");
+    assertThat(broken()).containsExactly(Promise.NO_LOST_ALERT);
+  }
+
+  @Test
+  void itsSuspectNeedsTheTimeOfItsDeadline() {
+    story.suspectOfOverflow("r-meanwhile", "settled", "r-meanwhile", "not captured", 23_001);
+    assertThat(broken()).contains(Promise.NO_LOST_ALERT);
+  }
+
+  @Test
+  void aHoldWhoseCaptureWasLostNeedsItsSuspect() {
+    story.verdicts.remove("r-h7");
+    assertThat(broken()).containsExactly(Promise.DROPS_ARE_REPORTED);
+  }
+
+  @Test
+  void theFirstThousandDropsKeepTheirKeys() {
+    story.verdicts.remove("keyed 7");
+    assertThat(broken()).containsExactly(Promise.DROPS_ARE_REPORTED);
+  }
+
+  @Test
+  void aHoldThatFailedBeforeTheLossIsAViolation() {
+    suspectHold("r-before", 14_900);
+    assertThat(broken()).containsExactly(Promise.NO_LOST_ALERT, Promise.NO_NEEDLESS_DOUBT);
+  }
+
+  @Test
+  void aHoldThatBeganAfterTheLossIsAViolation() {
+    suspectHold("r-after", 20_200);
+    assertThat(broken()).containsExactly(Promise.NO_LOST_ALERT, Promise.NO_NEEDLESS_DOUBT);
+  }
+
+  @Test
+  void aHoldThatWasCapturedIsNoSuspect() {
+    story.sent("capture", "", "r-meanwhile", 0, 21_000);
+    assertThat(broken()).containsExactly(Promise.NO_NEEDLESS_DOUBT);
+  }
+
+  @Test
+  void aReportThatIsWiderThanTheDropsExcusesNothing() {
+    story.massLoss("settled", 1001, 20_000, 20_300);
+    assertThat(broken()).contains(Promise.NO_LOST_ALERT, Promise.NO_NEEDLESS_DOUBT);
+  }
+
+  private void suspectHold(String key, long timeMs) {
+    story.sent("hold", "r-m", key, 0, timeMs);
+    story.suspectOfOverflow(key, "settled", key, "not captured", timeMs + 5000);
+  }
+
+  private Collection<Promise> broken() {
+    return HistoryChecker.check(story.history()).broken();
+  }
+}
