@@ -1,6 +1,6 @@
 # N1240: a race that changes nothing, inside a gap that changes nothing, makes a suspect
 
-State: open
+State: fixed
 
 **Found by** seed 161000002 of the simulator, which breaks `SCOUT_AGREES` at `994aba37`.
 
@@ -14,7 +14,7 @@ It asks whether the race leaves the row alone only if the gap does bear on the r
 
 **Wrong guesses.** The state's timer restarts itself, and two more sources die after the failure. Scripted traces with the timer, and with a later gap too, give the violation. Printing the binding's possible states at each step found the race.
 
-**Not tried.** `inAnyOrder` could ask `leavesRowAlone` for that cause too. That makes more failures conclusive, so it needs a long search for false violations first.
+**Fix.** The gap is no cause if nothing else puts the binding in doubt, and neither the event nor any of its rivals can change the row. Asking `leavesRowAlone` was tried first, and changed nothing: that path also puts the instance in every state.
 [N520](N520-scout-and-a-second-lost-host.md) looks alike, and was not compared.
 
-**Test.** `GapsInRacesTest.norDoesItIfTheFailureRacesWithAnEventThatTheStateIgnores` is expected to fail. The test before it has no race, and passes.
+**Test.** `GapsInRacesTest.norDoesItIfTheFailureRacesWithAnEventThatTheStateIgnores`, and seeds 161000002 and 6000011466.

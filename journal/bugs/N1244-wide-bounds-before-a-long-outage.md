@@ -10,6 +10,8 @@ One of them, at 3.97 s, so races with an event at 4.02 s, and the suspect follow
 
 The oracle allows that event only 20 ms. Its limit grows with the time since trouble began, and not with the time until it ends. It also does not count the loss of a node as trouble.
 
+Seed 6000020156 is of the same kind. A source is suspended for 280 ms during an outage. An event from 5.5 s earlier has had no reading since, so its late bound is 335 ms, and a look-up's match is left open.
+
 **Not done.** Either change to the oracle would pass the seed, but would loosen it. Narrowing the bound takes a way to rule out a stop of the emitter's clock without a later reading.
 
 **Test.** The seed is in `crowded-seeds.csv`, where it is expected to break `NO_NEEDLESS_DOUBT`.

@@ -1,4 +1,4 @@
-# N1323: the cluster guesses the time though no machine lost power
+# N1323: the cluster guesses the time though some clocks ran on
 
 State: open
 
@@ -7,6 +7,9 @@ State: open
 **Cause.** [N490](N490-time-comes-back-10-ms-behind.md) makes the time a guess unless it is known to 2 ms. In both seeds most nodes restart while the network is slow and machines are suspended.
 In the first, no witness is exact to better than 2.08 ms. In the second, the votes take 73 ms to reach the leader, which cannot wait for a prompt one, since other nodes need the time too.
 
+With all faults, about one seed in 1,500 shows it. In 6000021006 both nodes restart amid jumps of their monotonic clocks, and the best witness is within 4.5 ms.
+In 6000011365 two restarted voters had witnesses within 3.4 ms, and did not hear the node that still had the time.
+
 **Not done.** The oracle once excused such guesses, which also hid needless ones. Sparing them takes timers that carry the election's error.
 
-**Test.** Both seeds are in `seeds.csv`, where they are expected to break `NO_NEEDLESS_DOUBT`.
+**Test.** The seeds are in `seeds.csv`, where they are expected to break `NO_NEEDLESS_DOUBT`.

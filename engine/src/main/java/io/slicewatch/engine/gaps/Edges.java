@@ -120,12 +120,11 @@ final class Edges {
 
   /** Whether an overflow of the same types goes on at a step, so that a start adds nothing. */
   private boolean isSequel(Cause start, long stepNs) {
-    for (long rest = start.types(); rest != 0; rest &= rest - 1) {
-      if (!cases.timeline.overflowHides(Long.lowestOneBit(rest), stepNs)) {
-        return false;
-      }
+    long rest = start.types();
+    while (rest != 0 && cases.timeline.overflowHides(Long.lowestOneBit(rest), stepNs)) {
+      rest &= rest - 1;
     }
-    return true;
+    return rest == 0;
   }
 
   /**
@@ -213,12 +212,9 @@ final class Edges {
   }
 
   private boolean hasRaced(Binding binding, Occasion step, Racers racers) {
-    return (step instanceof Occasion.Event event && hasRacer(binding, event, racers))
-        || races().meetsOthers(step.id(VIOLATION, binding));
-  }
-
-  private boolean hasRacer(Binding binding, Occasion.Event event, Racers racers) {
-    return races().hasRacer(binding, event.id(VIOLATION, binding), event.timeNs(), racers);
+    var id = step.id(VIOLATION, binding);
+    return (step instanceof Occasion.Event && races().hasRacer(binding, id, step.timeNs(), racers))
+        || races().meetsOthers(id);
   }
 
   /** Whether two events race that can both change an instance, of which this is one. */
@@ -254,10 +250,9 @@ final class Edges {
     boolean followsDrop =
         !doubt.drops.isEmpty()
             && (doubt.isAstray() || event.earliestNs() < doubt.straying.latestNs());
+    boolean matters = cause != null || followsDrop || !hasKnownRival || !isIgnoredRace(event);
     step.run();
-    if (hasRival && doubt.row().isLive()) {
-      cause = join(cause, sinceEarliest(event));
-    }
+    cause = hasRival && matters && doubt.row().isLive() ? join(cause, sinceEarliest(event)) : cause;
     if (followsDrop) {
       doubt.reported &= !doubt.hasOnePlainWorld();
       doubt.blur(shape.mask(trigger), null);
@@ -269,6 +264,14 @@ final class Edges {
     if (hasRival && (followsDrop || cause != null)) {
       doubt.leeway = doubt.leeway.racingUntil(event.latestNs());
     }
+  }
+
+  /** Whether neither an event nor any of its rivals can change its row. */
+  private boolean isIgnoredRace(Occasion.Event event) {
+    Racers effective = cases.shape().readsTime ? Racers.ALL : effective(event.binding());
+    return cases.shape().isFull(event.route().trigger())
+        && !effective.include(event.route().trigger(), event.timeNs(), event.earliestNs())
+        && !hasRival(event.binding(), event, effective);
   }
 
   /**
@@ -309,12 +312,11 @@ final class Edges {
   }
 
   private void blurUnder(Binding binding, long timeNs, Cause cause, Case.TimerListener listener) {
-    cases
-        .matching(binding, timeNs, 0, true, listener)
-        .drain((_, doubt) -> {
-          doubt.blur(binding.mask(), cause);
-          cases.keep(doubt, timeNs);
-        });
+    ScratchMap<Case> matching = cases.matching(binding, timeNs, 0, true, listener);
+    matching.drain((_, doubt) -> {
+      doubt.blur(binding.mask(), cause);
+      cases.keep(doubt, timeNs);
+    });
   }
 
   /** The hidden events that may have touched a binding by a time, if any may. */
@@ -364,9 +366,7 @@ final class Edges {
     Cause cause = null;
     if (cases.marker.isNeeded() && races().meetsOthers(step.id(VIOLATION, binding))) {
       cause = bearingOnOtherOrders(binding, timeNs);
-    } else if (cases.marker.isNeeded()
-        && step instanceof Occasion.Event event
-        && hasRacer(binding, event, Racers.ALL)) {
+    } else if (cases.marker.isNeeded() && hasRaced(binding, step)) {
       cause = bearingOn(binding, timeNs);
     }
     List<Stretch> coming =
@@ -393,10 +393,9 @@ final class Edges {
    * is never past the stretch's horizon, since twins may know different gaps from there on.
    */
   long failedByNs(Binding binding, Occasion step) {
-    long latestNs = latestInAnyOrderNs(binding, step);
-    return hasRaced(binding, step)
-        ? Math.max(latestNs, races().writtenByNs(binding, step.timeNs()))
-        : latestNs;
+    return Math.max(
+        latestInAnyOrderNs(binding, step),
+        hasRaced(binding, step) ? races().writtenByNs(binding, step.timeNs()) : Long.MIN_VALUE);
   }
 
   /**

@@ -44,7 +44,6 @@ final class GapsInRacesTest extends StampedScenarios {
   }
 
   @Test
-  @KnownBug("N1240")
   void norDoesItIfTheFailureRacesWithAnEventThatTheStateIgnores() {
     emit(0, 1, "guard", "seal");
     gap("knock", 1000, 9000);

@@ -89,7 +89,10 @@ final class Guesses implements Network.Observer {
       if (reading.guess().atNs() > guessedAtNs) {
         guessedAtNs = reading.guess().atNs();
         allow(from.node());
-        allowRefusals(aheadNs - nowAheadNs, reading.clusterNs());
+        // A run gets here without an outage only if it is told to go on after that breach.
+        if (lately(OUTAGES) > 0) {
+          allowRefusals(aheadNs - nowAheadNs, reading.clusterNs());
+        }
       }
       tenants.forEach(tenant -> tenant.history().noteTime(world.trueTimeNs(), reading.clusterNs()));
       allLostTheTime = false;

@@ -5,6 +5,7 @@ import io.slicewatch.cluster.log.LogStatus;
 import io.slicewatch.cluster.log.LogStatus.Role;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.map.LogPlacement;
 import io.slicewatch.cluster.map.Segment;
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.runtime.Actor;
@@ -120,6 +121,9 @@ public final class RecoveryCheck {
           < 2) {
         shortfalls.add("log " + log.id() + " lacks a copy of " + segment);
       }
+    }
+    if (new LogPlacement(cluster.map().members()).pairAmong(log.open().holders()).isEmpty()) {
+      shortfalls.add("both copies of log " + log.id() + " are in one zone, or on one machine");
     }
     for (int node : log.nodes()) {
       int place = log.open().holders().indexOf(node);

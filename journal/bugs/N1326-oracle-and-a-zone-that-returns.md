@@ -1,0 +1,11 @@
+# N1326: the simulator demanded two zones in the moment in which a second one returned
+
+State: fixed
+
+**Found by** seed 6000020000 of the simulator, which broke `SYNCED_ON_TWO_DISKS` at `a036af8d`.
+
+**The check was wrong.** One zone was down and another drained, so a lane went on with two machines of the third, as documented. The check ran 0.2 s after the first zone was back, and asked whether the pair could be chosen now.
+
+**Fix.** Each sampled commit must be on two machines, and in two zones unless only one has at some time been up. The recovery is now complete only once every log is in two zones again, which nothing checked before.
+
+**Test.** The seed.
