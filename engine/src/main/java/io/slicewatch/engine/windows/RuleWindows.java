@@ -16,9 +16,8 @@ import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.wire.Varints;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +33,10 @@ final class RuleWindows {
   private final Frame frame;
   private final ByteWriter fields = new ByteWriter(64);
   private WindowPlan plan;
-  private Map<Binding, BindingWindows> open = new LinkedHashMap<>();
+  private final OpenEntries<BindingWindows> open;
+
+  /** The next steps of a block, which have their windows and have yet to enter them. */
+  private final ArrayDeque<WindowStep> fetched = new ArrayDeque<>();
 
   /** The steps that have been looked ahead at, and that the rule's rows have yet to reach. */
   private final ArrayDeque<WindowStep> coming = new ArrayDeque<>();
@@ -48,6 +50,7 @@ final class RuleWindows {
     this.frame = scratch;
     this.map = new SpillingMap(room, engine.program(), new int[0], engine.spillSpace());
     this.plan = new WindowPlan(engine.program().rule(rule));
+    this.open = new OpenEntries<>(map, binding -> new BindingWindows(binding, plan, map));
   }
 
   /** The plan for steps at a time, which knows of no later edit. */
@@ -61,14 +64,16 @@ final class RuleWindows {
 
   /** Forgets what has been looked ahead at. Nothing may have been applied since the last cut. */
   void forgetStretch() {
-    open = new LinkedHashMap<>();
+    open.forget();
+    fetched.clear();
     coming.clear();
     current = null;
   }
 
   /** Takes in an event of a stretch, or one from around it, before the rule's rows do. */
-  void lookAt(Route route, Binding binding, EventBlock block, int event) {
-    WindowStep step = enter(route, binding, block, event);
+  void lookAt(Route route, EventBlock block, int event) {
+    WindowStep step = enter(route, block, event);
+    block.setWindowStep(event, route, step);
     if (step.timeNs > engine.cutNs(rule)) {
       coming.add(step);
     } else {
@@ -84,26 +89,73 @@ final class RuleWindows {
       step =
           step != null && step.isOf(route, block, event)
               ? coming.remove()
-              : enter(route, Binding.of(route, block, event), block, event);
+              : enter(route, block, event);
       current = step;
       reach(step, (block.flags(event) & EventBlock.LATE) != 0);
     }
     block.setWindowStep(event, route, step);
   }
 
-  private WindowStep enter(Route route, Binding binding, EventBlock block, int event) {
-    BindingWindows owner =
-        open.computeIfAbsent(binding, _ -> new BindingWindows(binding, plan, map));
-    WindowStep step = new WindowStep(owner, route, engine.sources(), block, event);
+  /** Returns an event's step. Fetched ones that the engine has passed over are dropped. */
+  private WindowStep stepOf(Route route, EventBlock block, int event) {
+    WindowStep step = takeFetched(route, block, event);
+    if (step == null) {
+      fetch(block, event);
+      step = Objects.requireNonNull(takeFetched(route, block, event));
+    }
+    return step;
+  }
+
+  private @Nullable WindowStep takeFetched(Route route, EventBlock block, int event) {
+    WindowStep step = fetched.poll();
+    while (step != null && !step.isOf(route, block, event)) {
+      step = fetched.poll();
+    }
+    return step;
+  }
+
+  private void fetch(EventBlock block, int first) {
+    Route[] routes = engine.program().rule(rule).routes().toArray(new Route[0]);
+    for (int event = first;
+        event < Math.min(block.size(), first + OpenEntries.BATCH_EVENTS);
+        event++) {
+      for (Route route : routes) {
+        if (takes(route, block, event)) {
+          locateFields(route, block, event);
+          BindingWindows owner = open.add(Binding.of(route, block.bytes(event), offsets));
+          fetched.add(new WindowStep(owner, route, engine.sources(), block, event));
+        }
+      }
+    }
+    List<Binding> chunks = new ArrayList<>();
+    for (BindingWindows owner : open.readAdded()) {
+      owner.addFarChunks(chunks);
+    }
+    map.warm(chunks);
+  }
+
+  private static boolean takes(Route route, EventBlock block, int event) {
+    return route.type().index() == block.type(event)
+        && route.hasWindows()
+        && route.appliesAt(block.timeNs(event));
+  }
+
+  /** Fills {@link #offsets}, and returns where the event's fields end. */
+  private int locateFields(Route route, EventBlock block, int event) {
+    int count = route.type().fieldTypes().length;
+    offsets = offsets.length < count ? new int[count] : offsets;
+    return route
+        .type()
+        .locateFields(block.bytes(event), block.offset(event), block.flags(event) != 0, offsets);
+  }
+
+  private WindowStep enter(Route route, EventBlock block, int event) {
+    WindowStep step = stepOf(route, block, event);
+    BindingWindows owner = step.owner;
     byte[] bytes = block.bytes(event);
     int offset = block.offset(event);
-    offsets =
-        offsets.length < route.type().fieldTypes().length
-            ? new int[route.type().fieldTypes().length]
-            : offsets;
     fields.clear();
-    fields.writeRaw(
-        bytes, offset, route.type().locateFields(bytes, offset, step.isDropped, offsets) - offset);
+    fields.writeRaw(bytes, offset, locateFields(route, block, event) - offset);
     List<WindowPlan.@Nullable Intake> intakes = plan.intakes(route);
     for (int window = 0; window < owner.logs.length; window++) {
       WindowLog log = owner.logs[window];
@@ -129,10 +181,10 @@ final class RuleWindows {
       writeValue(step, window);
     }
     step.fields = fields.toArray();
+    step.place = owner.steps.size();
     owner.steps.add(step);
     owner.worstErrorNs = Math.max(owner.worstErrorNs, step.errorNs());
     owner.hasDrops |= step.mayHaveEntered != 0;
-    block.setWindowStep(event, route, step);
     return step;
   }
 
@@ -154,7 +206,7 @@ final class RuleWindows {
   private void writeValue(WindowStep step, int window) {
     WindowLog log = step.owner.logs[window];
     WindowRange range = new WindowRange(log);
-    range.add(step.owner.start(window, step.timeNs), step.ends[window], true);
+    range.add(log.startAt(step.timeNs), step.ends[window], true);
     fields.writeSigned(range.value().low());
     if (log.window.kind() == Window.Kind.SUM) {
       fields.writeSigned(range.second().low());
@@ -198,10 +250,7 @@ final class RuleWindows {
       long latestNs,
       @Nullable Integer source) {
     WindowPlan now = plan(timeNs);
-    BindingWindows owner =
-        step != null
-            ? step.owner
-            : open.computeIfAbsent(binding, _ -> new BindingWindows(binding, now, map));
+    BindingWindows owner = step != null ? step.owner : open.get(binding);
     boolean isInRun = now.steers && owner.isInRunAt(timeNs, now);
     boolean isSettled =
         !(isInRun && owner.isRunInDoubt) && !mayBeOvertaken(owner, step, latestNs, source);
@@ -249,16 +298,25 @@ final class RuleWindows {
     if (current != null && current.timeNs > cutNs) {
       return;
     }
-    WindowPlan now = plan(cutNs);
-    open.values().forEach(owner -> owner.save(now, cutNs));
+
+    save(cutNs);
     forgetStretch();
     for (long doneNs = Long.MIN_VALUE; doneNs < cutNs && map.size() > 0; ) {
       List<Binding> due = new ArrayList<>();
       doneNs = map.forEachDue(doneNs, cutNs, due::add);
-      due.forEach(binding -> new BindingWindows(binding, now, map).save(now, cutNs));
+      for (int from = 0; from < due.size(); from += OpenEntries.BATCH_EVENTS) {
+        due.subList(from, Math.min(due.size(), from + OpenEntries.BATCH_EVENTS)).forEach(open::add);
+        open.readAdded();
+        save(cutNs);
+      }
       relieve();
     }
     map.trim();
+  }
+
+  private void save(long cutNs) {
+    WindowPlan now = plan(cutNs);
+    open.close(owner -> owner.save(now, cutNs, fields));
   }
 
   void relieve() {
