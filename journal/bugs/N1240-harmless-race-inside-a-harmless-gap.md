@@ -1,6 +1,6 @@
 # N1240: a race that changes nothing, inside a gap that changes nothing, makes a suspect
 
-State: fixed
+State: partly fixed
 
 **Found by** seed 161000002 of the simulator, which breaks `SCOUT_AGREES` at `994aba37`.
 
@@ -17,4 +17,6 @@ It asks whether the race leaves the row alone only if the gap does bear on the r
 **Fix.** The gap is no cause if nothing else puts the binding in doubt, and neither the event nor any of its rivals can change the row. Asking `leavesRowAlone` was tried first, and changed nothing: that path also puts the instance in every state.
 [N520](N520-scout-and-a-second-lost-host.md) looks alike, and was not compared.
 
-**Test.** `GapsInRacesTest.norDoesItIfTheFailureRacesWithAnEventThatTheStateIgnores`, and seeds 161000002 and 6000011466.
+**Test.** `GapsInRacesTest.norDoesItIfTheFailureRacesWithAnEventThatTheStateIgnores`, and seed 6000011466.
+
+**Left.** Seed 161000002 still fails, and is expected to in `seeds.csv`. Its state restarts its own timer, which may be why the row does not count as unchangeable. That was not traced.
