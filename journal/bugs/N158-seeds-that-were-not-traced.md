@@ -21,7 +21,7 @@ avert them may no longer be declared. And it allows a withdrawal from the earlie
 **Test.** Those seeds are in `seeds.csv`, and pass with no excuse.
 
 **Left.** In 83005295 a source was moving to another lane, which failed over before it had logged the hello. The source's host then lost power. That lane first heard of it from the adopted spool, and began its `died` gap at its own frontier,
-which outages had held 12 s further back than need be. That errs only towards doubt. Taking the old lane's gap for enough was not tried, as a wrong guess there is a false violation. The seed now has another history, and no test shows it.
+which outages had held 12 s further back than need be. That errs only towards doubt. Taking the old lane's gap for enough was not tried, as a wrong guess there is a false violation. That seed now has another history. Seed 6000021000, in `seeds.csv`, shows the same: two lanes close the adopted spool, and one starts its gap 7 s earlier.
 
 Of 1,200 new seeds from 92002000, 1,196 passed. Three broke `SCOUT_AGREES`, which is V23, and 92002535 had a guess of the time that no fault explains. That one was not traced. Nor was 91003123 without `SOURCE_HOST_LOSS`, `SOURCE_OVERFLOW`
 and `OVERLOAD`, in which an earlier build did not release what a newcomer's `clock` gap held back.
