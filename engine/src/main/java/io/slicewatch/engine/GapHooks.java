@@ -27,10 +27,10 @@ public interface GapHooks {
   Interest interest(int rule);
 
   /**
-   * Returns the interest in the bindings that are not {@link #kept}, from the rule's cut until the
-   * next notice. It leaves out the steps that may truly have come after the start of a gap.
+   * Returns the interest in the bindings that are not {@link #kept}, from the rule's cut until a
+   * time or the next notice. It leaves out the steps that may truly have come after the start of a gap.
    */
-  Interest interestInUnkept(int rule);
+  Interest interestInUnkept(int rule, long untilNs);
 
   /**
    * Returns the bindings whose every step must be shown, or null if there is none. The same goes
@@ -42,10 +42,10 @@ public interface GapHooks {
   boolean samplesSuspects(int rule);
 
   /**
-   * Whether a whole binding's deadline surely makes a suspect that is left out of that sample, and
+   * Whether a whole binding's deadline surely raises nothing that is in that sample, and
    * leaves nothing behind, if no event of the binding is near it. Call this at the rule's cut.
    */
-  boolean failsUnheard(int rule, Binding binding, int state, long deadlineNs, Instance.Story story);
+  boolean endsUnheard(int rule, Binding binding, int state, long deadlineNs, Instance.Story story);
 
   /** Takes a lost or late event, after earlier timers. Through an input it is only reported. */
   void lost(Route route, EventBlock block, int event);

@@ -103,6 +103,15 @@ final class Deviations {
     return lasting;
   }
 
+  /** How long an instance without a row may wait for an event that it would outlive. */
+  long longestUnseenWaitNs() {
+    long waiting = 0;
+    for (int writer : shape.writers) {
+      waiting |= states.filter(at(World.ABSENT), s -> (states.changed(States.bit(s), writer) & ~States.ABSENT) != 0);
+    }
+    return states.lifeNs(waiting, 0);
+  }
+
   /** Returns what may differ from a row after an event that leaves no trace in it. */
   long afterUntraced(int rowState, int trigger, boolean ends) {
     long after = states.after(at(rowState), trigger);

@@ -97,10 +97,10 @@ public final class Doubts implements GapHooks {
   }
 
   @Override
-  public Interest interestInUnkept(int rule) {
+  public Interest interestInUnkept(int rule, long untilNs) {
     Tracker tracker = find(rule);
     Interest none = hasStarted(rule) ? Interest.IDLE : UNSTARTED;
-    return tracker == null ? none : Editions.interestOf(tracker, tracker.interestInUnkept());
+    return tracker == null ? none : Editions.interestOf(tracker, tracker.interestInUnkept(untilNs));
   }
 
   @Override
@@ -115,12 +115,12 @@ public final class Doubts implements GapHooks {
   }
 
   @Override
-  public boolean failsUnheard(
+  public boolean endsUnheard(
       int rule, Binding binding, int state, long deadlineNs, Instance.Story story) {
     Tracker tracker = find(rule);
     return tracker != null
         && !ledger.hasAny(engine.cutNs(rule), Value.later(deadlineNs, story.enteredErrorNs()))
-        && tracker.failsUnheard(binding, state, deadlineNs, story);
+        && tracker.endsUnheard(binding, state, deadlineNs, story);
   }
 
   private @Nullable Tracker trackerForStretch(int rule) {
@@ -508,7 +508,7 @@ public final class Doubts implements GapHooks {
       if (engine.lookups().isSavedElsewhere(rule, from)) {
         tracker = new Tracker(editions.current(rule), engine, sink, room, ledger, new Sidetracks());
       }
-      tracker.read(in);
+      tracker.read(in, format > FORMAT_WITHOUT_LOSSES);
       tracker.cases.lull.read(format > FORMAT_WITHOUT_OVERHANGS ? in : null, engine.cutNs(rule));
       if (format > FORMAT_WITHOUT_LOSSES) {
         tracker.judge.lossTally.read(in);

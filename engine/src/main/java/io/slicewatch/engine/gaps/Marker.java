@@ -81,13 +81,12 @@ final class Marker {
     return deferredPart != null || !deferred.isEmpty();
   }
 
-  /** Whether events of a trigger, or deadlines, may need a mark if they leave no trace in a row. */
-  boolean wants(int state, int trigger, boolean isQuiet, boolean hasMarks) {
+  /** Whether a trigger's events, or deadlines, up to a time may need a mark if no row keeps them. */
+  boolean wants(int state, int trigger, boolean isQuiet, boolean hasMarks, long untilNs) {
     RuleShape shape = cases.shape();
     boolean mayEnd = state >= 0 && shape.mayEnd(trigger, state);
     boolean mayStay = trigger != TIMER && shape.states(true).staying(state, trigger) != 0;
-    return (mayEnd && wants(state, trigger, true, isQuiet, hasMarks))
-        || (mayStay && wants(state, trigger, false, isQuiet, hasMarks));
+    return !isShared(state, trigger, untilNs) && ((mayEnd && wants(state, trigger, true, isQuiet, hasMarks)) || (mayStay && wants(state, trigger, false, isQuiet, hasMarks)));
   }
 
   private boolean wants(int state, int trigger, boolean ends, boolean isQuiet, boolean hasMarks) {
@@ -142,7 +141,8 @@ final class Marker {
   /** Takes an event of a whole binding that leaves no trace in its row. */
   void untraced(Occasion.Event event, int state, boolean ends) {
     int trigger = event.route().trigger();
-    if (!ends && mightHaveBeenLost(trigger, event.timeNs())) {
+    if ((!ends && mightHaveBeenLost(trigger, event.timeNs()))
+        || (isShared(state, trigger, event.timeNs()) && marks.find(event.binding(), event.timeNs()) == null)) {
       return;
     }
     if (marks.hasAny()
@@ -155,7 +155,7 @@ final class Marker {
   /** Takes a whole binding's deadline. */
   void beforeTimer(Instance row) {
     if (isNeeded()
-        && !mightHaveBeenUnseen(row.binding(), row.deadlineNs(), row.story())
+        && !mightHaveBeenUnseen(row.binding(), row.state(), row.deadlineNs(), row.story())
         && ends(row, Step.deadline(cases.shape(), row.deadlineNs()))) {
       deferredRoute = null;
       deferredNs = row.deadlineNs();
@@ -167,14 +167,26 @@ final class Marker {
     return cases.timeline.overflowHides(cases.shape().typeBit(trigger), timeNs);
   }
 
-  /** Whether a row that is due has had one event only, which an overflow could have held. */
-  boolean mightHaveBeenUnseen(Binding binding, long deadlineNs, Instance.Story story) {
+  /**
+   * Whether the shared mark covers an event that meets no row, or the deadline of a row whose last
+   * step was at this time. The binding must have no mark of its own.
+   */
+  boolean isShared(int state, int trigger, long timeNs) {
+    Deviations all = presumption.unmarked(timeNs);
+    return trigger == TIMER
+        ? presumption.shares(all.at(state) | States.bit(state), timeNs)
+        : state == World.ABSENT && presumption.shares(all.afterUntraced(state, trigger, false), timeNs);
+  }
+
+  /** Whether a row that is due needs no mark, as when an overflow could have held its one event. */
+  boolean mightHaveBeenUnseen(Binding binding, int state, long deadlineNs, Instance.Story story) {
     RuleShape shape = cases.shape();
-    return shape.hasOnlyOpened(story)
+    return (isShared(state, TIMER, Math.max(story.enteredNs(), story.changedNs()))
+        || (shape.hasOnlyOpened(story)
         && deadlineNs - story.openedNs() <= shape.longestStayNs()
         && !cases.timeline.hasOpenGap()
         && mightHaveBeenLost(story.openedTrigger(), story.openedNs())
-        && !narrows(deadlineNs)
+        && !narrows(deadlineNs)))
         && marks.find(binding, story.openedNs()) == null;
   }
 

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.gaps;
 
+import io.slicewatch.engine.Times;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It is <em>exact</em> when no such gap counts. It is <em>blurred</em> at a moment when nothing
  * is known of any binding, as after news of a stretch that has already been judged.
+ *
+ * <p>A loss of millions of events would leave a mark for each. So once suspects are sampled, all
+ * bindings <em>share</em> one mark: each may be in any state that hidden events alone can lead to.
  */
 final class Presumption {
   /** Where the past is taken to start. */
@@ -39,6 +43,7 @@ final class Presumption {
   private long sinceNs = NOT_YET;
   private long blurredNs = NOT_YET;
   private long endNs = Timer.NEVER;
+  private long sharedUntilNs = Long.MIN_VALUE;
   private @Nullable Reach reach;
 
   /** The commonest searches, by whether the version drains and whether a gap is on. */
@@ -90,7 +95,37 @@ final class Presumption {
     blurredNs = blurredNs == NOT_YET ? timeNs : Math.max(blurredNs, timeNs);
   }
 
+  /** Has the shared mark stand for the steps of a loss, and for those that it left unpaired. */
+  void shareMarkUntil(long lossEndNs) {
+    if (shape.masks.length == 1 && !shape.marksEveryEnd && shape.lifetimeNs() != Timer.NEVER) {
+      long waitNs = Math.min(Marker.GRACE_NS, unmarked(lossEndNs).longestUnseenWaitNs());
+      sharedUntilNs = Math.max(sharedUntilNs, Value.later(lossEndNs, waitNs));
+    }
+  }
+
+  /** Whether the shared mark covers a step at a time, which may leave an instance in some states. */
+  boolean shares(long states, long timeNs) {
+    return timeNs <= Math.min(sharedUntilNs, shape.version.drainFromNs() - 1) && (states & ~presumed(timeNs) & ~States.ABSENT) == 0;
+  }
+
+  /** Returns the states that are presumed of every binding, at {@link #lastingAtNs}. */
+  long presumed(long timeNs) {
+    Deviations all = unmarked(timeNs);
+    return timeNs <= sharedMarkNs() ? all.at(World.ABSENT) & ~States.ABSENT : all.lasting();
+  }
+
+  /** The steps that it stands for may have had any error bound. */
+  private long sharedMarkNs() {
+    return Times.plus(sharedUntilNs, Protocol.MAX_ERROR_NS);
+  }
+
+  private boolean isSharedMarkLive(long timeNs) {
+    return sharedUntilNs != Long.MIN_VALUE
+        && timeNs - Protocol.MAX_ERROR_NS <= Value.later(sharedMarkNs(), shape.lifetimeNs());
+  }
+
   void becomeExact() {
+    sharedUntilNs = Long.MIN_VALUE;
     sinceNs = NOT_YET;
     blurredNs = NOT_YET;
     endNs = Timer.NEVER;
@@ -109,15 +144,15 @@ final class Presumption {
     if (!isExact()) {
       // Unseen instances die within one lifetime, and the rows that met them within another.
       long lifetimeNs = shape.lifetimeNs();
-      long lastNs = Value.later(Value.later(reach().lastHiddenNs, lifetimeNs), lifetimeNs);
-      lastNs = Value.later(lastNs, Protocol.MAX_ERROR_NS);
+      long lastNs = Value.later(Math.max(lastHiddenNs(), sharedMarkNs()), lifetimeNs);
+      lastNs = Value.later(Value.later(lastNs, lifetimeNs), Protocol.MAX_ERROR_NS);
       endNs = timeline.allows(causeAt(Timer.NEVER)) ? Math.max(lastNs, nowNs) : nowNs;
     }
   }
 
   /** Returns from when a binding that has no row until a time may be in doubt, if it ever may. */
   long doubtFromNs(long rowlessUntilNs) {
-    return isExact() ? NOT_YET : timeline.firstHiddenNs(reach().memoryNs, rowlessUntilNs);
+    return isExact() || isSharedMarkLive(rowlessUntilNs) ? sinceNs : timeline.firstHiddenNs(reach().memoryNs, rowlessUntilNs);
   }
 
   /** Whether a row may be in doubt from gaps that had timed out before the latest began. */
@@ -146,9 +181,10 @@ final class Presumption {
     return timeNs > reach().quietAfterNs;
   }
 
-  /** Returns when a binding is presumed to be in its {@link Deviations#lasting} states. */
+  /** Returns when a binding is presumed to be in its {@link #presumed} states. */
   long lastingAtNs(long rowlessUntilNs) {
-    return reach().isEndless ? rowlessUntilNs : Math.min(rowlessUntilNs, lastHiddenNs());
+    long lastNs = sharedUntilNs == Long.MIN_VALUE ? lastHiddenNs() : sharedMarkNs();
+    return reach().isEndless ? rowlessUntilNs : Math.min(rowlessUntilNs, lastNs);
   }
 
   /** Returns the deviations, at a time, of a binding that has no mark. */
@@ -242,13 +278,15 @@ final class Presumption {
     out.writeLong(sinceNs);
     out.writeLong(blurredNs);
     out.writeLong(endNs);
+    out.writeLong(sharedUntilNs);
   }
 
   /** Takes in what {@link #write} wrote. Of engines that are merged, the most doubt counts. */
-  void read(ByteReader in) {
+  void read(ByteReader in, boolean hasSharedMark) {
     long savedSinceNs = in.readLong();
     long savedBlurredNs = in.readLong();
     long savedEndNs = in.readLong();
+    sharedUntilNs = Math.max(sharedUntilNs, hasSharedMark ? in.readLong() : Long.MIN_VALUE);
     if (savedSinceNs != NOT_YET) {
       endNs = isExact() ? savedEndNs : Math.max(endNs, savedEndNs);
       doubtFrom(savedSinceNs);

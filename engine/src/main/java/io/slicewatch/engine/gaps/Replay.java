@@ -218,7 +218,7 @@ final class Replay {
     long lastingNs = presumption.lastingAtNs(standing.openedNs());
     if (!hasPresumed && timeNs >= lastingNs) {
       hasPresumed = true;
-      long lasting = presumption.unmarked(lastingNs).lasting();
+      long lasting = presumption.presumed(lastingNs);
       if (lasting != 0 && standing.mayBeUnseen() && lastingNs >= standing.fromNs()) {
         walk.reach(timeline, lastingNs, Case.TimerListener.NOBODY);
         add(anything(lasting, lastingNs));

@@ -43,10 +43,10 @@ final class Tracker {
   private final Sidetracks sidetracks;
 
   /**
-   * By whether there are cases, marks, quiet, an overflow and a start. Good until the gaps or the
+   * By whether there are cases, marks, quiet, an overflow, a start and a shared mark. Good until the gaps or the
    * program change.
    */
-  private final @Nullable Interest[] interests = new Interest[32];
+  private final @Nullable Interest[] interests = new Interest[64];
 
   private boolean isQuiet;
   private boolean isOverflowing;
@@ -97,30 +97,31 @@ final class Tracker {
     if (!hasCases && presumption.isExact() && holdsNone && !marker.hasMarks()) {
       return Interest.IDLE;
     }
-    return interest(hasCases, marker.hasMarks(), isStartNear);
+    return interest(hasCases, marker.hasMarks(), isStartNear, Timer.NEVER);
   }
 
   /** What an engine would want that had no case and no mark, away from the start of any gap. */
-  Interest interestInUnkept() {
-    return presumption.isExact() ? Interest.IDLE : interest(false, false, false);
+  Interest interestInUnkept(long untilNs) {
+    return presumption.isExact() ? Interest.IDLE : interest(false, false, false, untilNs);
   }
 
-  private Interest interest(boolean hasCases, boolean hasMarks, boolean isStartNear) {
+  private Interest interest(boolean hasCases, boolean hasMarks, boolean isStartNear, long untilNs) {
     int index =
         (hasCases ? 1 : 0)
             + (hasMarks ? 2 : 0)
             + (isQuiet ? 4 : 0)
             + (isOverflowing ? 8 : 0)
-            + (isStartNear ? 16 : 0);
+            + (isStartNear ? 16 : 0)
+ + (presumption.shares(0, untilNs) ? 32 : 0);
     Interest interest = interests[index];
     if (interest == null) {
-      interest = chooseSteps(hasCases, hasMarks, isStartNear);
+      interest = chooseSteps(hasCases, hasMarks, isStartNear, untilNs);
       interests[index] = interest;
     }
     return cases.lull.addTo(interest);
   }
 
-  private Interest chooseSteps(boolean hasCases, boolean hasMarks, boolean isStartNear) {
+  private Interest chooseSteps(boolean hasCases, boolean hasMarks, boolean isStartNear, long untilNs) {
     RuleShape shape = cases.shape();
     boolean isNeeded = hasMarks || !presumption.isExact();
     boolean[] events = new boolean[shape.version.rule().triggers().size()];
@@ -131,13 +132,13 @@ final class Tracker {
       events[trigger] |=
           !shape.isFull(trigger) && (!shape.isFlat() || marker.wantsPartial(trigger));
       for (int state = World.ABSENT; state < timers.length && shape.isFull(trigger); state++) {
-        untraced[trigger][state + 1] = marker.wants(state, trigger, isQuiet, hasMarks);
+        untraced[trigger][state + 1] = marker.wants(state, trigger, isQuiet, hasMarks, untilNs);
       }
     }
     // A case is compared with its row when it is due, so no timer may fire unseen before that.
     for (int state = 0; state < timers.length && (isNeeded || isStartNear); state++) {
       timers[state] =
-          hasCases || !shape.isFlat() || marker.wants(state, Step.TIMER, isQuiet, hasMarks);
+          hasCases || !shape.isFlat() || marker.wants(state, Step.TIMER, isQuiet, hasMarks, untilNs);
     }
     int fullMask = shape.version.fullMask();
     return new Interest(
@@ -357,17 +358,17 @@ final class Tracker {
   /**
    * Whether {@link #beforeTimer} and {@link #raised} would do nothing, with no notice till then.
    */
-  boolean failsUnheard(Binding binding, int state, long deadlineNs, Instance.Story story) {
+  boolean endsUnheard(Binding binding, int state, long deadlineNs, Instance.Story story) {
     RuleVersion rule = cases.shape().version;
     Cause saving = overflowThatMayHaveStopped(state, deadlineNs, story);
     return saving != null
         && !presumption.isExact()
         && deadlineNs < Math.min(presumption.endNs(), rule.drainFromNs())
-        && marker.mightHaveBeenUnseen(binding, deadlineNs, story)
+        && marker.mightHaveBeenUnseen(binding, state, deadlineNs, story)
         && !cases.concern(binding)
-        && !cases.canOnlyHaveHastened(saving, deadlineNs)
+        && (!rule.timer(state).lines()[0].fails() || (!cases.canOnlyHaveHastened(saving, deadlineNs)
         && !judge.lossTally.lists(
-            Verdicts.gapSuspectId(binding, rule, deadlineNs), deadlineNs, saving, timeline);
+            Verdicts.gapSuspectId(binding, rule, deadlineNs), deadlineNs, saving, timeline)));
   }
 
   private @Nullable Cause overflowThatMayHaveStopped(
@@ -462,6 +463,10 @@ final class Tracker {
         new Cause(
             types, historyFromNs < atNs ? Math.max(fromNs, atNs) : fromNs, stretch.untilNs()));
     reconsider(atNs);
+    if (stretch.addedEvents() > 0 && judge.lossTally.samplesAt(atNs)) {
+      presumption.shareMarkUntil(stretch.untilNs());
+      reconsider(atNs);
+    }
     return true;
   }
 
@@ -564,9 +569,9 @@ final class Tracker {
   }
 
   /** Takes in what {@link #write} wrote. */
-  void read(ByteReader in) {
+  void read(ByteReader in, boolean hasSharedMark) {
     timeline.read(in, cases.shape());
-    presumption.read(in);
+    presumption.read(in, hasSharedMark);
     Arrays.fill(interests, null);
   }
 

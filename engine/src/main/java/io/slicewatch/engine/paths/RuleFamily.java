@@ -228,12 +228,12 @@ public final class RuleFamily {
     return lines.length > 0 && lines[0].onlyEnds() && !interests[member].inTimer(state);
   }
 
-  /** Tells whether a state's timer always fails with the same message, and ends the instance. */
-  public boolean onlyFails(int member, int state) {
+  /** Tells whether a state's timer always ends the instance, with a fixed failure or none. */
+  public boolean surelyEnds(int member, int state) {
     Line[] lines = rules[member].timer(state).lines();
     return lines.length == 1
         && lines[0].source().guard() == null
-        && lines[0].fixedMessage() != null
+        && (!lines[0].fails() || lines[0].fixedMessage() != null)
         && !lines[0].sets()
         && lines[0].target() == Line.DONE;
   }

@@ -164,10 +164,10 @@ final class FamilyTerms {
     return member(member).races.wantsEveryEvent();
   }
 
-  /** Adds a member to the pass. */
-  void activate(int index) {
+  /** Adds a member to a pass that ends by a time. */
+  void activate(int index, long untilNs) {
     Member member = member(index);
-    Interest interest = engine.gaps().interestInUnkept(member.rule);
+    Interest interest = engine.gaps().interestInUnkept(member.rule, untilNs);
     family.watch(index, interest);
     member.interest = interest;
     active |= 1L << index;

@@ -115,7 +115,7 @@ final class SievePass {
     if (terms.active == 0) {
       families.add(terms);
     }
-    terms.activate(member);
+    terms.activate(member, extent.stopNs());
     sieved.set(rule);
   }
 
@@ -257,8 +257,8 @@ final class SievePass {
           Instance.Story story = due.storyIfOnlyOpened();
           return story != null
               && story.worstErrorNs() <= LateNews.OTHERS_ERROR_NS
-              && family.onlyFails(member, due.state)
-              && engine.gaps().failsUnheard(rule, due.binding(mask), due.state, deadlineNs, story);
+              && family.surelyEnds(member, due.state)
+              && engine.gaps().endsUnheard(rule, due.binding(mask), due.state, deadlineNs, story);
         };
     return rings.handOverDueUnless(rule, cutNs, settledNs, states, isUnheard, sieve.rowsPerPass);
   }
