@@ -2,6 +2,7 @@ package io.slicewatch.cluster.lane;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
+import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.runtime.CompactForm;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.wire.EventSchema;

@@ -1,9 +1,10 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
-import io.slicewatch.cluster.node.NodeServices;
 import io.slicewatch.cluster.runtime.Context;
+import io.slicewatch.cluster.services.NodeServices;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;

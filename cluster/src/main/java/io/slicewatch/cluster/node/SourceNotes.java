@@ -1,9 +1,9 @@
 package io.slicewatch.cluster.node;
 
 import io.slicewatch.cluster.feed.Conversion;
-import io.slicewatch.rules.EventDeclaration;
 import io.slicewatch.rules.RuleSet;
-import io.slicewatch.rules.RuleText;
+import io.slicewatch.rules.ast.EventDeclaration;
+import io.slicewatch.rules.ast.RuleText;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.RoutedType;
@@ -30,7 +30,7 @@ final class SourceNotes {
       return List.of();
     }
     List<AppliedRules> history = new ArrayList<>(present.history());
-    history.add(new AppliedRules(next, AppliedRules.PENDING, Set.of()));
+    history.add(new AppliedRules(next, AppliedRules.PENDING, Set.of()).lengthening());
     Program planned = Program.of(history, present.seed());
     List<String> notes = new ArrayList<>();
     affected.forEach(before -> compare(before, planned.latestType(before.name()), notes));

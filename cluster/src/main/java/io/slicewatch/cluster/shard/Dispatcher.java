@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.shard;
 
-import io.slicewatch.cluster.control.ControlMessage;
 import io.slicewatch.cluster.feed.FeedMessage;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.cluster.feed.FeedMessage.Share;
@@ -14,6 +13,7 @@ import io.slicewatch.cluster.runtime.Actor;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.services.LinkTrouble;
 import io.slicewatch.cluster.shard.ShardMessage.Following;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -204,7 +204,7 @@ public final class Dispatcher implements Actor {
       long nowNs = context.monotonicNs();
       if (nowNs - unansweredByLane.computeIfAbsent(lane.id(), _ -> nowNs) > UNHEARD_NS) {
         unansweredByLane.remove(lane.id());
-        context.send(Address.agent(context.self().node()), new ControlMessage.Unheard(feed.node()));
+        context.send(Address.agent(context.self().node()), new LinkTrouble.Unheard(feed.node()));
       }
       // A new primary may take a moment to listen, so it is asked often until it answers.
       boolean answers = feed.equals(feeds.get(lane.id()));

@@ -3,9 +3,9 @@ package io.slicewatch.cluster.shard;
 import io.slicewatch.cluster.shard.ShardLoad.HotKey;
 import io.slicewatch.cluster.shard.ShardStatus.RuleStatus;
 import io.slicewatch.cluster.verdicts.VerdictBatch;
-import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.RuleStats;
 import io.slicewatch.engine.order.Inbox;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.sieve.Sieve;
 import io.slicewatch.rules.program.RuleVersion;
 import java.time.Duration;
@@ -197,7 +197,7 @@ final class Reports {
     Map<String, Long> byAge = new LinkedHashMap<>();
     if (stats != null) {
       for (int state = 0; state < stats.byState().length; state++) {
-        byState.put(rule.stateName(state), stats.byState()[state]);
+        byState.merge(rule.stateName(state), stats.byState()[state], Long::sum);
       }
       for (int age = 0; age < stats.byAge().length; age++) {
         byAge.put(

@@ -8,6 +8,7 @@ import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.rules.program.Timer;
+import io.slicewatch.wire.Protocol;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -63,8 +64,8 @@ public final class RuleShape {
   /** The bits of the types that have a line with a {@code fail} and no arrow. */
   final long typesFailingInPlace;
 
-  /** Where only a {@link Lull} can end doubt, how long that takes. Otherwise it is never. */
-  final long lullNs;
+  /** Where only a {@link QuietKeys} can end doubt, how long that takes. Otherwise it is never. */
+  final long quietNs;
 
   private final List<Route> mintingRoutes;
   private final int[] maskByTrigger;
@@ -83,6 +84,7 @@ public final class RuleShape {
   private final Map<Long, Boolean> freezes = new HashMap<>();
   private final Map<Boolean, States> states = new HashMap<>();
   private final Map<Integer, Long> lifeAfterPartNs = new HashMap<>();
+  private final Map<RuleVersion, RuleShape> earlier = new HashMap<>();
 
   public RuleShape(RuleVersion version) {
     Rule rule = version.rule();
@@ -137,7 +139,7 @@ public final class RuleShape {
     this.preludes = new Preludes(this);
     this.lifetimeNs = longestLifeNs(arrows(Cause.ALL_TYPES));
     this.quietLifetimeNs = longestLifeNs(arrows(0));
-    this.lullNs =
+    this.quietNs =
         isFlat() && quietLifetimeNs == Timer.NEVER ? longestLifeNs(timerArrows) : Timer.NEVER;
   }
 
@@ -380,8 +382,17 @@ public final class RuleShape {
     return longestStayNs;
   }
 
-  /** Returns how long an instance can live after a writer with this mask. */
-  long lifeAfterPartNs(int mask) {
+  /** Returns until when a writer with this mask, at a time, can bear on the rows that open. */
+  long partEndNs(int mask, long timeNs) {
+    RuleShape then =
+        version.addedWaitNs(timeNs, version.nextEditNs() - 1) == 0
+            ? this
+            : earlier.computeIfAbsent(version.asOf(timeNs), RuleShape::new);
+    long lifeNs = Value.later(then.lifeAfterPartNs(mask), 2L * Protocol.MAX_ERROR_NS);
+    return version.prolongedNs(timeNs, Value.later(timeNs, lifeNs));
+  }
+
+  private long lifeAfterPartNs(int mask) {
     States states = states(true);
     return lifeAfterPartNs.computeIfAbsent(
         mask,

@@ -3,7 +3,7 @@ package io.slicewatch.engine.gaps;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.Interest;
 import io.slicewatch.engine.Verdict;
@@ -35,12 +35,12 @@ final class Tracker {
   final Losses losses;
   final Stores stores;
 
-  private final Engine engine;
+  private final EngineCore engine;
   private final Edges edges;
   private final Timeline timeline;
   private final Presumption presumption;
   private final Marker marker;
-  private final Sidetracks sidetracks;
+  private final PastDoubts pastDoubts;
 
   /**
    * By whether there are cases, marks, quiet, an overflow, a start and a shared mark. Good until the gaps or the
@@ -56,21 +56,21 @@ final class Tracker {
 
   Tracker(
       RuleVersion rule,
-      Engine engine,
+      EngineCore engine,
       VerdictSink sink,
       Room room,
       Ledger ledger,
-      Sidetracks sidetracks) {
+      PastDoubts pastDoubts) {
     this.engine = engine;
-    this.sidetracks = sidetracks;
+    this.pastDoubts = pastDoubts;
     int index = rule.index();
     this.cases = new Cases(new RuleShape(rule), engine, room);
-    this.edges = new Edges(cases, ledger, () -> engine.races().facts(index));
+    this.edges = new Edges(cases, ledger, () -> engine.others().races(index));
     this.judge = new Judge(cases, edges, engine, sink, room);
     this.losses = new Losses(cases, judge, edges);
     BindingMap dropKeys =
         new BindingMap(room, engine.program(), cases.shape().partMasks, (_, _, _) -> 0);
-    sidetracks.keepKeysIn(dropKeys);
+    pastDoubts.keepKeysIn(dropKeys);
     this.stores = new Stores(cases, judge.heldBack, dropKeys);
     this.timeline = cases.timeline;
     this.presumption = cases.presumption;
@@ -118,7 +118,7 @@ final class Tracker {
       interest = chooseSteps(hasCases, hasMarks, isStartNear, untilNs);
       interests[index] = interest;
     }
-    return cases.lull.addTo(interest);
+    return cases.quiet.addTo(interest);
   }
 
   private Interest chooseSteps(boolean hasCases, boolean hasMarks, boolean isStartNear, long untilNs) {
@@ -159,8 +159,8 @@ final class Tracker {
     isOverflowing = timeline.overflowAllowing(new Cause(Cause.ALL_TYPES, timeNs, timeNs)) != null;
     cases.marks.tidy(timeNs);
     cases.table.trim();
-    cases.lull.pass(timeNs);
-    sidetracks.tidy(timeNs);
+    cases.quiet.pass(timeNs);
+    pastDoubts.tidy(timeNs);
   }
 
   /** Deals with everything that is due before a time, whose earlier timers have fired. */
@@ -169,15 +169,15 @@ final class Tracker {
     long endNs = presumption.endNs();
     if (endNs < timeNs && endNs != Timer.NEVER) {
       passCases(endNs);
-      sidetracks.pass(endNs, true);
+      pastDoubts.pass(endNs, true);
       cases.sweep(endNs + 1, judge, _ -> {});
       cases.marks.tidy(endNs + 1);
       presumption.becomeExact();
-      cases.lull.map().clear();
+      cases.quiet.map().clear();
       Arrays.fill(interests, null);
     }
     passCases(timeNs - 1);
-    sidetracks.pass(timeNs, marker.isNeeded() || cases.table.size() > 0);
+    pastDoubts.pass(timeNs, marker.isNeeded() || cases.table.size() > 0);
   }
 
   private void passCases(long timeNs) {
@@ -194,7 +194,7 @@ final class Tracker {
         next != null;
         next = cases.table.firstDueBy(timeNs)) {
       long dueNs = cases.table.near.firstDueNs();
-      sidetracks.pass(dueNs, true);
+      pastDoubts.pass(dueNs, true);
       Case due = cases.get(next);
       if (!cases.putsOffReview(due, dueNs)) {
         due.pass(timeline, dueNs, judge);
@@ -206,7 +206,7 @@ final class Tracker {
   void beforeEvent(Occasion.Event event) {
     long timeNs = event.timeNs();
     reach(timeNs);
-    cases.lull.accepted(event);
+    cases.quiet.accepted(event);
     RuleShape shape = cases.shape();
     int trigger = event.route().trigger();
     boolean isPartialWriter = !shape.isFull(trigger) && shape.isWriter(trigger);
@@ -450,7 +450,7 @@ final class Tracker {
     timeline.add(stretch, types);
     judge.lossTally.add(stretch);
     presumption.doubtFrom(Math.min(fromNs, atNs));
-    sidetracks.doubted(fromNs, atNs);
+    pastDoubts.doubted(fromNs, atNs);
     if (isTooLate) {
       judge.heldBack.alsoHoldFor(judged);
     }
@@ -519,7 +519,7 @@ final class Tracker {
     }
   }
 
-  private void reconsider(long nowNs) {
+  void reconsider(long nowNs) {
     presumption.reconsider(nowNs);
     isQuiet = false;
     Arrays.fill(interests, null);

@@ -2,7 +2,7 @@ package io.slicewatch.engine.races;
 
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.StepState;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.Verdict;
@@ -19,6 +19,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -62,7 +63,7 @@ final class RuleRaces {
 
   private final SpillingMap timeErrors;
   private final StepState scratch;
-  private final Engine engine;
+  private final EngineCore engine;
   private @Nullable Endings endings;
   private StoredTimes storedTimes;
   private ScenarioSteps steps;
@@ -72,7 +73,7 @@ final class RuleRaces {
   private long shortestTimerNs;
   private long longestTimerNs;
 
-  RuleRaces(Engine engine, RuleVersion rule, Room room, StepState scratch) {
+  RuleRaces(EngineCore engine, RuleVersion rule, Room room, StepState scratch) {
     this.engine = engine;
     this.scratch = scratch;
     this.steps = new ScenarioSteps(rule, scratch);
@@ -174,7 +175,7 @@ final class RuleRaces {
   }
 
   boolean timersStartTimers() {
-    return steps.timersStartTimers;
+    return steps.timersStartTimers || rule().addedWaitNs(Long.MIN_VALUE, Timer.NEVER) > 0;
   }
 
   /** No deadline after a time follows from an event before the one that this returns. */
@@ -212,7 +213,7 @@ final class RuleRaces {
   }
 
   /** Returns where a replay of a binding starts, when the engine's rows are at the rule's cut. */
-  RacedBinding start(Engine engine, Binding binding) {
+  RacedBinding start(EngineCore engine, Binding binding) {
     RacedBinding own = find(binding);
     return own != null ? own : inherited(binding, steps.read(engine, binding));
   }
@@ -285,23 +286,24 @@ final class RuleRaces {
   void readEntries(ByteReader in, Predicate<Binding> isWanted) {
     switch (in.readCount()) {
       case 0 -> raced.read(in, isWanted);
-      case 1 -> SavedEntries.read(in, crossings, isWanted);
-      case 2 -> SavedEntries.read(in, heldBack, isWanted, RuleRaces::union);
+      case 1 -> SavedEntries.read(in, crossings::put, isWanted);
+      case 2 -> SavedEntries.read(in, this::addHeldBack, isWanted);
       case 3 -> timeErrors.read(in, isWanted);
-      case 4 -> SavedEntries.read(in, frozen, isWanted);
-      case 5 -> SavedEntries.read(in, busy.parents, isWanted);
+      case 4 -> SavedEntries.read(in, frozen::put, isWanted);
+      case 5 -> SavedEntries.read(in, busy.parents::put, isWanted);
       case 6 -> busy.marks.read(in, isWanted);
       default -> throw new IllegalArgumentException("a snapshot has races of an unknown kind");
     }
   }
 
-  private static byte[] union(byte[] ids, byte[] more) {
+  private void addHeldBack(Binding binding, byte[] more, long dueNs) {
+    byte[] ids = Objects.requireNonNullElse(heldBack.get(binding), more);
     long[] all = new long[(ids.length + more.length) / Long.BYTES];
     ByteBuffer.allocate(ids.length + more.length).put(ids).put(more).flip().asLongBuffer().get(all);
     long[] distinct = Arrays.stream(all).distinct().toArray();
     ByteBuffer joined = ByteBuffer.allocate(distinct.length * Long.BYTES);
     joined.asLongBuffer().put(distinct);
-    return joined.array();
+    heldBack.put(binding, joined.array(), dueNs);
   }
 
   /** Takes in the maps as format 1 had them. */

@@ -2,7 +2,7 @@ package io.slicewatch.engine.windows;
 
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteWriter;
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.IndirectDoubt;
 import io.slicewatch.engine.Times;
@@ -29,7 +29,7 @@ final class RuleWindows {
 
   final SpillingMap map;
 
-  private final Engine engine;
+  private final EngineCore engine;
   private final int rule;
   private final Frame frame;
   private final ByteWriter fields = new ByteWriter(64);
@@ -42,7 +42,7 @@ final class RuleWindows {
   private @Nullable WindowStep current;
   private int[] offsets = {};
 
-  RuleWindows(Engine engine, int rule, Room room, Frame scratch) {
+  RuleWindows(EngineCore engine, int rule, Room room, Frame scratch) {
     this.engine = engine;
     this.rule = rule;
     this.frame = scratch;
@@ -206,9 +206,10 @@ final class RuleWindows {
       needsEveryEvent = !holdsAnyway;
       isSettled = holdsAnyway || ranges.isSettled(false);
     }
+    long lifeNs = Times.plus(now.quietLifeNs, now.version.addedWaitNs(Long.MIN_VALUE, timeNs));
     long reachNs =
         now.steers
-            ? Times.plus(now.longestNs, Times.plus(now.quietLifeNs, WindowPlan.SLACK_NS))
+            ? Times.plus(now.longestNs, Times.plus(lifeNs, WindowPlan.SLACK_NS))
             : now.longestNs;
     long fromNs = isInRun ? owner.runFromNs : step != null ? step.earliestNs : timeNs;
     return new IndirectDoubt(
@@ -239,12 +240,13 @@ final class RuleWindows {
     if (current != null && current.timeNs > cutNs) {
       return;
     }
-    open.values().forEach(owner -> owner.save(plan, cutNs));
+    WindowPlan now = plan(cutNs);
+    open.values().forEach(owner -> owner.save(now, cutNs));
     forgetStretch();
     for (long doneNs = Long.MIN_VALUE; doneNs < cutNs && map.size() > 0; ) {
       List<Binding> due = new ArrayList<>();
       doneNs = map.forEachDue(doneNs, cutNs, due::add);
-      due.forEach(binding -> new BindingWindows(binding, plan, map).save(plan, cutNs));
+      due.forEach(binding -> new BindingWindows(binding, now, map).save(now, cutNs));
       relieve();
     }
     map.trim();

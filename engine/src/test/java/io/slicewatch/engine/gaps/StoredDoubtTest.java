@@ -4,7 +4,6 @@ import static io.slicewatch.engine.Tallyfin.at;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Restore;
@@ -12,6 +11,7 @@ import io.slicewatch.engine.Snapshot;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.Tallyfin;
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.wire.Keys;
@@ -169,7 +169,7 @@ class StoredDoubtTest {
     }
     Binding parent = pair(3, 0).project(1);
 
-    assertThat(map.containing(parent))
+    assertThat(containing(map, parent))
         .isEqualTo(dues.keySet().stream().filter(binding -> binding.contains(parent)).toList());
     List<Long> inOrder = new ArrayList<>();
     for (Binding due = map.firstDueBy(1_000_000); due != null; due = map.firstDueBy(1_000_000)) {
@@ -200,7 +200,7 @@ class StoredDoubtTest {
     }
 
     assertThat(room.usedBytes()).isLessThan(fullBytes * 5 / 4);
-    assertThat(map.containing(pair(3, 0).project(1))).hasSize(live / 1000);
+    assertThat(containing(map, pair(3, 0).project(1))).hasSize(live / 1000);
     map.clear();
     assertThat(room.usedBytes()).isZero();
   }
@@ -217,5 +217,11 @@ class StoredDoubtTest {
     byte[] keys = Arrays.copyOf(first, first.length + second.length);
     System.arraycopy(second, 0, keys, first.length, second.length);
     return new Binding(3, keys);
+  }
+
+  private static List<Binding> containing(BindingMap map, Binding event) {
+    List<Binding> found = new ArrayList<>();
+    map.forEachContaining(event, found::add);
+    return found.stream().sorted().toList();
   }
 }
