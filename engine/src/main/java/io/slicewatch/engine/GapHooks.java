@@ -36,7 +36,7 @@ public interface GapHooks {
 
   /**
    * Whether a whole binding's deadline surely raises nothing that is in that sample, and
-   * leaves nothing behind, if no event of the binding is near it. Call this at the rule's cut.
+   * leaves nothing behind, if no notice and no event of the binding is near it. Call this at the rule's cut.
    */
   boolean endsUnheard(int rule, Binding binding, int state, long deadlineNs, Instance.Story story);
 

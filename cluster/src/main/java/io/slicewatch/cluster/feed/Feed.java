@@ -37,7 +37,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Those at the end of the log always come first, then those whose entries are still in memory,
  * then the {@linkplain Subscribers#mostUrgent most urgent} of the rest. A group that reaches the
  * next joins it, so the fifty shards of a restarted node cost one pass over the log, not fifty.
- * Catching up gets a third of the thread at most, or two thirds if alerts are waiting for it.
+ * Catching up gets a third of the thread at most, or two thirds if alerts are waiting for it. While
+ * the whole cluster is behind, all but the slowest range share a tenth, so that their groups join.
  */
 public final class Feed {
   /** A delivery is routed inside the processor's cache, unless that would make its batches tiny. */
@@ -50,6 +51,11 @@ public final class Feed {
   private static final long IDLE_NS = TimeUnit.MILLISECONDS.toNanos(400);
   private static final long EXPIRY_NS = TimeUnit.SECONDS.toNanos(6);
   private static final long TAKEN_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** When some range has taken nothing this recent, every further pass over the log delays it. */
+  private static final long BEHIND_NS = TimeUnit.SECONDS.toNanos(3);
+
+  private static final int SIDE_PASS_PAUSES = 9;
 
   private final Context context;
   private final NodeServices services;
@@ -67,6 +73,9 @@ public final class Feed {
   private Context.@Nullable Timer tick;
   private Context.@Nullable Timer catchUp;
   private boolean reading;
+
+  /** When the log may next be read for copies that do not hold up intake, if some do. */
+  private long sidePassNs;
 
   /** The end of the log at the last tick. */
   private long liveOffset;
@@ -98,6 +107,7 @@ public final class Feed {
         new RecentEntries(
             liveOffset, Math.min(MAX_RECENT_BYTES, shareOf(HeapShare.RECENT_ENTRIES)));
     this.takenAtNs = context.monotonicNs();
+ this.sidePassNs = takenAtNs;
     this.upkeep = context.every(IDLE_NS, this::keepUp);
   }
 
@@ -223,11 +233,26 @@ public final class Feed {
       serve(waiting.tailMap(nearOffset, true), recent.from(nearOffset));
       pause(startNs, awaited);
     } else if (!reading && !waiting.isEmpty() && waiting.firstKey() < recent.firstOffset()) {
-      long offset =
-          subscribers.mostUrgent(waiting.headMap(recent.firstOffset(), false), liveOffset);
-      reading = true;
-      log.read(offset, READ_BYTES, read -> serveRead(offset, read));
+      readFor(waiting.headMap(recent.firstOffset(), false));
     }
+  }
+
+  private void readFor(NavigableMap<Long, List<Subscriber>> groups) {
+    if (takenFrontierNs() <= 0 || services.clock().nowNs() - takenFrontierNs() < BEHIND_NS) {
+      read(subscribers.mostUrgent(groups, liveOffset), false);
+      return;
+    }
+    Long slowest = subscribers.ofSlowestRange(groups);
+    if (slowest != null) {
+      read(slowest, false);
+    } else if (context.monotonicNs() - sidePassNs >= 0) {
+      read(groups.firstKey(), true);
+    }
+  }
+
+  private void read(long offset, boolean isSidePass) {
+    reading = true;
+    log.read(offset, READ_BYTES, read -> serveRead(offset, read, isSidePass));
   }
 
   private void passLoss(long offset, List<Subscriber> group) {
@@ -238,7 +263,7 @@ public final class Feed {
     }
   }
 
-  private void serveRead(long offset, List<byte[]> read) {
+  private void serveRead(long offset, List<byte[]> read, boolean isSidePass) {
     reading = false;
     long startNs = context.monotonicNs();
     boolean awaited = subscribers.leadsAt(offset);
@@ -253,6 +278,9 @@ public final class Feed {
         !inside.isEmpty();
         inside = waiting().subMap(offset, true, endOffset, false)) {
       serve(inside, read.subList((int) (inside.firstKey() - offset), (int) (endOffset - offset)));
+    }
+    if (isSidePass) {
+      sidePassNs = context.monotonicNs() + SIDE_PASS_PAUSES * (context.monotonicNs() - startNs);
     }
     pause(startNs, awaited);
   }

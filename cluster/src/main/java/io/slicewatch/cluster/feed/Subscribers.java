@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.feed;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.cluster.feed.FeedMessage.Share;
@@ -177,6 +178,22 @@ final class Subscribers {
       }
     }
     return groups.firstKey();
+  }
+
+  /** The furthest of some groups that has a copy of the range which is most behind, if any has. */
+  @Nullable Long ofSlowestRange(NavigableMap<Long, List<Subscriber>> groups) {
+    PositionRange slowest =
+        all().stream()
+            .sorted(Comparator.comparingLong(Subscriber::unsentOffset))
+            .filter(this::leads)
+            .findFirst()
+            .orElseThrow()
+            .range;
+    return groups.descendingMap().entrySet().stream()
+        .filter(group -> group.getValue().stream().anyMatch(each -> each.range.overlaps(slowest)))
+        .map(Map.Entry::getKey)
+        .findFirst()
+        .orElse(null);
   }
 
   /**

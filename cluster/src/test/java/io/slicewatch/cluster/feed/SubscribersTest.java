@@ -43,6 +43,21 @@ class SubscribersTest {
   }
 
   @Test
+  void onlyTheCopiesOfTheRangeThatIsMostBehindHoldUpIntake() {
+    subscribe(1, LOW, 100, 0);
+    subscribe(2, LOW, 900, 0);
+    subscribe(3, HIGH, 200, 0);
+    subscribe(4, HIGH, 500, 0);
+    var groups = subscribers.waiting(0, 0, END, 1000, 0);
+
+    assertThat(subscribers.ofSlowestRange(groups)).isEqualTo(500);
+    groups.remove(500L);
+    assertThat(subscribers.ofSlowestRange(groups)).isEqualTo(200);
+    groups.remove(200L);
+    assertThat(subscribers.ofSlowestRange(groups)).isNull();
+  }
+
+  @Test
   void aSubscriberBelowTheTrimOffsetIsNotServed() {
     subscribe(1, LOW, 99, 0);
     subscribe(2, LOW, 100, 0);

@@ -27,8 +27,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Cases {
   private static final int MOST_STEPS_WITH_LOST_TOTAL = 1000;
+  private static final int MOST_STEPS_WHILE_SAMPLING = 16;
 
   final Timeline timeline = new Timeline();
+  final LossTally lossTally = new LossTally();
   final Presumption presumption;
   final SpillingMap table;
   final Marks marks;
@@ -402,8 +404,8 @@ final class Cases {
 
   /** A rule that may forget the total is given some steps to do so. */
   private boolean isTotalLostForGood(Case doubt) {
-    return doubt.hasLostTotal()
-        && (shape.keepsTotals || ++doubt.stepsWithLostTotal > MOST_STEPS_WITH_LOST_TOTAL);
+    int most = lossTally.samplesAt(doubt.nextNs) ? MOST_STEPS_WHILE_SAMPLING : MOST_STEPS_WITH_LOST_TOTAL;
+ return doubt.hasLostTotal() && (shape.keepsTotals || ++doubt.stepsWithLostTotal > most);
   }
 
   /** A review must not fire a hidden timer that the next event may yet overtake, by its bound. */

@@ -111,7 +111,7 @@ public final class Doubts implements GapHooks {
   @Override
   public boolean samplesSuspects(int rule) {
     Tracker tracker = find(rule);
-    return tracker != null && tracker.judge.lossTally.samplesAt(engine.cutNs(rule));
+    return tracker != null && tracker.cases.lossTally.samplesAt(engine.cutNs(rule));
   }
 
   @Override
@@ -119,7 +119,7 @@ public final class Doubts implements GapHooks {
       int rule, Binding binding, int state, long deadlineNs, Instance.Story story) {
     Tracker tracker = find(rule);
     return tracker != null
-        && !ledger.hasAny(engine.cutNs(rule), Value.later(deadlineNs, story.enteredErrorNs()))
+        
         && tracker.endsUnheard(binding, state, deadlineNs, story);
   }
 
@@ -471,7 +471,7 @@ public final class Doubts implements GapHooks {
       out.writeVarint(tracker.cases.shape().version.index());
       tracker.write(out);
       tracker.cases.quiet.write(out);
-      tracker.judge.lossTally.write(out);
+      tracker.cases.lossTally.write(out);
     }
     newsMaker.write(out);
     return out.toArray();
@@ -516,7 +516,7 @@ public final class Doubts implements GapHooks {
       tracker.read(in, format > FORMAT_WITHOUT_LOSSES);
       tracker.cases.quiet.read(format > FORMAT_WITHOUT_OVERHANGS ? in : null, engine.cutNs(rule));
       if (format > FORMAT_WITHOUT_LOSSES) {
-        tracker.judge.lossTally.read(in);
+        tracker.cases.lossTally.read(in);
       } else if (format < FORMAT_WITHOUT_OVERHANGS) {
         tracker.readOldMaps(
             in, isIn(engine.range(), rule), format != FORMAT_WITHOUT_MARKS, engine.cutNs(rule));

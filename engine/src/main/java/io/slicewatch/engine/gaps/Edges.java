@@ -95,7 +95,7 @@ final class Edges {
   }
 
   private @Nullable Cause startWithin(long timeNs, long latestNs, Predicate<Gap> matters) {
-    if (latestNs <= timeNs || !ledger.startsAnyAfter(timeNs)) {
+    if (!ledger.startsAnyAfter(timeNs) || !ledger.hasAny(timeNs, latestNs)) {
       return null;
     }
     return saving(timeNs, latestNs).stream()

@@ -45,7 +45,7 @@ final class Judge implements Case.TimerListener {
   private record Wording(String message, String reason, List<Verdict.Gap> gaps) {}
 
   final HeldBack heldBack;
-  final LossTally lossTally = new LossTally();
+  
   private final Cases cases;
   private final Edges edges;
   private final EngineCore rows;
@@ -336,7 +336,7 @@ final class Judge implements Case.TimerListener {
   /** Takes a violation from the engine that an overflow may well have prevented. */
   void saved(Binding binding, Verdict violation, boolean owned, Cause cause) {
     VerdictId id = Verdicts.gapSuspectId(violation, binding, rule());
-    if (owned && lossTally.lists(id, violation.timeNs(), cause, cases.timeline)) {
+    if (owned && cases.lossTally.lists(id, violation.timeNs(), cause, cases.timeline)) {
       Stretch overflow = Objects.requireNonNull(cases.timeline.overflowAllowing(cause));
       Wording wording = wording(new Topic(overflow.gapId(), Step.TIMER), () -> overflow);
       sink.accept(violation.doubted(id, wording.reason, wording.gaps, true));
@@ -418,7 +418,7 @@ final class Judge implements Case.TimerListener {
       Cause cause = decision.cause();
       VerdictId id = Verdicts.gapSuspectId(draft, binding, rule());
       if (cause != null
-          && !lossTally.lists(id, draft.timeNs(), direct(cause, binding, draft), cases.timeline)) {
+          && !cases.lossTally.lists(id, draft.timeNs(), direct(cause, binding, draft), cases.timeline)) {
         return;
       }
       boolean isHeld = decision.kind() == Ruling.Kind.HELD_BACK;

@@ -86,7 +86,9 @@ final class Marker {
     RuleShape shape = cases.shape();
     boolean mayEnd = state >= 0 && shape.mayEnd(trigger, state);
     boolean mayStay = trigger != TIMER && shape.states(true).staying(state, trigger) != 0;
-    return !isShared(state, trigger, untilNs) && ((mayEnd && wants(state, trigger, true, isQuiet, hasMarks)) || (mayStay && wants(state, trigger, false, isQuiet, hasMarks)));
+    boolean waits = trigger == TIMER && !shape.setsInPlace(state);
+    long lastStepNs = untilNs - (waits ? shape.version.timer(state).durationNs() : 0);
+ return !isShared(state, trigger, lastStepNs) && ((mayEnd && wants(state, trigger, true, isQuiet, hasMarks)) || (mayStay && wants(state, trigger, false, isQuiet, hasMarks)));
   }
 
   private boolean wants(int state, int trigger, boolean ends, boolean isQuiet, boolean hasMarks) {
@@ -176,6 +178,12 @@ final class Marker {
     return trigger == TIMER
         ? presumption.shares(all.at(state) | States.bit(state), timeNs)
         : state == World.ABSENT && presumption.shares(all.afterUntraced(state, trigger, false), timeNs);
+  }
+
+  boolean isShared(Mark own) {
+    return own.rowState() == World.ABSENT
+        && own.fromNs() + own.errorNs() >= presumption.causeAt(own.timeNs()).fromNs()
+        && presumption.shares(own.states(), own.timeNs());
   }
 
   /** Whether a row that is due needs no mark, as when an overflow could have held its one event. */

@@ -41,7 +41,7 @@ final class Marks {
       long fromNs,
       int rowState,
       long states,
-      long errorNs) {}
+ long errorNs) {}
 
   /**
    * The last event that had this partial binding. No row is visited for it.
@@ -200,15 +200,9 @@ final class Marks {
     map.put(binding, out.toArray(), expiryNs);
   }
 
-  /** Removes the marks of whole bindings whose doubt no gap accounts for any longer. */
-  void keepOnly(Predicate<Cause> isPossible) {
-    map.forEachChosen(
-        (binding, bytes) -> {
-          Mark mark = binding.mask() == fullMask ? decode(bytes) : null;
-          return mark != null
-              && !isPossible.test(new Cause(Cause.ALL_TYPES, mark.fromNs, mark.timeNs));
-        },
-        map::remove);
+  /** Removes some of the marks of whole bindings. */
+  void removeIf(Predicate<Mark> goes) {
+    map.forEachChosen((key, bytes) -> key.mask() == fullMask && goes.test(decode(bytes)), map::remove);
   }
 
   private boolean hasRowOpenedBy(Binding binding, long timeNs) {

@@ -119,7 +119,7 @@ final class Presumption {
     return Times.plus(sharedUntilNs, Protocol.MAX_ERROR_NS);
   }
 
-  private boolean isSharedMarkLive(long timeNs) {
+  boolean isSharedMarkLive(long timeNs) {
     return sharedUntilNs != Long.MIN_VALUE
         && timeNs - Protocol.MAX_ERROR_NS <= Value.later(sharedMarkNs(), shape.lifetimeNs());
   }

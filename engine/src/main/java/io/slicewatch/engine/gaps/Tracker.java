@@ -43,10 +43,10 @@ final class Tracker {
   private final PastDoubts pastDoubts;
 
   /**
-   * By whether there are cases, marks, quiet, an overflow, a start and a shared mark. Good until the gaps or the
+   * By whether there are cases, marks, quiet, an overflow and a start. Good until the gaps or the
    * program change.
    */
-  private final @Nullable Interest[] interests = new Interest[64];
+  private final @Nullable Interest[] interests = new Interest[32];
 
   private boolean isQuiet;
   private boolean isOverflowing;
@@ -97,25 +97,28 @@ final class Tracker {
     if (!hasCases && presumption.isExact() && holdsNone && !marker.hasMarks()) {
       return Interest.IDLE;
     }
-    return interest(hasCases, marker.hasMarks(), isStartNear, Timer.NEVER);
+    return interest(hasCases, marker.hasMarks(), isStartNear);
   }
 
   /** What an engine would want that had no case and no mark, away from the start of any gap. */
   Interest interestInUnkept(long untilNs) {
-    return presumption.isExact() ? Interest.IDLE : interest(false, false, false, untilNs);
+    if (presumption.isSharedMarkLive(untilNs)) {
+ return cases.quiet.addTo(chooseSteps(false, false, false, untilNs));
+ }
+ return presumption.isExact() ? Interest.IDLE : interest(false, false, false);
   }
 
-  private Interest interest(boolean hasCases, boolean hasMarks, boolean isStartNear, long untilNs) {
+  private Interest interest(boolean hasCases, boolean hasMarks, boolean isStartNear) {
     int index =
         (hasCases ? 1 : 0)
             + (hasMarks ? 2 : 0)
             + (isQuiet ? 4 : 0)
             + (isOverflowing ? 8 : 0)
             + (isStartNear ? 16 : 0)
- + (presumption.shares(0, untilNs) ? 32 : 0);
+ ;
     Interest interest = interests[index];
     if (interest == null) {
-      interest = chooseSteps(hasCases, hasMarks, isStartNear, untilNs);
+      interest = chooseSteps(hasCases, hasMarks, isStartNear, Timer.NEVER);
       interests[index] = interest;
     }
     return cases.quiet.addTo(interest);
@@ -367,7 +370,7 @@ final class Tracker {
         && marker.mightHaveBeenUnseen(binding, state, deadlineNs, story)
         && !cases.concern(binding)
         && (!rule.timer(state).lines()[0].fails() || (!cases.canOnlyHaveHastened(saving, deadlineNs)
-        && !judge.lossTally.lists(
+        && !cases.lossTally.lists(
             Verdicts.gapSuspectId(binding, rule, deadlineNs), deadlineNs, saving, timeline)));
   }
 
@@ -448,7 +451,7 @@ final class Tracker {
     boolean isTooLate = judged.fromNs() <= judged.untilNs() && !presumption.allowsFor(judged);
     boolean isDelay = RuleShape.unsettlesOrder(stretch.gap());
     timeline.add(stretch, types);
-    judge.lossTally.add(stretch);
+    cases.lossTally.add(stretch);
     presumption.doubtFrom(Math.min(fromNs, atNs));
     pastDoubts.doubted(fromNs, atNs);
     if (isTooLate) {
@@ -463,8 +466,9 @@ final class Tracker {
         new Cause(
             types, historyFromNs < atNs ? Math.max(fromNs, atNs) : fromNs, stretch.untilNs()));
     reconsider(atNs);
-    if (stretch.addedEvents() > 0 && judge.lossTally.samplesAt(atNs)) {
+    if (stretch.addedEvents() > 0 && cases.lossTally.samplesAt(atNs)) {
       presumption.shareMarkUntil(stretch.untilNs());
+ cases.marks.removeIf(marker::isShared);
       reconsider(atNs);
     }
     return true;
@@ -514,7 +518,7 @@ final class Tracker {
       List<Cause> gone = new ArrayList<>(before);
       after.forEach(gone::remove);
       judge.release(gone.stream().mapToLong(Cause::fromNs).min().orElse(atNs), atNs);
-      cases.marks.keepOnly(timeline::allows);
+      cases.marks.removeIf(m -> !timeline.allows(new Cause(Cause.ALL_TYPES, m.fromNs(), m.timeNs())));
       reconsider(atNs);
     }
   }

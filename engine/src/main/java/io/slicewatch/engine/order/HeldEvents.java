@@ -81,7 +81,7 @@ final class HeldEvents {
 
   /**
    * Moves batches to disk if they take more memory than allowed. Those that only stalled rules need
-   * go first, so that the other rules keep running from memory.
+   * go first, so that the other rules keep running from memory. Otherwise the latest go.
    *
    * @param leadNs the cut of the rules that are furthest ahead
    * @param afterNsByType for each type, the time after which some rule still needs its events
@@ -94,8 +94,22 @@ final class HeldEvents {
     for (Batch batch : batches) {
       behindBytes += batch.maxNs <= leadNs ? cost(batch) : 0;
     }
-    long untilNs = behindBytes >= memoryBytes / 4 ? leadNs : Long.MAX_VALUE;
-    spill(batch -> batch.maxNs <= untilNs, afterNsByType.get(), maxBytes, scratch);
+    
+    long farNs = startOfExcessNs(maxBytes / 2);
+    Predicate<Batch> goes = behindBytes >= memoryBytes / 4 ? batch -> batch.maxNs <= leadNs : batch -> batch.minNs >= farNs;
+    spill(goes, afterNsByType.get(), maxBytes, scratch);
+  }
+
+  /** The batches that start before this time are needed first, and take no more than so much. */
+  private long startOfExcessNs(long keptBytes) {
+    long bytes = 0;
+    for (Batch batch : batches.stream().sorted(Comparator.comparingLong(each -> each.minNs)).toList()) {
+      bytes += cost(batch);
+      if (bytes > keptBytes) {
+        return batch.minNs;
+      }
+    }
+    return Long.MAX_VALUE;
   }
 
   /** Moves every batch that spans an instant to disk, where its events are in the trace's order. */

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.order;
 
+import java.util.function.IntPredicate;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Lookahead;
 import io.slicewatch.engine.Sources;
@@ -165,6 +166,11 @@ public final class Inbox {
    *     is all that is missing
    */
   public boolean advance(TraceSink sink, IntToLongFunction stopNs, IntToLongFunction frontierNs) {
+    return advance(sink, stopNs, frontierNs, _ -> false);
+  }
+
+  /** The same, where the rules that keep pace may form a {@link Convoy}, which has one window. */
+  public boolean advance(TraceSink sink, IntToLongFunction stopNs, IntToLongFunction frontierNs, IntPredicate keepsPace) {
     Lookahead lookahead = sink.lookahead();
     if (lookahead != null) {
       isRereading =
@@ -173,7 +179,18 @@ public final class Inbox {
                   .anyMatch(rule -> frontierNs.applyAsLong(rule) < sink.cutNs(rule));
     }
     boolean more = false;
-    for (Map.Entry<Cohort, BitSet> entry : cohorts(sink, stopNs, frontierNs).entrySet()) {
+    Map<Cohort, BitSet> cohorts = cohorts(sink, stopNs, frontierNs);
+    Convoy convoy = Convoy.among(cohorts, keepsPace);
+    if (convoy != null) {
+      more = passes.advance(sink, convoy.pass(), (BitSet) convoy.rules().clone());
+      if (convoy.rules().stream().allMatch(rule -> sink.cutNs(rule) > convoy.pass().cutNs())) {
+        convoy.members().forEach(cohorts::remove);
+        more = true;
+      } else {
+        cohorts = cohorts(sink, stopNs, frontierNs);
+      }
+    }
+    for (Map.Entry<Cohort, BitSet> entry : cohorts.entrySet()) {
       more |= passes.advance(sink, entry.getKey(), entry.getValue());
     }
     return more;

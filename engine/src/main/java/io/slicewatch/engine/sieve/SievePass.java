@@ -256,7 +256,7 @@ final class SievePass {
         (due, deadlineNs) -> {
           Instance.Story story = due.storyIfOnlyOpened();
           return story != null
-              && story.worstErrorNs() <= LateNews.OTHERS_ERROR_NS
+              && story.worstErrorNs() <= Math.min(LateNews.OTHERS_ERROR_NS, RingStore.MOST_ERROR_NS)
               && family.surelyEnds(member, due.state)
               && engine.gaps().endsUnheard(rule, due.binding(mask), due.state, deadlineNs, story);
         };

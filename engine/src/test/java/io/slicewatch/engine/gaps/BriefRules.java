@@ -16,17 +16,25 @@ final class BriefRules {
   private final boolean goesForward;
   private final StringBuilder text = new StringBuilder();
 
-  private BriefRules(RandomCase given) {
+  private final boolean isOfOneKeyAndEnds;
+
+ private BriefRules(RandomCase given, boolean isOfOneKeyAndEnds) {
+ this.isOfOneKeyAndEnds = isOfOneKeyAndEnds;
     this.random = given.random;
     this.tickMs = given.tickNs / 1_000_000;
     this.states = random.nextInt(2, 5);
     this.hasVariable = random.nextInt(3) == 0;
-    this.goesForward = random.nextBoolean();
+    this.goesForward = random.nextBoolean() || isOfOneKeyAndEnds;
   }
 
   static String write(RandomCase given) {
-    return new BriefRules(given).file();
-  }
+    return new BriefRules(given, false).file();
+ }
+
+ /** Writes a rule with one key, whose instances all end in a bounded time. */
+ static String ending(RandomCase given) {
+ return new BriefRules(given, true).file();
+ }
 
   /** Writes a rule of one sentence, in which some event can only end an instance. */
   static String form(RandomCase given) {
@@ -39,7 +47,7 @@ final class BriefRules {
   }
 
   private String file() {
-    boolean hasParent = random.nextBoolean();
+    boolean hasParent = random.nextBoolean() && !isOfOneKeyAndEnds;
     boolean parentHasInstance = hasParent && random.nextInt(3) == 0;
     String whole = hasParent ? "a: key, b: key" : "a: key";
     text.append("event e0(%s, n: int) event e1(%s, n: int)".formatted(whole, whole));
@@ -62,7 +70,7 @@ final class BriefRules {
       if (state + 1 < states) {
         text.append(" on e1 -> s").append(state + 1);
       }
-      if (random.nextInt(6) > 0) {
+      if (random.nextInt(6) > 0 || isOfOneKeyAndEnds) {
         text.append(" after ").append(tickMs * random.nextInt(1, 12)).append("ms");
         text.append(effects(state, "timer", false)).append(arrow(state));
       }

@@ -125,6 +125,45 @@ class MassLossTest extends Scenarios {
   }
 
   @Test
+  void theEventsThatALossOfMillionsLeavesUnpairedTakeNoMemory() {
+    holds(1, "uncaptured", 2000);
+    loseMillions(2);
+    for (int i = 0; i < 2000; i++) {
+      trace.capture(20, "unheld" + i, 1);
+    }
+    Fleet fleet = Fleet.plain(program);
+
+    List<Verdict> verdicts = fleet.run(trace.inputs(), at(40));
+
+    assertThat(fleet.doubtBytesAtEnd()).isZero();
+    assertThat(verdicts).noneMatch(Verdict::isViolation);
+  }
+
+  @Test
+  void suchAnEventStillSparesItsKeyAndTrueViolationsAreStillFound() {
+    loseMillions(2);
+    // If its hold was lost, the key is captured until 210 s, and ignores another hold.
+    trace.capture(30, "unheld", 1).hold(200, "a", "unheld");
+    trace.hold(40, "a", "twice").capture(41, "twice", 1).release(42, "twice");
+    trace.hold(220, "a", "later");
+
+    assertThat(run()).filteredOn(v -> v.isViolation() && v.rule().name().equals(SETTLED))
+        .map(verdict -> verdict.binding().get("hold")).containsExactlyInAnyOrder("twice", "later");
+    assertThat(run()).filteredOn(Verdict::suspect)
+        .map(verdict -> verdict.binding().get("hold")).containsExactly("unheld");
+    for (int seed = 0; seed < 10; seed++) {
+      assertThat(Fleet.restless(program, new SplittableRandom(seed)).run(trace.inputs(), at(1_000)))
+          .isEqualTo(run());
+    }
+  }
+
+  private void loseMillions(int second) {
+    List<String> types = List.of("hold", "capture", "release");
+    Gap gap = new Gap(GAP, "busy", types, at(second), Gap.Reason.OVERFLOW);
+    trace.notice(new Stretch(at(second), gap, at(second + 1), 2_000_000).adding(2_000_000));
+  }
+
+  @Test
   void aNoticeThatTheFirstReleaseLoggedIsRead() {
     byte[] logged =
         Base64.getDecoder()

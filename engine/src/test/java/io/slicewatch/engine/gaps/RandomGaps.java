@@ -110,6 +110,17 @@ final class RandomGaps {
     }
   }
 
+  /** Adds a piece of a loss that is large enough for marks to be shared. */
+  void addLossOfMillions() {
+    List<String> types = new ArrayList<>(given.rules.events().keySet());
+    types.removeIf(_ -> random.nextInt(5) == 0);
+    Gap gap = new Gap(random.nextLong() | 1, "busy", types, given.someTimeNs(), Gap.Reason.OVERFLOW);
+    long untilNs = gap.fromNs() + given.tickNs * random.nextInt(4);
+    if (!types.isEmpty()) {
+      hide(gap, untilNs, new Stretch(gap.fromNs(), gap, untilNs, 1_000_000).adding(1_000_000));
+    }
+  }
+
   /** Adds a gap of the first event type, which ends just before the first event. */
   void addBeforeTheTrace() {
     long untilNs = RandomCase.START_NS - 1;
