@@ -26,6 +26,7 @@ final class ClockHistory {
 
   private static final long CLOSEST_READINGS_NS = 10_000_000;
   private static final int MOST_READINGS = 1024;
+  private static final int RECENT_READINGS = 128;
 
   /** Linux slews a clock by at most one part in this many. */
   private static final int FASTEST_SLEW = 10;
@@ -257,10 +258,19 @@ final class ClockHistory {
     }
   }
 
-  /** Drops every other reading of the older half, so that they get sparser with age. */
+  /**
+   * Drops a quarter of the readings, so that they get sparser in proportion to their age. A record
+   * that has waited in a backlog is bounded by the old ones around it, and wide bounds are dear.
+   */
   private void thinOut() {
-    for (int i = MOST_READINGS / 2; i > 0; i -= 2) {
-      readings.remove(i);
+    for (long parts = MOST_READINGS; readings.size() > MOST_READINGS * 3 / 4; parts = parts * 3 / 4) {
+      for (int i = readings.size() - RECENT_READINGS; i > 0; i--) {
+        Reading next = readings.get(i + 1);
+        long ageNs = lastAskedNs() - next.askedNs;
+        if (next.askedNs - readings.get(i - 1).askedNs <= ageNs / Math.max(1, parts)) {
+          next.followsStop |= readings.remove(i).followsStop;
+        }
+      }
     }
   }
 

@@ -103,7 +103,7 @@ final class EveryHistoryTest {
   /** The oracle is not told of the news that changes no history. */
   @ParameterizedTest
   @EnumSource
-  void norDoesOneStandAfterLateNewsOrASilenceThatHeldNothing(Rules rules) {
+  void norDoesOneStandAfterLateNewsAMassLossOrASilenceThatHeldNothing(Rules rules) {
     List<String> falsehoods = new ArrayList<>();
     for (int seed : RandomCase.seeds(SEEDS / 2).toArray()) {
       UncertainSlice slice = draw(rules, Mishap.values()[seed % Mishap.values().length], seed);
@@ -111,7 +111,8 @@ final class EveryHistoryTest {
       for (ToldSlice told :
           List.of(
               new ToldSlice(slice, seed).withEmptySilence(),
-              new ToldSlice(slice, seed).withFirstGapLate())) {
+              new ToldSlice(slice, seed).withMassLosses(),
+ new ToldSlice(slice, seed).withFirstGapLate())) {
         List<Long> violationsNs = told.violationsNs();
         List<Long> certainNs = histories.certainAmong(violationsNs);
         if (!certainNs.equals(violationsNs)) {

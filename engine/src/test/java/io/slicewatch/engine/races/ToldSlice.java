@@ -62,6 +62,13 @@ final class ToldSlice {
     return this;
   }
 
+  /** Makes each closed gap a loss of millions of events. */
+  ToldSlice withMassLosses() {
+    notices.replaceAll(notice -> notice instanceof GapNotice.Stretch small
+        ? new GapNotice.Stretch(small.atNs(), small.gap(), small.untilNs(), 2_000_000).adding(2_000_000) : notice);
+    return this;
+  }
+
   /** Tells of the first gap, if that is closed, only after its time has been judged. */
   ToldSlice withFirstGapLate() {
     if (!notices.isEmpty() && notices.getFirst() instanceof GapNotice.Stretch first) {
