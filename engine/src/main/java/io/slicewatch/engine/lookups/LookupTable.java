@@ -4,6 +4,7 @@ import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.gaps.SpillingMap;
+import io.slicewatch.engine.windows.OpenEntries;
 import io.slicewatch.rules.ast.Lookup;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.wire.Protocol;
@@ -12,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One look-up of one rule. It joins a block at a time: it first takes all the block's origins,
@@ -42,7 +44,7 @@ final class LookupTable {
   /** Holds the origins whose keys are unknown. */
   private final Binding anyKey;
 
-  private final Map<Binding, KeyOrigins> open = new LinkedHashMap<>();
+  private final OpenEntries<KeyOrigins> open;
   private final List<byte[][]> matches = new ArrayList<>();
   private final ByteWriter scratch = new ByteWriter(128);
   private long mostEarlyNs;
@@ -61,6 +63,8 @@ final class LookupTable {
     this.taken = lookup.taken().stream().mapToInt(each -> ofOrigin.indexOf(each.from())).toArray();
     this.missing = Cells.allOf(Cells.MISSING, given.length);
     this.unknown = Cells.allOf(Cells.UNKNOWN, given.length);
+    this.open =
+        new OpenEntries<>(map, key -> new KeyOrigins(key, lookup.durationNs(), taken.length));
     this.anyKey = new Binding(index, new byte[0]);
     List<Lookup> earlier = rule.lookups().subList(0, index);
     boolean looksUpKeys =
@@ -89,15 +93,22 @@ final class LookupTable {
    */
   long join(List<JoinedEvent> events, long horizonNs) {
     mostEarlyNs = 0;
-    for (JoinedEvent event : events) {
+    @Nullable KeyOrigins[] asked = new KeyOrigins[events.size()];
+    for (int i = 0; i < asked.length; i++) {
+      JoinedEvent event = events.get(i);
       if ((event.layout.answers >>> index & 1) != 0 && !event.isLate) {
         expect(event);
       }
+      asked[i] = isAskedBy(event) ? originsAskedBy(event.cells) : null;
+      if ((asked.length - 1 - i) % OpenEntries.BATCH_EVENTS == 0) {
+        open.readAdded();
+      }
     }
     long knownNs = horizonNs;
-    for (JoinedEvent event : events) {
+    for (int i = 0; i < asked.length; i++) {
+      JoinedEvent event = events.get(i);
       if (isAskedBy(event)) {
-        answer(event);
+        answer(event, asked[i]);
         long movedNs = event.placeNs - event.time.stampNs();
         if (event.time.latestNs() + movedNs > horizonNs) {
           knownNs = Math.min(knownNs, event.time.earliestNs() + movedNs - 1);
@@ -107,13 +118,19 @@ final class LookupTable {
     return knownNs;
   }
 
+  /** Returns null unless all the keys among some cells have values. */
+  private @Nullable KeyOrigins originsAskedBy(byte[][] cells) {
+    Binding key = Cells.keys(index, cells, askedKeys);
+    return key == null ? null : open.add(key);
+  }
+
   private void expect(JoinedEvent event) {
     mostEarlyNs = Math.max(mostEarlyNs, event.placeNs - event.time.earliestNs());
     Binding stampedKey = Cells.keys(index, event.cells, originKeys);
     byte[][] stamped = Cells.pick(event.cells, taken);
     if (event.others.isEmpty() && !event.isDropped) {
       if (stampedKey != null) {
-        origins(stampedKey)
+        open.add(stampedKey)
             .expect(
                 event.index,
                 new Origin(event.time, true, stamped, event.placeNs, List.of(), event.sinceNs));
@@ -134,15 +151,15 @@ final class LookupTable {
     boolean isSure = !mayBeNone && byKey.size() == 1;
     byKey.forEach((key, possible) -> {
       byte[][] own = Objects.equals(key, stampedKey) && !event.isDropped ? stamped : null;
-      origins(key)
+      open.add(key)
           .expect(
               event.index,
               new Origin(event.time, isSure, own, event.placeNs, possible, event.sinceNs));
     });
   }
 
-  private void answer(JoinedEvent event) {
-    byte[][] stamped = findMatches(event, event.cells);
+  private void answer(JoinedEvent event, @Nullable KeyOrigins origins) {
+    byte[][] stamped = findMatches(event, event.cells, origins);
     Cells.put(stamped, event.cells, given);
     if (event.others.isEmpty()
         && matches.size() == 1
@@ -152,7 +169,9 @@ final class LookupTable {
     List<byte[][]> others = new ArrayList<>();
     addOthers(event, event.cells, others);
     for (byte[][] cells : event.others) {
-      findMatches(event, cells);
+      KeyOrigins ofOther = originsAskedBy(cells);
+      open.readAdded();
+      findMatches(event, cells, ofOther);
       addOthers(event, cells, others);
     }
     event.others = others.size() > MOST_POSSIBLE ? List.<byte[][]>of(Cells.common(others)) : others;
@@ -172,19 +191,18 @@ final class LookupTable {
   }
 
   /** Fills {@link #matches} for an event if it has some cells, and returns the stamped one. */
-  private byte[][] findMatches(JoinedEvent event, byte[][] cells) {
+  private byte[][] findMatches(JoinedEvent event, byte[][] cells, @Nullable KeyOrigins origins) {
     matches.clear();
-    Binding key = Cells.keys(index, cells, askedKeys);
-    if (key == null) {
+    if (origins == null) {
       matches.add(Cells.anyIs(Cells.MISSING, cells, askedKeys) ? missing : unknown);
       return missing;
     }
-    KeyOrigins origins = origins(key);
+
     origins.passTo(event);
     long sinceNs = origins.addPossibleMatches(event.time, missing, mostEarlyNs, matches);
     if (keysReachNs > 0) {
-      origins(anyKey).passTo(event);
-      origins(anyKey).addThoseSince(sinceNs, event.time, matches);
+      open.get(anyKey).passTo(event);
+      open.get(anyKey).addThoseSince(sinceNs, event.time, matches);
     }
     if (event.isLate && (keysReachNs > 0 || !origins.stillHasMatchOf(event.time))) {
       matches.add(unknown);
@@ -193,27 +211,15 @@ final class LookupTable {
     return Objects.requireNonNullElse(origins.stampedMatch(event.time), missing);
   }
 
-  private KeyOrigins origins(Binding key) {
-    KeyOrigins origins = open.get(key);
-    if (origins == null) {
-      origins = load(key);
-      open.put(key, origins);
-    }
-    return origins;
-  }
-
-  private KeyOrigins load(Binding key) {
-    return new KeyOrigins(key, map.get(key), lookup.durationNs(), taken.length);
-  }
-
   /** Stores the origins of the last block up to a time, and forgets the rest of it. */
   void save(long untilNs) {
-    open.values().forEach(origins -> origins.save(map, untilNs, scratch));
-    open.clear();
+    open.close(origins -> origins.save(map, untilNs, scratch));
   }
 
   /** Looks at a key that has come due by the rule's cut. */
   void review(Binding key, long cutNs) {
-    load(key).review(map, cutNs, scratch);
+    KeyOrigins origins = new KeyOrigins(key, lookup.durationNs(), taken.length);
+    origins.read(Objects.requireNonNull(map.get(key)));
+    origins.review(map, cutNs, scratch);
   }
 }
