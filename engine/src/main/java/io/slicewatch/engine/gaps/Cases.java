@@ -175,12 +175,8 @@ final class Cases {
         });
   }
 
-  /** Returns one binding's case just before an event at this time, for reading. */
-  Case peek(Binding binding, long timeNs) {
-    return peek(binding, timeNs, 0);
-  }
-
-  /** Does the same for an event whose time may be off. */
+  /** Returns one binding's case just before an event whose time may be off, for reading. */
+  
   Case peek(Binding binding, long timeNs, long errorNs) {
     Case stored = find(binding);
     if (stored == null) {
@@ -207,15 +203,7 @@ final class Cases {
     return new Case(shape, binding, base, base.clone(), timeNs);
   }
 
-  /** Works out a case without its own stored one. */
-  Case open(Binding binding, @Nullable Instance row, long timeNs) {
-    return open(binding, row, timeNs, 0);
-  }
-
-  /**
-   * Does the same for a step whose time may be off. With the errors of the steps before it, it is
-   * as if each gap were wider.
-   */
+  /** Works out a case without its own stored one. The steps' error bounds widen each gap. */
   Case open(Binding binding, @Nullable Instance row, long timeNs, long errorNs) {
     Binding above = row == null ? caseAbove(binding) : null;
     Case inferred =
@@ -224,7 +212,7 @@ final class Cases {
             : peek(above, timeNs, errorNs).extendedTo(binding);
     for (int mask : shape.partMasks) {
       if (!shape.isScope(mask) && table.near.hasPart(binding, mask)) {
-        Case pin = peek(binding.project(mask), timeNs);
+        Case pin = peek(binding.project(mask), timeNs, 0);
         pin.drops.forEach(inferred::blame);
         for (int level = 0; level < shape.levels.length; level++) {
           if (pin.isAbout(level)) {
@@ -295,9 +283,7 @@ final class Cases {
         : usual;
   }
 
-  Standing standing(Binding binding, @Nullable Instance row, long timeNs) {
-    return standing(binding, row, timeNs, 0);
-  }
+  
 
   Standing standing(Binding binding, @Nullable Instance row, long timeNs, long marginNs) {
     Mark mark = marks.find(binding, Standing.openedNs(row, timeNs));
@@ -380,7 +366,7 @@ final class Cases {
     return presumption.isExact()
         && doubt.agreesWithRows()
         && !isUnderCase(binding)
-        && (!marks.hasAny() || standing(binding, rowOf(binding), timeNs).mark() == null);
+        && (!marks.hasAny() || standing(binding, rowOf(binding), timeNs, 0).mark() == null);
   }
 
   private static long dueNs(Case doubt) {
@@ -479,7 +465,7 @@ final class Cases {
   }
 
   private Case inferred(Case doubt) {
-    return open(doubt.binding, rowOf(doubt.binding), doubt.nextNs);
+    return open(doubt.binding, rowOf(doubt.binding), doubt.nextNs, 0);
   }
 
   /** Returns a pin for a stray event's binding: anything may be true of what extends it. */

@@ -125,18 +125,12 @@ public final class Doubts implements GapHooks {
 
   private @Nullable Tracker trackerForStretch(int rule) {
     Tracker tracker = find(rule);
-    return tracker == null && startsGapInStretch(rule)
-        ? tracker(engine.program().rule(rule))
-        : tracker;
-  }
-
-  private boolean startsGapInStretch(int rule) {
     RuleVersion version = engine.program().rule(rule);
-    return isGapComing(rule)
-        && engine.cutNs(rule) < version.untilNs()
-        && !ledger
-            .starting(version, engine.cutNs(rule), engine.others().races(rule).horizonNs())
-            .isEmpty();
+    if (tracker != null || !isGapComing(rule) || engine.cutNs(rule) >= version.untilNs()) {
+      return tracker;
+    }
+    long untilNs = engine.races().facts(rule).horizonNs();
+    return ledger.starting(version, engine.cutNs(rule), untilNs).isEmpty() ? null : tracker(version);
   }
 
   /** Whether a step that is still to come may fail within its error bound of a gap's start. */

@@ -32,36 +32,20 @@ final class Marker {
   /** Stands for a deadline in the place of a trigger. */
   private static final int TIMER = Step.TIMER;
 
-  /** What a step leaves of a whole binding. See {@link Mark}. */
-  private record Left(long timeNs, long fromNs, int rowState, long states, long errorNs) {
-    void write(ByteWriter out) {
-      out.writeLong(timeNs);
-      out.writeLong(fromNs);
-      out.writeSigned(rowState);
-      out.writeLong(states);
-      out.writeVarint(errorNs);
-    }
-
-    static Left read(ByteReader in) {
-      return new Left(
-          in.readLong(), in.readLong(), (int) in.readSigned(), in.readLong(), in.readVarint());
-    }
-  }
-
   private final Cases cases;
   private final Marks marks;
   private final Presumption presumption;
   private final Instances rows;
 
   /** What a deadline or a partial event leaves is noted later, as its failures must not see it. */
-  private final ScratchMap<Left> deferred;
+  private final ScratchMap<Mark> deferred;
 
   private @Nullable Runnable deferredPart;
   private @Nullable Route deferredRoute;
   private long deferredNs;
 
   Marker(Cases cases, Instances rows, Room room) {
-    this.deferred = new ScratchMap<>(room, rows.program(), Left::write, (_, in) -> Left.read(in));
+    this.deferred = new ScratchMap<>(room, rows.program(), (m, out) -> out.writeBytes(Marks.encode(m)), (_, in) -> Marks.decode(in.readBytes()));
     this.cases = cases;
     this.marks = cases.marks;
     this.presumption = cases.presumption;
@@ -110,7 +94,7 @@ final class Marker {
     return state != World.ABSENT
         && !presumption.isExact()
         && presumption.unmarked(timeNs).lasting() != 0
-        && presumption.hasEarlierGaps();
+        && presumption.causeAt(timeNs).fromNs() < presumption.doubtFromNs(presumption.lastHiddenNs());
   }
 
   /** Whether a partial event can do more than end every instance that it meets. */
@@ -238,9 +222,8 @@ final class Marker {
       states |= cause == null ? 0 : States.bit(world.state()) & ~States.ABSENT;
       fromNs = cause == null ? fromNs : Math.min(fromNs, cause.fromNs());
     }
-    put(
-        doubt.binding,
-        new Left(doubt.nextNs - 1, fromNs, World.ABSENT, states, doubt.leeway.errorNs()));
+    long timeNs = doubt.nextNs - 1;
+ put(doubt.binding, Mark.at(timeNs, fromNs, World.ABSENT, states, doubt.leeway.errorNs()));
   }
 
   private void notePart(Binding part, int trigger, long timeNs, long errorNs) {
@@ -278,14 +261,8 @@ final class Marker {
             ? deviations.afterTimer(state, presumption.isQuietBy(timeNs))
                 | unseenIfMarkIsWhole(timeNs)
             : deviations.afterUntraced(state, trigger, ends);
-    Mark earlier = standing.mark();
-    Left left =
-        new Left(
-            timeNs,
-            standing.fromNs(),
-            isRowless ? World.ABSENT : state,
-            states,
-            Math.max(worstNs, earlier == null ? 0 : earlier.errorNs()));
+    worstNs = Math.max(worstNs, standing.mark() == null ? 0 : standing.mark().errorNs());
+    Mark left = Mark.at(timeNs, standing.fromNs(), isRowless ? World.ABSENT : state, states, worstNs);
     if (given != null) {
       deferred.put(binding, left);
     } else {
@@ -293,15 +270,15 @@ final class Marker {
     }
   }
 
-  private void put(Binding binding, Left left) {
+  private void put(Binding binding, Mark left) {
     RuleShape shape = cases.shape();
-    long timeNs = left.timeNs;
-    int rowState = left.rowState;
-    boolean isPresumed = rowState == World.ABSENT && !isOld(left.fromNs, timeNs);
+    long timeNs = left.timeNs();
+    int rowState = left.rowState();
+    boolean isPresumed = rowState == World.ABSENT && !isOld(left.fromNs(), timeNs);
     long presumed = isPresumed ? presumption.unmarked(timeNs).lasting() : 0;
-    long news = left.states & ~presumed;
+    long news = left.states() & ~presumed;
     // A timer that it started may fire so much later, as the step that it races with sees it.
-    long latestNs = Value.later(timeNs, left.errorNs + Protocol.MAX_ERROR_NS);
+    long latestNs = Value.later(timeNs, left.errorNs() + Protocol.MAX_ERROR_NS);
     long expiryNs = Value.later(latestNs, shape.states(true).lifeNs(news, 0));
     long limitNs = Value.later(latestNs, shape.states(true).lifeNs(news, Cause.ALL_TYPES));
     if (narrows(timeNs)) {
@@ -311,17 +288,9 @@ final class Marker {
       marks.remove(binding);
       return;
     }
-    long noted = shape.marksEveryEnd ? left.states : news;
-    marks.put(
-        binding,
-        new Mark(
-            timeNs,
-            expiryNs,
-            Math.max(expiryNs, limitNs),
-            Math.min(left.fromNs, timeNs),
-            rowState,
-            noted,
-            left.errorNs));
+    long noted = shape.marksEveryEnd ? left.states() : news;
+    limitNs = Math.max(expiryNs, limitNs);
+    marks.put(binding, new Mark(timeNs, expiryNs, limitNs, left.fromNs(), rowState, noted, left.errorNs()));
   }
 
   /** Whether doubt began before the gaps on account of which lasting states are presumed. */

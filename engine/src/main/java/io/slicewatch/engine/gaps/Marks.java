@@ -40,8 +40,12 @@ final class Marks {
       long limitNs,
       long fromNs,
       int rowState,
-      long states,
- long errorNs) {}
+      long states, long errorNs) {
+    /** One whose expiry is yet to be worked out. */
+    static Mark at(long timeNs, long fromNs, int rowState, long states, long errorNs) {
+      return new Mark(timeNs, timeNs, timeNs, Math.min(fromNs, timeNs), rowState, states, errorNs);
+    }
+  }
 
   /**
    * The last event that had this partial binding. No row is visited for it.
@@ -130,7 +134,7 @@ final class Marks {
     map.put(binding, encode(mark), mark.expiryNs);
   }
 
-  private static byte[] encode(Mark mark) {
+  static byte[] encode(Mark mark) {
     ByteWriter out = start(mark.timeNs, mark.expiryNs);
     writeLater(out, mark.expiryNs, mark.limitNs);
     out.writeVarint(mark.timeNs - mark.fromNs);
@@ -239,7 +243,7 @@ final class Marks {
     return lifeNs == 0 ? Timer.NEVER : timeNs + lifeNs - 1;
   }
 
-  private static Mark decode(byte[] bytes) {
+  static Mark decode(byte[] bytes) {
     ByteReader in = new ByteReader(bytes, 0, bytes.length);
     long timeNs = in.readLong();
     long expiryNs = readLater(timeNs, in);

@@ -155,11 +155,6 @@ final class Presumption {
     return isExact() || isSharedMarkLive(rowlessUntilNs) ? sinceNs : timeline.firstHiddenNs(reach().memoryNs, rowlessUntilNs);
   }
 
-  /** Whether a row may be in doubt from gaps that had timed out before the latest began. */
-  boolean hasEarlierGaps() {
-    return !isExact() && sinceNs < doubtFromNs(lastHiddenNs());
-  }
-
   /** Does the same as if events of more types could be hidden too. */
   long doubtFromNs(long rowlessUntilNs, long moreTypes) {
     return isExact()

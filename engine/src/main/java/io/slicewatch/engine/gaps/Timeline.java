@@ -104,26 +104,13 @@ final class Timeline {
       Entry older =
           i == 0 && reason == Gap.Reason.PAST ? null : oldestByKind.putIfAbsent(kind, entry);
       if (older != null) {
-        closed.set(i, merge(older, entry));
+        List<Long> parts = Joined.parts(older.stretch, entry.stretch, MAX_PARTS);
+ closed.set(i, merge(older, entry, Joined.id(older.id(), entry.id()), parts));
         closed.remove(older);
         closed.sort(Entry.BY_END);
         return;
       }
     }
-  }
-
-  void addIfNew(Stretch stretch, long types) {
-    if (!has(stretch.gapId())) {
-      add(stretch, types);
-    }
-  }
-
-  private static Entry merge(Entry first, Entry second) {
-    return merge(
-        first,
-        second,
-        Joined.id(first.id(), second.id()),
-        Joined.parts(first.stretch, second.stretch, MAX_PARTS));
   }
 
   private static Entry merge(Entry first, Entry second, long id, List<Long> parts) {
@@ -442,8 +429,8 @@ final class Timeline {
   /** Adds what {@link #write} wrote to what is here. */
   void read(ByteReader in, RuleShape shape) {
     for (GapNotice notice : in.readAll(DoubtCodec::readNotice)) {
-      if (notice instanceof Stretch stretch) {
-        addIfNew(stretch, shape.hiddenBy(stretch.gap()));
+      if (notice instanceof Stretch stretch && !has(stretch.gapId())) {
+ add(stretch, shape.hiddenBy(stretch.gap()));
       }
     }
     in.readAll(DoubtCodec::readCause).stream()

@@ -274,7 +274,7 @@ final class Tracker {
     }
     Binding binding = event.binding();
     Instance row = cases.rowOf(binding);
-    long fromNs = cases.standing(binding, row, timeNs).fromNs();
+    long fromNs = cases.standing(binding, row, timeNs, 0).fromNs();
     if (fromNs <= timeNs && timeNs - fromNs <= Rehearsal.MAX_STALL_NS && !cases.concern(binding)) {
       Case doubt = cases.open(binding, row, timeNs, event.errorNs());
       doubt.take(event.step(shape), true);
@@ -481,11 +481,11 @@ final class Tracker {
   }
 
   private void blur(Cause unknown) {
-    presumption.blurAt(unknown.untilNs());
-    timeline.addWindow(unknown);
-  }
+ presumption.blurAt(unknown.untilNs());
+ timeline.addWindow(unknown);
+ }
 
-  void end(GapNotice.Ended ended) {
+ void end(GapNotice.Ended ended) {
     reachNotice(ended.atNs());
     List<Cause> before = timeline.coverage();
     if (ended.known()) {
@@ -531,7 +531,7 @@ final class Tracker {
 
   /** Returns some of the gaps that leave a binding's instance uncertain, just before a time. */
   List<Stretch> gapsDoubting(Binding binding, long timeNs) {
-    Case doubt = cases.peek(binding, timeNs);
+    Case doubt = cases.peek(binding, timeNs, 0);
     List<Stretch> gaps = new ArrayList<>(cases.abandoned.drops(binding));
     if (!doubt.agreesWithRows()) {
       gaps.addAll(doubt.drops);
