@@ -21,7 +21,8 @@ public interface GapHooks {
 
   /**
    * Returns the interest in the bindings that are not {@link #kept}, from the rule's cut until a
-   * time or the next notice. It leaves out the steps that may truly have come after the start of a gap.
+   * time or the next notice. It leaves out the steps that may truly have come after the start of a
+   * gap.
    */
   Interest interestInUnkept(int rule, long untilNs);
 
@@ -35,8 +36,9 @@ public interface GapHooks {
   boolean samplesSuspects(int rule);
 
   /**
-   * Whether a whole binding's deadline surely raises nothing that is in that sample, and
-   * leaves nothing behind, if no notice and no event of the binding is near it. Call this at the rule's cut.
+   * Whether a whole binding's deadline surely raises nothing that is in that sample, and leaves
+   * nothing behind, if no notice and no event of the binding is near it. Call this at the rule's
+   * cut.
    */
   boolean endsUnheard(int rule, Binding binding, int state, long deadlineNs, Instance.Story story);
 

@@ -107,7 +107,7 @@ public final class Feed {
         new RecentEntries(
             liveOffset, Math.min(MAX_RECENT_BYTES, shareOf(HeapShare.RECENT_ENTRIES)));
     this.takenAtNs = context.monotonicNs();
- this.sidePassNs = takenAtNs;
+    this.sidePassNs = takenAtNs;
     this.upkeep = context.every(IDLE_NS, this::keepUp);
   }
 

@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.feed;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.cluster.feed.FeedMessage.Share;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.PriorityQueue;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The copies that subscribe to one feed. */
 final class Subscribers {

@@ -226,7 +226,13 @@ final class Checker {
       for (IntToLongFunction stopsNs :
           site.crashes.passes(engine, rule -> stopNs(engine, rule, frontiers, few))) {
         hasWorkLeft |=
-            intake.inbox().advance(new Watched(engine), stopsNs, frontiers::ofRule, rule -> !stormTurns.isInStorm(rule))
+            intake
+                    .inbox()
+                    .advance(
+                        new Watched(engine),
+                        stopsNs,
+                        frontiers::ofRule,
+                        rule -> !stormTurns.isInStorm(rule))
                 && (parts.crowds(engine).isAnyInside() || engine.isBusy());
       }
     }

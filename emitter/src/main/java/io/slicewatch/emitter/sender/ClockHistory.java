@@ -263,7 +263,9 @@ final class ClockHistory {
    * that has waited in a backlog is bounded by the old ones around it, and wide bounds are dear.
    */
   private void thinOut() {
-    for (long parts = MOST_READINGS; readings.size() > MOST_READINGS * 3 / 4; parts = parts * 3 / 4) {
+    for (long parts = MOST_READINGS;
+        readings.size() > MOST_READINGS * 3 / 4;
+        parts = parts * 3 / 4) {
       for (int i = readings.size() - RECENT_READINGS; i > 0; i--) {
         Reading next = readings.get(i + 1);
         long ageNs = lastAskedNs() - next.askedNs;

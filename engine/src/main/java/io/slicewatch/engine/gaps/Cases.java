@@ -176,7 +176,6 @@ final class Cases {
   }
 
   /** Returns one binding's case just before an event whose time may be off, for reading. */
-  
   Case peek(Binding binding, long timeNs, long errorNs) {
     Case stored = find(binding);
     if (stored == null) {
@@ -283,8 +282,6 @@ final class Cases {
         : usual;
   }
 
-  
-
   Standing standing(Binding binding, @Nullable Instance row, long timeNs, long marginNs) {
     Mark mark = marks.find(binding, Standing.openedNs(row, timeNs));
     return Standing.of(shape, presumption, row, mark, timeNs, marginNs);
@@ -390,8 +387,9 @@ final class Cases {
 
   /** A rule that may forget the total is given some steps to do so. */
   private boolean isTotalLostForGood(Case doubt) {
-    int most = lossTally.samplesAt(doubt.nextNs) ? MOST_STEPS_WHILE_SAMPLING : MOST_STEPS_WITH_LOST_TOTAL;
- return doubt.hasLostTotal() && (shape.keepsTotals || ++doubt.stepsWithLostTotal > most);
+    int most =
+        lossTally.samplesAt(doubt.nextNs) ? MOST_STEPS_WHILE_SAMPLING : MOST_STEPS_WITH_LOST_TOTAL;
+    return doubt.hasLostTotal() && (shape.keepsTotals || ++doubt.stepsWithLostTotal > most);
   }
 
   /** A review must not fire a hidden timer that the next event may yet overtake, by its bound. */

@@ -107,7 +107,9 @@ final class Deviations {
   long longestUnseenWaitNs() {
     long waiting = 0;
     for (int writer : shape.writers) {
-      waiting |= states.filter(at(World.ABSENT), s -> (states.changed(States.bit(s), writer) & ~States.ABSENT) != 0);
+      waiting |=
+          states.filter(
+              at(World.ABSENT), s -> (states.changed(States.bit(s), writer) & ~States.ABSENT) != 0);
     }
     return states.lifeNs(waiting, 0);
   }

@@ -118,9 +118,7 @@ public final class Doubts implements GapHooks {
   public boolean endsUnheard(
       int rule, Binding binding, int state, long deadlineNs, Instance.Story story) {
     Tracker tracker = find(rule);
-    return tracker != null
-        
-        && tracker.endsUnheard(binding, state, deadlineNs, story);
+    return tracker != null && tracker.endsUnheard(binding, state, deadlineNs, story);
   }
 
   private @Nullable Tracker trackerForStretch(int rule) {
@@ -129,8 +127,10 @@ public final class Doubts implements GapHooks {
     if (tracker != null || !isGapComing(rule) || engine.cutNs(rule) >= version.untilNs()) {
       return tracker;
     }
-    long untilNs = engine.races().facts(rule).horizonNs();
-    return ledger.starting(version, engine.cutNs(rule), untilNs).isEmpty() ? null : tracker(version);
+    long untilNs = engine.others().races(rule).horizonNs();
+    return ledger.starting(version, engine.cutNs(rule), untilNs).isEmpty()
+        ? null
+        : tracker(version);
   }
 
   /** Whether a step that is still to come may fail within its error bound of a gap's start. */

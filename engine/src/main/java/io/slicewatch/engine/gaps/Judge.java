@@ -45,7 +45,7 @@ final class Judge implements Case.TimerListener {
   private record Wording(String message, String reason, List<Verdict.Gap> gaps) {}
 
   final HeldBack heldBack;
-  
+
   private final Cases cases;
   private final Edges edges;
   private final EngineCore rows;
@@ -418,7 +418,8 @@ final class Judge implements Case.TimerListener {
       Cause cause = decision.cause();
       VerdictId id = Verdicts.gapSuspectId(draft, binding, rule());
       if (cause != null
-          && !cases.lossTally.lists(id, draft.timeNs(), direct(cause, binding, draft), cases.timeline)) {
+          && !cases.lossTally.lists(
+              id, draft.timeNs(), direct(cause, binding, draft), cases.timeline)) {
         return;
       }
       boolean isHeld = decision.kind() == Ruling.Kind.HELD_BACK;

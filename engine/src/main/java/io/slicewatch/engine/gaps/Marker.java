@@ -1,8 +1,6 @@
 package io.slicewatch.engine.gaps;
 
 import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.ByteReader;
-import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.Instances;
 import io.slicewatch.engine.gaps.Marks.Mark;
@@ -45,7 +43,12 @@ final class Marker {
   private long deferredNs;
 
   Marker(Cases cases, Instances rows, Room room) {
-    this.deferred = new ScratchMap<>(room, rows.program(), (m, out) -> out.writeBytes(Marks.encode(m)), (_, in) -> Marks.decode(in.readBytes()));
+    this.deferred =
+        new ScratchMap<>(
+            room,
+            rows.program(),
+            (m, out) -> out.writeBytes(Marks.encode(m)),
+            (_, in) -> Marks.decode(in.readBytes()));
     this.cases = cases;
     this.marks = cases.marks;
     this.presumption = cases.presumption;
@@ -65,14 +68,18 @@ final class Marker {
     return deferredPart != null || !deferred.isEmpty();
   }
 
-  /** Whether a trigger's events, or deadlines, up to a time may need a mark if no row keeps them. */
+  /**
+   * Whether a trigger's events, or deadlines, up to a time may need a mark if no row keeps them.
+   */
   boolean wants(int state, int trigger, boolean isQuiet, boolean hasMarks, long untilNs) {
     RuleShape shape = cases.shape();
     boolean mayEnd = state >= 0 && shape.mayEnd(trigger, state);
     boolean mayStay = trigger != TIMER && shape.states(true).staying(state, trigger) != 0;
     boolean waits = trigger == TIMER && !shape.setsInPlace(state);
     long lastStepNs = untilNs - (waits ? shape.version.timer(state).durationNs() : 0);
- return !isShared(state, trigger, lastStepNs) && ((mayEnd && wants(state, trigger, true, isQuiet, hasMarks)) || (mayStay && wants(state, trigger, false, isQuiet, hasMarks)));
+    return !isShared(state, trigger, lastStepNs)
+        && ((mayEnd && wants(state, trigger, true, isQuiet, hasMarks))
+            || (mayStay && wants(state, trigger, false, isQuiet, hasMarks)));
   }
 
   private boolean wants(int state, int trigger, boolean ends, boolean isQuiet, boolean hasMarks) {
@@ -94,7 +101,8 @@ final class Marker {
     return state != World.ABSENT
         && !presumption.isExact()
         && presumption.unmarked(timeNs).lasting() != 0
-        && presumption.causeAt(timeNs).fromNs() < presumption.doubtFromNs(presumption.lastHiddenNs());
+        && presumption.causeAt(timeNs).fromNs()
+            < presumption.doubtFromNs(presumption.lastHiddenNs());
   }
 
   /** Whether a partial event can do more than end every instance that it meets. */
@@ -128,7 +136,8 @@ final class Marker {
   void untraced(Occasion.Event event, int state, boolean ends) {
     int trigger = event.route().trigger();
     if ((!ends && mightHaveBeenLost(trigger, event.timeNs()))
-        || (isShared(state, trigger, event.timeNs()) && marks.find(event.binding(), event.timeNs()) == null)) {
+        || (isShared(state, trigger, event.timeNs())
+            && marks.find(event.binding(), event.timeNs()) == null)) {
       return;
     }
     if (marks.hasAny()
@@ -161,7 +170,8 @@ final class Marker {
     Deviations all = presumption.unmarked(timeNs);
     return trigger == TIMER
         ? presumption.shares(all.at(state) | States.bit(state), timeNs)
-        : state == World.ABSENT && presumption.shares(all.afterUntraced(state, trigger, false), timeNs);
+        : state == World.ABSENT
+            && presumption.shares(all.afterUntraced(state, trigger, false), timeNs);
   }
 
   boolean isShared(Mark own) {
@@ -174,11 +184,11 @@ final class Marker {
   boolean mightHaveBeenUnseen(Binding binding, int state, long deadlineNs, Instance.Story story) {
     RuleShape shape = cases.shape();
     return (isShared(state, TIMER, Math.max(story.enteredNs(), story.changedNs()))
-        || (shape.hasOnlyOpened(story)
-        && deadlineNs - story.openedNs() <= shape.longestStayNs()
-        && !cases.timeline.hasOpenGap()
-        && mightHaveBeenLost(story.openedTrigger(), story.openedNs())
-        && !narrows(deadlineNs)))
+            || (shape.hasOnlyOpened(story)
+                && deadlineNs - story.openedNs() <= shape.longestStayNs()
+                && !cases.timeline.hasOpenGap()
+                && mightHaveBeenLost(story.openedTrigger(), story.openedNs())
+                && !narrows(deadlineNs)))
         && marks.find(binding, story.openedNs()) == null;
   }
 
@@ -223,7 +233,7 @@ final class Marker {
       fromNs = cause == null ? fromNs : Math.min(fromNs, cause.fromNs());
     }
     long timeNs = doubt.nextNs - 1;
- put(doubt.binding, Mark.at(timeNs, fromNs, World.ABSENT, states, doubt.leeway.errorNs()));
+    put(doubt.binding, Mark.at(timeNs, fromNs, World.ABSENT, states, doubt.leeway.errorNs()));
   }
 
   private void notePart(Binding part, int trigger, long timeNs, long errorNs) {
@@ -262,7 +272,8 @@ final class Marker {
                 | unseenIfMarkIsWhole(timeNs)
             : deviations.afterUntraced(state, trigger, ends);
     worstNs = Math.max(worstNs, standing.mark() == null ? 0 : standing.mark().errorNs());
-    Mark left = Mark.at(timeNs, standing.fromNs(), isRowless ? World.ABSENT : state, states, worstNs);
+    Mark left =
+        Mark.at(timeNs, standing.fromNs(), isRowless ? World.ABSENT : state, states, worstNs);
     if (given != null) {
       deferred.put(binding, left);
     } else {
@@ -290,7 +301,9 @@ final class Marker {
     }
     long noted = shape.marksEveryEnd ? left.states() : news;
     limitNs = Math.max(expiryNs, limitNs);
-    marks.put(binding, new Mark(timeNs, expiryNs, limitNs, left.fromNs(), rowState, noted, left.errorNs()));
+    marks.put(
+        binding,
+        new Mark(timeNs, expiryNs, limitNs, left.fromNs(), rowState, noted, left.errorNs()));
   }
 
   /** Whether doubt began before the gaps on account of which lasting states are presumed. */

@@ -40,7 +40,8 @@ final class Marks {
       long limitNs,
       long fromNs,
       int rowState,
-      long states, long errorNs) {
+      long states,
+      long errorNs) {
     /** One whose expiry is yet to be worked out. */
     static Mark at(long timeNs, long fromNs, int rowState, long states, long errorNs) {
       return new Mark(timeNs, timeNs, timeNs, Math.min(fromNs, timeNs), rowState, states, errorNs);
@@ -206,7 +207,8 @@ final class Marks {
 
   /** Removes some of the marks of whole bindings. */
   void removeIf(Predicate<Mark> goes) {
-    map.forEachChosen((key, bytes) -> key.mask() == fullMask && goes.test(decode(bytes)), map::remove);
+    map.forEachChosen(
+        (key, bytes) -> key.mask() == fullMask && goes.test(decode(bytes)), map::remove);
   }
 
   private boolean hasRowOpenedBy(Binding binding, long timeNs) {

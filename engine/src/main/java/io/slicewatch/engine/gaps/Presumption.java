@@ -1,9 +1,9 @@
 package io.slicewatch.engine.gaps;
 
-import io.slicewatch.engine.Times;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.Times;
 import io.slicewatch.engine.gaps.Deviations.Presumed;
 import io.slicewatch.engine.gaps.Deviations.Start;
 import io.slicewatch.rules.program.Timer;
@@ -103,9 +103,12 @@ final class Presumption {
     }
   }
 
-  /** Whether the shared mark covers a step at a time, which may leave an instance in some states. */
+  /**
+   * Whether the shared mark covers a step at a time, which may leave an instance in some states.
+   */
   boolean shares(long states, long timeNs) {
-    return timeNs <= Math.min(sharedUntilNs, shape.version.drainFromNs() - 1) && (states & ~presumed(timeNs) & ~States.ABSENT) == 0;
+    return timeNs <= Math.min(sharedUntilNs, shape.version.drainFromNs() - 1)
+        && (states & ~presumed(timeNs) & ~States.ABSENT) == 0;
   }
 
   /** Returns the states that are presumed of every binding, at {@link #lastingAtNs}. */
@@ -152,7 +155,9 @@ final class Presumption {
 
   /** Returns from when a binding that has no row until a time may be in doubt, if it ever may. */
   long doubtFromNs(long rowlessUntilNs) {
-    return isExact() || isSharedMarkLive(rowlessUntilNs) ? sinceNs : timeline.firstHiddenNs(reach().memoryNs, rowlessUntilNs);
+    return isExact() || isSharedMarkLive(rowlessUntilNs)
+        ? sinceNs
+        : timeline.firstHiddenNs(reach().memoryNs, rowlessUntilNs);
   }
 
   /** Does the same as if events of more types could be hidden too. */

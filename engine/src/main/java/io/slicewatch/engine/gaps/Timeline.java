@@ -105,7 +105,7 @@ final class Timeline {
           i == 0 && reason == Gap.Reason.PAST ? null : oldestByKind.putIfAbsent(kind, entry);
       if (older != null) {
         List<Long> parts = Joined.parts(older.stretch, entry.stretch, MAX_PARTS);
- closed.set(i, merge(older, entry, Joined.id(older.id(), entry.id()), parts));
+        closed.set(i, merge(older, entry, Joined.id(older.id(), entry.id()), parts));
         closed.remove(older);
         closed.sort(Entry.BY_END);
         return;
@@ -430,7 +430,7 @@ final class Timeline {
   void read(ByteReader in, RuleShape shape) {
     for (GapNotice notice : in.readAll(DoubtCodec::readNotice)) {
       if (notice instanceof Stretch stretch && !has(stretch.gapId())) {
- add(stretch, shape.hiddenBy(stretch.gap()));
+        add(stretch, shape.hiddenBy(stretch.gap()));
       }
     }
     in.readAll(DoubtCodec::readCause).stream()

@@ -103,9 +103,9 @@ final class Tracker {
   /** What an engine would want that had no case and no mark, away from the start of any gap. */
   Interest interestInUnkept(long untilNs) {
     if (presumption.isSharedMarkLive(untilNs)) {
- return cases.quiet.addTo(chooseSteps(false, false, false, untilNs));
- }
- return presumption.isExact() ? Interest.IDLE : interest(false, false, false);
+      return cases.quiet.addTo(chooseSteps(false, false, false, untilNs));
+    }
+    return presumption.isExact() ? Interest.IDLE : interest(false, false, false);
   }
 
   private Interest interest(boolean hasCases, boolean hasMarks, boolean isStartNear) {
@@ -114,8 +114,7 @@ final class Tracker {
             + (hasMarks ? 2 : 0)
             + (isQuiet ? 4 : 0)
             + (isOverflowing ? 8 : 0)
-            + (isStartNear ? 16 : 0)
- ;
+            + (isStartNear ? 16 : 0);
     Interest interest = interests[index];
     if (interest == null) {
       interest = chooseSteps(hasCases, hasMarks, isStartNear, Timer.NEVER);
@@ -124,7 +123,8 @@ final class Tracker {
     return cases.quiet.addTo(interest);
   }
 
-  private Interest chooseSteps(boolean hasCases, boolean hasMarks, boolean isStartNear, long untilNs) {
+  private Interest chooseSteps(
+      boolean hasCases, boolean hasMarks, boolean isStartNear, long untilNs) {
     RuleShape shape = cases.shape();
     boolean isNeeded = hasMarks || !presumption.isExact();
     boolean[] events = new boolean[shape.version.rule().triggers().size()];
@@ -141,7 +141,9 @@ final class Tracker {
     // A case is compared with its row when it is due, so no timer may fire unseen before that.
     for (int state = 0; state < timers.length && (isNeeded || isStartNear); state++) {
       timers[state] =
-          hasCases || !shape.isFlat() || marker.wants(state, Step.TIMER, isQuiet, hasMarks, untilNs);
+          hasCases
+              || !shape.isFlat()
+              || marker.wants(state, Step.TIMER, isQuiet, hasMarks, untilNs);
     }
     int fullMask = shape.version.fullMask();
     return new Interest(
@@ -369,9 +371,13 @@ final class Tracker {
         && deadlineNs < Math.min(presumption.endNs(), rule.drainFromNs())
         && marker.mightHaveBeenUnseen(binding, state, deadlineNs, story)
         && !cases.concern(binding)
-        && (!rule.timer(state).lines()[0].fails() || (!cases.canOnlyHaveHastened(saving, deadlineNs)
-        && !cases.lossTally.lists(
-            Verdicts.gapSuspectId(binding, rule, deadlineNs), deadlineNs, saving, timeline)));
+        && (!rule.timer(state).lines()[0].fails()
+            || (!cases.canOnlyHaveHastened(saving, deadlineNs)
+                && !cases.lossTally.lists(
+                    Verdicts.gapSuspectId(binding, rule, deadlineNs),
+                    deadlineNs,
+                    saving,
+                    timeline)));
   }
 
   private @Nullable Cause overflowThatMayHaveStopped(
@@ -468,7 +474,7 @@ final class Tracker {
     reconsider(atNs);
     if (stretch.addedEvents() > 0 && cases.lossTally.samplesAt(atNs)) {
       presumption.shareMarkUntil(stretch.untilNs());
- cases.marks.removeIf(marker::isShared);
+      cases.marks.removeIf(marker::isShared);
       reconsider(atNs);
     }
     return true;
@@ -481,11 +487,11 @@ final class Tracker {
   }
 
   private void blur(Cause unknown) {
- presumption.blurAt(unknown.untilNs());
- timeline.addWindow(unknown);
- }
+    presumption.blurAt(unknown.untilNs());
+    timeline.addWindow(unknown);
+  }
 
- void end(GapNotice.Ended ended) {
+  void end(GapNotice.Ended ended) {
     reachNotice(ended.atNs());
     List<Cause> before = timeline.coverage();
     if (ended.known()) {
@@ -518,7 +524,8 @@ final class Tracker {
       List<Cause> gone = new ArrayList<>(before);
       after.forEach(gone::remove);
       judge.release(gone.stream().mapToLong(Cause::fromNs).min().orElse(atNs), atNs);
-      cases.marks.removeIf(m -> !timeline.allows(new Cause(Cause.ALL_TYPES, m.fromNs(), m.timeNs())));
+      cases.marks.removeIf(
+          m -> !timeline.allows(new Cause(Cause.ALL_TYPES, m.fromNs(), m.timeNs())));
       reconsider(atNs);
     }
   }

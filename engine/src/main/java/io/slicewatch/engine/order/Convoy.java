@@ -35,16 +35,15 @@ record Convoy(List<Cohort> members, Cohort pass, BitSet rules) {
       return null;
     }
     List<Cohort> members = new ArrayList<>();
-    cohorts.forEach(
-        (cohort, rules) -> {
-          if (cohort.reached() == null
-              && cohort.cutNs() >= 0
-              && cohort.frontierNs() - cohort.cutNs() >= LEAST_BACKLOG_NS
-              && members.stream().allMatch(ahead -> waitsFor(ahead, cohort))
-              && rules.stream().allMatch(keepsPace)) {
-            members.add(cohort);
-          }
-        });
+    cohorts.forEach((cohort, rules) -> {
+      if (cohort.reached() == null
+          && cohort.cutNs() >= 0
+          && cohort.frontierNs() - cohort.cutNs() >= LEAST_BACKLOG_NS
+          && members.stream().allMatch(ahead -> waitsFor(ahead, cohort))
+          && rules.stream().allMatch(keepsPace)) {
+        members.add(cohort);
+      }
+    });
     if (members.size() < 2) {
       return null;
     }

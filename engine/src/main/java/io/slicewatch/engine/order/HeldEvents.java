@@ -94,16 +94,20 @@ final class HeldEvents {
     for (Batch batch : batches) {
       behindBytes += batch.maxNs <= leadNs ? cost(batch) : 0;
     }
-    
+
     long farNs = startOfExcessNs(maxBytes / 2);
-    Predicate<Batch> goes = behindBytes >= memoryBytes / 4 ? batch -> batch.maxNs <= leadNs : batch -> batch.minNs >= farNs;
+    Predicate<Batch> goes =
+        behindBytes >= memoryBytes / 4
+            ? batch -> batch.maxNs <= leadNs
+            : batch -> batch.minNs >= farNs;
     spill(goes, afterNsByType.get(), maxBytes, scratch);
   }
 
   /** The batches that start before this time are needed first, and take no more than so much. */
   private long startOfExcessNs(long keptBytes) {
     long bytes = 0;
-    for (Batch batch : batches.stream().sorted(Comparator.comparingLong(each -> each.minNs)).toList()) {
+    for (Batch batch :
+        batches.stream().sorted(Comparator.comparingLong(each -> each.minNs)).toList()) {
       bytes += cost(batch);
       if (bytes > keptBytes) {
         return batch.minNs;

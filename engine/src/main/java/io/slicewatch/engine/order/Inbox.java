@@ -1,6 +1,5 @@
 package io.slicewatch.engine.order;
 
-import java.util.function.IntPredicate;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Lookahead;
 import io.slicewatch.engine.Sources;
@@ -15,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -170,7 +170,11 @@ public final class Inbox {
   }
 
   /** The same, where the rules that keep pace may form a {@link Convoy}, which has one window. */
-  public boolean advance(TraceSink sink, IntToLongFunction stopNs, IntToLongFunction frontierNs, IntPredicate keepsPace) {
+  public boolean advance(
+      TraceSink sink,
+      IntToLongFunction stopNs,
+      IntToLongFunction frontierNs,
+      IntPredicate keepsPace) {
     Lookahead lookahead = sink.lookahead();
     if (lookahead != null) {
       isRereading =

@@ -18,8 +18,8 @@ final class BriefRules {
 
   private final boolean isOfOneKeyAndEnds;
 
- private BriefRules(RandomCase given, boolean isOfOneKeyAndEnds) {
- this.isOfOneKeyAndEnds = isOfOneKeyAndEnds;
+  private BriefRules(RandomCase given, boolean isOfOneKeyAndEnds) {
+    this.isOfOneKeyAndEnds = isOfOneKeyAndEnds;
     this.random = given.random;
     this.tickMs = given.tickNs / 1_000_000;
     this.states = random.nextInt(2, 5);
@@ -29,12 +29,12 @@ final class BriefRules {
 
   static String write(RandomCase given) {
     return new BriefRules(given, false).file();
- }
+  }
 
- /** Writes a rule with one key, whose instances all end in a bounded time. */
- static String ending(RandomCase given) {
- return new BriefRules(given, true).file();
- }
+  /** Writes a rule with one key, whose instances all end in a bounded time. */
+  static String ending(RandomCase given) {
+    return new BriefRules(given, true).file();
+  }
 
   /** Writes a rule of one sentence, in which some event can only end an instance. */
   static String form(RandomCase given) {

@@ -147,10 +147,14 @@ class MassLossTest extends Scenarios {
     trace.hold(40, "a", "twice").capture(41, "twice", 1).release(42, "twice");
     trace.hold(220, "a", "later");
 
-    assertThat(run()).filteredOn(v -> v.isViolation() && v.rule().name().equals(SETTLED))
-        .map(verdict -> verdict.binding().get("hold")).containsExactlyInAnyOrder("twice", "later");
-    assertThat(run()).filteredOn(Verdict::suspect)
-        .map(verdict -> verdict.binding().get("hold")).containsExactly("unheld");
+    assertThat(run())
+        .filteredOn(v -> v.isViolation() && v.rule().name().equals(SETTLED))
+        .map(verdict -> verdict.binding().get("hold"))
+        .containsExactlyInAnyOrder("twice", "later");
+    assertThat(run())
+        .filteredOn(Verdict::suspect)
+        .map(verdict -> verdict.binding().get("hold"))
+        .containsExactly("unheld");
     for (int seed = 0; seed < 10; seed++) {
       assertThat(Fleet.restless(program, new SplittableRandom(seed)).run(trace.inputs(), at(1_000)))
           .isEqualTo(run());

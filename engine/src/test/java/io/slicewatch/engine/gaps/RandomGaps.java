@@ -114,7 +114,8 @@ final class RandomGaps {
   void addLossOfMillions() {
     List<String> types = new ArrayList<>(given.rules.events().keySet());
     types.removeIf(_ -> random.nextInt(5) == 0);
-    Gap gap = new Gap(random.nextLong() | 1, "busy", types, given.someTimeNs(), Gap.Reason.OVERFLOW);
+    Gap gap =
+        new Gap(random.nextLong() | 1, "busy", types, given.someTimeNs(), Gap.Reason.OVERFLOW);
     long untilNs = gap.fromNs() + given.tickNs * random.nextInt(4);
     if (!types.isEmpty()) {
       hide(gap, untilNs, new Stretch(gap.fromNs(), gap, untilNs, 1_000_000).adding(1_000_000));

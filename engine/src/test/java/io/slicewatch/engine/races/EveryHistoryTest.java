@@ -112,7 +112,7 @@ final class EveryHistoryTest {
           List.of(
               new ToldSlice(slice, seed).withEmptySilence(),
               new ToldSlice(slice, seed).withMassLosses(),
- new ToldSlice(slice, seed).withFirstGapLate())) {
+              new ToldSlice(slice, seed).withFirstGapLate())) {
         List<Long> violationsNs = told.violationsNs();
         List<Long> certainNs = histories.certainAmong(violationsNs);
         if (!certainNs.equals(violationsNs)) {

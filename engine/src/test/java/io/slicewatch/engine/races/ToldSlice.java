@@ -64,8 +64,11 @@ final class ToldSlice {
 
   /** Makes each closed gap a loss of millions of events. */
   ToldSlice withMassLosses() {
-    notices.replaceAll(notice -> notice instanceof GapNotice.Stretch small
-        ? new GapNotice.Stretch(small.atNs(), small.gap(), small.untilNs(), 2_000_000).adding(2_000_000) : notice);
+    notices.replaceAll(notice ->
+        notice instanceof GapNotice.Stretch small
+            ? new GapNotice.Stretch(small.atNs(), small.gap(), small.untilNs(), 2_000_000)
+                .adding(2_000_000)
+            : notice);
     return this;
   }
 
