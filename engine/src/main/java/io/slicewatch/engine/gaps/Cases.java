@@ -1,5 +1,6 @@
 package io.slicewatch.engine.gaps;
 
+import java.util.TreeMap;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -30,7 +31,7 @@ final class Cases {
   private static final int MOST_STEPS_WHILE_SAMPLING = 16;
 
   final Timeline timeline = new Timeline();
-  final LossTally lossTally = new LossTally();
+  final LossTally lossTally = new LossTally(timeline, new TreeMap<>());
   final Presumption presumption;
   final SpillingMap table;
   final Marks marks;

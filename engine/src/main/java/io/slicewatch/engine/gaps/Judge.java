@@ -336,7 +336,7 @@ final class Judge implements Case.TimerListener {
   /** Takes a violation from the engine that an overflow may well have prevented. */
   void saved(Binding binding, Verdict violation, boolean owned, Cause cause) {
     VerdictId id = Verdicts.gapSuspectId(violation, binding, rule());
-    if (owned && cases.lossTally.lists(id, violation.timeNs(), cause, cases.timeline)) {
+    if (owned && cases.lossTally.lists(id, violation.timeNs(), cause)) {
       Stretch overflow = Objects.requireNonNull(cases.timeline.overflowAllowing(cause));
       Wording wording = wording(new Topic(overflow.gapId(), Step.TIMER), () -> overflow);
       sink.accept(violation.doubted(id, wording.reason, wording.gaps, true));
@@ -419,7 +419,7 @@ final class Judge implements Case.TimerListener {
       VerdictId id = Verdicts.gapSuspectId(draft, binding, rule());
       if (cause != null
           && !cases.lossTally.lists(
-              id, draft.timeNs(), direct(cause, binding, draft), cases.timeline)) {
+              id, draft.timeNs(), direct(cause, binding, draft))) {
         return;
       }
       boolean isHeld = decision.kind() == Ruling.Kind.HELD_BACK;

@@ -9,8 +9,10 @@ import java.util.TreeMap;
 /**
  * Counts what one rule's types have lost in mass losses, and samples suspects once that is a
  * million events in ten minutes. It reads only logged notices, so every shard decides alike.
+ *
+ * @param lostEvents those of each period, by its start. Only periods inside the window count
  */
-final class LossTally {
+record LossTally(Timeline gaps, NavigableMap<Long, Long> lostEvents) {
   private static final long WINDOW_NS = 600_000_000_000L;
   private static final long PERIOD_NS = WINDOW_NS / 20;
   private static final int LEAST_SAMPLED_LOSS = 1_000_000;
@@ -18,8 +20,7 @@ final class LossTally {
   /** About this many suspects are listed for a loss that makes one of each lost event. */
   private static final int SAMPLE_SIZE = 250;
 
-  /** The events lost in each period, by its start. Only periods inside the window count. */
-  private final NavigableMap<Long, Long> lostEvents = new TreeMap<>();
+  
 
   void add(GapNotice.Stretch piece) {
     long atNs = piece.atNs();
@@ -30,7 +31,7 @@ final class LossTally {
   }
 
   /** Whether a suspect is listed. Only one that hangs on a recent mass loss may not be. */
-  boolean lists(VerdictId id, long timeNs, Cause cause, Timeline gaps) {
+  boolean lists(VerdictId id, long timeNs, Cause cause) {
     long total = totalAt(timeNs);
     return total < LEAST_SAMPLED_LOSS
         || !gaps.massLossAllows(cause, timeNs - WINDOW_NS)

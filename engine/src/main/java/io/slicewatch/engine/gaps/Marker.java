@@ -1,5 +1,7 @@
 package io.slicewatch.engine.gaps;
 
+import static io.slicewatch.engine.gaps.Step.TIMER;
+
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.Instances;
@@ -27,8 +29,7 @@ final class Marker {
   /** How long it is remembered that a binding without a row is better known than the rest. */
   static final long GRACE_NS = 60_000_000_000L;
 
-  /** Stands for a deadline in the place of a trigger. */
-  private static final int TIMER = Step.TIMER;
+  
 
   private final Cases cases;
   private final Marks marks;
@@ -69,7 +70,7 @@ final class Marker {
   }
 
   /**
-   * Whether a trigger's events, or deadlines, up to a time may need a mark if no row keeps them.
+   * Whether a trigger's events, or deadlines, may need a mark up to a time.
    */
   boolean wants(int state, int trigger, boolean isQuiet, boolean hasMarks, long untilNs) {
     RuleShape shape = cases.shape();
@@ -135,7 +136,7 @@ final class Marker {
   /** Takes an event of a whole binding that leaves no trace in its row. */
   void untraced(Occasion.Event event, int state, boolean ends) {
     int trigger = event.route().trigger();
-    if ((!ends && mightHaveBeenLost(trigger, event.timeNs()))
+    if ((!ends && cases.timeline.overflowHides(cases.shape().typeBit(trigger), event.timeNs()))
         || (isShared(state, trigger, event.timeNs())
             && marks.find(event.binding(), event.timeNs()) == null)) {
       return;
@@ -158,9 +159,7 @@ final class Marker {
     }
   }
 
-  private boolean mightHaveBeenLost(int trigger, long timeNs) {
-    return cases.timeline.overflowHides(cases.shape().typeBit(trigger), timeNs);
-  }
+  
 
   /**
    * Whether the shared mark covers an event that meets no row, or the deadline of a row whose last
@@ -183,11 +182,12 @@ final class Marker {
   /** Whether a row that is due needs no mark, as when an overflow could have held its one event. */
   boolean mightHaveBeenUnseen(Binding binding, int state, long deadlineNs, Instance.Story story) {
     RuleShape shape = cases.shape();
-    return (isShared(state, TIMER, Math.max(story.enteredNs(), story.changedNs()))
+    long opening = shape.typeBit(story.openedTrigger());
+ return (isShared(state, TIMER, Math.max(story.enteredNs(), story.changedNs()))
             || (shape.hasOnlyOpened(story)
                 && deadlineNs - story.openedNs() <= shape.longestStayNs()
                 && !cases.timeline.hasOpenGap()
-                && mightHaveBeenLost(story.openedTrigger(), story.openedNs())
+                && cases.timeline.overflowHides(opening, story.openedNs())
                 && !narrows(deadlineNs)))
         && marks.find(binding, story.openedNs()) == null;
   }

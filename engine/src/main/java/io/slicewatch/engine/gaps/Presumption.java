@@ -1,5 +1,6 @@
 package io.slicewatch.engine.gaps;
 
+import java.util.Objects;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -49,7 +50,7 @@ final class Presumption {
   /** The commonest searches, by whether the version drains and whether a gap is on. */
   private final @Nullable Deviations[] unmarked = new Deviations[4];
 
-  private final @Nullable Deviations[] widest = new Deviations[2];
+  
 
   Presumption(RuleShape shape, Timeline timeline) {
     this.shape = shape;
@@ -59,7 +60,7 @@ final class Presumption {
   void setShape(RuleShape shape) {
     this.shape = shape;
     searches.clear();
-    Arrays.fill(widest, null);
+    
     forgetReach();
   }
 
@@ -104,7 +105,7 @@ final class Presumption {
   }
 
   /**
-   * Whether the shared mark covers a step at a time, which may leave an instance in some states.
+   * Whether the shared mark covers a step that may leave an instance in some states.
    */
   boolean shares(long states, long timeNs) {
     return timeNs <= Math.min(sharedUntilNs, shape.version.drainFromNs() - 1)
@@ -191,30 +192,22 @@ final class Presumption {
   Deviations unmarked(long timeNs) {
     boolean isInGap = timeNs <= lastHiddenNs();
     int variant = (isDraining(timeNs) ? 1 : 0) + (isInGap ? 2 : 0);
-    Deviations found = unmarked[variant];
-    if (found == null) {
+    if (unmarked[variant] == null) {
       Presumed presumed = reach().isEndless ? Presumed.SURVIVORS : Presumed.UNSEEN;
       boolean presumes = shape.mayCreate(reach().hiddenTypes) && (reach().isEndless || isInGap);
       Start start =
           new Start(reach().hiddenTypes, World.ABSENT, 0, presumes ? presumed : Presumed.NOTHING);
-      found = search(start, blurredNs != NOT_YET, timeNs);
-      unmarked[variant] = found;
-    }
-    return found;
+      unmarked[variant] = search(start, blurredNs != NOT_YET, timeNs);
+ }
+ return Objects.requireNonNull(unmarked[variant]);
   }
 
   /** Returns the deviations that cover every binding. */
   Deviations widest(long timeNs) {
-    int variant = isDraining(timeNs) ? 1 : 0;
-    Deviations found = widest[variant];
-    if (found == null) {
-      found = search(new Start(0, World.ABSENT, 0, Presumed.NOTHING), true, timeNs);
-      widest[variant] = found;
-    }
-    return found;
-  }
+    return search(new Start(0, World.ABSENT, 0, Presumed.NOTHING), true, timeNs);
+ }
 
-  /** Returns the deviations, at a time, of a binding whose states were known at an earlier one. */
+ /** Returns the deviations, at a time, of a binding whose states were known at an earlier one. */
   Deviations since(long knownNs, int rowState, long states, long timeNs) {
     return isBlurredAtOrAfter(knownNs)
         ? widest(timeNs)

@@ -210,26 +210,22 @@ final class Timeline {
         return true;
       }
     }
-    return closedAllows(cause);
-  }
+    for (Entry entry : closed) {
+ if (entry.reach.overlaps(cause)) {
+ return true;
+ }
+ }
+ return false;
+ }
 
   /** Whether gaps allow a cause, but all ended before a step and moved only events that read. */
   boolean spares(long stepNs, Cause cause, RuleShape shape) {
-    return closedAllows(cause)
+    return closed.stream().anyMatch(entry -> entry.reach.overlaps(cause))
         && openByTypes.values().stream().noneMatch(same -> same.first().reach.overlaps(cause))
         && closed.stream()
             .filter(entry -> entry.reach.overlaps(cause))
             .allMatch(entry ->
                 entry.reach.untilNs() < stepNs && shape.onlyMovesReaders(entry.stretch.gap()));
-  }
-
-  private boolean closedAllows(Cause cause) {
-    for (Entry entry : closed) {
-      if (entry.reach.overlaps(cause)) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** Returns the first overflow that could have held the event that a cause asks for. */

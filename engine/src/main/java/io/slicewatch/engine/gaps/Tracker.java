@@ -233,7 +233,8 @@ final class Tracker {
                 : edges.bearingOn(binding, timeNs) != null || edges.sinceEarliest(event) != null);
     if (event.route().isReader()) {
       if (cases.concern(binding)) {
-        read(cases.peek(binding, timeNs, event.errorNs()), event);
+        Case copy = cases.peek(binding, timeNs, event.errorNs());
+ judge.stepped(copy, copy.attempt(event.step(shape)), event);
       }
     } else if (opensAll || cases.concernEvent(binding)) {
       Step step = event.step(shape);
@@ -250,9 +251,7 @@ final class Tracker {
     }
   }
 
-  private void read(Case copy, Occasion.Event event) {
-    judge.stepped(copy, copy.attempt(event.step(cases.shape())), event);
-  }
+  
 
   void untraced(Occasion.Event event, int state, boolean ends) {
     if (event.route().mask() == cases.shape().version.fullMask()) {
@@ -363,21 +362,16 @@ final class Tracker {
   /**
    * Whether {@link #beforeTimer} and {@link #raised} would do nothing, with no notice till then.
    */
-  boolean endsUnheard(Binding binding, int state, long deadlineNs, Instance.Story story) {
+  boolean endsUnheard(Binding key, int state, long dueNs, Instance.Story story) {
     RuleVersion rule = cases.shape().version;
-    Cause saving = overflowThatMayHaveStopped(state, deadlineNs, story);
+    Cause saving = overflowThatMayHaveStopped(state, dueNs, story);
     return saving != null
         && !presumption.isExact()
-        && deadlineNs < Math.min(presumption.endNs(), rule.drainFromNs())
-        && marker.mightHaveBeenUnseen(binding, state, deadlineNs, story)
-        && !cases.concern(binding)
-        && (!rule.timer(state).lines()[0].fails()
-            || (!cases.canOnlyHaveHastened(saving, deadlineNs)
-                && !cases.lossTally.lists(
-                    Verdicts.gapSuspectId(binding, rule, deadlineNs),
-                    deadlineNs,
-                    saving,
-                    timeline)));
+        && dueNs < Math.min(presumption.endNs(), rule.drainFromNs())
+        && marker.mightHaveBeenUnseen(key, state, dueNs, story)
+        && !cases.concern(key)
+        && (!rule.timer(state).lines()[0].fails() || !(cases.canOnlyHaveHastened(saving, dueNs)
+        || cases.lossTally.lists(Verdicts.gapSuspectId(key, rule, dueNs), dueNs, saving)));
   }
 
   private @Nullable Cause overflowThatMayHaveStopped(
@@ -405,7 +399,7 @@ final class Tracker {
       judge.stepped(presumed, presumed.take(event.step(cases.shape()), true), event);
       presumed.allowForGapsAround(timeline, event);
     } else {
-      read(presumed, event);
+      judge.stepped(presumed, presumed.attempt(event.step(cases.shape())), event);
     }
     if (follows && presumed.row().isLive() && !presumed.agreesWithRows()) {
       cases.keep(presumed, timeNs);
@@ -524,8 +518,7 @@ final class Tracker {
       List<Cause> gone = new ArrayList<>(before);
       after.forEach(gone::remove);
       judge.release(gone.stream().mapToLong(Cause::fromNs).min().orElse(atNs), atNs);
-      cases.marks.removeIf(
-          m -> !timeline.allows(new Cause(Cause.ALL_TYPES, m.fromNs(), m.timeNs())));
+      cases.marks.removeIf(m -> !timeline.allows(new Cause(Cause.ALL_TYPES, m.fromNs(), m.timeNs())));
       reconsider(atNs);
     }
   }
