@@ -19,7 +19,7 @@ final class OldReadingsTest {
     }
 
     ClockHistory.Interval bounds = new ClockHistory.Interval();
-    long momentNs = END_NS - seconds * 1000 * MS;
+    long momentNs = END_NS - seconds * 1000L * MS;
     history.find(momentNs, bounds);
 
     assertThat(bounds.earliestNs).isBetween(momentNs - 4 * MS, momentNs - MS);

@@ -1,6 +1,5 @@
 package io.slicewatch.engine.gaps;
 
-import java.util.TreeMap;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -14,6 +13,7 @@ import io.slicewatch.rules.program.Timer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

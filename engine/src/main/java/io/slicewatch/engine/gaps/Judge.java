@@ -418,8 +418,7 @@ final class Judge implements Case.TimerListener {
       Cause cause = decision.cause();
       VerdictId id = Verdicts.gapSuspectId(draft, binding, rule());
       if (cause != null
-          && !cases.lossTally.lists(
-              id, draft.timeNs(), direct(cause, binding, draft))) {
+          && !cases.lossTally.lists(id, draft.timeNs(), direct(cause, binding, draft))) {
         return;
       }
       boolean isHeld = decision.kind() == Ruling.Kind.HELD_BACK;

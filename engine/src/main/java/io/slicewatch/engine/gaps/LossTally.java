@@ -4,7 +4,6 @@ import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.VerdictId;
 import java.util.NavigableMap;
-import java.util.TreeMap;
 
 /**
  * Counts what one rule's types have lost in mass losses, and samples suspects once that is a
@@ -19,8 +18,6 @@ record LossTally(Timeline gaps, NavigableMap<Long, Long> lostEvents) {
 
   /** About this many suspects are listed for a loss that makes one of each lost event. */
   private static final int SAMPLE_SIZE = 250;
-
-  
 
   void add(GapNotice.Stretch piece) {
     long atNs = piece.atNs();

@@ -29,8 +29,6 @@ final class Marker {
   /** How long it is remembered that a binding without a row is better known than the rest. */
   static final long GRACE_NS = 60_000_000_000L;
 
-  
-
   private final Cases cases;
   private final Marks marks;
   private final Presumption presumption;
@@ -69,9 +67,7 @@ final class Marker {
     return deferredPart != null || !deferred.isEmpty();
   }
 
-  /**
-   * Whether a trigger's events, or deadlines, may need a mark up to a time.
-   */
+  /** Whether a trigger's events, or deadlines, may need a mark up to a time. */
   boolean wants(int state, int trigger, boolean isQuiet, boolean hasMarks, long untilNs) {
     RuleShape shape = cases.shape();
     boolean mayEnd = state >= 0 && shape.mayEnd(trigger, state);
@@ -124,8 +120,8 @@ final class Marker {
       deferredPart = null;
     }
     if (!deferred.isEmpty()) {
-      deferred.drain(this::put);
-    }
+ deferred.drain(this::put);
+ }
     deferredRoute = null;
   }
 
@@ -159,8 +155,6 @@ final class Marker {
     }
   }
 
-  
-
   /**
    * Whether the shared mark covers an event that meets no row, or the deadline of a row whose last
    * step was at this time. The binding must have no mark of its own.
@@ -182,12 +176,11 @@ final class Marker {
   /** Whether a row that is due needs no mark, as when an overflow could have held its one event. */
   boolean mightHaveBeenUnseen(Binding binding, int state, long deadlineNs, Instance.Story story) {
     RuleShape shape = cases.shape();
-    long opening = shape.typeBit(story.openedTrigger());
- return (isShared(state, TIMER, Math.max(story.enteredNs(), story.changedNs()))
+    return (isShared(state, TIMER, Math.max(story.enteredNs(), story.changedNs()))
             || (shape.hasOnlyOpened(story)
                 && deadlineNs - story.openedNs() <= shape.longestStayNs()
                 && !cases.timeline.hasOpenGap()
-                && cases.timeline.overflowHides(opening, story.openedNs())
+                && cases.timeline.overflowHides(shape.typeBit(story.openedTrigger()), story.openedNs())
                 && !narrows(deadlineNs)))
         && marks.find(binding, story.openedNs()) == null;
   }
@@ -266,10 +259,10 @@ final class Marker {
         || (!isRowless && deviations.isHarmless(state, trigger, false))) {
       return;
     }
-    long states =
-        trigger == TIMER
+    boolean listsUnseen = cases.shape().marksEveryEnd && timeNs <= presumption.unseenUntilNs();
+ long states = trigger == TIMER
             ? deviations.afterTimer(state, presumption.isQuietBy(timeNs))
-                | unseenIfMarkIsWhole(timeNs)
+                | (listsUnseen ? presumption.unmarked(timeNs).at(World.ABSENT) : 0)
             : deviations.afterUntraced(state, trigger, ends);
     worstNs = Math.max(worstNs, standing.mark() == null ? 0 : standing.mark().errorNs());
     Mark left =
@@ -311,11 +304,7 @@ final class Marker {
     return presumption.unmarked(timeNs).lasting() != 0 && fromNs < presumption.doubtFromNs(timeNs);
   }
 
-  private long unseenIfMarkIsWhole(long timeNs) {
-    return cases.shape().marksEveryEnd && timeNs <= presumption.unseenUntilNs()
-        ? presumption.unmarked(timeNs).at(World.ABSENT)
-        : 0;
-  }
+  
 
   private boolean mattersUnmarked(int state, int trigger, boolean ends, long timeNs) {
     return !presumption.isExact()

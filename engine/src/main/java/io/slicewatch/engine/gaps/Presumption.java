@@ -1,6 +1,5 @@
 package io.slicewatch.engine.gaps;
 
-import java.util.Objects;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -12,6 +11,7 @@ import io.slicewatch.wire.Protocol;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,8 +50,6 @@ final class Presumption {
   /** The commonest searches, by whether the version drains and whether a gap is on. */
   private final @Nullable Deviations[] unmarked = new Deviations[4];
 
-  
-
   Presumption(RuleShape shape, Timeline timeline) {
     this.shape = shape;
     this.timeline = timeline;
@@ -60,7 +58,7 @@ final class Presumption {
   void setShape(RuleShape shape) {
     this.shape = shape;
     searches.clear();
-    
+
     forgetReach();
   }
 
@@ -104,9 +102,7 @@ final class Presumption {
     }
   }
 
-  /**
-   * Whether the shared mark covers a step that may leave an instance in some states.
-   */
+  /** Whether the shared mark covers a step that may leave an instance in some states. */
   boolean shares(long states, long timeNs) {
     return timeNs <= Math.min(sharedUntilNs, shape.version.drainFromNs() - 1)
         && (states & ~presumed(timeNs) & ~States.ABSENT) == 0;
@@ -115,7 +111,7 @@ final class Presumption {
   /** Returns the states that are presumed of every binding, at {@link #lastingAtNs}. */
   long presumed(long timeNs) {
     Deviations all = unmarked(timeNs);
-    return timeNs <= sharedMarkNs() ? all.at(World.ABSENT) & ~States.ABSENT : all.lasting();
+ return timeNs <= sharedMarkNs() ? all.at(World.ABSENT) & ~States.ABSENT : all.lasting();
   }
 
   /** The steps that it stands for may have had any error bound. */
@@ -198,16 +194,16 @@ final class Presumption {
       Start start =
           new Start(reach().hiddenTypes, World.ABSENT, 0, presumes ? presumed : Presumed.NOTHING);
       unmarked[variant] = search(start, blurredNs != NOT_YET, timeNs);
- }
- return Objects.requireNonNull(unmarked[variant]);
+    }
+    return Objects.requireNonNull(unmarked[variant]);
   }
 
   /** Returns the deviations that cover every binding. */
   Deviations widest(long timeNs) {
     return search(new Start(0, World.ABSENT, 0, Presumed.NOTHING), true, timeNs);
- }
+  }
 
- /** Returns the deviations, at a time, of a binding whose states were known at an earlier one. */
+  /** Returns the deviations, at a time, of a binding whose states were known at an earlier one. */
   Deviations since(long knownNs, int rowState, long states, long timeNs) {
     return isBlurredAtOrAfter(knownNs)
         ? widest(timeNs)
@@ -231,8 +227,7 @@ final class Presumption {
   }
 
   private boolean isDraining(long timeNs) {
-    long drainFromNs = shape.version.drainFromNs();
-    return drainFromNs != Long.MAX_VALUE && timeNs >= drainFromNs;
+ return Math.min(timeNs, Long.MAX_VALUE - 1) >= shape.version.drainFromNs();
   }
 
   private Reach reach() {

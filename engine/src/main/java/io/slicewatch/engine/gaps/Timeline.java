@@ -211,12 +211,12 @@ final class Timeline {
       }
     }
     for (Entry entry : closed) {
- if (entry.reach.overlaps(cause)) {
- return true;
- }
- }
- return false;
- }
+      if (entry.reach.overlaps(cause)) {
+        return true;
+      }
+    }
+    return false;
+  }
 
   /** Whether gaps allow a cause, but all ended before a step and moved only events that read. */
   boolean spares(long stepNs, Cause cause, RuleShape shape) {

@@ -63,9 +63,8 @@ final class Tracker {
       PastDoubts pastDoubts) {
     this.engine = engine;
     this.pastDoubts = pastDoubts;
-    int index = rule.index();
     this.cases = new Cases(new RuleShape(rule), engine, room);
-    this.edges = new Edges(cases, ledger, () -> engine.others().races(index));
+    this.edges = new Edges(cases, ledger, () -> engine.others().races(cases.shape().version.index()));
     this.judge = new Judge(cases, edges, engine, sink, room);
     this.losses = new Losses(cases, judge, edges);
     BindingMap dropKeys =
@@ -234,7 +233,7 @@ final class Tracker {
     if (event.route().isReader()) {
       if (cases.concern(binding)) {
         Case copy = cases.peek(binding, timeNs, event.errorNs());
- judge.stepped(copy, copy.attempt(event.step(shape)), event);
+        judge.stepped(copy, copy.attempt(event.step(shape)), event);
       }
     } else if (opensAll || cases.concernEvent(binding)) {
       Step step = event.step(shape);
@@ -250,8 +249,6 @@ final class Tracker {
       });
     }
   }
-
-  
 
   void untraced(Occasion.Event event, int state, boolean ends) {
     if (event.route().mask() == cases.shape().version.fullMask()) {
@@ -370,8 +367,9 @@ final class Tracker {
         && dueNs < Math.min(presumption.endNs(), rule.drainFromNs())
         && marker.mightHaveBeenUnseen(key, state, dueNs, story)
         && !cases.concern(key)
-        && (!rule.timer(state).lines()[0].fails() || !(cases.canOnlyHaveHastened(saving, dueNs)
-        || cases.lossTally.lists(Verdicts.gapSuspectId(key, rule, dueNs), dueNs, saving)));
+        && (!rule.timer(state).lines()[0].fails()
+            || !(cases.canOnlyHaveHastened(saving, dueNs)
+                || cases.lossTally.lists(Verdicts.gapSuspectId(key, rule, dueNs), dueNs, saving)));
   }
 
   private @Nullable Cause overflowThatMayHaveStopped(
@@ -518,7 +516,8 @@ final class Tracker {
       List<Cause> gone = new ArrayList<>(before);
       after.forEach(gone::remove);
       judge.release(gone.stream().mapToLong(Cause::fromNs).min().orElse(atNs), atNs);
-      cases.marks.removeIf(m -> !timeline.allows(new Cause(Cause.ALL_TYPES, m.fromNs(), m.timeNs())));
+      cases.marks.removeIf(
+          m -> !timeline.allows(new Cause(Cause.ALL_TYPES, m.fromNs(), m.timeNs())));
       reconsider(atNs);
     }
   }

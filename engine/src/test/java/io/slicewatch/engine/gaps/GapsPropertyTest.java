@@ -242,24 +242,6 @@ class GapsPropertyTest {
     }
   }
 
-  @ParameterizedTest
-  @MethodSource("seeds")
-  void andDoesWhenAllBindingsShareOneMark(int seed) {
-    for (int variant = 0; variant < 4; variant++) {
-      RandomCase given = new RandomCase(4 * seed + variant, EVENTS / 3, BriefRules::ending);
-      RandomGaps gaps = new RandomGaps(given);
-      for (int i = given.random.nextInt(1, 3); i > 0; i--) {
-        gaps.addLossOfMillions();
-      }
-      if (variant == 2) {
-        gaps.addOverflow(given.random.nextBoolean());
-      } else if (variant == 3) {
-        gaps.add(Fate.values()[given.random.nextInt(Fate.values().length)]);
-      }
-      assertSoundForEachBinding(given, gaps);
-    }
-  }
-
   /** Steps that an overflow could have held leave no mark, so here there are many overflows. */
   @ParameterizedTest
   @MethodSource("seeds")
@@ -411,7 +393,7 @@ class GapsPropertyTest {
     }
   }
 
-  private static void assertSoundForEachBinding(RandomCase given, RandomGaps gaps) {
+  static void assertSoundForEachBinding(RandomCase given, RandomGaps gaps) {
     runWithAnyCuts(given, given.program, gaps.inputs()).stream()
         .filter(verdict -> verdict.isViolation() && gaps.isAllToldAt(verdict.decidedNs()))
         .collect(Collectors.groupingBy(Verdict::binding, LinkedHashMap::new, Collectors.toList()))
