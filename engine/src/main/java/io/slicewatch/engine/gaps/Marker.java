@@ -120,8 +120,8 @@ final class Marker {
       deferredPart = null;
     }
     if (!deferred.isEmpty()) {
- deferred.drain(this::put);
- }
+      deferred.drain(this::put);
+    }
     deferredRoute = null;
   }
 
@@ -180,7 +180,8 @@ final class Marker {
             || (shape.hasOnlyOpened(story)
                 && deadlineNs - story.openedNs() <= shape.longestStayNs()
                 && !cases.timeline.hasOpenGap()
-                && cases.timeline.overflowHides(shape.typeBit(story.openedTrigger()), story.openedNs())
+                && cases.timeline.overflowHides(
+                    shape.typeBit(story.openedTrigger()), story.openedNs())
                 && !narrows(deadlineNs)))
         && marks.find(binding, story.openedNs()) == null;
   }
@@ -260,7 +261,8 @@ final class Marker {
       return;
     }
     boolean listsUnseen = cases.shape().marksEveryEnd && timeNs <= presumption.unseenUntilNs();
- long states = trigger == TIMER
+    long states =
+        trigger == TIMER
             ? deviations.afterTimer(state, presumption.isQuietBy(timeNs))
                 | (listsUnseen ? presumption.unmarked(timeNs).at(World.ABSENT) : 0)
             : deviations.afterUntraced(state, trigger, ends);
@@ -303,8 +305,6 @@ final class Marker {
   private boolean isOld(long fromNs, long timeNs) {
     return presumption.unmarked(timeNs).lasting() != 0 && fromNs < presumption.doubtFromNs(timeNs);
   }
-
-  
 
   private boolean mattersUnmarked(int state, int trigger, boolean ends, long timeNs) {
     return !presumption.isExact()

@@ -111,7 +111,7 @@ final class Presumption {
   /** Returns the states that are presumed of every binding, at {@link #lastingAtNs}. */
   long presumed(long timeNs) {
     Deviations all = unmarked(timeNs);
- return timeNs <= sharedMarkNs() ? all.at(World.ABSENT) & ~States.ABSENT : all.lasting();
+    return timeNs <= sharedMarkNs() ? all.at(World.ABSENT) & ~States.ABSENT : all.lasting();
   }
 
   /** The steps that it stands for may have had any error bound. */
@@ -227,7 +227,7 @@ final class Presumption {
   }
 
   private boolean isDraining(long timeNs) {
- return Math.min(timeNs, Long.MAX_VALUE - 1) >= shape.version.drainFromNs();
+    return Math.min(timeNs, Long.MAX_VALUE - 1) >= shape.version.drainFromNs();
   }
 
   private Reach reach() {

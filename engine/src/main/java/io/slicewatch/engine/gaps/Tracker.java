@@ -64,7 +64,8 @@ final class Tracker {
     this.engine = engine;
     this.pastDoubts = pastDoubts;
     this.cases = new Cases(new RuleShape(rule), engine, room);
-    this.edges = new Edges(cases, ledger, () -> engine.others().races(cases.shape().version.index()));
+    this.edges =
+        new Edges(cases, ledger, () -> engine.others().races(cases.shape().version.index()));
     this.judge = new Judge(cases, edges, engine, sink, room);
     this.losses = new Losses(cases, judge, edges);
     BindingMap dropKeys =

@@ -12,7 +12,7 @@ class SharedMarkPropertyTest {
     return RandomCase.seeds(120);
   }
 
-@ParameterizedTest
+  @ParameterizedTest
   @MethodSource("seeds")
   void aViolationHoldsWhateverTheGapsHeld(int seed) {
     for (int variant = 0; variant < 4; variant++) {
@@ -29,5 +29,4 @@ class SharedMarkPropertyTest {
       GapsPropertyTest.assertSoundForEachBinding(given, gaps);
     }
   }
-
-  }
+}
