@@ -41,7 +41,12 @@ final class Marks {
       long fromNs,
       int rowState,
       long states,
-      long errorNs) {}
+      long errorNs) {
+    /** One whose expiry is yet to be worked out. */
+    static Mark at(long timeNs, long fromNs, int rowState, long states, long errorNs) {
+      return new Mark(timeNs, timeNs, timeNs, Math.min(fromNs, timeNs), rowState, states, errorNs);
+    }
+  }
 
   /**
    * The last event that had this partial binding. No row is visited for it.
@@ -130,7 +135,7 @@ final class Marks {
     map.put(binding, encode(mark), mark.expiryNs);
   }
 
-  private static byte[] encode(Mark mark) {
+  static byte[] encode(Mark mark) {
     ByteWriter out = start(mark.timeNs, mark.expiryNs);
     writeLater(out, mark.expiryNs, mark.limitNs);
     out.writeVarint(mark.timeNs - mark.fromNs);
@@ -200,15 +205,10 @@ final class Marks {
     map.put(binding, out.toArray(), expiryNs);
   }
 
-  /** Removes the marks of whole bindings whose doubt no gap accounts for any longer. */
-  void keepOnly(Predicate<Cause> isPossible) {
+  /** Removes some of the marks of whole bindings. */
+  void removeIf(Predicate<Mark> goes) {
     map.forEachChosen(
-        (binding, bytes) -> {
-          Mark mark = binding.mask() == fullMask ? decode(bytes) : null;
-          return mark != null
-              && !isPossible.test(new Cause(Cause.ALL_TYPES, mark.fromNs, mark.timeNs));
-        },
-        map::remove);
+        (key, bytes) -> key.mask() == fullMask && goes.test(decode(bytes)), map::remove);
   }
 
   private boolean hasRowOpenedBy(Binding binding, long timeNs) {
@@ -245,7 +245,7 @@ final class Marks {
     return lifeNs == 0 ? Timer.NEVER : timeNs + lifeNs - 1;
   }
 
-  private static Mark decode(byte[] bytes) {
+  static Mark decode(byte[] bytes) {
     ByteReader in = new ByteReader(bytes, 0, bytes.length);
     long timeNs = in.readLong();
     long expiryNs = readLater(timeNs, in);

@@ -393,7 +393,7 @@ class GapsPropertyTest {
     }
   }
 
-  private static void assertSoundForEachBinding(RandomCase given, RandomGaps gaps) {
+  static void assertSoundForEachBinding(RandomCase given, RandomGaps gaps) {
     runWithAnyCuts(given, given.program, gaps.inputs()).stream()
         .filter(verdict -> verdict.isViolation() && gaps.isAllToldAt(verdict.decidedNs()))
         .collect(Collectors.groupingBy(Verdict::binding, LinkedHashMap::new, Collectors.toList()))
