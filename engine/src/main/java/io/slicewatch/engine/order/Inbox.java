@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -165,6 +166,15 @@ public final class Inbox {
    *     is all that is missing
    */
   public boolean advance(TraceSink sink, IntToLongFunction stopNs, IntToLongFunction frontierNs) {
+    return advance(sink, stopNs, frontierNs, _ -> false);
+  }
+
+  /** The same, where the rules that keep pace may form a {@link Convoy}, which has one window. */
+  public boolean advance(
+      TraceSink sink,
+      IntToLongFunction stopNs,
+      IntToLongFunction frontierNs,
+      IntPredicate keepsPace) {
     Lookahead lookahead = sink.lookahead();
     if (lookahead != null) {
       isRereading =
@@ -173,7 +183,18 @@ public final class Inbox {
                   .anyMatch(rule -> frontierNs.applyAsLong(rule) < sink.cutNs(rule));
     }
     boolean more = false;
-    for (Map.Entry<Cohort, BitSet> entry : cohorts(sink, stopNs, frontierNs).entrySet()) {
+    Map<Cohort, BitSet> cohorts = cohorts(sink, stopNs, frontierNs);
+    Convoy convoy = Convoy.among(cohorts, keepsPace);
+    if (convoy != null) {
+      more = passes.advance(sink, convoy.pass(), (BitSet) convoy.rules().clone());
+      if (convoy.rules().stream().allMatch(rule -> sink.cutNs(rule) > convoy.pass().cutNs())) {
+        convoy.members().forEach(cohorts::remove);
+        more = true;
+      } else {
+        cohorts = cohorts(sink, stopNs, frontierNs);
+      }
+    }
+    for (Map.Entry<Cohort, BitSet> entry : cohorts.entrySet()) {
       more |= passes.advance(sink, entry.getKey(), entry.getValue());
     }
     return more;
