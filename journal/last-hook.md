@@ -2,12 +2,14 @@
 
 A source must stay open until the application's hooks have ended, since they may emit ([L28](bugs/L28-exit-loses-events.md)). Java cannot order its hooks.
 
-Up to 8f41992a, `LastHook` held the monitor of `java.io.DeleteOnExitHook`, which the exiting thread takes after the hooks. That was exact. But it was a private lock of the JDK in
-other people's processes, and it slowed their `deleteOnExit` ([N52](bugs/N52-exit-hook.md)).
+`LastHook` holds the monitor of `java.io.DeleteOnExitHook`, which the exiting thread takes after the hooks. That is exact. But it is a private lock of the JDK in
+other people's processes, and it slows their `deleteOnExit` ([N52](bugs/N52-exit-hook.md)).
 
-## The design
+A design without the lock was built, and taken out again, since it gave false violations ([N1470](bugs/N1470-virtual-hook-is-late.md)). Commit c4b2a445 has its code. The rest of this page is about it.
 
-`LastHook` is now an ordinary hook, and takes no monitor but its own. The exiting thread starts the hooks one after another, and joins them in the same order.
+## The design without a lock
+
+`LastHook` is an ordinary hook, and takes no monitor but its own. The exiting thread starts the hooks one after another, and joins them in the same order.
 
 - **Earlier hooks** have ended once it joins this one. `join` waits on the thread's monitor, so the hook notifies its own monitor and sees whether the exiting thread blocks.
 - **Later hooks** are the threads that were made before this one's `start`, by their IDs, and began to run between that and the first `join`. `start` waits 20 ms in between, so that a worker

@@ -25,7 +25,7 @@ Java has no way to run after the other hooks. These were dropped on paper:
 | Guess which threads are hooks, by their age | A young worker would hold up the exit, and an old hook be missed |
 | Have the lane close a source when its socket ends | A proxy's end looks the same |
 
-The lock described next has since been [replaced](../last-hook.md). `LastHook` held the monitor of `java.io.DeleteOnExitHook`, which the exiting thread takes after the hooks. That is a detail of the JDK, the same in 17 and 25.
+So `LastHook` holds the monitor of `java.io.DeleteOnExitHook`, which the exiting thread takes after the hooks. That is a detail of the JDK, the same in 17 and 25.
 If it changes, the exit is like a kill after a flush, and `ProcessTest` fails.
 
 **Wrong guess.** A hook that calls `deleteOnExit` needs that monitor. Letting go of it for 1 ms was enough for the hook to end and the JVM to halt,

@@ -3,11 +3,9 @@ package io.slicewatch.emitter;
 import io.slicewatch.emitter.host.HostSenders;
 import io.slicewatch.emitter.host.LastHook;
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -21,23 +19,15 @@ import org.jspecify.annotations.Nullable;
  * stopped a moment sooner: in its next {@code emit}, once the event is in a spool. An event that
  * finds its source closed goes to a new incarnation, which is closed in turn. One that is made too
  * late for that never contacts the cluster, and is left for an adopter.
- *
- * <p>If the JVM has not halted a second after that, it is waiting for a hook that {@link LastHook}
- * could not see. Stopped threads then go on, and each {@code emit} delivers its own event before it
- * returns.
  */
 final class ExitHook {
-  private static final Duration QUIET = Duration.ofMillis(50);
-  private static final int MOST_WAITS_FOR_QUIET = 10;
+  private static final Duration LULL = Duration.ofMillis(50);
+  private static final int MOST_WAITS_FOR_A_LULL = 10;
   private static final Duration FLUSH_WAIT = Duration.ofSeconds(1);
   private static final Duration CLOSE_WAIT = Duration.ofSeconds(5);
-  private static final Duration HALT_WAIT = Duration.ofSeconds(1);
   private static final int CLOSING_ROUNDS = 3;
 
   private static final Map<Emitter, SourcePlan> OPEN = new ConcurrentHashMap<>();
-  private static final Map<Emitter, SourcePlan> UNSTARTED = new LinkedHashMap<>();
-  private static final CompletableFuture<Boolean> NOT_HALTED = new CompletableFuture<>();
-  private static final Object CLOSING = new Object();
   private static final AtomicBoolean INSTALLED = new AtomicBoolean();
   private static volatile boolean halting;
   private static boolean startsSources = true;
@@ -53,7 +43,6 @@ final class ExitHook {
   /** Has a new source contact the cluster, if there is still time to close it. */
   static synchronized void start(Emitter emitter, SourcePlan plan) {
     if (!startsSources) {
-      UNSTARTED.put(emitter, plan);
       return;
     }
     OPEN.put(emitter, plan);
@@ -65,35 +54,13 @@ final class ExitHook {
   /** Never returns if the JVM is about to halt, unless the halt depends on this thread. */
   static void stopIfHalting() {
     if (halting && !HostSenders.isSendingThread()) {
-      NOT_HALTED.join();
-      synchronized (CLOSING) {
-        // After a close that got no answer, later events are left for an adopter without a wait.
-        if (OPEN.keySet().stream().allMatch(open -> open.session().ended().isDone())) {
-          startSourcesAgain();
-          closeInRounds();
-        }
-      }
+      new CompletableFuture<>().join();
     }
-  }
-
-  private static synchronized void startSourcesAgain() {
-    startsSources = true;
-    UNSTARTED.forEach(ExitHook::start);
-    UNSTARTED.clear();
   }
 
   private static void closeAll() {
     halting = true;
-    try {
-      awaitQuiet();
-      closeInRounds();
-    } finally {
-      CompletableFuture<?> unused =
-          NOT_HALTED.completeOnTimeout(true, HALT_WAIT.toNanos(), TimeUnit.NANOSECONDS);
-    }
-  }
-
-  private static void closeInRounds() {
+    awaitLull();
     long deadlineNs = System.nanoTime() + CLOSE_WAIT.toNanos();
     for (int round = 1; startsSourcesIn(round); round++) {
       closeOpenSources(deadlineNs);
@@ -125,10 +92,10 @@ final class ExitHook {
     Emitter.await(CompletableFuture.allOf(pending), limit);
   }
 
-  private static void awaitQuiet() {
-    for (int i = 0; i < MOST_WAITS_FOR_QUIET && !OPEN.isEmpty(); i++) {
+  private static void awaitLull() {
+    for (int i = 0; i < MOST_WAITS_FOR_A_LULL && !OPEN.isEmpty(); i++) {
       long before = activity();
-      Emitter.await(new CompletableFuture<>(), QUIET);
+      Emitter.await(new CompletableFuture<>(), LULL);
       if (activity() == before) {
         return;
       }
@@ -139,11 +106,9 @@ final class ExitHook {
     return OPEN.keySet().stream().mapToLong(emitter -> emitter.session().ring().activity()).sum();
   }
 
-  /**
-   * Gives a closed source's late events to a new incarnation, and to another once that has ended.
-   */
+  /** The one incarnation that takes a closed source's late events. It is made for the first. */
   private static final class Successor implements BiFunction<Event, Boolean, EmitStatus> {
-    private volatile Emitter closed;
+    private final Emitter closed;
     private final SourcePlan plan;
     private @Nullable Emitter emitter;
 
@@ -162,10 +127,6 @@ final class ExitHook {
     }
 
     private synchronized Emitter emitter() {
-      if (emitter != null && emitter.session().ended().isDone()) {
-        closed = emitter;
-        emitter = null;
-      }
       if (emitter == null) {
         emitter = plan.open();
       }

@@ -17,10 +17,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A process for {@link ProcessTest} to run. It takes its cluster from the environment. */
@@ -50,7 +49,7 @@ final class Application {
       case "closed bridge" -> emitter.close();
       case "hook" -> Runtime.getRuntime().addShutdownHook(new Thread(() -> emitLate(emitter)));
       case "many hooks" -> addManyHooks(emitter);
-      case "unseen hooks" -> addUnseenHooks(emitter);
+      case "virtual hooks" -> addVirtualHooks(emitter);
       case "copies" -> {
         hold(emitter, "last").emit();
         runInAnotherLoader("exit");
@@ -105,36 +104,24 @@ final class Application {
     }
   }
 
-  /**
-   * Under this name a hook is not seen, like one on a virtual thread, which Java 17 lacks. Of many,
-   * the last to start nearly always follows the emitter's hook. That one emits after the close.
-   */
-  private static void addUnseenHooks(Emitter emitter) {
-    AtomicInteger unstarted = new AtomicInteger(200);
-    for (int i = 0; i < unstarted.get(); i++) {
-      Runtime.getRuntime()
-          .addShutdownHook(
-              new Thread("slicewatch-last-hook") {
-                private boolean isLast;
-
-                @Override
-                public synchronized void start() {
-                  isLast = unstarted.decrementAndGet() == 0;
-                  super.start();
-                }
-
-                @Override
-                public void run() {
-                  if (isLast) {
-                    Emitter.await(emitter.session().ended(), Duration.ofSeconds(5));
-                    IntStream.range(0, HOOKS).forEach(n -> hold(emitter, "from-hook").emit());
-                  }
-                }
-              });
+  /** No list of threads shows these. They are made by reflection, since Java 17 lacks them. */
+  private static void addVirtualHooks(Emitter emitter) throws ReflectiveOperationException {
+    Object builder = Thread.class.getMethod("ofVirtual").invoke(null);
+    ThreadFactory threads =
+        (ThreadFactory)
+            Class.forName("java.lang.Thread$Builder").getMethod("factory").invoke(builder);
+    for (int i = 0; i < HOOKS; i++) {
+      Duration delay = Duration.ofMillis(100L * i);
+      Runnable hook =
+          () -> {
+            Emitter.await(emitter.session().ended(), delay);
+            hold(emitter, "from-hook").emit();
+          };
+      Runtime.getRuntime().addShutdownHook(threads.newThread(hook));
     }
   }
 
-  /** Takes longer than closing would. */
+  /** Takes longer than closing would, and needs the monitor that the last hook holds. */
   private static void emitLate(Emitter emitter) {
     new File("no such file").deleteOnExit();
     Emitter.await(emitter.session().ended(), Duration.ofSeconds(2));

@@ -24,6 +24,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledForJreRange;
+import org.junit.jupiter.api.condition.JRE;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Real processes, sockets and spool files. */
@@ -76,13 +78,11 @@ class ProcessTest {
   }
 
   @Test
-  void theEventsOfAHookThatCannotBeSeenAreDeliveredToo() throws Exception {
-    assertThat(start("unseen hooks").waitFor()).isZero();
-    assertThat(node.lane.sources())
-        .allMatch(source -> source.ending == Ending.CLEAN)
-        .flatMap(FakeLane.Source::texts)
-        .hasSize(Application.HOOKS)
-        .containsOnly("from-hook 1");
+  @EnabledForJreRange(min = JRE.JAVA_21)
+  void theSourceStaysOpenForHooksOnVirtualThreads() throws Exception {
+    assertThat(start("virtual hooks").waitFor()).isZero();
+    assertThat(node.lane.only().texts()).hasSize(Application.HOOKS).containsOnly("from-hook 1");
+    assertThat(node.lane.only().ending).isEqualTo(Ending.CLEAN);
   }
 
   @Test

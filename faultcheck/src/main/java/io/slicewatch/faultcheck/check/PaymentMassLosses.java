@@ -83,7 +83,8 @@ final class PaymentMassLosses {
   /** How many of a rule's drops may have lost their keys, going by the reported sizes. */
   long mostUnkeyed(String rule) {
     return of(rule).stream()
-        .mapToLong(piece -> Math.max(0, piece.report().lostEvents() - VerdictCheck.MOST_KEYED_DROPS))
+        .mapToLong(
+            piece -> Math.max(0, piece.report().lostEvents() - VerdictCheck.MOST_KEYED_DROPS))
         .sum();
   }
 
