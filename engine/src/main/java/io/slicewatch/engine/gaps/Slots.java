@@ -12,7 +12,7 @@ import java.util.List;
  * fit where the slot's last entry was. Each slot is on one doubly linked hash chain for each index,
  * and in a binary heap by due time. No slot has the number 0.
  *
- * <p>Most look-ups are for bindings that are not here. A Bloom filter of 4 bytes for each slot,
+ * <p>Most look-ups are for bindings that are not here. A Bloom filter of a byte for each slot,
  * which is small enough for the cache, turns those away. It cannot forget, and so is made anew at
  * times.
  */
@@ -341,7 +341,7 @@ final class Slots {
   }
 
   private int filterWords() {
-    return capacity / 2 + 1;
+    return capacity / Long.BYTES + 1;
   }
 
   private long filterWord(int hash) {

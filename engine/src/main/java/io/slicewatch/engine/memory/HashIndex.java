@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * resizing reads no row.
  *
  * <p>The textbook table doubles, which leaves it about half full on average and stops the world.
- * This one is rebuilt at 75% full to be 60% full, a block at a time as changes follow. Hashes keep
+ * This one is rebuilt at 75% full to be 53% full, a block at a time as changes follow. Hashes keep
  * their order across blocks, so one cursor tells which of the two rows of blocks holds a hash.
  * Shrinking is the same walk.
  *
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HashIndex {
   private static final int GROW_AT = Buckets.SLOTS * 3 / 4;
-  private static final int REBUILT_AT = Buckets.SLOTS * 3 / 5;
+  private static final int REBUILT_AT = Buckets.SLOTS * 17 / 32;
   private static final int SHRINK_AT = Buckets.SLOTS * 3 / 8;
 
   /** A large index is rebuilt more slowly, or a turn's changes would take many times as long. */
