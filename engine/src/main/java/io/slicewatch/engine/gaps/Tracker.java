@@ -63,9 +63,9 @@ final class Tracker {
       PastDoubts pastDoubts) {
     this.engine = engine;
     this.pastDoubts = pastDoubts;
-    int index = rule.index();
     this.cases = new Cases(new RuleShape(rule), engine, room);
-    this.edges = new Edges(cases, ledger, () -> engine.others().races(index));
+    this.edges =
+        new Edges(cases, ledger, () -> engine.others().races(cases.shape().version.index()));
     this.judge = new Judge(cases, edges, engine, sink, room);
     this.losses = new Losses(cases, judge, edges);
     BindingMap dropKeys =
@@ -101,7 +101,10 @@ final class Tracker {
   }
 
   /** What an engine would want that had no case and no mark, away from the start of any gap. */
-  Interest interestInUnkept() {
+  Interest interestInUnkept(long untilNs) {
+    if (presumption.isSharedMarkLive(untilNs)) {
+      return cases.quiet.addTo(chooseSteps(false, false, false, untilNs));
+    }
     return presumption.isExact() ? Interest.IDLE : interest(false, false, false);
   }
 
@@ -114,13 +117,14 @@ final class Tracker {
             + (isStartNear ? 16 : 0);
     Interest interest = interests[index];
     if (interest == null) {
-      interest = chooseSteps(hasCases, hasMarks, isStartNear);
+      interest = chooseSteps(hasCases, hasMarks, isStartNear, Timer.NEVER);
       interests[index] = interest;
     }
     return cases.quiet.addTo(interest);
   }
 
-  private Interest chooseSteps(boolean hasCases, boolean hasMarks, boolean isStartNear) {
+  private Interest chooseSteps(
+      boolean hasCases, boolean hasMarks, boolean isStartNear, long untilNs) {
     RuleShape shape = cases.shape();
     boolean isNeeded = hasMarks || !presumption.isExact();
     boolean[] events = new boolean[shape.version.rule().triggers().size()];
@@ -131,13 +135,15 @@ final class Tracker {
       events[trigger] |=
           !shape.isFull(trigger) && (!shape.isFlat() || marker.wantsPartial(trigger));
       for (int state = World.ABSENT; state < timers.length && shape.isFull(trigger); state++) {
-        untraced[trigger][state + 1] = marker.wants(state, trigger, isQuiet, hasMarks);
+        untraced[trigger][state + 1] = marker.wants(state, trigger, isQuiet, hasMarks, untilNs);
       }
     }
     // A case is compared with its row when it is due, so no timer may fire unseen before that.
     for (int state = 0; state < timers.length && (isNeeded || isStartNear); state++) {
       timers[state] =
-          hasCases || !shape.isFlat() || marker.wants(state, Step.TIMER, isQuiet, hasMarks);
+          hasCases
+              || !shape.isFlat()
+              || marker.wants(state, Step.TIMER, isQuiet, hasMarks, untilNs);
     }
     int fullMask = shape.version.fullMask();
     return new Interest(
@@ -227,7 +233,8 @@ final class Tracker {
                 : edges.bearingOn(binding, timeNs) != null || edges.sinceEarliest(event) != null);
     if (event.route().isReader()) {
       if (cases.concern(binding)) {
-        read(cases.peek(binding, timeNs, event.errorNs()), event);
+        Case copy = cases.peek(binding, timeNs, event.errorNs());
+        judge.stepped(copy, copy.attempt(event.step(shape)), event);
       }
     } else if (opensAll || cases.concernEvent(binding)) {
       Step step = event.step(shape);
@@ -242,10 +249,6 @@ final class Tracker {
         engine.charge(shape.version.index(), STEPS_PER_CASE);
       });
     }
-  }
-
-  private void read(Case copy, Occasion.Event event) {
-    judge.stepped(copy, copy.attempt(event.step(cases.shape())), event);
   }
 
   void untraced(Occasion.Event event, int state, boolean ends) {
@@ -270,7 +273,7 @@ final class Tracker {
     }
     Binding binding = event.binding();
     Instance row = cases.rowOf(binding);
-    long fromNs = cases.standing(binding, row, timeNs).fromNs();
+    long fromNs = cases.standing(binding, row, timeNs, 0).fromNs();
     if (fromNs <= timeNs && timeNs - fromNs <= Rehearsal.MAX_STALL_NS && !cases.concern(binding)) {
       Case doubt = cases.open(binding, row, timeNs, event.errorNs());
       doubt.take(event.step(shape), true);
@@ -357,17 +360,17 @@ final class Tracker {
   /**
    * Whether {@link #beforeTimer} and {@link #raised} would do nothing, with no notice till then.
    */
-  boolean failsUnheard(Binding binding, int state, long deadlineNs, Instance.Story story) {
+  boolean endsUnheard(Binding key, int state, long dueNs, Instance.Story story) {
     RuleVersion rule = cases.shape().version;
-    Cause saving = overflowThatMayHaveStopped(state, deadlineNs, story);
+    Cause saving = overflowThatMayHaveStopped(state, dueNs, story);
     return saving != null
         && !presumption.isExact()
-        && deadlineNs < Math.min(presumption.endNs(), rule.drainFromNs())
-        && marker.mightHaveBeenUnseen(binding, deadlineNs, story)
-        && !cases.concern(binding)
-        && !cases.canOnlyHaveHastened(saving, deadlineNs)
-        && !judge.lossTally.lists(
-            Verdicts.gapSuspectId(binding, rule, deadlineNs), deadlineNs, saving, timeline);
+        && dueNs < Math.min(presumption.endNs(), rule.drainFromNs())
+        && marker.mightHaveBeenUnseen(key, state, dueNs, story)
+        && !cases.concern(key)
+        && (!rule.timer(state).lines()[0].fails()
+            || !(cases.canOnlyHaveHastened(saving, dueNs)
+                || cases.lossTally.lists(Verdicts.gapSuspectId(key, rule, dueNs), dueNs, saving)));
   }
 
   private @Nullable Cause overflowThatMayHaveStopped(
@@ -395,7 +398,7 @@ final class Tracker {
       judge.stepped(presumed, presumed.take(event.step(cases.shape()), true), event);
       presumed.allowForGapsAround(timeline, event);
     } else {
-      read(presumed, event);
+      judge.stepped(presumed, presumed.attempt(event.step(cases.shape())), event);
     }
     if (follows && presumed.row().isLive() && !presumed.agreesWithRows()) {
       cases.keep(presumed, timeNs);
@@ -447,7 +450,7 @@ final class Tracker {
     boolean isTooLate = judged.fromNs() <= judged.untilNs() && !presumption.allowsFor(judged);
     boolean isDelay = RuleShape.unsettlesOrder(stretch.gap());
     timeline.add(stretch, types);
-    judge.lossTally.add(stretch);
+    cases.lossTally.add(stretch);
     presumption.doubtFrom(Math.min(fromNs, atNs));
     pastDoubts.doubted(fromNs, atNs);
     if (isTooLate) {
@@ -462,6 +465,11 @@ final class Tracker {
         new Cause(
             types, historyFromNs < atNs ? Math.max(fromNs, atNs) : fromNs, stretch.untilNs()));
     reconsider(atNs);
+    if (stretch.addedEvents() > 0 && cases.lossTally.samplesAt(atNs)) {
+      presumption.shareMarkUntil(stretch.untilNs());
+      cases.marks.removeIf(marker::isShared);
+      reconsider(atNs);
+    }
     return true;
   }
 
@@ -509,7 +517,8 @@ final class Tracker {
       List<Cause> gone = new ArrayList<>(before);
       after.forEach(gone::remove);
       judge.release(gone.stream().mapToLong(Cause::fromNs).min().orElse(atNs), atNs);
-      cases.marks.keepOnly(timeline::allows);
+      cases.marks.removeIf(
+          m -> !timeline.allows(new Cause(Cause.ALL_TYPES, m.fromNs(), m.timeNs())));
       reconsider(atNs);
     }
   }
@@ -522,7 +531,7 @@ final class Tracker {
 
   /** Returns some of the gaps that leave a binding's instance uncertain, just before a time. */
   List<Stretch> gapsDoubting(Binding binding, long timeNs) {
-    Case doubt = cases.peek(binding, timeNs);
+    Case doubt = cases.peek(binding, timeNs, 0);
     List<Stretch> gaps = new ArrayList<>(cases.abandoned.drops(binding));
     if (!doubt.agreesWithRows()) {
       gaps.addAll(doubt.drops);
@@ -564,9 +573,9 @@ final class Tracker {
   }
 
   /** Takes in what {@link #write} wrote. */
-  void read(ByteReader in) {
+  void read(ByteReader in, boolean hasSharedMark) {
     timeline.read(in, cases.shape());
-    presumption.read(in);
+    presumption.read(in, hasSharedMark);
     Arrays.fill(interests, null);
   }
 
