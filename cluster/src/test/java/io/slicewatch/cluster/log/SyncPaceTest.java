@@ -8,7 +8,7 @@ class SyncPaceTest {
   private static final long MS = 1_000_000;
 
   private final SyncPace pace = new SyncPace();
-  private long nowNs = 1_800_000_000_000 * MS;
+  private long nowNs = 1_800_000_000_000L * MS;
 
   @Test
   void occasionalSyncsAndABurstNeverWait() {
