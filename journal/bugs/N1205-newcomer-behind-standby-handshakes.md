@@ -24,7 +24,15 @@ State: fixed
 | The process's | Standby connections take their turn last | `connect` counts that wait as the process's own slowness, as it did for the directory, and so waits up to 15 s |
 | The node's, where nothing tells clients apart | A backup with 64 waiting reports no room, so invitations pause | Once a client has waited 1 s, the node's lanes hold the rules, until 2 s after the queue has gone. That also covers older emitters |
 
-The hold lasts `--source-wait` at most, so that a flood of handshakes cannot stop alerts. None of the four changes was timed alone.
+The hold lasts `--source-wait` at most, so that a flood of handshakes cannot stop alerts.
+
+On real processes, three nodes with TLS had 4,000 idle sources in one process, and one that kept restarting, all on three cores. A node was killed. It is one run each, and none of the four changes was tried alone.
+A queue at the node that many processes make was only simulated.
+
+| | Starts | Slowest `connect` | Events refused |
+|---|---|---|---|
+| Before | 94 | 2.1 s, and it gave up | 20 |
+| After | 88 | 0.8 s | 0 |
 
 **Not chosen.** Having `connect` wait for as long as a node has taken the connection. A frozen cluster would then delay every application's start by 15 s.
 
