@@ -1,9 +1,9 @@
 package io.slicewatch.cluster.log;
 
-import io.slicewatch.cluster.map.LogChain;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 import io.slicewatch.cluster.log.LogMessage.Prepare;
+import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.Segment;
 
 /**
