@@ -378,7 +378,7 @@ public final class LogActor implements Actor {
     if (Segment.generation(next) > site.generation()
         && start.origin().chain().releases() <= site.chain().releases()) {
       Runnable done = () -> site.send(node, new Prepared(next));
-      prepared.put(next, new OpenCopy(site, site.folder().segment(next), start, done));
+      prepared.put(next, new OpenCopy(site.folder().segment(next), start, done));
       if (prepared.size() > MAX_PREPARED) {
         prepared.pollFirstEntry();
       }

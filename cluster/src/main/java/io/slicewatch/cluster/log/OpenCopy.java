@@ -3,7 +3,6 @@ package io.slicewatch.cluster.log;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 import io.slicewatch.cluster.log.LogMessage.Prepare;
-import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.Segment;
 
 /**
@@ -13,11 +12,9 @@ import io.slicewatch.cluster.map.Segment;
 final class OpenCopy {
   private static final long HEAD_AGAIN_TICKS = MINUTES.toNanos(10) / PeerWatch.TICK_NS;
 
-  private final LogSite site;
   private final Segment segment;
   private final SegmentFiles files;
   private final UncommittedTail tail;
-  private final SyncPace pace = new SyncPace();
   private Head head;
   private long synced;
   private long ticks;
@@ -26,13 +23,11 @@ final class OpenCopy {
   private long lastSyncTicks;
   private int startWrites = 2;
   private boolean syncing;
-  private boolean syncWaits;
   private boolean savingHead;
   private Runnable onSynced = () -> {};
 
   /** Writes the start of a segment, and calls back once it is durable. */
-  OpenCopy(LogSite site, SegmentFiles files, Prepare start, Runnable done) {
-    this.site = site;
+  OpenCopy(SegmentFiles files, Prepare start, Runnable done) {
     this.segment = start.segment();
     this.files = files;
     this.head = start.head();
@@ -103,33 +98,19 @@ final class OpenCopy {
     tail.add(entry);
   }
 
-  /** A lane never waits, since it paces its own entries and posts wait for each. */
   private void syncMore() {
-    if (syncing || syncWaits || synced >= tail.end()) {
-      return;
-    }
-    boolean isPaced = site.chain().id() == LogChain.VERDICTS;
-    long waitNs = isPaced ? pace.waitNs(tail.bytes(), site.nowNs()) : 0;
-    syncWaits = waitNs > 0;
-    if (syncWaits) {
-      var _ = site.context().schedule(waitNs, this::sync);
-    } else {
-      sync();
-    }
-  }
-
-  private void sync() {
     long end = tail.end();
-    syncWaits = false;
-    syncing = true;
-    syncStartTick = ticks;
-    files.sync(() -> {
-      syncing = false;
-      syncEndTick = ticks;
-      lastSyncTicks = ticks - syncStartTick;
-      synced = end;
-      syncMore();
-      onSynced.run();
-    });
+    if (!syncing && synced < end) {
+      syncing = true;
+      syncStartTick = ticks;
+      files.sync(() -> {
+        syncing = false;
+        syncEndTick = ticks;
+        lastSyncTicks = ticks - syncStartTick;
+        synced = end;
+        syncMore();
+        onSynced.run();
+      });
+    }
   }
 }
