@@ -1,6 +1,6 @@
-# N1327: a late event withdraws a violation of its key from up to 3 s before it
+# N1327: a late event withdrew a violation of its key from up to 3 s before it
 
-State: open
+State: fixed
 
 **Found by** seed 142000118 of the simulator, at `6127dcb5`. A true violation at 8.67 s became a suspect, for a newcomer's late event of the same key at 9.99 s.
 
@@ -9,6 +9,9 @@ Here timers that restart themselves every 250 ms had bounds of 0.54 s. Their str
 
 It takes a late event, the same key, and seconds in which some step of the rule always has a wide bound.
 
-**Not built.** Keeping stretches apart by their width would limit the reach to about 0.54 s. The sieve joins them before it reports them, so it must change too, or withdrawals would depend on the size of its passes.
+**Fix.** Stretches are kept by their length, in grades that double, and a grade reaches back no further than its own length. The sieve joins only stretches of one grade, so nothing depends on the size of its passes.
+A snapshot lists a rule once for each grade, the longest first, so older ones are read as before.
 
-**Test.** The seed is in `seeds.csv`, where it is expected to break `NO_NEEDLESS_DOUBT`.
+**Test.** `LateEventsInRacesTest.butOnlyByOneBoundHoweverManyFollowEachOther`, and the seed.
+
+**Left.** Another key's wide bound still counts for the violation's own, and is rounded up to double at most.

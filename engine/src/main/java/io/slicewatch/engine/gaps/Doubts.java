@@ -226,8 +226,8 @@ public final class Doubts implements GapHooks {
   }
 
   @Override
-  public void mayBeLater(RuleVersion rule, long timeNs, long byNs) {
-    newsMaker.mayBeLater(rule, timeNs, byNs);
+  public void mayBeLater(RuleVersion rule, long fromNs, long untilNs, long byNs) {
+    newsMaker.lateBounds.add(rule.name(), fromNs, untilNs, byNs);
   }
 
   @Override

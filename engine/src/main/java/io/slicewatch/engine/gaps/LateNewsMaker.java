@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Makes an engine's {@link LateNews}, and keeps what that must say of the past. */
 final class LateNewsMaker {
   private final EngineCore engine;
-  private final LateBounds lateBounds = new LateBounds();
+  final LateBounds lateBounds = new LateBounds();
 
   /** By rule version. They outlive the versions, as violations do. */
   private final Map<Integer, PastDoubts> pastDoubts = new TreeMap<>();
@@ -35,12 +35,6 @@ final class LateNewsMaker {
 
   PastDoubts pastDoubts(RuleVersion rule) {
     return pastDoubts.computeIfAbsent(rule.index(), _ -> new PastDoubts());
-  }
-
-  void mayBeLater(RuleVersion rule, long timeNs, long byNs) {
-    if (byNs > LateNews.OTHERS_ERROR_NS) {
-      lateBounds.add(rule.name(), timeNs, Value.later(timeNs, byNs));
-    }
   }
 
   /** Notes a lost or late event that can change an instance. Tell of it first. */
@@ -194,8 +188,8 @@ final class LateNewsMaker {
   void forget(RuleVersion rule, boolean hadDoubt) {
     long cutNs = engine.cutNs(rule.index());
     if (cutNs > Presumption.BEGINNING_NS) {
-      lateBounds.add(
-          rule.name(), Presumption.BEGINNING_NS, Value.later(cutNs, Protocol.MAX_ERROR_NS));
+      long latestNs = Value.later(cutNs, Protocol.MAX_ERROR_NS);
+      lateBounds.add(rule.name(), Presumption.BEGINNING_NS, latestNs, Long.MAX_VALUE);
     }
     if (hadDoubt) {
       pastDoubts(rule).pass(cutNs, false);

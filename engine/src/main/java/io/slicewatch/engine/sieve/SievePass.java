@@ -305,18 +305,20 @@ final class SievePass {
 
   /** Tells the reasoning about gaps of the steps that may have come long after their stamps. */
   private void noteOverhangs(PassTerms terms, PassTimes times) {
-    long[] fromNs = new long[terms.entrances.length];
+    long[] fromNs = new long[terms.entrances.length * LateNews.GRADES];
     long[] untilNs = new long[fromNs.length];
     Arrays.fill(fromNs, Long.MAX_VALUE);
+    int longest = LateNews.gradeOf(matches.mostLateNs);
     for (int position = 0; position < matches.size; position++) {
       long timeNs = matches.timesNs[position];
-      int id = matches.entrances[position];
+      int id = matches.entrances[position] * LateNews.GRADES + longest;
       if (!times.isDue(timeNs)
           || (timeNs >= fromNs[id] && timeNs + matches.mostLateNs <= untilNs[id])) {
         continue;
       }
       long latestNs = window.latestNs(position);
       if (latestNs - timeNs > LateNews.OTHERS_ERROR_NS) {
+        id += LateNews.gradeOf(latestNs - timeNs) - longest;
         if (latestNs < fromNs[id] || timeNs > untilNs[id]) {
           noteOverhang(terms, id, fromNs[id], untilNs[id]);
           fromNs[id] = timeNs;
@@ -331,11 +333,12 @@ final class SievePass {
     }
   }
 
-  private void noteOverhang(PassTerms terms, int entrance, long fromNs, long untilNs) {
+  private void noteOverhang(PassTerms terms, int id, long fromNs, long untilNs) {
+    int entrance = id / LateNews.GRADES;
     RuleFamily family = terms.entrances[entrance].family;
     for (long rest = terms.applying[entrance]; rest != 0 && fromNs <= untilNs; rest &= rest - 1) {
       RuleVersion rule = family.rule(Long.numberOfTrailingZeros(rest));
-      engine.gaps().mayBeLater(rule, fromNs, Times.plus(untilNs, -fromNs));
+      engine.gaps().mayBeLater(rule, fromNs, untilNs, LateNews.longestNs(id % LateNews.GRADES));
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -125,6 +126,22 @@ class LateEventsInRacesTest extends StampedScenarios {
 
     assertThat(withdrawnMs(DOOR, 1)).hasSize(count);
     assertThat(withdrawnMs(DOOR, 3)).as("in one batch").hasSize(count);
+  }
+
+  /** Another key's wide bounds overlap without a break, from before the failure until the event. */
+  @ParameterizedTest
+  @CsvSource({"4100, 1", "5500, 0"})
+  void butOnlyByOneBoundHoweverManyFollowEachOther(int unlockMs, int count) {
+    emit(0, 0, "guard", "lock");
+    emit(4000, 200, "visitor", "open");
+    for (int ms = 4100; ms < 6000; ms += 100) {
+      emit(ms, 200, "visitor", "open", Map.of("k", "k2"));
+    }
+    emit(9000, 1, "newcomer", "unlock");
+    lateFrom(unlockMs);
+
+    assertThat(withdrawnMs(DOOR, 1)).hasSize(count);
+    assertThat(withdrawnMs(DOOR, 30)).as("in one batch").hasSize(count);
   }
 
   @ParameterizedTest
