@@ -5,6 +5,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.rules.program.Program;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -47,15 +48,11 @@ public final class BindingMap {
 
   /** Makes a map whose bindings may be looked for by their parts in these masks. */
   public BindingMap(Room room, Program program, int[] partMasks) {
-    this(room, program, partMasks, WHOLE_VALUE);
+    this(room, program.keyHasher(), partMasks, WHOLE_VALUE);
   }
 
   /** Does the same for values of which only a part goes into the {@link #digest}. */
-  BindingMap(Room room, Program program, int[] partMasks, Fingerprint fingerprint) {
-    this(room, program.keyHasher(), partMasks, fingerprint);
-  }
-
-  private BindingMap(Room room, Hasher64 keyHasher, int[] partMasks, Fingerprint fingerprint) {
+  BindingMap(Room room, Hasher64 keyHasher, int[] partMasks, Fingerprint fingerprint) {
     this.fingerprint = fingerprint;
     this.room = room;
     this.keyHasher = keyHasher;
@@ -70,11 +67,6 @@ public final class BindingMap {
   /** A hash of the entries, which is 0 if there are none. It takes no time. */
   long digest() {
     return slots == null ? 0 : slots.digest();
-  }
-
-  /** Whether any binding has none of the parts' masks. */
-  boolean hasWhole() {
-    return size() > partCount();
   }
 
   /** Returns false only if neither a binding with this hash nor any partial binding is here. */
@@ -101,6 +93,14 @@ public final class BindingMap {
     return parts;
   }
 
+  void warm(List<Binding> bindings) {
+    if (slots != null) {
+      int[] hashes = new int[bindings.size()];
+      Arrays.setAll(hashes, i -> hash(bindings.get(i)));
+      slots.warm(hashes);
+    }
+  }
+
   public boolean has(Binding binding) {
     return slots != null && find(slots, binding) != Slots.NONE;
   }
@@ -111,7 +111,8 @@ public final class BindingMap {
   }
 
   public void put(Binding binding, byte[] value, long dueNs) {
-    int print = fingerprint.of(binding, value, dueNs) * hash(binding);
+    int print = fingerprint.of(binding, value, dueNs);
+    print = print == 0 ? 0 : print * hash(binding);
     int slot = slots == null ? Slots.NONE : find(slots, binding);
     if (slots == null || slot == Slots.NONE) {
       count(binding, 1);
@@ -167,7 +168,14 @@ public final class BindingMap {
 
   /** Whether any binding that contains an event's passes a test, which must not change the map. */
   boolean anyContaining(Binding event, Predicate<Binding> test) {
-    return (has(event) && test.test(event)) || anyExtending(event, test);
+    boolean isFound = has(event) && test.test(event);
+    int index = indexOf(event.mask()) + 1;
+    int slot = slots == null || index == 0 ? Slots.NONE : slots.first(index, hash(event));
+    for (; slots != null && slot != Slots.NONE && !isFound; slot = slots.next(index, slot)) {
+      Binding binding = slots.binding(slot);
+      isFound = binding.contains(event) && test.test(binding);
+    }
+    return isFound;
   }
 
   /** Visits the bindings that contain an event's, in any order, and must not change the map. */
@@ -257,24 +265,9 @@ public final class BindingMap {
     }
   }
 
-  /** Whether a larger binding that contains an event's passes a test. It stops at the first. */
-  private boolean anyExtending(Binding event, Predicate<Binding> test) {
-    int index = indexOf(event.mask()) + 1;
-    if (slots != null && index > 0) {
-      int slot = slots.first(index, hash(event));
-      for (; slot != Slots.NONE; slot = slots.next(index, slot)) {
-        Binding binding = slots.binding(slot);
-        if (binding.contains(event) && test.test(binding)) {
-          return true;
-        }
-      }
-    }
-    return false;
-  }
-
   private int find(Slots in, Binding binding) {
     int slot = in.first(0, hash(binding));
-    while (slot != Slots.NONE && !in.binding(slot).equals(binding)) {
+    while (slot != Slots.NONE && !in.holds(slot, binding)) {
       slot = in.next(0, slot);
     }
     return slot;

@@ -13,6 +13,7 @@ import io.slicewatch.rules.program.Timer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +28,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Cases {
   private static final int MOST_STEPS_WITH_LOST_TOTAL = 1000;
+  private static final int MOST_STEPS_WHILE_SAMPLING = 16;
 
   final Timeline timeline = new Timeline();
+  final LossTally lossTally = new LossTally(timeline, new TreeMap<>());
   final Presumption presumption;
   final SpillingMap table;
   final Marks marks;
@@ -173,12 +176,7 @@ final class Cases {
         });
   }
 
-  /** Returns one binding's case just before an event at this time, for reading. */
-  Case peek(Binding binding, long timeNs) {
-    return peek(binding, timeNs, 0);
-  }
-
-  /** Does the same for an event whose time may be off. */
+  /** Returns one binding's case just before an event whose time may be off, for reading. */
   Case peek(Binding binding, long timeNs, long errorNs) {
     Case stored = find(binding);
     if (stored == null) {
@@ -205,15 +203,7 @@ final class Cases {
     return new Case(shape, binding, base, base.clone(), timeNs);
   }
 
-  /** Works out a case without its own stored one. */
-  Case open(Binding binding, @Nullable Instance row, long timeNs) {
-    return open(binding, row, timeNs, 0);
-  }
-
-  /**
-   * Does the same for a step whose time may be off. With the errors of the steps before it, it is
-   * as if each gap were wider.
-   */
+  /** Works out a case without its own stored one. The steps' error bounds widen each gap. */
   Case open(Binding binding, @Nullable Instance row, long timeNs, long errorNs) {
     Binding above = row == null ? caseAbove(binding) : null;
     Case inferred =
@@ -222,7 +212,7 @@ final class Cases {
             : peek(above, timeNs, errorNs).extendedTo(binding);
     for (int mask : shape.partMasks) {
       if (!shape.isScope(mask) && table.near.hasPart(binding, mask)) {
-        Case pin = peek(binding.project(mask), timeNs);
+        Case pin = peek(binding.project(mask), timeNs, 0);
         pin.drops.forEach(inferred::blame);
         for (int level = 0; level < shape.levels.length; level++) {
           if (pin.isAbout(level)) {
@@ -291,10 +281,6 @@ final class Cases {
     return isUntouched || (usual.mark() == null && fromNs > openedNs)
         ? Standing.ofRowOpenedBefore(presumption, row, fromNs, timeNs)
         : usual;
-  }
-
-  Standing standing(Binding binding, @Nullable Instance row, long timeNs) {
-    return standing(binding, row, timeNs, 0);
   }
 
   Standing standing(Binding binding, @Nullable Instance row, long timeNs, long marginNs) {
@@ -378,7 +364,7 @@ final class Cases {
     return presumption.isExact()
         && doubt.agreesWithRows()
         && !isUnderCase(binding)
-        && (!marks.hasAny() || standing(binding, rowOf(binding), timeNs).mark() == null);
+        && (!marks.hasAny() || standing(binding, rowOf(binding), timeNs, 0).mark() == null);
   }
 
   private static long dueNs(Case doubt) {
@@ -402,8 +388,9 @@ final class Cases {
 
   /** A rule that may forget the total is given some steps to do so. */
   private boolean isTotalLostForGood(Case doubt) {
-    return doubt.hasLostTotal()
-        && (shape.keepsTotals || ++doubt.stepsWithLostTotal > MOST_STEPS_WITH_LOST_TOTAL);
+    int most =
+        lossTally.samplesAt(doubt.nextNs) ? MOST_STEPS_WHILE_SAMPLING : MOST_STEPS_WITH_LOST_TOTAL;
+    return doubt.hasLostTotal() && (shape.keepsTotals || ++doubt.stepsWithLostTotal > most);
   }
 
   /** A review must not fire a hidden timer that the next event may yet overtake, by its bound. */
@@ -477,7 +464,7 @@ final class Cases {
   }
 
   private Case inferred(Case doubt) {
-    return open(doubt.binding, rowOf(doubt.binding), doubt.nextNs);
+    return open(doubt.binding, rowOf(doubt.binding), doubt.nextNs, 0);
   }
 
   /** Returns a pin for a stray event's binding: anything may be true of what extends it. */

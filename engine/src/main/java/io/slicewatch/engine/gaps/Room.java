@@ -136,12 +136,12 @@ public final class Room {
       return bytes;
     }
 
-    void putBytes(long offset, byte[] bytes) {
-      Memory.write(base + offset, bytes, 0, bytes.length);
+    boolean matches(long offset, byte[] bytes) {
+      return Memory.matches(base + offset, bytes, 0, bytes.length);
     }
 
-    void copy(Area from, long fromOffset, long offset, int length) {
-      Memory.copy(from.base + fromOffset, base + offset, length);
+    void putBytes(long offset, byte[] bytes) {
+      Memory.write(base + offset, bytes, 0, bytes.length);
     }
 
     void free() {

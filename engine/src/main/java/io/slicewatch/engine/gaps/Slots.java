@@ -1,6 +1,9 @@
 package io.slicewatch.engine.gaps;
 
 import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.memory.Memory;
+import java.util.Arrays;
+import java.util.List;
 
 /**
  * The memory of a {@link BindingMap}.
@@ -28,6 +31,7 @@ final class Slots {
   private static final int PREVIOUS = 4;
   private static final int NEXT = 8;
   private static final int LINK_BYTES = 12;
+  private static final int WARMED_BYTES = 6 * Memory.LINE_BYTES;
 
   private final Room room;
   private final int indexes;
@@ -47,6 +51,9 @@ final class Slots {
   private long dataEnd;
   private long liveBytes;
   private long fingerprintSum;
+
+  /** Keeps the compiler from dropping the loads of {@link #warm}. */
+  long touched;
 
   Slots(Room room, int indexes, int capacity, long dataBytes) {
     this.room = room;
@@ -148,6 +155,32 @@ final class Slots {
     return withHash(get(slot, link(index) + NEXT), index, get(slot, link(index) + HASH));
   }
 
+  /** Brings entries into the cache. Each loop takes one hop for all, so their misses overlap. */
+  void warm(int[] hashes) {
+    int[] found = new int[hashes.length];
+    for (int i = 0; i < hashes.length; i++) {
+      touched += filter.getLong(filterWord(hashes[i]));
+      found[i] = chains.getInt(chain(0, hashes[i]));
+    }
+    for (int slot : found) {
+      touched += dueNs(slot) + dataOf(get(slot, link(0) + NEXT));
+    }
+    for (int i = 0; i < hashes.length; i++) {
+      found[i] = withHash(found[i], 0, hashes[i]);
+    }
+    for (int at = 0; at < WARMED_BYTES; at += Memory.LINE_BYTES) {
+      for (int slot : found) {
+        touched += data.getInt(dataOf(slot) + Math.max(0, Math.min(at, bytesOf(slot) - 4)));
+      }
+    }
+  }
+
+  boolean holds(int slot, Binding binding) {
+    return get(slot, MASK) == binding.mask()
+        && get(slot, KEY_LENGTH) == binding.keys().length
+        && data.matches(dataOf(slot), binding.keys());
+  }
+
   long dueNs(int slot) {
     return slots.getLong(offset(slot) + DUE);
   }
@@ -162,7 +195,20 @@ final class Slots {
 
   /** Adds an entry, which is in each index for which its hash is not 0. */
   void add(Binding binding, int[] hashes, byte[] value, long dueNs, int fingerprint) {
-    int slot = take(binding.mask(), binding.keys().length, value.length, dueNs, fingerprint);
+    int slot = size < everUsed ? at(size) : ++everUsed;
+    slots.putLong(offset(slot) + DUE, dueNs);
+    int bytes = padded(binding.keys().length + value.length);
+    if (bytes > bytesOf(slot)) {
+      slots.putLong(offset(slot) + DATA, dataEnd);
+      dataEnd += bytes;
+    }
+    put(slot, MASK, binding.mask());
+    put(slot, KEY_LENGTH, binding.keys().length);
+    put(slot, VALUE_LENGTH, value.length);
+    put(slot, FINGERPRINT, fingerprint);
+    fingerprintSum += fingerprint;
+    liveBytes += bytes;
+    settle(slot, size++);
     data.putBytes(dataOf(slot), binding.keys());
     data.putBytes(dataOf(slot) + binding.keys().length, value);
     for (int index = 0; index < indexes; index++) {
@@ -174,21 +220,10 @@ final class Slots {
   void addAll(Slots from) {
     for (int place = 0; place < from.size; place++) {
       int old = from.at(place);
-      int keyLength = from.get(old, KEY_LENGTH);
-      int valueLength = from.get(old, VALUE_LENGTH);
-      int slot =
-          take(
-              from.get(old, MASK),
-              keyLength,
-              valueLength,
-              from.dueNs(old),
-              from.get(old, FINGERPRINT));
-      data.copy(from.data, from.dataOf(old), dataOf(slot), keyLength + valueLength);
-      for (int index = 0; index < indexes; index++) {
-        link(slot, index, from.get(old, link(index) + HASH));
-      }
+      int[] hashes = new int[indexes];
+      Arrays.setAll(hashes, index -> from.get(old, link(index) + HASH));
+      add(from.binding(old), hashes, from.value(old), from.dueNs(old), from.get(old, FINGERPRINT));
     }
-    renewFilter();
   }
 
   /** Changes an entry where it is, or returns false if the value does not fit there. */
@@ -200,6 +235,8 @@ final class Slots {
       put(slot, FINGERPRINT, fingerprint);
       put(slot, VALUE_LENGTH, value.length);
       data.putBytes(dataOf(slot) + get(slot, KEY_LENGTH), value);
+    }
+    if (spare >= 0 && dueNs != dueNs(slot)) {
       slots.putLong(offset(slot) + DUE, dueNs);
       settle(slot, get(slot, PLACE));
     }
@@ -220,29 +257,7 @@ final class Slots {
   }
 
   void free() {
-    slots.free();
-    chains.free();
-    order.free();
-    data.free();
-    filter.free();
-  }
-
-  private int take(int mask, int keyLength, int valueLength, long dueNs, int fingerprint) {
-    int slot = size < everUsed ? at(size) : ++everUsed;
-    slots.putLong(offset(slot) + DUE, dueNs);
-    int bytes = padded(keyLength + valueLength);
-    if (bytes > bytesOf(slot)) {
-      slots.putLong(offset(slot) + DATA, dataEnd);
-      dataEnd += bytes;
-    }
-    put(slot, MASK, mask);
-    put(slot, KEY_LENGTH, keyLength);
-    put(slot, VALUE_LENGTH, valueLength);
-    put(slot, FINGERPRINT, fingerprint);
-    fingerprintSum += fingerprint;
-    liveBytes += bytes;
-    settle(slot, size++);
-    return slot;
+    List.of(slots, chains, order, data, filter).forEach(Room.Area::free);
   }
 
   /** Puts a slot in the heap, starting from a place that is free for it. */

@@ -49,9 +49,9 @@ public final class SpillingMap {
   private long archivedDigest;
   private int hand;
 
-  /** Makes a map whose bindings may be looked for by their parts in these masks. */
+  /** Makes a map with no digest, whose bindings may be looked for by their parts in some masks. */
   public SpillingMap(Room room, Program program, int[] partMasks, SpillSpace space) {
-    this(room, program, partMasks, space, BindingMap.WHOLE_VALUE);
+    this(room, program, partMasks, space, (_, _, _) -> 0);
   }
 
   private SpillingMap(
@@ -59,7 +59,7 @@ public final class SpillingMap {
     this.keyHasher = program.keyHasher();
     this.space = space;
     this.partMasks = partMasks;
-    this.near = new BindingMap(room, program, partMasks, print);
+    this.near = new BindingMap(room, keyHasher, partMasks, print);
     this.archive = new Archive(room, program, space, this::hashes);
   }
 
@@ -77,7 +77,7 @@ public final class SpillingMap {
   }
 
   boolean hasWhole() {
-    return archived > archivedParts || near.hasWhole();
+    return archived > archivedParts || near.size() > near.partCount();
   }
 
   public long size() {
@@ -95,6 +95,11 @@ public final class SpillingMap {
         || (archived > 0
             && (mayConcern(mask, keysHash)
                 || (orLarger && archive.mayHave(hash(~mask, keysHash)))));
+  }
+
+  /** Brings the entries of a few dozen bindings into the processor's cache together. */
+  public void warm(List<Binding> bindings) {
+    near.warm(bindings);
   }
 
   public boolean has(Binding binding) {

@@ -104,26 +104,13 @@ final class Timeline {
       Entry older =
           i == 0 && reason == Gap.Reason.PAST ? null : oldestByKind.putIfAbsent(kind, entry);
       if (older != null) {
-        closed.set(i, merge(older, entry));
+        List<Long> parts = Joined.parts(older.stretch, entry.stretch, MAX_PARTS);
+        closed.set(i, merge(older, entry, Joined.id(older.id(), entry.id()), parts));
         closed.remove(older);
         closed.sort(Entry.BY_END);
         return;
       }
     }
-  }
-
-  void addIfNew(Stretch stretch, long types) {
-    if (!has(stretch.gapId())) {
-      add(stretch, types);
-    }
-  }
-
-  private static Entry merge(Entry first, Entry second) {
-    return merge(
-        first,
-        second,
-        Joined.id(first.id(), second.id()),
-        Joined.parts(first.stretch, second.stretch, MAX_PARTS));
   }
 
   private static Entry merge(Entry first, Entry second, long id, List<Long> parts) {
@@ -223,26 +210,22 @@ final class Timeline {
         return true;
       }
     }
-    return closedAllows(cause);
-  }
-
-  /** Whether gaps allow a cause, but all ended before a step and moved only events that read. */
-  boolean spares(long stepNs, Cause cause, RuleShape shape) {
-    return closedAllows(cause)
-        && openByTypes.values().stream().noneMatch(same -> same.first().reach.overlaps(cause))
-        && closed.stream()
-            .filter(entry -> entry.reach.overlaps(cause))
-            .allMatch(entry ->
-                entry.reach.untilNs() < stepNs && shape.onlyMovesReaders(entry.stretch.gap()));
-  }
-
-  private boolean closedAllows(Cause cause) {
     for (Entry entry : closed) {
       if (entry.reach.overlaps(cause)) {
         return true;
       }
     }
     return false;
+  }
+
+  /** Whether gaps allow a cause, but all ended before a step and moved only events that read. */
+  boolean spares(long stepNs, Cause cause, RuleShape shape) {
+    return closed.stream().anyMatch(entry -> entry.reach.overlaps(cause))
+        && openByTypes.values().stream().noneMatch(same -> same.first().reach.overlaps(cause))
+        && closed.stream()
+            .filter(entry -> entry.reach.overlaps(cause))
+            .allMatch(entry ->
+                entry.reach.untilNs() < stepNs && shape.onlyMovesReaders(entry.stretch.gap()));
   }
 
   /** Returns the first overflow that could have held the event that a cause asks for. */
@@ -435,15 +418,15 @@ final class Timeline {
     List<Entry> entries = new ArrayList<>(closed);
     openByTypes.values().forEach(entries::addAll);
     List<Stretch> notices = entries.stream().map(Entry::stretch).toList();
-    DoubtCodec.writeAll(out, notices, DoubtCodec::writeNotice);
-    DoubtCodec.writeAll(out, windows, DoubtCodec::writeCause);
+    out.writeAll(notices, DoubtCodec::writeNotice);
+    out.writeAll(windows, DoubtCodec::writeCause);
   }
 
   /** Adds what {@link #write} wrote to what is here. */
   void read(ByteReader in, RuleShape shape) {
     for (GapNotice notice : in.readAll(DoubtCodec::readNotice)) {
-      if (notice instanceof Stretch stretch) {
-        addIfNew(stretch, shape.hiddenBy(stretch.gap()));
+      if (notice instanceof Stretch stretch && !has(stretch.gapId())) {
+        add(stretch, shape.hiddenBy(stretch.gap()));
       }
     }
     in.readAll(DoubtCodec::readCause).stream()

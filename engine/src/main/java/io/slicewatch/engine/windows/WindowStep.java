@@ -25,7 +25,7 @@ public final class WindowStep implements StepFields {
   final boolean isOutOfPlace;
 
   /** Its place among its owner's steps. */
-  final int place;
+  int place;
 
   /** By window, how many entries there are up to and including its own. */
   final long[] ends;
@@ -56,7 +56,7 @@ public final class WindowStep implements StepFields {
     this.latestNs = block.latestNs(event) - movedNs;
     this.isDropped = block.flags(event) != 0;
     this.isOutOfPlace = block.isOutOfPlace(event);
-    this.place = owner.steps.size();
+
     this.ends = new long[owner.logs.length];
     this.source = block.source(event);
     this.sequence = block.sequence(event);
@@ -82,6 +82,11 @@ public final class WindowStep implements StepFields {
     return Math.max(timeNs - earliestNs, latestNs - timeNs);
   }
 
+  /** Whether it is of this incarnation of a source, which keeps its events in order. */
+  boolean sharesOrderWith(long other) {
+    return incarnation == other && Sources.isOrdered(other);
+  }
+
   boolean hasEntered(int window) {
     return (entered >>> window & 1) != 0;
   }
@@ -91,7 +96,7 @@ public final class WindowStep implements StepFields {
    */
   boolean precedes(WindowStep later) {
     return latestNs <= later.earliestNs
-        || (incarnation == later.incarnation && Sources.isOrdered(incarnation))
+        || later.sharesOrderWith(incarnation)
         || (source == later.source && sequence == later.sequence)
         || Tags.proves(later.tagNs, later.tagGiver, timeNs, incarnation, nameInTags);
   }
