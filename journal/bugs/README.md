@@ -386,10 +386,27 @@ N was found while those were being fixed, and some of those came from a fix. Num
 | [N1021](N1021-stated-error-on-a-slow-link.md) | fixed | on a slow link, an emitter stated an error of 4 ms while its events had bounds of hundreds |
 | [N1160](N1160-late-event-lost-its-wide-bound.md) | fixed | a refused event lost its wide bound |
 | [N1200](N1200-stopped-text-is-not-withdrawn.md) | fixed | a replaced text's false violation was not withdrawn |
-| [N1230](N1230-a-drop-between-two-guesses.md) | open | the oracle looks for a drop's gap at the wrong time, after several guesses of the time |
+| [N1230](N1230-a-drop-between-two-guesses.md) | fixed | the oracle looks for a drop's gap at the wrong time, after several guesses of the time |
 | [N1022](N1022-a-vote-with-a-negative-trip.md) | fixed | one voter's jump of 30 s gave the cluster's time an error of 15 s |
 | [N1060](N1060-alert-missing-after-a-kill.md) | open | one alert never came, in a run of the whole load with a node killed |
 | [N1082](N1082-clock-gap-after-nodes-jump.md) | fixed | a source with a good clock gets a `clock` gap when nodes' clocks jump |
 | [N1202](N1202-backtest-misses-sampling.md) | fixed | a backtest missed a sampled feed's gap |
-| [N1203](N1203-held-request-is-late.md) | open | a numbered sender's first request can be late by the receiver's own delay |
-| [N1240](N1240-harmless-race-inside-a-harmless-gap.md) | open | a race that changes nothing, inside a gap that changes nothing, makes a suspect |
+| [N1203](N1203-held-request-is-late.md) | fixed | a numbered sender's first request can be late by the receiver's own delay |
+| [N1240](N1240-harmless-race-inside-a-harmless-gap.md) | partly fixed | a race that changes nothing, inside a gap that changes nothing, makes a suspect |
+| [N1204](N1204-full-node-forgets-a-new-source.md) | fixed | a source that started while its node was full was not waited for |
+| [N1205](N1205-newcomer-behind-standby-handshakes.md) | fixed | a new source waited behind standby connections, and its events were late |
+| [N1206](N1206-answer-without-a-count.md) | fixed | during a failover, a post's first answer was a 422 with no `accepted` |
+| [N1241](N1241-unready-posts-dated-by-the-wall-clock.md) | fixed | a wall clock that was set moved the gap for posts that an unready node had turned away |
+| [N1242](N1242-old-disk-and-a-set-wall-clock.md) | fixed | an old disk made the cluster guess the time, after the wall clocks had been set |
+| [N1243](N1243-proof-through-an-exact-event.md) | fixed | a tag's proof did not pass through an exact event of the same instant |
+| [N1244](N1244-wide-bounds-before-a-long-outage.md) | open | events from just before a long outage get bounds of over 100 ms |
+| [N1320](N1320-another-rules-number-in-a-text-variable.md) | fixed | one copy called a step a violation and another a suspect, by what other rules had computed |
+| [N1321](N1321-split-onto-a-node-without-a-partner.md) | fixed | the controller threw when a split chose a node that can pair with no other |
+| [N1322](N1322-oracle-demands-of-a-frozen-window.md) | fixed | the oracle demanded violations of an instance that a window's sum had frozen |
+| [N1323](N1323-guess-without-a-loss-of-power.md) | open | the cluster guesses the time though some clocks ran on |
+| [N1324](N1324-reader-overtakes-its-own-sources-parent.md) | fixed | a window's reader seemed to race with a parent's event of its own source |
+| [N1325](N1325-oracle-and-a-miss-by-a-stopped-clock.md) | fixed | the oracle refused the report of a miss that a stopped clock had dated |
+| [N1326](N1326-oracle-and-a-zone-that-returns.md) | fixed | the simulator demanded two zones in the moment in which a second one returned |
+| [N1327](N1327-late-event-withdraws-an-earlier-violation.md) | fixed | a late event withdrew a violation of its key from up to 3 s before it |
+| [N1360](N1360-upgrade-makes-a-poster-late.md) | fixed | the upgrade made a poster's first events partly late |
+| [N1470](N1470-virtual-hook-is-late.md) | fixed. It was in no release | a shutdown hook on a virtual thread caused a false violation |
