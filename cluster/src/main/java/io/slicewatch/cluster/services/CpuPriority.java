@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.services;
 
+import org.jspecify.annotations.Nullable;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -21,15 +22,34 @@ public final class CpuPriority {
 
   private volatile boolean everClaimed;
   private volatile long claimedNs;
+  private volatile @Nullable Long onlyCopyClaimedNs;
 
   /**
    * Takes the event time that a leading copy has left undone, and the share of a core that it got.
    */
   public void leftOver(long backlogNs, double cores, long nowNs) {
-    if (backlogNs > BEHIND_NS && cores < WHOLE_CORE) {
+    if (isShort(backlogNs, cores)) {
       claimedNs = nowNs;
       everClaimed = true;
     }
+  }
+
+  /** The same for a copy that has no running twin. */
+  public void leftOverByOnlyCopy(long backlogNs, double cores, long nowNs) {
+    leftOver(backlogNs, cores, nowNs);
+    if (isShort(backlogNs, cores)) {
+      onlyCopyClaimedNs = nowNs;
+    }
+  }
+
+  private static boolean isShort(long backlogNs, double cores) {
+    return backlogNs > BEHIND_NS && cores < WHOLE_CORE;
+  }
+
+  /** Whether the only copy of some range has just been short of CPU. */
+  public boolean isClaimedByOnlyCopy(long nowNs) {
+    Long atNs = onlyCopyClaimedNs;
+    return atNs != null && nowNs - atNs < CLAIM_NS;
   }
 
   /** Whether a leading copy has just been short of CPU. */

@@ -21,6 +21,9 @@ final class TurnPace {
   private static final int TURNS_FOR_PIECES = 8;
   private static final long MOST_REST_NS = TimeUnit.SECONDS.toNanos(10);
 
+  /** A copy that is late for longer is in an overload, and no longer just catching up. */
+  private static final long CATCH_UP_NS = TimeUnit.SECONDS.toNanos(30);
+
   private final ShardSite site;
   private final CpuPriority cpuPriority;
   private final Rank rank = new Rank();
@@ -31,6 +34,11 @@ final class TurnPace {
   private boolean live;
   private boolean isGivingPiece;
   private boolean isBeingCopied;
+  private boolean isOnlyCopy;
+
+  /** When it last had a running twin, or was on time. */
+  private long soundNs;
+
   private long reachedNs = Long.MIN_VALUE / 2;
   private boolean backlogged;
   private long backloggedNs;
@@ -44,6 +52,7 @@ final class TurnPace {
     this.cpuPriority = site.services.cpuPriority();
     this.restsUntilNs = site.context.monotonicNs();
     this.toldNs = restsUntilNs - TELL_NS;
+    this.soundNs = restsUntilNs;
     this.alternateTicks = new AlternateTicks(restsUntilNs);
     mapChanged();
   }
@@ -61,6 +70,8 @@ final class TurnPace {
             .filter(twin -> live && twin.live() && site.map().isUp(twin.node()))
             .findFirst()
             .orElse(null);
+    isOnlyCopy =
+        live && others.stream().noneMatch(other -> other.live() && site.map().isUp(other.node()));
     isBeingCopied =
         live && others.stream().anyMatch(other -> !other.live() && site.map().isUp(other.node()));
   }
@@ -88,12 +99,17 @@ final class TurnPace {
     long nowNs = site.context.monotonicNs();
     reachedNs = newReachedNs;
     Rank.Role role = rank.role(reachedNs, site.services.clock().nowNs(), nowNs);
+    soundNs = isOnlyCopy && isLate() ? soundNs : nowNs;
     backloggedNs += nowNs - (backlogged ? lastNs : startNs);
     if (backlogNs > 0) {
       long cpuNs = site.context.cpuNs();
       if (backlogged && role == Rank.Role.LEADS) {
-        cpuPriority.leftOver(
-            backlogNs, (double) (cpuNs - lastCpuNs) / (double) Math.max(1, nowNs - lastNs), nowNs);
+        double cores = (double) (cpuNs - lastCpuNs) / (double) Math.max(1, nowNs - lastNs);
+        if (goesFirst(nowNs)) {
+          cpuPriority.leftOverByOnlyCopy(backlogNs, cores, nowNs);
+        } else {
+          cpuPriority.leftOver(backlogNs, cores, nowNs);
+        }
       }
       lastCpuNs = cpuNs;
     }
@@ -110,14 +126,26 @@ final class TurnPace {
    * being cut leaves nearly all, while pieces fetch from it: only they can end its overload.
    */
   private long restNs(Rank.Role role, long turnNs, long nowNs) {
-    if (role == Rank.Role.GIVES_WAY) {
+    if (role == Rank.Role.GIVES_WAY
+        || (role == Rank.Role.FOLLOWS && cpuPriority.isClaimedByOnlyCopy(nowNs))) {
       return cpuPriority.restNs(turnNs, nowNs);
     }
-    boolean late = !Rank.isPrompt(reachedNs, site.services.clock().nowNs());
-    if (late && isGivingPiece) {
+    if (isLate() && isGivingPiece) {
       return Math.min(MOST_REST_NS, TURNS_FOR_PIECES * turnNs);
     }
-    return isBeingCopied && late ? turnNs / 2 : 0;
+    return isBeingCopied && isLate() && !goesFirst(nowNs) ? turnNs / 2 : 0;
+  }
+
+  private boolean isLate() {
+    return !Rank.isPrompt(reachedNs, site.services.clock().nowNs());
+  }
+
+  /**
+   * Whether every redundant copy gives way to this one, however late. Lanes hold sources back for a
+   * copy without a twin, so when that is behind it makes all others late.
+   */
+  private boolean goesFirst(long nowNs) {
+    return isOnlyCopy && nowNs - soundNs < CATCH_UP_NS;
   }
 
   /** Copies that all keep up have nothing to settle, and say nothing. */

@@ -22,6 +22,19 @@ class CpuPriorityTest {
   }
 
   @Test
+  void theClaimOfAnOnlyCopyIsToldApartFromOthers() {
+    node.leftOver(500 * MS, 0.4, 0);
+    node.leftOverByOnlyCopy(100 * MS, 0.4, 0);
+    assertThat(node.isClaimedByOnlyCopy(MS)).isFalse();
+
+    node.leftOverByOnlyCopy(500 * MS, 0.4, 1_000 * MS);
+    assertThat(node.restNs(20 * MS, 1_001 * MS)).isPositive();
+    node.leftOver(500 * MS, 0.4, 1_200 * MS);
+    assertThat(node.isClaimedByOnlyCopy(1_300 * MS)).isTrue();
+    assertThat(node.isClaimedByOnlyCopy(1_500 * MS)).isFalse();
+  }
+
+  @Test
   void itRestsWhileALiveCopyIsBehindAndNoLonger() {
     node.leftOver(500 * MS, 0.4, 0);
     assertThat(node.restNs(20 * MS, MS)).isEqualTo(140 * MS);

@@ -51,7 +51,8 @@ public final class LaneLeveller {
     // While the whole load is changing, lanes differ mostly in when they last reported.
     boolean steady = Math.abs(mean - lastMean) <= STEADY * mean;
     lastMean = mean;
-    if (!steady) {
+    // After a loss they differ in their standbys, and nodes have few connections to spare.
+    if (!steady || Range.anyCopyIsDown(map)) {
       return List.of();
     }
     List<Integer> quietestFirst =

@@ -46,7 +46,7 @@ final class MoveBudget {
   MoveBudget(ClusterMap map, Loads loads, Cost cost, List<Member> nodes) {
     this.loads = loads;
     this.cost = cost;
-    this.lacksCopies = map.shards().stream().anyMatch(copy -> !map.isUp(copy.node()));
+    this.lacksCopies = Range.anyCopyIsDown(map);
     this.rangesLeft = Math.max(LEAST_RANGES_AT_ONCE, nodes.size() / 4);
     Map<Integer, Double> beyondThreads = new HashMap<>();
     for (ShardCopy copy : map.shards()) {

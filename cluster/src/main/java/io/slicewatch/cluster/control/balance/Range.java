@@ -37,6 +37,10 @@ public record Range(PositionRange positions, List<ShardCopy> copies, List<ShardC
     return List.copyOf(byFirst.values());
   }
 
+  static boolean anyCopyIsDown(ClusterMap map) {
+    return map.shards().stream().anyMatch(copy -> !map.isUp(copy.node()));
+  }
+
   private static Range empty(ShardCopy copy) {
     return new Range(positionsOf(copy), new ArrayList<>(), new ArrayList<>());
   }
