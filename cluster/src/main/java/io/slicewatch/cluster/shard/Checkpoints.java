@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * for two minutes. Whatever the shards' sizes, checkpoints of a small state then write about half
  * as much as the log does, and the log stays within twice the state. Twins start in alternate
  * seconds, and a checkpoint takes a few milliseconds of the copy's time between syncs, so it delays
- * no alert.
+ * no alert. While the node's leading copies are short of CPU, growth alone starts none.
  */
 final class Checkpoints {
   private static final int BYTES_PER_SYNC = 4 << 20;
@@ -97,8 +97,9 @@ final class Checkpoints {
             * site.map().shards().size()
             / 2;
     boolean isCheap = lastingBytes <= ageNs / SECOND_NS * CHEAP_BYTES_PER_SECOND;
+    boolean isCpuShort = site.services.cpuPriority().isClaimed(site.context.monotonicNs());
     boolean due =
-        (ageNs >= MIN_PERIOD_NS && grownBytes >= LOG_RATIO * stateBytes)
+        (ageNs >= MIN_PERIOD_NS && !isCpuShort && grownBytes >= LOG_RATIO * stateBytes)
             || (ageNs >= BUSY_PERIOD_NS && (isCheap || grownBytes * IDLE_RATIO >= stateBytes))
             || ageNs >= IDLE_PERIOD_NS
             || (ageNs >= MIN_PERIOD_NS && site.services.sources().isPressing(site.copy.id()))

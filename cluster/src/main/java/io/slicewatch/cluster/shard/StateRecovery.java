@@ -58,6 +58,7 @@ final class StateRecovery {
     long snapshot;
     int page;
     int tries;
+    long lastPageTookNs;
 
     Transfer(long id, ShardCopy donor, PositionRange range, StateReader reader) {
       this.id = id;
@@ -300,6 +301,16 @@ final class StateRecovery {
     after(RETRY_NS, () -> ask(current));
   }
 
+  /** A new twin gives way to live checking. The piece of a split may be what ends an overload. */
+  private void requestNext(Transfer current, long nowNs) {
+    long restNs = site.services.cpuPriority().restNs(current.lastPageTookNs, nowNs);
+    if (restNs > 0 && ShardSite.rangeOf(current.donor).equals(current.range)) {
+      after(restNs, () -> request(current));
+    } else {
+      request(current);
+    }
+  }
+
   /** One of two twins may be far behind, so each is first asked for a state that is fresh. */
   private boolean hasAnotherChoice(ShardCopy donor) {
     return !failuresByDonor.containsKey(donor.id())
@@ -343,11 +354,13 @@ final class StateRecovery {
     current.snapshot = page.snapshot();
     current.page++;
     current.tries = 0;
+    long startNs = site.context.monotonicNs();
     if (!page.last()) {
-      request(current);
+      requestNext(current, startNs);
     }
     try {
       page.chunks().forEach(current.reader::add);
+      current.lastPageTookNs = site.context.monotonicNs() - startNs;
       if (!fallback.isEmpty() && isBehindOwn(current.reader.offsets())) {
         throw new IllegalArgumentException("it is older than this copy's own checkpoint");
       }
