@@ -25,6 +25,22 @@ A third of the load did not show the fault in the first 20 s after the kill. So 
 | **A merge.** Three nodes want five ranges and not six, and since ranges may have 64M rows, all counted as small. The merge began 12 s after the kill, and put two of three rebuilds off by 26 and 34 s | The controller's log | Nodes that are down count for the number of ranges. Until their copies are rebuilt, nothing is merged, and no backup is moved | With the two above, in *events* at 550,000: p99 1.9 s, against 8.9. Two copies after 38 s, against over 55 |
 | **First touches of the heap.** A backlog survives collections, so the collector copies it into memory that was never used. Here that costs 2.5 to 3.5 ms for each MiB, in a pause. Each pause lengthens the backlog, and one of 0.8 s looks like a dead node | Copying 90 MiB took 253 ms, and later 60 MiB took 11 | `HeapWarmUp` has the system back the heap, in the background | By itself, in a cold start at 750,000, 25 s after the nodes' start: pauses took 1.0 s in all, against 10.1, and at most 85 ms, against 835. p99 by 5 s was 2.8, 3.1, 1.2, 1.3, 1.0, against 3.2, 2.9, 4.6, 6.3, 11.6 |
 
+## When the surviving twin is behind
+
+A twin that has given way can be 20 s behind when its leader dies. Lanes then hold sources back for it, so every other range is over 5 s late too. By [the old rule](giving-way.md) their redundant copies then stopped giving way,
+and took CPU from the one copy that everything waited for. That copy even rested a third of the time once its rebuild began.
+
+Now all redundant copies give way to an only copy for 30 s, and it does not rest. Fetching a state and starting a checkpoint give way too. No source is moved between lanes while copies are missing: in one run that
+seemed to put a node over its connections, and a lane went back and forth.
+
+| Run | p99 by 5 s from the kill, before | After |
+|---|---|---|
+| 750,000 events/s. One node is stopped for 11 s, and another is killed a second later | 3.2, 4.5, 12.5, 18.7, 20.7, 23.7, 26.6, 28.6 | 2.2, 7.9, 13.9, 15.1, 13.8, 11.5, 7.4, 4.9. This also had other changes to backlogs and cost, and another layout |
+| 950,000, near what three nodes carry, killed soon after a cold start. *After* has only fetches, checkpoints and the feeds' catching up giving way | Both runs rose to about 30 s, and were cut off | One had 3.1 s at worst, but its twins were only 4 s behind. The other peaked at 10 s, and was falling |
+| 800,000, killed in calm, with the same part of the change | p99 1.5 s, and two copies after 41 s | 2.9 and 2.2 s, and two copies after 53 and 56 s |
+
+So the evidence is weak: it seems to prevent a collapse, showed no gain with CPU to spare, and slows the rebuild. The feeds' part was left out, since it can delay a subscriber that alerts wait for behind one that they do not.
+
 ## What a failover takes now
 
 Traced in a sample of the emitters, with 24,000 sources. The latest alert was 2.4 s late.
