@@ -60,12 +60,10 @@ final class Marker {
   }
 
   boolean hasMarks() {
-    return marks.hasAny() || hasDeferred();
+    return marks.hasAny() || deferredPart != null || !deferred.isEmpty();
   }
 
-  private boolean hasDeferred() {
-    return deferredPart != null || !deferred.isEmpty();
-  }
+  
 
   /** Whether a trigger's events, or deadlines, may need a mark up to a time. */
   boolean wants(int state, int trigger, boolean isQuiet, boolean hasMarks, long untilNs) {
@@ -110,7 +108,8 @@ final class Marker {
 
   /** Whether a step that has failed is the one last shown here. A deadline has no route. */
   boolean isUnderWay(@Nullable Route route, long timeNs) {
-    return hasDeferred() && deferredNs == timeNs && Objects.equals(deferredRoute, route);
+    boolean hasDeferred = deferredPart != null || !deferred.isEmpty();
+ return hasDeferred && deferredNs == timeNs && Objects.equals(deferredRoute, route);
   }
 
   /** Call this before anything else, but for the failures of a step that is under way. */

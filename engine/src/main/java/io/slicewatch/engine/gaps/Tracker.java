@@ -115,11 +115,9 @@ final class Tracker {
             + (isQuiet ? 4 : 0)
             + (isOverflowing ? 8 : 0)
             + (isStartNear ? 16 : 0);
-    Interest interest = interests[index];
-    if (interest == null) {
-      interest = chooseSteps(hasCases, hasMarks, isStartNear, Timer.NEVER);
-      interests[index] = interest;
-    }
+    Interest known = interests[index];
+ Interest interest = known != null ? known : chooseSteps(hasCases, hasMarks, isStartNear, Timer.NEVER);
+ interests[index] = interest;
     return cases.quiet.addTo(interest);
   }
 
@@ -449,7 +447,8 @@ final class Tracker {
         new Cause(types, Math.max(fromNs, historyFromNs), Math.min(stretch.untilNs(), atNs - 1));
     boolean isTooLate = judged.fromNs() <= judged.untilNs() && !presumption.allowsFor(judged);
     boolean isDelay = RuleShape.unsettlesOrder(stretch.gap());
-    timeline.add(stretch, types);
+    long presumedBefore = presumption.presumed(atNs);
+ timeline.add(stretch, types);
     cases.lossTally.add(stretch);
     presumption.doubtFrom(Math.min(fromNs, atNs));
     pastDoubts.doubted(fromNs, atNs);
@@ -467,7 +466,9 @@ final class Tracker {
     reconsider(atNs);
     if (stretch.addedEvents() > 0 && cases.lossTally.samplesAt(atNs)) {
       presumption.shareMarkUntil(stretch.untilNs());
-      cases.marks.removeIf(marker::isShared);
+      if (presumption.presumed(atNs) != presumedBefore) {
+ cases.marks.removeIf(marker::isShared);
+ }
       reconsider(atNs);
     }
     return true;
