@@ -57,3 +57,12 @@ An export for `check` would be short to write. But `check` takes times as exact 
 - The first version stopped as soon as one lane reached the end of its files, with the others unread. Every test of a backtest failed.
 - After a hole in one lane, the others had read ahead and dropped the files that they needed to start again. The first test of a hole damaged all lanes alike, and passed. It now also damages each alone.
 - A gap for sampled events is logged with an end in the future, so a backtest that started after its notice would have missed it. Found by reading. A lane's head now has such gaps.
+
+## Against a cluster that lost a node
+
+`ExamplesOnAClusterTest` compared the cluster with `check`, but random events never broke 5 of its 58 rules, so those agreed on nothing. A burst now breaks them too, and a backtest with `--fresh` gives the same 3,182 verdicts.
+
+A backtest that starts a second into that trace gave one violation that the cluster had not: an earlier event had brought the failure forward. From 3 s after that start, 35 of the 54 rules that had violations gave them all.
+The other 19 still gave suspects or missed some. Their 12 keys are busy throughout.
+
+On a trace of 79,606 events whose instances end, with a kill, a timeout and a window over a look-up gave exactly the 1,389 stored violations from twice their lifetime on.

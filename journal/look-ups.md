@@ -42,4 +42,9 @@ The last won. A failure under a mark is a suspect, and is held back by the gap i
 
 The aim was three plain steps, which this misses. With 100,000 keys, a third of the samples are in the map, which fetches one key at a time and misses the cache on each: it compares a copy of the key,
 copies the value, and settles its queue of expiry. Rows fetch a block's keys together. A key here also keeps three origins, since they come faster than a second, and the engine took 618 bytes for each.
-Windows use the same map, so fetching ahead in it is the next thing to try for both.
+Windows use the same map. [Fetching ahead in it](windows.md#a-second-try) took a third off the cost with many keys, and nothing off that of one.
+
+## Reports of no match
+
+The simulator and two property tests at first dropped these verdicts unread. They now compare them with the reference's `LookupMiss`. That found no bug in 60 seeds of the simulator and 600 of each test.
+An engine that never reports, and one that reports every second, each fail the simulator and `MissesUnderGapsTest`.

@@ -43,5 +43,30 @@ It is one run on a busy machine, so only the ratios mean much. The plain step ad
 
 With 100,000 keys and 10 events in each window, a plain step took 396 ns, a sum 5,044 ns and a max 4,518 ns. The aim was
 three plain steps, which only a hot key comes near. A key that has one event in a block pays alone for decoding its last
-chunk and writing it back, and for the map's queue of expiry. No method has over 13% of the time. Appending in place,
-off the heap, is the next thing to try.
+chunk and writing it back, and for the map's queue of expiry. No method has over 13% of the time.
+
+## A second try
+
+[`StepCosts.java`](look-ups/StepCosts.java) with a node's JVM options, on a machine whose load was over its cores. The old and the new code ran in turn, three times, and these are the second of two rounds in each run.
+The first round, which is still compiling, was up to three times dearer for both. A window holds one second: 10 events of each of 100,000 keys, or up to a million of one.
+
+| Keys | Code | Plain step | Sum | Look-up |
+|---|---|---|---|---|
+| 100,000 | Old | 184 to 265 ns | 4,257 to 4,543 ns | 1,986 to 2,580 ns |
+| 100,000 | New | 143 to 176 ns | 1,107 to 1,512 ns | 1,382 to 1,462 ns |
+| One | Old | 104 to 142 ns | 469 to 643 ns | 366 to 471 ns |
+| One | New | 106 to 152 ns | 392 to 637 ns | 370 to 434 ns |
+
+That is 8 to 10 plain steps with many keys, and 2.6 to 5.9 with one. **The aim of three is still missed.** A max, run only twice, went from 3,400 to 4,300 ns to about 1,400.
+
+| Change | With 100,000 keys, in single runs |
+|---|---|
+| Rows are packed at fixed widths, and read and added to without decoding. The head keeps the window's start, its last maximum, its length and its due time. The map compares keys in place, and fetches 64 together | Sum 4,772 to 1,302 ns, and look-up 1,591 to 1,282 ns. These were not timed apart, and the first figures had other JVM options |
+| One probe of the heap's table for each event | No gain beyond the noise |
+| Entries are fetched together again before they are stored, and origins are decoded only when used | Look-up 1,538 to 1,235 ns. Sum 1,426 to 1,338 ns, which is noise |
+
+A head has room to grow, so one of those keys takes 708 bytes for a sum, and took 603. For a max it is 779, and was 535. A hot key's sum takes a third less.
+
+What is left is spread thin. A hot key, which waits for no memory, already costs about four steps, for the objects that each event gets and for decoding it a second time.
+With many keys, each is copied to the heap and back so that a stretch can be taken back, and the table is seven times the size of the plain rule's.
+A design that might meet the aim has one log for all keys in order of time, and only a running total for each key. Ranges under error bounds, spilling and moves would all have to be built anew, so it was not tried.
