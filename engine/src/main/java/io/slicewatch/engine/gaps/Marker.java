@@ -63,8 +63,6 @@ final class Marker {
     return marks.hasAny() || deferredPart != null || !deferred.isEmpty();
   }
 
-  
-
   /** Whether a trigger's events, or deadlines, may need a mark up to a time. */
   boolean wants(int state, int trigger, boolean isQuiet, boolean hasMarks, long untilNs) {
     RuleShape shape = cases.shape();
@@ -109,7 +107,7 @@ final class Marker {
   /** Whether a step that has failed is the one last shown here. A deadline has no route. */
   boolean isUnderWay(@Nullable Route route, long timeNs) {
     boolean hasDeferred = deferredPart != null || !deferred.isEmpty();
- return hasDeferred && deferredNs == timeNs && Objects.equals(deferredRoute, route);
+    return hasDeferred && deferredNs == timeNs && Objects.equals(deferredRoute, route);
   }
 
   /** Call this before anything else, but for the failures of a step that is under way. */

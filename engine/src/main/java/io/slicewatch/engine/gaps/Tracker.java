@@ -116,8 +116,9 @@ final class Tracker {
             + (isOverflowing ? 8 : 0)
             + (isStartNear ? 16 : 0);
     Interest known = interests[index];
- Interest interest = known != null ? known : chooseSteps(hasCases, hasMarks, isStartNear, Timer.NEVER);
- interests[index] = interest;
+    Interest interest =
+        known != null ? known : chooseSteps(hasCases, hasMarks, isStartNear, Timer.NEVER);
+    interests[index] = interest;
     return cases.quiet.addTo(interest);
   }
 
@@ -448,7 +449,7 @@ final class Tracker {
     boolean isTooLate = judged.fromNs() <= judged.untilNs() && !presumption.allowsFor(judged);
     boolean isDelay = RuleShape.unsettlesOrder(stretch.gap());
     long presumedBefore = presumption.presumed(atNs);
- timeline.add(stretch, types);
+    timeline.add(stretch, types);
     cases.lossTally.add(stretch);
     presumption.doubtFrom(Math.min(fromNs, atNs));
     pastDoubts.doubted(fromNs, atNs);
@@ -467,8 +468,8 @@ final class Tracker {
     if (stretch.addedEvents() > 0 && cases.lossTally.samplesAt(atNs)) {
       presumption.shareMarkUntil(stretch.untilNs());
       if (presumption.presumed(atNs) != presumedBefore) {
- cases.marks.removeIf(marker::isShared);
- }
+        cases.marks.removeIf(marker::isShared);
+      }
       reconsider(atNs);
     }
     return true;
