@@ -1,7 +1,7 @@
 package io.slicewatch.cluster.services;
 
-import org.jspecify.annotations.Nullable;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets the copies that alerts depend on have a node's cores before the redundant ones. A thread's
