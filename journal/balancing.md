@@ -70,3 +70,42 @@ steps to settle. [Performance](../docs/performance.md) has the runs on real proc
 
 The new balancer has run on real processes only with four nodes on one machine. Beyond that it has run in its model, up to 1,000 nodes, and in the simulator.
 Growth is foreseen from a few seconds, so a load whose first rows are short-lived gets a split or two that it did not need.
+
+## The thresholds
+
+The controller's leader decides once a second, and at once when the lanes' samples show a jump.
+
+| | |
+|---|---|
+| Demand | The CPU time that a copy takes for a second of events, as the median of 11 s. A copy that fills its thread at half speed needs two cores. When the lanes suddenly send a range twice the steps, it is forecast from those. If all demands are more than the cluster has, they are scaled down to fit |
+| Capacity | A node's cores, times its speed as its copies' twins show it. A node that keeps a copy short of CPU for 8 s, while most nodes do not, counts as up to half smaller. That wears off in twenty minutes |
+| Cost | The sum over nodes of their squared shares of CPU, memory and connections, each scaled to a mean of 1. A node with no work costs extra |
+| Budget | A step needs spare CPU: what is under 75% of a node, or under half while the cluster is behind. A node that keeps a copy short of CPU has none. While behind, a cut also needs memory for its new copies. A node loads one to four large copies at a time, and hands on one. Repairs and drains go first, and need no spare CPU. While copies are on a node that is down, the only other steps are urgent cuts, and moves off a node that is behind |
+
+| Step | When |
+|---|---|
+| Cut a range, inside a key if need be | Its demand is over 0.55 of a core, or 0.45 on one-core nodes, and its thread is fuller than the cluster's cores are, of which 75% count. At 1.8 times the first limit, the cut waits for no other step, and needs only some idle CPU and the memory. A slice with half of the work gets a range to itself |
+| | It has more rows than a 512th of the smallest node's bytes, with those past 8 GiB counted three times (2 to 64 million), or will gain that many in 70 s |
+| | The cluster has grown, and has too few ranges for its nodes |
+| Move a copy, or else halve one, or else move a log | That lowers the cost by more than noise could: in effect, two nodes differ by a quarter of the mean load. A log must gain twice as much, after a calm minute |
+| Merge two neighbours | One has been small for 40 s, and together they are under 30% of the limit |
+
+The last two kinds are rationed. They are free from 8 s to 90 s after the members change or 30% of the load does, and for as long after as steps
+follow one another. Under a steady load there is at most one every five minutes, and the limit on demand is 30% higher. Lag is never itself a reason for a step.
+
+Lanes are kept even in four more ways:
+
+| Step | When |
+|---|---|
+| Move sources between lanes | A lane costs over 1.25 times the mean, and over 0.04 of a core: about 40,000 events or 5,000 frames a second |
+| Add lanes | Lanes average over half a core or 5,000 connections for 10 s. Lanes are never removed |
+| Move a lane's backup | The lane has over 1,000 connections, and its backup would inherit two such lanes of one node, or end with over 17,000 connections. Sources stay connected |
+| Swap a lane's primary and backup | The primary's node has over 17,000 connections |
+
+**A hot key.** Busy lanes sample the positions that their events go to, and tell the controller about twice a second. A
+range that is sent far more than a thread can do is cut at once, into as many pieces as it needs: within about a second of the
+load's arrival. A key that fills a piece is cut out whole and then cut inside, so its pieces start with few rows, and each
+keeps the key's own instance. When the heat moves on, the pieces merge again. Copies also sample their own steps and measure
+their CPU, which catches rules that are dear for each step. `status` lists keys with over a tenth of a shard's events.
+
+Balancing still sends sources to other zones when lanes are uneven. A source moves to its own zone after 30 s, or after 10 minutes if it has moved before, at ten sources of a lane each second.

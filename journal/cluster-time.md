@@ -133,3 +133,25 @@ each other. A node now takes the largest group of witnesses that agree, and the 
 
 A third had one suspended emitter outvote all the others, because it looked for the cluster more eagerly and each answer was a witness.
 In a fourth, a wall clock that was put right by 60 s looked like a suspension, and a new leader inherited that as its error.
+
+## Each fault of a clock
+
+Every node follows the leader's monotonic clock, steered to the median of the nodes' rates, and measures itself against it five times a second. Cluster time never goes back.
+`/metrics` gives each node's bound on its error, which is part of every event's [error bound](../docs/emitter.md#time).
+
+| When | The time comes from |
+|---|---|
+| At the founding | The median of the voters' wall clocks |
+| The leader changes | The new leader's clock, which was following already |
+| Every node was down | The wall clocks, and how far each was from cluster time. They are overruled by the machines' uptime if those did not restart, and by emitters that ran on, which get 1.5 s to be heard. A time that may be over 2 ms off is a [gap](../docs/faults.md). The leader logs each node's vote |
+
+If the median wall clock stays from 100 ms to a minute away, cluster time leans towards it. Every bound is 6 ms wider meanwhile, and the lean moves by no more than that
+in the longest duration that any rule measures, counting timers that follow each other as one:
+
+| Fault | What happens |
+|---|---|
+| Wall clocks jump while every node is down | The machines' uptime, or emitters that ran on, give the time back. If the leader cannot read them to 2 ms, counting the network's delay, or nothing ran on, the outage is a `clock` gap of the event types of rules with timers or `time`. A container with an uptime of its own counts as a machine that has restarted. A source whose first contact brings events from before the nodes were back is then such a gap too, for all its types, and those events may be late. Dismiss these gaps if the wall clocks were right |
+| A node is elected leader as it restarts, and no running node answers it within 4 ms | Bounds are wider by half the round trip until one does. If that takes a minute, or another node restarts first, it is such a gap |
+| A node's monotonic clock stops | Nothing, if its machine was suspended: the uptime shows by how much. Otherwise it catches up with the others within about 0.4 s, even if it leads, and emitters do not believe it meanwhile |
+| One machine runs on while all others restart with wall clocks over 2 s ahead of it | It may have been paused, so they wait 2 s for an emitter to tell them the time. Without one, it is such a gap |
+| A node's monotonic clock jumps ahead | Nothing, if its wall clock and uptime do not. If they do, the others outvote it and no lane follows it. Its clock then runs at half speed until it is right, or the node is restarted, and what it stamps from the jump on has that error. A leader's jump of 2 to 250 ms is such a gap, and so is any jump while only two nodes run |

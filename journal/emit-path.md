@@ -134,3 +134,34 @@ dropped. Two guesses at the cause were wrong, though both were real faults: the 
 batch (600 MB/s of garbage), and sending resumed only on an acknowledgement. The profile then showed the sender busy, half
 of it in the socket's `write`. At that rate it still makes about 17 bytes of garbage an event; the emitting thread makes
 none.
+
+## Overflow, spools and bounds in detail
+
+A second after a process's first emitter starts, a background thread rehearses `emit` on a scratch buffer for under a second, so that the JVM compiles it even if events are rare. For an `UNDECLARED` or `CLOSED` event, `emit` opens a second source with the same name to report the drop, which takes a lock and makes a spool.
+
+The first 100,000 drops in a row keep their type, keys and time, as long as the spool's file system has room for them
+and they fit in 2 GiB. The cluster uses those keys only for the first 1,000, and takes the rest as a [mass loss](../docs/gaps.md#mass-loss).
+After the 100,000, the emitter too knows only the stretch of time. A buffer that has overflowed takes events again once
+three quarters of it are free: one long gap costs an overloaded cluster far less than many short ones. If it has dropped
+past those 100,000 under backpressure, it also waits until the cluster is behind by less than three quarters of the time that
+the buffer held, or 2 s, since it would only overflow again. A second without events, or a `flush` with none, ends that wait.
+
+An idle source takes 36 KiB, and a spool keeps the most memory that it has needed until it is closed. A spool stops growing, and drops, when 4 MiB are left or a write finds no room. With under 1 GiB free, `emit` makes that write itself each time that the spool grows, so a full volume is a gap and never an error. An emitter that finds no room at all keeps its spool in its own memory, where nobody can adopt it. Emitters and nodes look for spools to adopt twice a second, and agents ten times.
+
+| When | The bound is |
+|---|---|
+| The network is quiet | Half a round trip and about 0.3 ms. `stats().clockErrorNs()` gives it without the drift |
+| Its lane has 200 sources or more, and it emits under about 800 events a second | 2 to 3 ms more, since the frame's [own arrival](../docs/protocol.md#tentative-frames) serves as the second reading |
+| The host is cut off, or the cluster is down or has not been reached yet | 1.25 ms more for each second of that. It passes 1 s after 13 minutes |
+| A time daemon slewed the host's clock by more than that | Wider by as much, between the two readings |
+| The host was suspended, or its monotonic clock stopped | As long as that lasted, for the events of the tick around it |
+| The lane is slow to answer | Later by as much. A busy source first waits up to 3 s for a quicker answer, if this one took 20 ms more than usual |
+| A tag or an earlier event puts the event ahead of the clock | Wider by as much |
+
+A slew that is undone before the next reading shows only against Linux's unslewed clock. The emitter reads that on Java 22 and later, if the
+application has `--enable-native-access`. The agent always does, while it runs. A new agent allows for whatever the clock has gained or lost since the last one.
+
+Setting the host's wall clock changes nothing once the cluster has answered. Before that, it gives tags their times, and a
+jump ahead is taken for a suspension.
+
+Just after a suspension, the emitter may take a good time or tag for one that is over 1 s ahead, and drop its event. The next events then lack its lift, so the cluster makes a `clock` gap for them.

@@ -37,3 +37,19 @@ sources, nothing was dropped, alerts had a p99 of 6.2 s, and lag was back to 1.3
   spare. A slow node now [counts as smaller](balancing.md), and the ordinary cost decides.
 - **Giving work back.** A starved node looked idle once relieved, and was given shards back four times in 70 s. What it was seen to lack
   is now remembered for twenty minutes.
+
+## Who gives way to whom
+
+Alerts wait only for the *leading* copy of each range: the one that is furthest on. Copies that are short of CPU tell each other how
+far they are, five times a second. A copy leads as soon as the other has said nothing, or stood still, for 0.9 s, whatever the map says.
+
+| A copy that | While a leading copy on its node is short of CPU |
+|---|---|
+| Leads | Runs |
+| Trails, or is new, and the leading copy is within 5 s of the clock | Works an eighth of the time, also while it fetches its twin's state |
+| Is 60 s behind, or trails a copy that is itself over 5 s behind | Runs. Its lag is the time that a failover would take, and holds log on disk. But for 30 s it gives way to a copy that has no running twin |
+| Is over 5 s behind while a new copy of its range is being made | Rests a third of the time, whatever its node's load, so that the new copy catches up. A copy without a twin first has 30 s to catch up itself |
+| Is over 5 s behind while a piece of its range fetches its state from it | Rests eight times as long as it works, since only the cut can relieve it |
+
+Checkpoints are put off too, for up to two minutes. So a burst of a minute or two can be well above what the cluster sustains. Afterwards the trailing copies catch up first: their nodes are
+given no other work until they have. `status` gives the lag of the leading copies, and each copy's own in its table of shards.

@@ -16,3 +16,7 @@ The files won. Handing the write to a goroutine would make `Emit` cheaper, but a
 - Python looks at every event whether its spool was deleted. Go looks each 100 ms: the deleted source is silent, so its gap covers those events.
 
 `ClientCasesTest` puts all four clients through the same cases. They agreed at its first run.
+
+## Speed
+
+`Emit` holds a lock for one write to the file. It allocates nothing without a tag, and took 1.6 to 1.7 µs in three runs of `go test -bench .`: one goroutine, three fields and no agent.

@@ -44,3 +44,28 @@ but readers would need `read_committed`, and a verdict's ID already makes a repe
 ## Not tested
 
 No real registry was run. The tests' registry is a stand-in for Confluent's HTTP API, and their values come from Avro's and Protobuf's own writers, behind a prefix that the tests write.
+
+## Speed of the feed
+
+These are single runs, with a producer, one broker, the command and three nodes all on two cores of a busy machine. The topic had
+4 partitions, 20 sources and records of about 80 bytes, under the rule above.
+
+| | |
+|---|---|
+| 50,000 records a second for 20 s | All 500 violations, 1.5 s after their deadlines at the median and 1.8 s at p99 |
+| A backlog of 2 million records | Accepted in 17 s. The command took 2.5 s of CPU for each million, and the nodes, which decode them, 11 s |
+| The command's memory | 200 MB |
+
+The formats were each run once, on five cores that other work shared: 400,000 records in 10 s, in 4 partitions, to four nodes. Each gave exactly its 400 violations. The CPU includes the JVM's warming up.
+
+| Records | The command's CPU | Its memory |
+|---|---|---|
+| JSON | 7 s | 230 MB |
+| JSON with `--id-column`, and 1% repeats | 8 s | 370 MB |
+| Avro | 9 s | 260 MB |
+| Protobuf, while a node was killed | 12 s | 340 MB |
+| Debezium's envelopes, as JSON without schemas, and 1% repeats | 10 s | 570 MB |
+
+`kafka-alerts` wrote 300,000 stored verdicts in 5 s, while a node was killed.
+
+Kafka's client, Avro and Protobuf add 20 MB to an installation, in `lib/kafka` and `lib/protobuf`, which nodes do not load.

@@ -44,3 +44,18 @@ A heartbeat can overtake a record. These ways to allow for that were weighed, an
 
 Debezium's own heartbeats carry the connector's clock, which runs on while it is behind. They have no envelope, so they do not count, and the command says so.
 With several producers, a backlog's records promise nothing, since they say nothing of the others.
+
+## Waits in detail
+
+Faults that the brokers show get more time. After a partition has been unavailable, producers get as long again, up to 5 s, to send what they were holding.
+If its leader was lost and another took over, alerts wait 35 s longer for the next five and a half minutes. A producer waits 30 s for a host that has vanished, and an idle one may take 5 minutes to learn of it. A command that takes the partition over in that time starts the wait again, as does one that finds a new leader when it starts.
+
+A heartbeat counts once others have followed it for `--max-delay` without a break, so one that overtook a record just before its producer died never counts.
+
+Ten times a second the command asks where each partition ends. With a stated delay, once it has read that far it has every record from before that moment less the delay.
+
+| The record | Then |
+|---|---|
+| Has a wrong key, time or tag | A gap for its type, over the delay before its time, or else its timestamp. Unless the records around it show that timestamps are right, also from the last promise until now |
+| Is not one JSON object, has no type, or is over 2 MiB or too large for the nodes' memory | The same, for all the partition's types |
+| Is over 1 s ahead of the cluster | A gap between its source's records around it, or from the last promise until now. If that is over 1 s, for its whole type |

@@ -88,3 +88,21 @@ With 34 real processes, TLS and 4,000 events/s on one machine, a killed primary 
 
 **Left.** A lane's node still handles 2,700 frames a second at 1,000 nodes. Posts without times add 4,500 to each lane that takes them, and more while a lease runs, since each such lane
 exchanges messages with every node. That needs one node to gather their reports. Clock probes still all go to the leader, for bounds of 1.2 ms.
+
+## The shape of a large cluster
+
+Every lane talks to every node that has a shard, so past 256 nodes only load adds lanes. There are always shards enough
+for each node without a lane to have a copy.
+
+| One-core nodes | Lanes | Shards | Tick | |
+|---|---|---|---|---|
+| 8 | 8 | 8 | 100 ms | |
+| 32 | 23 | 16 | 100 ms | |
+| 128 | 64 | 64 | 100 ms | From 48 nodes, lanes get nodes without shards or voters |
+| 256 | 128 | 128 | 200 ms | |
+| 1,000 | 128 | 436 | 500 ms | A node for each copy |
+
+Above 64 nodes, a new map reaches each group of 32 through two relays. From 32 nodes, `status` may be up to 5 ms old for each node.
+Every node with shards keeps its links to the lanes' backups open. [Posts without times](../docs/posting.md#events-without-times) cost each lane that takes them up to seven more frames a second for every node.
+`GrowthTest` counts each simulated node's frames, and
+takes `-Dnodes=1000`.

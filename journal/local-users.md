@@ -34,3 +34,21 @@ before it says anything. Without that check, a user who listened on a dead node'
 Setting the folder to 700 is one call, and is wrong for `--data /tmp`, and impossible on a mount point that another user owns. So the
 node closes its own entries too, and leaves alone a folder that others evidently use. A umask of 077 would not close the files of an
 older folder.
+
+## The checks in detail
+
+The node asks the kernel which user owns the other end of a loopback connection, over IPv4 or IPv6. It asks once for a
+connection, and never for events. Anyone else gets a 403, and so does a caller that the kernel cannot name, such as one that
+has already closed its socket. A node does not start without credentials on a system other than Linux.
+
+Links between nodes are checked at both ends. Another user can neither speak as a node, nor receive a node's messages by
+listening on the port of one that is down. So all of a cluster's nodes must run as one user.
+
+- A proxy or a port forward calls as the user who runs it. One that root runs gives its clients every right.
+- Commands and emitters check who listens. They trust their own user and root. Another user is refused once a node of someone else has answered them, or if one of those two listens at a listed address.
+  So a client of another user's cluster that starts while a stranger holds a node's port may take that for the cluster.
+- `destinations add` sends secrets, so it must run as the nodes' user, unless that is root.
+
+At every start a node takes away the rights of its group and of others from its folder, and from `state/`, `settings` and
+`membership` in it. `up` does the same for its folder and `logs/`. A folder that has the sticky bit, or holds another program's
+folders, keeps its own mode, and only those entries are closed. If neither can be done, the node does not start.

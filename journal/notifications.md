@@ -65,3 +65,30 @@ entry may hold no verdict or thousands, and a page ends at every restart, so the
 
 A free graph layout needs a library, and long guards make its edge labels collide. The console draws states as a column,
 with each line as a row and an arrow in the margin. It takes 80 lines and no library.
+
+## Retries and groups in detail
+
+| The receiver | What happens |
+|---|---|
+| Cannot be reached | The same notification is tried for ever, at intervals that grow to 15 s. `destinations list` says whether its name, its port or its certificate is at fault |
+| Answers 5xx, 408 or 429, redirects, or takes over 10 s | The same, but from the fourth failure in a row, or the twelfth for 429, the verdicts are set aside, as below, and after a 500 at once if others already are. None is given up. If new verdicts got a 503 in two spells in a row between successes, it is taken for a limit on calls, for as long as the shorter spell and up to 90 s |
+| Also gives `Retry-After` | It gets no call for that long, up to 5 minutes |
+| Refuses with any other 4xx | The verdicts are set aside by rule and tried in halves, down to one. New verdicts go out in between, and those that have failed alone come last. After an outage all rules' are tried together again. One of over 8 KiB is then tried without its evidence |
+| Answers 401, 403, 404 or another status that is not about the body | Nothing is given up. Mend the destination, and it gets what it lacks |
+| Refuses every verdict | The same |
+| Has accepted another verdict, and then refuses one alone three times, accepts a notification with no verdicts in it, and refuses that one three times more | That verdict is given up, and reported |
+
+`destinations list` says why a destination fails, and `status` warns of it. While a verdict is set aside the cursor stays before it, so a failover repeats what came since.
+
+An alert that stands for many violations is resolved once all of them are withdrawn, usually within 10 s. Its `count` never changes. After a failover the same violations fire again
+in other groups, and the earlier groups of a rule are then resolved at its first withdrawal. The cluster remembers about a destination's last 100 groups and 1,000 single alerts for that. Older ones resolve by themselves, as below.
+
+A voter that reported troubles while there was no leader sends the list again about 10 s after it has one. If it was drained meanwhile, it sends an empty one. If a list is refused, a shorter one says how many more there are.
+
+| Limit | Default |
+|---|---|
+| `--keep-verdicts` | 30 days, or what the cluster was founded with. It needs a unit. Verdicts do not age while the cluster is down, or when its time is put forward, if that is by over 2 hours or a quarter of this limit |
+| `--max-size` | None. The least is 32m |
+| The disk | Verdicts take no more than they leave free, after 512 MiB for events, but always get 32 MiB. The log first gets 10 s to move to a disk with over twice the room. `status` warns for an hour after this has dropped any |
+
+A verdict that has left the log is stored again, under the same ID, if a shard that is very far behind publishes it once more.

@@ -35,3 +35,12 @@ A numbered sender is a relayed log whose position is its next number. So the rec
 `service.instance.id` would have saved an attribute. But it often outlives a process, whose successor's records would pass for repeats. If a name is used again all the same, a record that is later than any so far shows that, and is a gap.
 
 **What failed.** At first each sender's log had a lane by its name. The test's first events were then late: the receiver held only its own lane back, and the sender's had moved on. All OTLP sources now share one lane, which bounds their rate.
+
+## Speed of the receiver
+
+Ten logger providers of the Java SDK sent 20,000 records a second in all, for 15 s. These are single runs, on five cores that the senders, four nodes and other work shared. Each gave exactly its 300 violations.
+
+| Records | The receiver's CPU | Its memory |
+|---|---|---|
+| Without numbers | 8 s | 300 MB |
+| Numbered, while a node was killed | 10 s | 260 MB |

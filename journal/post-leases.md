@@ -45,3 +45,35 @@ Those with no numbers were weighed by reasoning.
 - Alerts on posted types come up to 0.3 s later while a lease runs.
 - With syncs of 800 ms, `SlowAnswersTest` now met backpressure, which its client did not expect. That is by chance: of twelve sync times from 720 to 950 ms, 8f41992a turned a post away at two, and this at three.
   That client was made to retry, but it was [no chance](bugs/N1081-slow-commits-stop-the-frontier.md), and it no longer does.
+
+## Bounds and gaps in detail
+
+An event without a time has an error bound, which runs from the last moment at which the node knows that the post had not arrived to the moment when it read it, plus the node's clock error. So a pause of the node widens the bound, also during an upload or its TLS handshake. Time on the network, a slow upload and up to one tick of the node's kernel, 1 to 10 ms, are not in the bound. The 200 waits until the post's time has passed: a few clock errors, or up to 1 s if `after` was ahead.
+
+A type is a *posted type* for 7 days after such a post of it, or of a type that shares a rule with it. A node holds a *lease* for 10 minutes after
+its last such post. Rules on posted types wait for the holders to pass their posts on, which adds up to 0.3 s to an alert. Other nodes delay nothing.
+
+A type's very first post cannot be waited for. If its bound reaches back to events that were judged, it is accepted and also counts as a
+[late event](../docs/gaps.md#withdrawal). A node keeps posts in its first 3 s, until it is ready.
+
+| Trouble | The gap starts at |
+|---|---|
+| A post gets a 429 or a 503, or waits in a node until its time has been judged or for over 1 s before it is read | Its arrival. A node that was cut off tells of that when it returns, even if it has restarted meanwhile |
+| A holder of a lease restarts, leaves, or is silent for 5 s | The node's last word |
+| An answer takes over 1 s, and another post follows | The slow post's arrival |
+| Any node is silent for 1.2 s, or a lane's failover takes over 1 s. Some post arrives meanwhile, or in the time for retries | The node's or the lane's last word |
+
+The gap outlasts the trouble by the *time for retries*: as long again, from 2 to 15 s, or 15 s if a process is gone. It is reported in pieces of up to 17 s.
+A silent holder may be cut off together with its clients, so its gap goes on until it returns, you drain it, or you run `gaps dismiss --all`. `status` names that node.
+A node without a lease makes no gap when it is told to stop, or when its process ends and its host refuses connections. If it falls silent while posts are coming, failures since its last word are suspects from the start.
+If the next post comes only after the silence was noticed, or the node later tells of posts that it kept out, the gap [withdraws](../docs/gaps.md#withdrawal) the violations that it could have averted.
+
+An event's gap is at its own time if that and its keys can be read, and in its source's order. It [races](../docs/semantics.md#races) as a dropped event does. Otherwise it is at the post's arrival, reaches back by any `max_delay_ms`, and lasts up to 1 s longer if a tag may have moved it.
+For a source with its own times it is from its last promise until 1 s after the arrival. A refused post that may be a retry also makes a `delayed` gap, as an accepted one does.
+
+All sources share one set of keys. Each key is claimed in a lane that the key chooses, which keeps its last 131,072 claims. A post waits 0.3 s at most for that,
+and a retry does not depend on it. But if that lane was silent or applied backpressure, a key that is used again under another first `source` gets 200 and is applied.
+
+A lane keeps the refused lines of each source's last such post, for some 10,000 sources, or fewer if the lines are scattered. A source with promises that has closed is opened again only by new events, or by a promise that is over 1 s later than the close. One whose first post gets a 429 is waited for from then on.
+
+A time from the future moves no other event. Its own event is a gap, between its source's events or promise before and after it. If those are over 1 s apart, the gap is for its whole type.

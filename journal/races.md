@@ -96,3 +96,9 @@ races in two places, each of which sees the other's result and not its alternati
 
 In 12,000 seeds of the property test, whose traces race far more than any real one, two gave a binding one violation more
 than it truly had, and two gave a suspect from one engine where another gave a violation. That count predates the last few fixes.
+
+## How far a proof reaches
+
+Proofs chain through a slice's events, but for a reader with no proof of its own, and through at most 16 in a row that change nothing. An event with no proof also has that of the one before it from its source, if that is under 40 ms old and they were sent together.
+
+Checking an event that is in a race takes five to ten times as long as one that is not.

@@ -60,5 +60,5 @@ full and the process is then killed.
 
 ## Figures
 
-[Kafka](../docs/kafka.md#speed) and [Python and Node](../docs/clients.md#speed) have them. One more run was by hand, at 20,000 records a second for
+[Kafka](kafka-formats.md#speed-of-the-feed) and [Python and Node](without-an-agent.md#speed-with-an-agent) have them. One more run was by hand, at 20,000 records a second for
 40 s, with a node paused for 6 s, the command killed, and the broker paused for 4 s. It gave the 400 planted violations and nothing else.

@@ -56,3 +56,28 @@ large arrays were buffers of lanes and shards, which had grown to fit entries of
 
 Costs are estimates from a body's bytes, not measurements of allocation. The bounds on HTTP, emitters, links and shards each hold alone,
 but their sum is more than the heap. TLS sessions live outside the heap, and only the limit on connections bounds them.
+
+## The budgets
+
+| Client | What happens |
+|---|---|
+| Sends bytes of no known protocol, or an emitter's frame over 1 MiB | It is closed |
+| Does not say what it is within 30 s, or takes over 60 s for an HTTP request's body or for reading its answer | It is closed |
+| Sends no further request for 620 s, which is longer than load balancers keep a connection | It is closed |
+| Sends a request behind one whose answer it has yet to read, to a node that has lately had posts without times | Rules on events that are posted without times wait for it, for up to 3 s |
+| Sends an HTTP head over 16 KiB, or too large a body | 400 or 413. The body of a refused request takes no memory |
+| Opens many connections | A node takes one for each 16 KiB of heap, or 48 KiB with TLS, within its limit on open files. The last 2,000, or the last quarter, are kept for logs and peers, and 500 more from sources. Near that limit, each new connection closes the oldest that is neither an emitter's nor a peer's |
+| Is an emitter that stops halfway, or does not read its replies | All such together hold a sixteenth of the heap, up to 128 MiB, and then the oldest is closed |
+| Is a node that is slow to send or to read | Half-read messages hold an eighth of the heap, and then the oldest link is closed. Unsent ones, and those that wait to be handled, each hold a quarter, and then new ones are dropped. Nodes repeat what was lost |
+
+HTTP has one budget, a sixteenth of the node's `--memory`. Every 429 has `Retry-After`, and has taken nothing.
+
+| Share | Is for | With `--memory 1g` | When it is full |
+|---|---|---|---|
+| 1/8 | Connections that are idle or sending a head | 8 MiB | The oldest is closed |
+| 1/4 | Bodies that are arriving, and answers unread after 2 s | 16 MiB | The oldest body gets a 429, or the oldest reader is closed |
+| 3/8 | Requests in progress, at what they cost once parsed. One path may take three quarters | 24 MiB | 429 |
+| 1/4 | Making answers | 16 MiB | The request waits 1 s, and then gets a 429 |
+
+A request that costs more than its path may take runs alone, and so overdraws its share. One that costs more than the whole budget
+gets a 413. With 1g that is a post of about 130,000 short events, or about 6,000 rules in one request.

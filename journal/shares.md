@@ -46,3 +46,48 @@ Equal fixed shares were not built: most clusters have one large rule, which shou
 ## Left
 
 Intake stops during those 60 s, and for good if two rules fill the memory together. Instances are counted, not their bytes. A live child in doubt still takes a step for each of its parent's events.
+
+## The budgets
+
+| Situation | What happens |
+|---|---|
+| A rule waits for an overdue source | Other rules go on. Its input waits in memory, then in sorted files in the shard's folder. It is worked off beside new events |
+| One twin is slow or restarting | The other twin alerts. Its batches queue at the lanes, in up to 1/64 of their nodes' memory, and then its input waits in the log. Copies that are behind share one pass over the log |
+| A node is short of CPU | Its redundant copies [give way](giving-way.md) |
+| Both twins fall behind | Lanes take no event more than 5 s past what the shards have done, or as little as 2 s in a surge, whose seconds are more work. Emitters send nothing beyond that [credit](../docs/protocol.md#what-each-side-must-do), which then rises in steps of about a quarter of that. HTTP clients get a 429. From 3 s behind, a lane gives a tenth of its thread to reading its log again for ranges other than the slowest. In a copy, a rule that is over 1 s behind waits up to as long again for the rules behind it, so that they share their work |
+| A lane's disks sync too slowly | The lanes on a node share 1/32 of its memory for what is not synced, from 2 to 48 MiB each. At half of its share a lane gives no more credit, and afterwards less at a time. Past all of it, it takes nothing |
+| One lane is down | No rule can pass its frontier. The other lanes go on accepting, and their entries wait in the log |
+| The verdict log is slow | A node's copies share 1/32 of its memory for verdicts that wait, up to 128 MiB each. A copy holds back its storms at half of its share, and every rule that raises a verdict at all of it |
+| A node has no room for instances | Its copies say `out of memory` and take no more. If their twins do too, lanes refuse events until a node is added, gaps are dismissed or a rule is removed or [suspended](#each-rules-share). No running rule loses an instance |
+
+A copy that is in a long turn cannot answer `status`, which then shows it as `busy`, with its lag. When checking is over 10 s behind, `status` says whether it is gaining, and when it will catch up.
+
+After a stall, the twin that scouts lets the other catch up first, so `status` shows it lagging for longer. A rule that raises
+over 8,192 verdicts in a turn takes shorter turns of its own, and alone waits while the verdict log is full.
+
+Waiting input takes about 1/128 of a node's memory, and up to 10/128 while all its copies are behind. Input on disk is read
+back through about 2% of its size in memory.
+
+### Each rule's share
+
+A copy works in turns, and counts each rule's work in *steps*: one for an event, a timer, a child that its parent's event changes, or a step of a race's other orders.
+A verdict counts as 8, and a step of a binding that a gap has left in doubt as 64. `status` shows each rule's steps a second, and what a lagging rule waits for.
+
+A rule that takes over 65,536 steps in a turn, besides its events, is interrupted. Such rules together get as much of the copy's time as the others, and fall behind alone.
+
+| At 30 s behind the others, a rule that has since taken | Is |
+|---|---|
+| Up to 100 steps for each of its events and instances, as in a storm of deadlines | Waited for: lanes slow down, and nothing is lost |
+| More, in every copy of some range, and is not gaining | [Suspended](../docs/changing-rules.md#suspending-a-rule). Time in which the verdict log took nothing does not count |
+
+`rules apply` warns of a timer that comes round within a second. A team can have [quotas](../docs/teams.md#quotas) of steps and instances. A rule is also suspended if it has over three quarters of the instances, and at least 10,000, of a copy that has been out of memory for 60 s. That needs another rule to protect, and does not apply if doubt takes most of the memory.
+
+A copy sorts together all the events of one instant, and all those that are within each other's error bounds. They take about 500 bytes each,
+plus their size once for each copy on the node. That may come to 3/32 of its memory, or 32 MiB if that is more: 150,000 small events with
+`--memory 1g`. More than that is a *crowd*, and is applied in pieces. So is a stretch that fills this memory and whose bounds are so wide that sorting it would settle under a quarter of it.
+
+| A rule | In a crowd |
+|---|---|
+| Uses none of the crowd's main types | Is not affected |
+| Has only exact times there, and no stamped deadline within a second | Gets exact verdicts. If it reads `time`, the shard must never have had a stamped event |
+| Any other | Gets a `crowded` [gap](../docs/gaps.md) for that shard, in which no order is certain. More memory avoids it |

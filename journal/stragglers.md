@@ -179,3 +179,20 @@ in 6,000, where a pause fell inside a cut-off, took 7 and 12 s, and we did not f
 - A binding with a long history in the stall, such as a busy account's total, waits too.
 - While the scouting copy's node is failing, and until that is noticed, nobody scouts. A range that moves during a stall starts its scout again.
 - The profile plays no wrong host clocks. An emitter reads the wall clock only for the age of an orphaned spool's mark, so there is nothing for them to change.
+
+## What the scout skips
+
+The scout goes on until one twin has caught up. It reports each violation under the ID that it gets later anyway. If the source becomes a gap, what the scout reported is still a violation. After a late event, or a `clock` or `delayed` gap in which the instance opened or raced, the rule may know less than the scout did, and the step's suspect is then left out of the log.
+
+What the scout skips is reported when the rule has caught up:
+
+- a binding with over 64 events in the stall, or over 8 where such bindings are common;
+- an event that matches over 4,096 instances, and failures past about 6,000 a second for a rule in one shard;
+- a computed deadline that starts in the stall, and a failure that the overdue events cause at a later step;
+- a binding that is in doubt, or whose instance an overdue event could change at all, even if it would fail either way;
+- while its type waits for posts, or all of its rule's types are overdue, a failing event of a rule that keeps state or reads the time, since it may be a post's retry or repeat;
+- everything after a drop or a new gap, until the rule has reached it;
+- everything while the whole cluster is over 5 s behind, since catching up needs the cores;
+- the first 5 s of a stall, while its copy or node is short of CPU, or a lane has just failed over;
+- the rest of a stall for which it has no memory. It takes about 150 bytes an event, from what the rows leave free and
+  about 7% of `--memory` more, and the node logs when that runs out.

@@ -49,3 +49,14 @@ Rules with parent instances get the first test, since the search would have to p
 
 A verdict does not keep the error bounds of its evidence, so they are taken to be 50 ms. Nothing is withdrawn for
 a rule that has been removed, since its events are no longer routed.
+
+## Which violations a late event reaches
+
+It works for as long as the violation is stored, also after its rule is changed, renamed or removed. A text that has stopped no longer
+knows which gaps it allowed for, so for it every late event is news. "Could have averted" is judged from the
+violation's evidence, which omits ignored events, so a true violation may be withdrawn if its key could have been in use before.
+After a gap, a drop of its slice, or any race of its rule in that shard, the evidence's events are trusted, but not their states. After an hour, or 1,000 more, a drop counts
+for every slice of the time in which its rule was in doubt.
+In a rule with parent instances, and for a violation with a `reason`, any type that can change an instance counts. Unless all times are exact, a late event may lie
+anywhere within its error bound and 50 ms more, or, if that is larger, the worst bound that its shard has met since one of the rule's timers before it. That reaches an earlier
+violation only if a step of its rule had so large a bound at that time, or a race left a failure that another order has so much later.

@@ -35,3 +35,25 @@ A killed process loses its buffer, and is a silent source until it is retired. S
 
 Each client sent 5,000 events a second for 40 s, beside three nodes on four cores of a busy machine. The only node that they had been given was paused for 6 s, and
 later another was killed and restarted. All 398,000 events were accepted once, and the verdicts were the 2,000 planted violations and nothing else. `emit` took 12 µs in Python and 5 µs in Node.
+
+## Notes of sources that nobody has heard
+
+An emitter that is not watched yet also leaves a note in the spool folder. Any other with the same `cluster`, `credentials` and folder, such as its parent or its successor, then speaks for it:
+
+| While that other is answered by the cluster | It |
+|---|---|
+| The note is there | Keeps its own rules waiting |
+| The note's process has ended, or the note has stayed for 20 s | Reports a `died` gap of the note's source and types, from its first event to 1.1 s after its last. That needs no retiring, and [withdraws](../docs/gaps.md#withdrawal) violations that it could have averted |
+| It closes, and is no child or worker | Waits 2 s at most for the note to go, and then reports that gap |
+
+With an agent, the host's other sources are kept waiting, for up to 20 s, while the cluster has not yet heard of a new one.
+
+## Speed with an agent
+
+This is one run of 20 s, with both clients at 10,000 events a second each, and with the agent and three nodes on the same two cores of a busy machine.
+
+| | |
+|---|---|
+| `emit`, by the wall clock | 13 µs in Python 3.11, and 7 µs in Node 20. Python has since gained two cheap system calls, and Node one |
+| The agent | 0.15 of a core, and 120 MB |
+| From a deadline to its alert | 0.4 to 0.9 s |

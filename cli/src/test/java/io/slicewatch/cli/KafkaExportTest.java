@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class KafkaExportTest {
-  private static final String RECIPE = "./slicewatch check payments.rules --events payments.jsonl";
+  private static final String RECIPE = "slicewatch check payments.rules --events payments.jsonl";
 
   @Test
   void theRecipeOfTheDocsFindsTheViolationsOfEveryPartition(@TempDir Path folder)
@@ -34,7 +34,7 @@ class KafkaExportTest {
             .filter(text -> text.startsWith(RECIPE))
             .findFirst()
             .orElseThrow();
-    String words = recipe.replaceFirst(" *#.*", "").replace("./slicewatch ", "") + " --json";
+    String words = recipe.replaceFirst(" *#.*", "").replace("slicewatch ", "") + " --json";
 
     ProcessBuilder check = Processes.command(words.split(" +", -1)).directory(folder.toFile());
 

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * The files that one Python or Node emitter writes, as {@code docs/clients.md} describes them. A
+ * The files that one Python or Node emitter writes, as {@code docs/protocol.md} describes them. A
  * position in its log is a segment's number in the high half of a long, and an offset in the low.
  */
 final class ClientFolder {
