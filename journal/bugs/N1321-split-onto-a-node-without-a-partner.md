@@ -9,4 +9,6 @@ It placed the first twin on the cheapest node, and found none for the second.
 
 **Fix.** The first twin goes only to a node that has a partner, while there is any pair.
 
-**Test.** `RepairTest.aNodeThatCanPairWithNoOtherGetsNoHalfOfASplit`, and the seeds.
+Seed 6000050180 then showed the other half. A copy on such a node lost its twin, and no new one could be placed, so the shard kept one copy for good. A repair now replaces both.
+
+**Test.** `RepairTest.aNodeThatCanPairWithNoOtherGetsNoHalfOfASplit`, the next one, and the seeds.

@@ -49,6 +49,7 @@ public final class ClockFollower {
     clock.setCalendarSkew(reading.calendarSkewNs());
     clock.setLeanError(reading.leanErrorNs());
     clock.noteGuess(reading.guess());
+    clock.isProvisional = reading.isProvisional() && (clock.isProvisional || !clock.isSet());
     clock.confirm(reading.clusterNs() - reading.errorNs());
     long tripNs = nowNs - reading.sentNs();
     long errorNs = reading.errorNs() + Protocol.driftNs(tripNs);

@@ -158,7 +158,7 @@ public final class ClockMemory {
           Basis.RUNNING,
           nowNs,
           errorNs,
-          0,
+          clock.isProvisional ? errorNs : 0,
           nowNs,
           context.wallNs(),
           clock.guess(),

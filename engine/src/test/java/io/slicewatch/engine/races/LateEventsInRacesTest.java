@@ -130,7 +130,7 @@ class LateEventsInRacesTest extends StampedScenarios {
 
   /** Another key's wide bounds overlap without a break, from before the failure until the event. */
   @ParameterizedTest
-  @CsvSource({"4100, 1", "5500, 0"})
+  @CsvSource({"4100, 1", "4900, 0"})
   void butOnlyByOneBoundHoweverManyFollowEachOther(int unlockMs, int count) {
     emit(0, 0, "guard", "lock");
     emit(4000, 200, "visitor", "open");

@@ -91,9 +91,12 @@ public final class Repair {
             .filter(copy -> lost.test(copy.node()) || plan.member(copy.node()).givesUpWork())
             .toList();
     if (bad.isEmpty() && !plan.canPair(copies.get(0).node(), copies.get(1).node())) {
-      return List.of(copies.get(0).live() ? copies.get(1) : copies.get(0));
+      bad = List.of(copies.get(0).live() ? copies.get(1) : copies.get(0));
     }
-    return bad;
+    // The twin must go too, if it shares a machine or a zone with every other node.
+    boolean isTwinStranded =
+        bad.size() == 1 && !plan.canPair(copies.get(1 - copies.indexOf(bad.getFirst())).node(), MovePlan.NOBODY);
+    return isTwinStranded ? copies : bad;
   }
 
   private static boolean replace(
