@@ -5,11 +5,14 @@ State: open
 **Found by** seeds 6900000130 and 6900000210 of the simulator, at `f29c649f`: 2 of 250 with only kills, losses of power, suspensions and delays. Each is a `clock` gap, and no verdict is false.
 
 **Cause.** [N490](N490-time-comes-back-10-ms-behind.md) makes the time a guess unless it is known to 2 ms. In both seeds most nodes restart while the network is slow and machines are suspended.
-In the first, no witness is exact to better than 2.08 ms. In the second, the votes took 73 ms to reach the leader, which now waits for a prompt one.
+In the first, no witness is exact to better than 2.08 ms. In the second, the votes take 73 ms to reach the leader, which cannot wait for a prompt one, since other nodes need the time too.
 
 With all faults, about one seed in 1,500 shows it. In 6000021006 both nodes restart amid jumps of their monotonic clocks, and the best witness is within 4.5 ms.
 In 6000011365 two restarted voters had witnesses within 3.4 ms, and did not hear the node that still had the time.
 
+**Tried, and taken back.** In commit `f693bc0d` the leader passed its unchecked time on to restarted nodes, and only a later leader that had nothing better guessed.
+That passed 6900000210. In 83000597 and in seed 7 the leader's term ended within a second, so the guess only came later, and seed 7 then failed.
+
 **Not done.** The oracle once excused such guesses, which also hid needless ones. Sparing them takes timers that carry the election's error.
 
-**Test.** In `seeds.csv`, 6900000130 and 6000011365 are expected to break `NO_NEEDLESS_DOUBT`.
+**Test.** The seeds are in `seeds.csv`, where they are expected to break `NO_NEEDLESS_DOUBT`.

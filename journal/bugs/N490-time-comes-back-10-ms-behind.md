@@ -46,5 +46,5 @@ Those two rules made the cluster guess where it had not before, and the simulato
 
 | Cause | Fix | Test |
 |---|---|---|
-| A restarted leader guessed after 1.5 s of delay | If another clock ran on, it states its error and waits up to a minute for a prompt vote, which puts the time right. It guesses after that, and so does a new leader that has only this provisional time. A first form guessed as soon as a second node needed the time, which seed 83000597 then met | `ClockKeeperTest.aRestartedLeaderPutsRightWhatASlowNetworkShifted` and the next two |
+| A restarted leader guessed after 1.5 s of delay | If every other clock runs on, it states its error and waits up to a minute for a prompt vote, which puts the time right. It guesses after that, or as soon as another node needs the time | `ClockKeeperTest.aRestartedLeaderPutsRightWhatASlowNetworkShifted` and the next two |
 | With no leader, readings grow loose. An emitter that had taken them was a worse witness than one that had heard nothing | Its last tight reading still counts, and fades by 100 ppm | `LooseReadingsTest` |

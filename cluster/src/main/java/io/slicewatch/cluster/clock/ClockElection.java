@@ -156,8 +156,8 @@ final class ClockElection {
 
   /**
    * Timers run on through this election, and no event's bound covers what a slow network shifts the
-   * time by. So it takes a vote that came promptly. Without one it is a guess, unless the chosen
-   * clock ran on, so that a prompt vote can still put the time right.
+   * time by. So it takes a vote that came promptly. Without one it is a guess, unless every other
+   * clock runs on, so that such a vote can still put the time right.
    */
   private @Nullable Result byRunningClocks(List<Counted> running, long nowNs) {
     List<Counted> sure = running.stream().filter(c -> c.vote().errorNs() < UNSURE_NS).toList();
@@ -175,7 +175,7 @@ final class ClockElection {
         return null;
       }
     }
-    isProvisional = isLoose && running.contains(chosen) && chosen.vote().measuredErrorNs() == 0;
+    isProvisional = isLoose && running.contains(chosen) && running.size() == votes.size() - 1;
     return new Result(chosen.offsetNs(), errorNs, isLoose && !isProvisional);
   }
 

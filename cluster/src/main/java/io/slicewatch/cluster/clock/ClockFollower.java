@@ -49,7 +49,6 @@ public final class ClockFollower {
     clock.setCalendarSkew(reading.calendarSkewNs());
     clock.setLeanError(reading.leanErrorNs());
     clock.noteGuess(reading.guess());
-    clock.isProvisional = reading.isProvisional() && (clock.isProvisional || !clock.isSet());
     clock.confirm(reading.clusterNs() - reading.errorNs());
     long tripNs = nowNs - reading.sentNs();
     long errorNs = reading.errorNs() + Protocol.driftNs(tripNs);

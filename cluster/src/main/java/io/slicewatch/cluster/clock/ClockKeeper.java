@@ -81,6 +81,9 @@ public final class ClockKeeper {
   /** How far the network may have shifted the election, until a prompt vote has checked it. */
   private long uncheckedShiftNs;
 
+  /** Whether that check must come, from a clock that ran on, or else the time is a guess. */
+  private boolean isProvisional;
+
   public ClockKeeper(SlewedClock clock, int self, long nowNs) {
     this.clock = clock;
     this.self = self;
@@ -93,15 +96,6 @@ public final class ClockKeeper {
     this.probedNs = nowNs;
     this.keptNs = nowNs - 2 * ABSENCE_NS;
     clock.noticeStopAnew();
-    guessIfProvisional();
-  }
-
-  /** Only the leader that took a provisional time can check it, and only for a while. */
-  private void guessIfProvisional() {
-    if (clock.isProvisional) {
-      clock.isProvisional = false;
-      clock.noteGuess(clock.guess().next(clock.nowNs()));
-    }
   }
 
   /** Counts the vote in a heartbeat that has just arrived, and sets the clock once it can. */
@@ -138,7 +132,7 @@ public final class ClockKeeper {
       electedNs = nowNs;
       long shiftNs = election.shiftNs(result);
       uncheckedShiftNs = shiftNs > ClockElection.NEGLIGIBLE_NS ? shiftNs : 0;
-      clock.isProvisional = election.isProvisional();
+      isProvisional = election.isProvisional();
       keep(nowNs, 0);
       LOG.info(
           "Cluster time was {} from the votes {}",
@@ -146,7 +140,7 @@ public final class ClockKeeper {
           election.describeVotes(result));
     } else if (uncheckedShiftNs > 0 && node != self) {
       long halfTripNs = Math.abs(nowNs - notBeforeNs) / 2;
-      if (clock.isProvisional) {
+      if (isProvisional) {
         confirmElection(vote, halfTripNs, nowNs);
       } else {
         reviewElection(vote, halfTripNs, nowNs);
@@ -261,13 +255,12 @@ public final class ClockKeeper {
     long offsetNs = vote.nowNs() - (nowNs - halfTripNs);
     long shiftNs = Math.abs(offsetNs - clock.targetOffsetNs());
     if (vote.basis() == ClockVote.Basis.RUNNING
-        && vote.measuredErrorNs() == 0
         && halfTripNs <= ClockElection.NEGLIGIBLE_NS
         && shiftNs <= 2 * uncheckedShiftNs + Protocol.driftNs(nowNs - electedNs)) {
       clock.aimAt(offsetNs);
       errorNs = Math.max(errorNs, shiftNs);
       uncheckedShiftNs = 0;
-      clock.isProvisional = false;
+      isProvisional = false;
     }
   }
 
@@ -290,8 +283,10 @@ public final class ClockKeeper {
         : lone.holdsBack(node, machineOf(node, map), probe.bootId(), vote, clock.nowNs(), nowNs)) {
       return null;
     }
-    if (nowNs - electedNs >= LONGEST_REVIEW_NS) {
-      guessIfProvisional();
+    // A node that takes a provisional time could lead next, and would not know to check it.
+    if (isProvisional && (vote != null || nowNs - electedNs >= LONGEST_REVIEW_NS)) {
+      isProvisional = false;
+      clock.noteGuess(clock.guess().next(clock.nowNs()));
     }
     hearPushed(node, probe, nowNs);
     followMedianRate(nowNs);
@@ -311,8 +306,7 @@ public final class ClockKeeper {
         Math.max(errorNs, clock.ownErrorNs() - slewingNs),
         correction.errorNs(),
         clock.calendarSkewNs(),
-        clock.guess(),
-        clock.isProvisional);
+        clock.guess());
   }
 
   /** Probes come often, so these steps are small. None is made up after an absence. */

@@ -158,7 +158,7 @@ public final class ClockMemory {
           Basis.RUNNING,
           nowNs,
           errorNs,
-          clock.isProvisional ? errorNs : 0,
+          0,
           nowNs,
           context.wallNs(),
           clock.guess(),

@@ -34,8 +34,6 @@ public sealed interface ClockMessage extends Message {
    *
    * @param leanErrorNs what stamps must add to their bounds for a {@link SkewCorrection}
    * @param calendarSkewNs as {@link ClusterClock#calendarSkewNs} gives it
-   * @param isProvisional whether the leader took the time over a slow network, and has yet to check
-   *     it against a clock that ran on
    */
   record Reading(
       long bootId,
@@ -44,7 +42,6 @@ public sealed interface ClockMessage extends Message {
       long errorNs,
       long leanErrorNs,
       long calendarSkewNs,
-      TimeGuess guess,
-      boolean isProvisional)
+      TimeGuess guess)
       implements ClockMessage {}
 }

@@ -4,8 +4,7 @@ package io.slicewatch.cluster.clock;
  * What one node takes the cluster's time to be.
  *
  * @param errorNs the most that this is wrong by, if its basis is right
- * @param measuredErrorNs for a vote that rests on a witness, how exactly that was set and read. For
- *     a running clock it is 0, unless that was set from a provisional time
+ * @param measuredErrorNs for a vote that rests on a witness, how exactly that was set and read
  * @param floorNs cluster time has certainly been this late
  * @param wallNs the node's wall clock at the same moment
  * @param witnessedNs for a clock that was set only lately, the time now by the witnessed vote that

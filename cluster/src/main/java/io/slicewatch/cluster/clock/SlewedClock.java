@@ -52,9 +52,6 @@ public final class SlewedClock implements ClusterClock {
   /** By node. Only the leader uses it, and it is here to outlast that one's term. */
   final Map<Integer, ClockVote> lastRunningVotes = new TreeMap<>();
 
-  /** Whether this clock was set from a provisional time, and so cannot check that. */
-  volatile boolean isProvisional;
-
   private final LongSupplier monotonicNs;
   private final LongSupplier wallNs;
   private final JumpWatch jumps;

@@ -86,16 +86,10 @@ class ClockKeeperTest {
   }
 
   @Test
-  void orIfANodeThatTookThatTimeLeadsNext() {
+  void orIfAnotherNodeNeedsTheTimeFirst() {
     ClockKeeper keeper = restartBehindAOneWayDelay();
-    SlewedClock other = new SlewedClock(() -> monotonicNs, () -> monotonicNs, () -> null);
-    ClockFollower follower = new ClockFollower(other, 2);
-    var answer = keeper.answer(2, follower.probe(monotonicNs, this::byWall), monotonicNs, MAP);
-    follower.read(Objects.requireNonNull(answer), monotonicNs);
-    assertThat(other.guess().atNs()).isZero();
-
-    var _ = new ClockKeeper(other, 2, monotonicNs);
-    assertThat(other.guess().atNs()).isPositive();
+    var _ = keeper.answer(2, new ClockMessage.Probe(2, 0, 0, 0, 0, byWall()), monotonicNs, MAP);
+    assertThat(clock.guess().atNs()).isPositive();
   }
 
   private ClockKeeper restartBehindAOneWayDelay() {

@@ -53,9 +53,9 @@ class SlewedClockTest {
   @Test
   void aLeaderThatIsBehindDoesNotUndoASkipOverASuspension() {
     ClockFollower follower = new ClockFollower(clock, 1);
-    follower.read(new ClockMessage.Reading(1, 0, 500 * MS, 0, 0, 0, TimeGuess.NONE, false), 0);
+    follower.read(new ClockMessage.Reading(1, 0, 500 * MS, 0, 0, 0, TimeGuess.NONE), 0);
     sleptNs = 1500 * MS;
-    follower.read(new ClockMessage.Reading(1, 0, 500 * MS, 0, 0, 0, TimeGuess.NONE, false), 0);
+    follower.read(new ClockMessage.Reading(1, 0, 500 * MS, 0, 0, 0, TimeGuess.NONE), 0);
     assertThat(clock.targetOffsetNs()).isEqualTo(2000 * MS);
   }
 
@@ -73,14 +73,12 @@ class SlewedClockTest {
     ClockFollower follower = new ClockFollower(clock, 1);
     monotonicNs = MS;
     follower.read(
-        new ClockMessage.Reading(1, 0, 500 * MS + MS / 2, 0, 0, 0, TimeGuess.NONE, false),
-        monotonicNs);
+        new ClockMessage.Reading(1, 0, 500 * MS + MS / 2, 0, 0, 0, TimeGuess.NONE), monotonicNs);
     for (int i = 0; i < 20; i++) {
       long sentNs = monotonicNs;
       monotonicNs += 800 * MS;
       follower.read(
-          new ClockMessage.Reading(
-              1, sentNs, 500 * MS + monotonicNs - MS, 0, 0, 0, TimeGuess.NONE, false),
+          new ClockMessage.Reading(1, sentNs, 500 * MS + monotonicNs - MS, 0, 0, 0, TimeGuess.NONE),
           monotonicNs);
     }
     assertThat(clock.nowNs() - monotonicNs).isEqualTo(500 * MS);

@@ -95,7 +95,9 @@ public final class Repair {
     }
     // The twin must go too, if it shares a machine or a zone with every other node.
     boolean isTwinStranded =
-        bad.size() == 1 && !plan.canPair(copies.get(1 - copies.indexOf(bad.getFirst())).node(), MovePlan.NOBODY);
+        bad.size() == 1
+            && !plan.canPair(
+                copies.get(1 - copies.indexOf(bad.getFirst())).node(), MovePlan.NOBODY);
     return isTwinStranded ? copies : bad;
   }
 

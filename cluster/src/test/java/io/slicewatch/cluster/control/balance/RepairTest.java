@@ -51,16 +51,26 @@ class RepairTest {
     Model model = new Model(1, 4, 2, 1);
     ClusterMap map = model.map;
     for (int node = 0; node < 4; node++) {
-      map = map.with(model.member(node).withZone(List.of("a", "a", "b", "c").get(node)).withState(node < 3, false));
+      map =
+          map.with(
+              model
+                  .member(node)
+                  .withZone(List.of("a", "a", "b", "c").get(node))
+                  .withState(node < 3, false));
     }
     for (ShardCopy copy : map.shards()) {
       map = map.withoutShard(copy.id());
     }
-    map = map.with(new ShardCopy(100, 0, 0, -1, false, true, false)).with(new ShardCopy(101, 3, 0, -1, false, true, false));
+    map =
+        map.with(new ShardCopy(100, 0, 0, -1, false, true, false))
+            .with(new ShardCopy(101, 3, 0, -1, false, true, false));
     MovePlan plan = new MovePlan(map, Loads.NONE);
 
     assertThat(Repair.replaceCopies(plan, node -> node == 3)).isFalse();
-    assertThat(plan.map().shards()).filteredOn(copy -> !copy.leaving()).extracting(ShardCopy::node).containsExactlyInAnyOrder(1, 2);
+    assertThat(plan.map().shards())
+        .filteredOn(copy -> !copy.leaving())
+        .extracting(ShardCopy::node)
+        .containsExactlyInAnyOrder(1, 2);
   }
 
   @Test
