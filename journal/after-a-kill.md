@@ -25,6 +25,11 @@ A third of the load did not show the fault in the first 20 s after the kill. So 
 | **A merge.** Three nodes want five ranges and not six, and since ranges may have 64M rows, all counted as small. The merge began 12 s after the kill, and put two of three rebuilds off by 26 and 34 s | The controller's log | Nodes that are down count for the number of ranges. Until their copies are rebuilt, nothing is merged, and no backup is moved | With the two above, in *events* at 550,000: p99 1.9 s, against 8.9. Two copies after 38 s, against over 55 |
 | **First touches of the heap.** A backlog survives collections, so the collector copies it into memory that was never used. Here that costs 2.5 to 3.5 ms for each MiB, in a pause. Each pause lengthens the backlog, and one of 0.8 s looks like a dead node | Copying 90 MiB took 253 ms, and later 60 MiB took 11 | `HeapWarmUp` has the system back the heap, in the background | By itself, in a cold start at 750,000, 25 s after the nodes' start: pauses took 1.0 s in all, against 10.1, and at most 85 ms, against 835. p99 by 5 s was 2.8, 3.1, 1.2, 1.3, 1.0, against 3.2, 2.9, 4.6, 6.3, 11.6 |
 
+At the whole load, three runs before and three after these changes, alternately, had a p99 of 37.7, 27.5 and 14.7 s, and of 2.3, 14.0 and 2.1 s. In the run with 14 s the machine waited 109 s for its host, and all copies were equally behind.
+The later commit had other changes too.
+
+`stragglers` did not suffer from the scout's new limit. At 350,000 events/s from 4,000 sources, alerts that no overdue source could change had a p99 of 7.7 s before, and 5.3 s after all changes. The aim is 2.
+
 ## When the surviving twin is behind
 
 A twin that has given way can be 20 s behind when its leader dies. Lanes then hold sources back for it, so every other range is over 5 s late too. By [the old rule](giving-way.md) their redundant copies then stopped giving way,

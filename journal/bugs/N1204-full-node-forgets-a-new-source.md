@@ -20,6 +20,11 @@ they are closed on their lanes' threads, and while those were busy, more standby
 
 **Fix.** That, and a standby connection is refused before a working one would be.
 
-**What remains, by design.** While the nodes that are up cannot hold all sources, rules wait for those that are kept out, and `status` says so. A hello of over 64 KiB is not shown.
+**The same fault check afterwards** still fails. In two runs, no restarting source had an event refused, and no certain violation was missed. Alerts stood still through the long kill in both, as below. The first run lost most of its cores
+to other work at the kill. It then took over two minutes to catch up, and gave three inconclusive verdicts that the check calls needless, two of them where it expected a race. Those were not traced.
+
+Both also showed that a node which had returned got no lane for 8 s, since backups were moved only in calm. Those of an overfull node are now moved at once.
+
+**What remains.** While the nodes that are up cannot hold all sources, rules wait for those that are kept out, and `status` says so. A hello of over 64 KiB is not shown.
 
 **Tests.** `UnreachablePrimaryTest.aSourceThatStartsWhileEveryNodeIsFullIsWaitedFor`, and in `PortTest`, `aNodeThatSourcesHaveFilledStillAnswersHttpAndTheDirectory` and `standbysThatTheirLanesAreTooBusyToCloseStillLeaveRoomForASource`.

@@ -47,11 +47,15 @@ public final class BackupSpreader {
     BackupSpreader backupSpreader = new BackupSpreader(plan);
     List<LogChain> movable =
         backupSpreader.lanes.stream().filter(backupSpreader::isMovable).toList();
-    if (!backupSpreader.relieveOverfull(movable)
-        && plan.loads.allowance() != Loads.Allowance.NONE
-        && !plan.budget.lacksCopies()) {
-      backupSpreader.spreadBackups(movable);
+    if (!backupSpreader.relieveOverfull(movable)) {
+      boolean isCalm = plan.loads.allowance() != Loads.Allowance.NONE && !plan.budget.lacksCopies();
+      backupSpreader.spreadBackups(
+          movable.stream().filter(lane -> isCalm || backupSpreader.isOverfull(lane)).toList());
     }
+  }
+
+  private boolean isOverfull(LogChain lane) {
+    return servedBy(primary(lane)) > roomOf(primary(lane));
   }
 
   private boolean isMovable(LogChain lane) {
@@ -64,7 +68,7 @@ public final class BackupSpreader {
   private boolean relieveOverfull(List<LogChain> movable) {
     LogChain lane =
         movable.stream()
-            .filter(each -> servedBy(primary(each)) > roomOf(primary(each)))
+            .filter(this::isOverfull)
             .filter(each -> servedBy(backup(each)) + connections(each) <= roomOf(backup(each)))
             .min(Comparator.comparingInt(each -> servedBy(backup(each)) + connections(each)))
             .orElse(null);

@@ -39,6 +39,22 @@ class FailoverReadinessTest {
   }
 
   @Test
+  void andSoonAlsoIfItsBackupsHaveNoRoom() {
+    Model model = twoCouples();
+    model.run(1);
+    model.waitsForNodesThatAreDown = true;
+    model.setState(3, false, false);
+    failOver(model, 2, 0, 1);
+    for (int lane = 4; lane < 8; lane++) {
+      failOver(model, lane, 2, 0);
+    }
+    model.run(4);
+
+    assertThat(lanesOn(model, 2)).hasSize(3);
+    assertThat(lanesOn(model, 1)).hasSize(2);
+  }
+
+  @Test
   void aNodeThatLogsHaveJustLeftIsGivenNoShards() {
     Model model = new Model(1, 4, 4, 4);
     model.spread(PositionRange.ALL, 2, 1e6);
