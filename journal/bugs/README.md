@@ -410,3 +410,4 @@ N was found while those were being fixed, and some of those came from a fix. Num
 | [N1327](N1327-late-event-withdraws-an-earlier-violation.md) | fixed | a late event withdrew a violation of its key from up to 3 s before it |
 | [N1360](N1360-upgrade-makes-a-poster-late.md) | fixed | the upgrade made a poster's first events partly late |
 | [N1470](N1470-virtual-hook-is-late.md) | fixed. It was in no release | a shutdown hook on a virtual thread caused a false violation |
+| [N1328](N1328-a-childs-replay-doubts-more-than-its-parents.md) | open | one twin calls a step a violation and the other a suspect, after a parent's race with dropped events |
