@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.File;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -72,6 +73,26 @@ class TruthfulAnswersTest {
     assertThat(api.get(path + "&limit=0").status()).isEqualTo(400);
     eventually(
         () -> api.get("/v1/instances?rule=total&key=card=other").json(), none -> none.has("as_of"));
+  }
+
+  @Test
+  void inspectShowsALengthenedDeadlineAtOnce() {
+    String text =
+        "event ask(id: key) event reply(id: key) rule replied per id { expect ask followed by reply within %dh }";
+    client.applyRules(Map.of("replied.rules", text.formatted(1)), true, false);
+    post("?on_arrival=true", "{\"event\":\"ask\",\"id\":\"q\"}");
+    client.applyRules(Map.of("replied.rules", text.formatted(2)), true, false);
+    client.applyRules(Map.of("replied.rules", text.formatted(5)), true, false);
+    post("?on_arrival=true", "{\"event\":\"ask\",\"id\":\"later\"}");
+
+    for (String id : List.of("later", "q")) {
+      JsonNode found =
+          eventually(
+              () -> api.get("/v1/instances?rule=replied&key=id=" + id).json().at("/instances/0"),
+              JsonNode::isObject);
+      assertThat(Instant.parse(found.path("deadline").asString()))
+          .isEqualTo(Instant.parse(found.findPath("time").asString()).plus(Duration.ofHours(5)));
+    }
   }
 
   @Test

@@ -71,6 +71,10 @@ public final class Relay {
     stopped = true;
   }
 
+  public boolean isStopped() {
+    return stopped;
+  }
+
   private void report(String name, RelayBatch.Receipt receipt, IntFunction<String> places) {
     if (receipt.malformed() > 0) {
       malformed.warn(

@@ -8,6 +8,7 @@ import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.rules.program.RuleVersion;
+import io.slicewatch.rules.program.Timer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -154,11 +155,22 @@ public record Inspection(
         instance.binding().toMap(instance.rule()),
         instance.stateName(),
         instance.variables(),
-        instance.deadlineNs(),
+        lengthenedDeadlineNs(instance),
         instance.overflowed(),
         engine.cutNs(rule),
         instance.evidence().stream().map(Inspection::describe).toList(),
         engine.gaps().gapsDoubting(rule, instance.binding()));
+  }
+
+  /** An instance keeps its old deadline after an edit, and only then waits for the difference. */
+  private static long lengthenedDeadlineNs(Instance instance) {
+    long deadlineNs = instance.deadlineNs();
+    Timer timer = instance.rule().timer(instance.state());
+    while (timer.isLengthenedAt(deadlineNs)) {
+      timer = instance.rule().timer(timer.lines()[0].target());
+      deadlineNs = timer.fixedDeadlineNs(deadlineNs);
+    }
+    return deadlineNs;
   }
 
   private static Step describe(Evidence step) {

@@ -207,7 +207,12 @@ final class StartOffsets {
     RecentIds ids = new RecentIds(settings.format().idWindow());
     if (settings.format().dropsRepeats() && kept.position() > 0) {
       try (KafkaConsumer<byte[], byte[]> consumer = consumers.alone("earliest")) {
-        ids.recall(consumer, id, kept.position(), reader);
+        ids.recall(
+            consumer,
+            id,
+            kept.position(),
+            record -> reader.readOrWait(record).id(),
+            relay::isStopped);
       }
     }
     return new Partition(
