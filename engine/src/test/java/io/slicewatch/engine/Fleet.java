@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.slicewatch.engine.gaps.LateNews;
 import io.slicewatch.engine.gaps.Withdrawer;
 import io.slicewatch.engine.lookups.Lookups;
-import io.slicewatch.engine.memory.HeapColdStore;
 import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.rows.RowEngine;
@@ -40,11 +39,11 @@ public final class Fleet {
   private long laterFromNs;
   private final @Nullable RandomGenerator random;
   private final Sources sources = new Sources();
-  private final List<Engine> engines = new ArrayList<>();
+  private final List<EngineDriver> drivers = new ArrayList<>();
   private final Map<VerdictId, Verdict> verdicts = new LinkedHashMap<>();
   private final Set<LateNews> lateNews = new LinkedHashSet<>();
   private final BitSet allRules = new BitSet();
-  private final EventBlock block;
+  private final int blockEvents;
   private final MemoryBudget budget;
 
   /** Apart from the other dice, so that a seed that once failed still makes the same shapes. */
@@ -57,7 +56,7 @@ public final class Fleet {
   private Fleet(Program program, @Nullable RandomGenerator random, long plainBytes) {
     this.program = program;
     this.random = random;
-    this.block = new EventBlock(random == null ? 256 : 1 << random.nextInt(8));
+    this.blockEvents = random == null ? 256 : 1 << random.nextInt(8);
     this.budget = new MemoryBudget(random == null ? plainBytes : 1L << random.nextInt(30));
     allRules.set(0, program.rules().size());
   }
@@ -85,7 +84,7 @@ public final class Fleet {
 
   /** Returns one verdict for each ID, by time. Any that is repeated must be the same each time. */
   public List<Verdict> run(Collection<? extends Input> inputs, long untilNs) {
-    engines.add(engine(PositionRange.ALL));
+    drivers.add(driver(PositionRange.ALL));
     turns = new SplittableRandom(program.seed());
     long lastNs = Long.MIN_VALUE;
     for (Input input : inputs.stream().sorted(Input.ORDER).toList()) {
@@ -93,7 +92,7 @@ public final class Fleet {
         flush();
         program = later;
         later = null;
-        engines.forEach(engine -> engine.setProgram(program));
+        engines().forEach(engine -> engine.setProgram(program));
       }
       if (random != null && input.placeNs() > lastNs && random.nextInt(6) == 0) {
         advance(random.nextBoolean() ? lastNs : input.placeNs() - 1);
@@ -108,13 +107,13 @@ public final class Fleet {
       advance(untilNs);
     }
 
-    doubtBytesAtEnd = engines.stream().mapToLong(engine -> engine.gaps().bytes()).sum();
-    budgetedBytesAtEnd = engines.stream().mapToLong(Engine::bytes).sum();
-    if (engines.size() > 1) {
-      replace(0, engines.size(), List.of(PositionRange.ALL));
+    doubtBytesAtEnd = engines().stream().mapToLong(engine -> engine.gaps().bytes()).sum();
+    budgetedBytesAtEnd = engines().stream().mapToLong(Engine::bytes).sum();
+    if (drivers.size() > 1) {
+      replace(0, drivers.size(), List.of(PositionRange.ALL));
     }
-    digestsAtEnd = allRules.stream().mapToObj(engines.getFirst()::digest).toList();
-    engines.forEach(Engine::close);
+    digestsAtEnd = drivers.getFirst().digests();
+    drivers.forEach(EngineDriver::close);
     return verdicts.values().stream()
         .sorted(Comparator.comparingLong(Verdict::timeNs).thenComparing(Verdict::id))
         .toList();
@@ -173,35 +172,27 @@ public final class Fleet {
           program.typesNamed(event.event().type()).forEach(type -> add(event, type));
       case Input.Notice news -> {
         flush();
-        engines.forEach(engine -> engine.apply(news.notice(), allRules));
+        engines().forEach(engine -> engine.apply(news.notice(), allRules));
       }
     }
   }
 
   private void add(Input.Event input, RoutedType type) {
-    byte[] fields = input.event().encode(type.schema(), input.flags() != 0);
-    int source = sources.intern(input.event().source(), 0);
-    int index = block.add(type.index(), input.placeNs(), source, input.sequence(), fields, 0);
-    if (input.flags() == EventBlock.LOST) {
-      block.markLost(index);
-    } else if (input.flags() == EventBlock.LATE) {
-      block.markLate(index, input.event().timeNs());
-    }
-    if (block.isFull()) {
+    drivers.forEach(driver -> driver.queue(input, type));
+    if (drivers.getFirst().isBlockFull()) {
       flush();
     }
   }
 
   private void flush() {
-    engines.forEach(this::startTurn);
-    engines.forEach(engine -> engine.apply(block, allRules));
-    block.clear();
+    engines().forEach(this::startTurn);
+    drivers.forEach(EngineDriver::flush);
   }
 
   private void advance(long timeNs) {
     flush();
-    engines.forEach(engine -> engine.advance(allRules, timeNs));
-    for (Engine engine : engines) {
+    engines().forEach(engine -> engine.advance(allRules, timeNs));
+    for (Engine engine : engines()) {
       while (!engine.interrupted().isEmpty()) {
         startTurn(engine);
       }
@@ -210,7 +201,7 @@ public final class Fleet {
 
   /** Asking what is in doubt must change no verdict. */
   private void inspectSomeRows() {
-    for (Engine engine : engines) {
+    for (Engine engine : engines()) {
       for (int rule : allRules.stream().toArray()) {
         List<Binding> bindings = new ArrayList<>();
         engine.forEachDue(
@@ -228,19 +219,19 @@ public final class Fleet {
   }
 
   private void reshape(RandomGenerator dice) {
-    int index = dice.nextInt(engines.size());
-    PositionRange range = engines.get(index).range();
+    int index = dice.nextInt(drivers.size());
+    PositionRange range = engines().get(index).range();
     int choice = dice.nextInt(8);
-    if (choice < 3 && engines.size() < 6) {
-      long[] samples = engines.get(index).sampleRows(8);
+    if (choice < 3 && drivers.size() < 6) {
+      long[] samples = engines().get(index).sampleRows(8);
       long near = samples.length == 0 ? dice.nextLong() : samples[dice.nextInt(samples.length)];
       // Half of the cuts fall among the bindings of one first key.
       long cut = dice.nextBoolean() ? near : near ^ Integer.toUnsignedLong(dice.nextInt());
       if (range.contains(cut) && cut != range.first()) {
         replace(index, 1, List.of(range.below(cut), range.from(cut)));
       }
-    } else if (choice == 3 && index + 1 < engines.size()) {
-      replace(index, 2, List.of(range.join(engines.get(index + 1).range())));
+    } else if (choice == 3 && index + 1 < drivers.size()) {
+      replace(index, 2, List.of(range.join(engines().get(index + 1).range())));
     } else if (choice == 4) {
       replace(index, 1, List.of(range));
     }
@@ -249,27 +240,23 @@ public final class Fleet {
   private void replace(int index, int count, List<PositionRange> ranges) {
     List<byte[]> chunks = new ArrayList<>();
     for (int i = 0; i < count; i++) {
-      try (Engine old = engines.remove(index);
-          Snapshot snapshot = old.snapshot(old.range())) {
-        for (byte[] chunk = snapshot.nextChunk(); chunk != null; chunk = snapshot.nextChunk()) {
-          chunks.add(chunk);
-        }
+      try (EngineDriver old = drivers.remove(index)) {
+        chunks.addAll(old.snapshot());
       }
     }
-    for (PositionRange range : ranges.reversed()) {
-      engines.add(index, engine(range));
-      Restore restore = engines.get(index).restore();
-      chunks.forEach(restore::add);
-      restore.finish();
-    }
+    ranges.reversed().forEach(range -> drivers.add(index, driver(range).restore(chunks)));
   }
 
-  private Engine engine(PositionRange range) {
+  private EngineDriver driver(PositionRange range) {
     int familySize = random == null ? RowEngine.FAMILY_SIZE : random.nextInt(1, 4);
-    Engine engine = new RowEngine(program, range, sources, this::take, familySize);
-    engine.limitMemory(budget, HeapColdStore::new);
-    engine.gaps().onLateNews(lateNews::add);
-    return engine;
+    EngineDriver driver =
+        new EngineDriver(program, range, familySize, sources, blockEvents, this::take);
+    driver.limitMemory(budget).engine.gaps().onLateNews(lateNews::add);
+    return driver;
+  }
+
+  private List<Engine> engines() {
+    return drivers.stream().map(driver -> driver.engine).toList();
   }
 
   private void take(Verdict verdict) {

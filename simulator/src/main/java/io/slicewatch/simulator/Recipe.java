@@ -18,13 +18,15 @@ import java.util.stream.Stream;
  */
 public record Recipe(
     long seed, Set<Fault> faults, int nodes, Set<Invariant> excused, boolean isCrowded) {
+  static final String COMMAND = "simulator/run --seed ";
+
   public Recipe(long seed, Set<Fault> faults, int nodes) {
     this(seed, faults, nodes, Set.of(), false);
   }
 
   /** The command that replays the run. */
   public String command() {
-    return "simulator/run --seed "
+    return COMMAND
         + seed
         + faultOption()
         + (nodes == 0 ? "" : " --nodes " + nodes)

@@ -18,8 +18,8 @@ final class SeedReplay {
   private final List<String> shown;
   private final Set<String> lastMap = new HashSet<>();
 
-  SeedReplay(Recipe recipe, List<String> shown) {
-    this.simulation = new Simulation(recipe, System.out::println);
+  SeedReplay(Simulation simulation, List<String> shown) {
+    this.simulation = simulation;
     this.shown = shown;
   }
 

@@ -3,6 +3,9 @@ package io.slicewatch.simulator;
 import io.slicewatch.simulator.faults.Fault;
 import io.slicewatch.simulator.invariants.Invariant;
 import io.slicewatch.simulator.oracle.OracleTally;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,6 +20,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -33,6 +37,14 @@ public final class Simulate implements Callable<Integer> {
 
   @Option(names = "--seed", description = "Replay this seed, and print what happens in it.")
   private @Nullable Long seed;
+
+  @Option(names = "--replay", description = "Replay the run that is saved in this file.")
+  private @Nullable Path replayed;
+
+  @Option(
+      names = "--save-in",
+      description = "The folder for runs that fail. Default: ${DEFAULT-VALUE}.")
+  private Path savedIn = Path.of("simulator/target/failed");
 
   @Option(names = "--seeds", description = "How many seeds to run. Default: ${DEFAULT-VALUE}.")
   private int count = 100;
@@ -76,23 +88,37 @@ public final class Simulate implements Callable<Integer> {
       names = "--show",
       split = ",",
       description =
-          "With --seed, also print: rules, events, verdicts, maps, or messages by class name.")
+          "In a replay, also print: rules, events, verdicts, maps, or messages by class name.")
   private List<String> shown = List.of();
 
   public static void main(String[] arguments) {
     System.exit(new CommandLine(new Simulate()).execute(arguments));
   }
 
-  @Override
-  public Integer call() throws InterruptedException {
+  /** The inverse of {@link Recipe#command}. */
+  static Recipe recipeOf(String command) {
+    String[] options = Stream.of(command.split(" +", -1)).skip(1).toArray(String[]::new);
+    Simulate parsed = CommandLine.populateCommand(new Simulate(), options);
+    return parsed.recipe(Long.parseLong(options[1]));
+  }
+
+  private Recipe recipe(long number) {
     Set<Fault> allowed = EnumSet.copyOf(faults);
     allowed.removeIf(fault -> noFaults || left.contains(fault));
-    if (seed != null) {
-      return new SeedReplay(new Recipe(seed, allowed, nodes, excused, isCrowded), shown)
-              .run()
-              .passed()
-          ? 0
-          : 1;
+    return new Recipe(number, allowed, nodes, excused, isCrowded);
+  }
+
+  @Override
+  public Integer call() throws InterruptedException {
+    if (replayed != null) {
+      return replay(replayed);
+    } else if (seed != null) {
+      Simulation simulation = new Simulation(recipe(seed), System.out::println);
+      if (new SeedReplay(simulation, shown).run().passed()) {
+        return 0;
+      }
+      System.out.println(save(simulation, seed));
+      return 1;
     }
     List<Outcome> outcomes = Collections.synchronizedList(new ArrayList<>());
     AtomicLong next = new AtomicLong(from);
@@ -102,11 +128,12 @@ public final class Simulate implements Callable<Integer> {
           for (long one = next.getAndIncrement();
               one < from + count && failures.get() < maxFailures;
               one = next.getAndIncrement()) {
-            Outcome outcome = runTimed(new Recipe(one, allowed, nodes, excused, isCrowded));
+            Simulation simulation = new Simulation(recipe(one), _ -> {});
+            Outcome outcome = runTimed(simulation);
             outcomes.add(outcome);
             if (!outcome.passed()) {
               failures.incrementAndGet();
-              System.out.println(shortened(outcome.report()));
+              System.out.println(shortened(outcome.report()) + "\n" + save(simulation, one));
             }
           }
         };
@@ -120,13 +147,34 @@ public final class Simulate implements Callable<Integer> {
     return failures.get() == 0 && outcomes.size() == count ? 0 : 1;
   }
 
+  private int replay(Path file) {
+    SavedRun saved;
+    try {
+      saved = SavedRun.parse(Files.readString(file));
+    } catch (IOException | IllegalArgumentException | CommandLine.ParameterException e) {
+      System.err.println("cannot read " + file.toAbsolutePath() + ": " + e);
+      return CommandLine.ExitCode.USAGE;
+    }
+    return new SeedReplay(new Simulation(saved, System.out::println), shown).run().passed() ? 0 : 1;
+  }
+
+  /** Returns a line for the report, which must be printed even if the file cannot be written. */
+  private String save(Simulation simulation, long number) {
+    try {
+      Path file = Files.createDirectories(savedIn).resolve(number + ".txt");
+      return "  saved:  simulator/run --replay " + Files.writeString(file, simulation.asText());
+    } catch (IOException e) {
+      return "  not saved: " + e;
+    }
+  }
+
   /** A seed that is far slower than the rest has usually found something that lacks a bound. */
-  private static Outcome runTimed(Recipe recipe) {
+  private static Outcome runTimed(Simulation simulation) {
     long startNs = System.nanoTime();
-    Outcome outcome = new Simulation(recipe, _ -> {}).run();
+    Outcome outcome = simulation.run();
     Duration took = Duration.ofNanos(System.nanoTime() - startNs);
     if (took.compareTo(SLOW) > 0) {
-      System.out.println("slow: seed " + recipe.seed() + " took " + took.toSeconds() + " s");
+      System.out.println("slow: seed " + outcome.seed() + " took " + took.toSeconds() + " s");
     }
     return outcome;
   }

@@ -9,6 +9,7 @@ import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.cluster.SimulatedSubscriber;
 import io.slicewatch.simulator.faults.Dismissals;
 import io.slicewatch.simulator.faults.Fault;
+import io.slicewatch.simulator.faults.FaultStep;
 import io.slicewatch.simulator.faults.Nemesis;
 import io.slicewatch.simulator.faults.Overload;
 import io.slicewatch.simulator.invariants.DecisionsStand;
@@ -74,6 +75,7 @@ public final class Simulation {
   private final SameVerdictEverywhere sameVerdicts;
   private final ClockLimits limits;
   private Duration greatestLag = Duration.ZERO;
+  private @Nullable List<FaultStep> savedSteps;
   private long fingerprint;
   private OracleTally tally = OracleTally.NONE;
 
@@ -113,6 +115,17 @@ public final class Simulation {
             sameVerdicts,
             this::fingerprint)
         .forEach(world.network()::addObserver);
+  }
+
+  /** Makes a run with the faults of a saved one. */
+  Simulation(SavedRun saved, Consumer<String> history) {
+    this(saved.recipe(), history);
+    savedSteps = saved.steps();
+  }
+
+  /** The run so far, as {@link SavedRun#parse} reads it. */
+  String asText() {
+    return recipe.command() + "\n" + String.join("\n", nemesis.stepLines()) + "\n";
   }
 
   public SimulatedCluster cluster() {
@@ -166,7 +179,11 @@ public final class Simulation {
       greatestLag = new Overload(world, tenants, subscriber, limits, history).run();
     }
     world.runFor(Duration.ofMillis(random.nextInt(2_000)));
-    nemesis.start();
+    if (savedSteps == null) {
+      nemesis.start();
+    } else {
+      nemesis.replay(savedSteps);
+    }
     world.runFor(Duration.ofSeconds(random.nextInt(8) == 0 ? 45 : random.nextInt(5, 20)));
     history.accept("the faults stop");
     nemesis.stop();

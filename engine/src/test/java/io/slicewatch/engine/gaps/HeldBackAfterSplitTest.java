@@ -4,9 +4,9 @@ import static io.slicewatch.engine.Tallyfin.at;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.EngineDriver;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.PositionRange;
-import io.slicewatch.engine.Restore;
 import io.slicewatch.engine.Snapshot;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.rows.Engine;
@@ -46,11 +46,7 @@ class HeldBackAfterSplitTest {
         Engine whole = run(PositionRange.ALL);
         Engine late = Engine.create(program, half, sources, _ -> {});
         Snapshot snapshot = whole.snapshot(half)) {
-      Restore restore = late.restore();
-      for (byte[] chunk; (chunk = snapshot.nextChunk()) != null; ) {
-        restore.add(chunk);
-      }
-      restore.finish();
+      EngineDriver.restore(late, EngineDriver.drain(snapshot));
 
       assertThat(late.digest(0)).isEqualTo(early.digest(0));
     }

@@ -2,9 +2,9 @@ package io.slicewatch.engine.races;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.engine.EngineDriver;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.RandomCase;
-import io.slicewatch.engine.Restore;
 import io.slicewatch.engine.Snapshot;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.Verdict;
@@ -143,11 +143,7 @@ final class LargePassesTest {
   private static List<Long> restoredDigests(Snapshot snapshot) {
     try (snapshot;
         Engine copy = Engine.create(PROGRAM, PositionRange.ALL, new Sources(), _ -> {})) {
-      Restore restore = copy.restore();
-      for (byte[] chunk; (chunk = snapshot.nextChunk()) != null; ) {
-        restore.add(chunk);
-      }
-      restore.finish();
+      EngineDriver.restore(copy, EngineDriver.drain(snapshot));
       return digests(copy);
     }
   }

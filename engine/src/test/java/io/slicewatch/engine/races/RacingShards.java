@@ -1,27 +1,21 @@
 package io.slicewatch.engine.races;
 
 import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.EngineDriver;
 import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.InboxFeed;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.RandomCase;
-import io.slicewatch.engine.Restore;
-import io.slicewatch.engine.Snapshot;
-import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.gaps.LateNews;
 import io.slicewatch.engine.gaps.Withdrawer;
 import io.slicewatch.engine.lookups.Lookups;
-import io.slicewatch.engine.memory.HeapColdStore;
 import io.slicewatch.engine.memory.MemoryBudget;
-import io.slicewatch.engine.order.Inbox;
-import io.slicewatch.engine.order.Router;
-import io.slicewatch.engine.order.SourceNames;
 import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.rows.EngineSink;
 import io.slicewatch.engine.sieve.Sieve;
 import io.slicewatch.rules.program.Program;
-import io.slicewatch.rules.program.RoutedType;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -204,13 +198,13 @@ final class RacingShards {
             new Shard(PositionRange.ALL.below(position), 0),
             new Shard(PositionRange.ALL.from(position), 0));
     Shard whole = new Shard(PositionRange.ALL, log.size() - 1);
-    Restore restore = whole.engine.restore();
+    List<byte[]> chunks = new ArrayList<>();
     for (Shard half : halves) {
       half.runTo(log.size() - 1, Long.MAX_VALUE);
-      half.copy(half.range, restore);
+      chunks.addAll(half.driver.snapshot());
       half.engine.close();
     }
-    restore.finish();
+    whole.driver.restore(chunks);
     whole.runTo(log.size(), Long.MAX_VALUE);
     finish(whole);
     return this;
@@ -250,26 +244,24 @@ final class RacingShards {
   private final class Shard {
     final PositionRange range;
     final Engine engine;
-    private final Inbox inbox;
-    private final Router router;
+    private final EngineDriver driver;
+    private final InboxFeed feed;
     private int next;
 
     Shard(PositionRange range, int firstEntry) {
-      Sources table = new Sources();
-      SourceNames names = new SourceNames();
-      sources.forEach(name -> names.put(sources.indexOf(name), name, Stamped.incarnationOf(name)));
       this.range = range;
-      this.engine = Engine.create(program, range, table, verdicts::add);
+      this.driver = new EngineDriver(program, range, verdicts::add);
+      this.engine = driver.engine;
       engine.gaps().onLateNews(lateNews::add);
       if (budget != null) {
-        engine.limitMemory(budget, HeapColdStore::new);
+        driver.limitMemory(budget);
       }
       if (hasSieve) {
         engine.useSieve().limitPasses(isInterrupted ? 1 : Integer.MAX_VALUE);
       }
-      this.inbox = new Inbox(program, table, null);
-      inbox.onNotice(notice -> engine.apply(notice, new BitSet()));
-      this.router = new Router(program, List.of(range), names);
+      this.feed = new InboxFeed(driver);
+      sources.forEach(name -> feed.addSource(name, Stamped.incarnationOf(name)));
+      feed.inbox.onNotice(notice -> engine.apply(notice, new BitSet()));
       this.next = firstEntry;
     }
 
@@ -279,12 +271,8 @@ final class RacingShards {
         long passedNs = next == 0 ? Long.MIN_VALUE : log.get(next - 1).frontierNs;
         notices.stream()
             .filter(news -> news.atNs() > passedNs && news.atNs() <= log.get(next).frontierNs)
-            .forEach(router::route);
-        byte[] batch = router.take(0);
-        router.clear();
-        if (batch != null) {
-          inbox.add(0, next, batch);
-        }
+            .forEach(feed.router::route);
+        feed.deliver(next);
         long frontierNs = log.get(next++).frontierNs;
         BitSet waiting = new BitSet();
         for (int rule = 0; next < log.size() && rule < program.rules().size(); rule++) {
@@ -293,13 +281,13 @@ final class RacingShards {
         for (List<Long> cutsNs = List.of(); !cutsNs.equals(cutsNs()) || isBusy(waiting); ) {
           cutsNs = cutsNs();
           engine.startTurn(stepsPerTurn, _ -> isInterrupted);
-          inbox.advance(
+          feed.inbox.advance(
               new EngineSink(engine),
               rule -> waiting.get(rule) ? Engine.BEGINNING : stopNs(rule, frontierNs, stepNs),
               _ -> frontierNs);
           engine.startTurn(Integer.MAX_VALUE, _ -> false);
           engine.interrupted().stream().forEach(engine::resume);
-          inbox.release(engine::cutNs, Long.MAX_VALUE);
+          feed.inbox.release(engine::cutNs, Long.MAX_VALUE);
           afterTurn.accept(engine);
         }
       }
@@ -325,41 +313,17 @@ final class RacingShards {
 
     private void route(int sequence) {
       Stamped stamped = events.get(sequence);
-      router.setTiming(stamped.earlyNs(), stamped.lateNs(), stamped.tagNs());
-      router.setTagGiver(stamped.after().giver());
+      feed.router.setTiming(stamped.earlyNs(), stamped.lateNs(), stamped.tagNs());
+      feed.router.setTagGiver(stamped.after().giver());
       long ownNs = refusedNs.getOrDefault(stamped, 0L);
       int flags = ownNs == 0 ? 0 : ownNs == stamped.timeNs() ? dropFlags : EventBlock.LATE;
-      for (RoutedType type : program.typesNamed(stamped.event().type())) {
-        byte[] fields = stamped.event().encode(type.schema(), flags != 0);
-        int source = sources.indexOf(stamped.event().source());
-        router.route(
-            type.index(),
-            flags,
-            stamped.timeNs(),
-            ownNs,
-            source,
-            sequence,
-            fields,
-            0,
-            fields.length,
-            -1);
-      }
+      feed.route(stamped.event(), sequence, flags, stamped.timeNs(), ownNs);
     }
 
     Shard restarted(PositionRange part) {
-      Shard copy = new Shard(part, (int) Math.min(next, inbox.lowestOffset(0)));
-      Restore restore = copy.engine.restore();
-      copy(part, restore);
-      restore.finish();
+      Shard copy = new Shard(part, (int) Math.min(next, feed.inbox.lowestOffset(0)));
+      copy.driver.restore(driver.snapshot(part));
       return copy;
-    }
-
-    void copy(PositionRange part, Restore restore) {
-      try (Snapshot snapshot = engine.snapshot(part)) {
-        for (byte[] chunk; (chunk = snapshot.nextChunk()) != null; ) {
-          restore.add(chunk);
-        }
-      }
     }
   }
 }

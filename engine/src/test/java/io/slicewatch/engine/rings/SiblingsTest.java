@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.EngineDriver;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.PositionRange;
-import io.slicewatch.engine.Restore;
 import io.slicewatch.engine.Snapshot;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.rows.Engine;
@@ -59,11 +59,7 @@ class SiblingsTest {
       assertThat(openBothAndTakeBack(alone)).isEqualTo(2);
 
       Snapshot snapshot = alone.snapshot(PositionRange.ALL);
-      Restore restore = hosted.restore();
-      for (byte[] chunk = snapshot.nextChunk(); chunk != null; chunk = snapshot.nextChunk()) {
-        restore.add(chunk);
-      }
-      restore.finish();
+      EngineDriver.restore(hosted, EngineDriver.drain(snapshot));
 
       assertThat(hosted.rows()).isEqualTo(2);
       assertThat(hosted.rings()).matches(rings -> rings != null && !rings.holdsAny(0));

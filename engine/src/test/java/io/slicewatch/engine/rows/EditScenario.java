@@ -1,7 +1,8 @@
 package io.slicewatch.engine.rows;
 
-import static io.slicewatch.engine.rows.Rig.SECOND;
+import static io.slicewatch.engine.EngineDriver.SECOND;
 
+import io.slicewatch.engine.EngineDriver;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;
@@ -14,19 +15,19 @@ import java.util.Set;
 abstract class EditScenario {
   final List<AppliedRules> history = new ArrayList<>();
 
-  Rig start(String body) {
+  EngineDriver start(String body) {
     history.add(AppliedRules.always(compile(body)));
-    return new Rig(Program.of(history, 0), PositionRange.ALL, RowEngine.FAMILY_SIZE);
+    return new EngineDriver(Program.of(history, 0), PositionRange.ALL, RowEngine.FAMILY_SIZE);
   }
 
-  void edit(Rig rig, int second, String body, Set<String> past) {
-    rig.flush();
+  void edit(EngineDriver driver, int second, String body, Set<String> past) {
+    driver.flush();
     history.add(new AppliedRules(compile(body), second * SECOND, past));
-    rig.engine.setProgram(Program.of(history, 0));
+    driver.engine.setProgram(Program.of(history, 0));
   }
 
-  static void emit(Rig rig, int second, String type, long n) {
-    rig.emit(second * SECOND, type, "k", "x", "n", n);
+  static void emit(EngineDriver driver, int second, String type, long n) {
+    driver.emit(second * SECOND, type, "k", "x", "n", n);
   }
 
   static RuleSet compile(String body) {

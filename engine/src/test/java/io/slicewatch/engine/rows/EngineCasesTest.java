@@ -1,11 +1,12 @@
 package io.slicewatch.engine.rows;
 
-import static io.slicewatch.engine.rows.Rig.SECOND;
+import static io.slicewatch.engine.EngineDriver.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.EngineDriver;
 import io.slicewatch.engine.Evidence;
 import io.slicewatch.engine.NewerFormatException;
 import io.slicewatch.engine.PositionRange;
@@ -38,11 +39,11 @@ class EngineCasesTest {
 
   @Test
   void aTimeoutShowsTheOpeningEventAndWhatWasExpected() {
-    Rig rig = new Rig(SETTLED);
-    rig.emit(SECOND, "hold", "hold", "h1");
-    rig.advance(31 * SECOND);
+    EngineDriver driver = new EngineDriver(SETTLED);
+    driver.emit(SECOND, "hold", "hold", "h1");
+    driver.advance(31 * SECOND);
 
-    Verdict verdict = rig.verdicts.getFirst();
+    Verdict verdict = driver.verdicts.getFirst();
     assertThat(verdict.binding()).isEqualTo(Map.of("hold", "h1"));
     assertThat(verdict.evidence())
         .containsExactly(
@@ -52,8 +53,8 @@ class EngineCasesTest {
 
   @Test
   void aTimeoutShowsTheFieldsThatItsRuleAsksFor() {
-    Rig rig =
-        new Rig(
+    EngineDriver driver =
+        new EngineDriver(
             """
             event paid(order: key, amount: decimal, shop: text)
             event shipped(order: key)
@@ -62,12 +63,12 @@ class EngineCasesTest {
               expect paid followed by shipped within 30s
             }
             """);
-    rig.emit(SECOND, "paid", "order", "o1", "amount", new BigDecimal("12.5"), "shop", "Corner");
-    rig.emit(SECOND + 1, "paid", "order", "o2", "amount", BigDecimal.ONE, "shop", "\"B\"");
-    rig.advance(32 * SECOND);
+    driver.emit(SECOND, "paid", "order", "o1", "amount", new BigDecimal("12.5"), "shop", "Corner");
+    driver.emit(SECOND + 1, "paid", "order", "o2", "amount", BigDecimal.ONE, "shop", "\"B\"");
+    driver.advance(32 * SECOND);
 
-    Verdict first = rig.verdicts.getFirst();
-    Verdict second = rig.verdicts.getLast();
+    Verdict first = driver.verdicts.getFirst();
+    Verdict second = driver.verdicts.getLast();
     assertThat(first.toJson()).contains("\"variables\":{\"amount\":\"12.5\",\"shop\":\"Corner\"}");
     assertThat(Verdict.fromBytes(first.toBytes())).isEqualTo(first);
     VerdictModel model = new VerdictModel(first);
@@ -91,8 +92,8 @@ class EngineCasesTest {
 
   @Test
   void variablesAreShownAsTheFailingStepFoundThem() {
-    Rig rig =
-        new Rig(
+    EngineDriver driver =
+        new EngineDriver(
             """
             event e(k: key, note: text)
             rule r per k {
@@ -106,26 +107,26 @@ class EngineCasesTest {
               }
             }
             """);
-    rig.emit(SECOND, "e", "k", "a", "note", "first");
-    rig.emit(2 * SECOND, "e", "k", "a", "note", "second");
-    rig.advance(3 * SECOND);
+    driver.emit(SECOND, "e", "k", "a", "note", "first");
+    driver.emit(2 * SECOND, "e", "k", "a", "note", "second");
+    driver.advance(3 * SECOND);
 
-    assertThat(rig.verdicts.getFirst().evidence().getLast().variables())
+    assertThat(driver.verdicts.getFirst().evidence().getLast().variables())
         .isEqualTo(Map.of("count", "1", "last", "first"));
   }
 
   @Test
   void twoFailuresThatLookAlikeHaveTheirOwnIdsAndShowTheirFields() {
-    Rig rig = new Rig(SETTLED);
-    rig.emit(0, "hold", "hold", "h1");
+    EngineDriver driver = new EngineDriver(SETTLED);
+    driver.emit(0, "hold", "hold", "h1");
     for (int i = 0; i < 3; i++) {
-      rig.emit(SECOND, "capture", "hold", "h1", "amount", new BigDecimal("12.5"));
+      driver.emit(SECOND, "capture", "hold", "h1", "amount", new BigDecimal("12.5"));
     }
-    rig.advance(SECOND);
+    driver.advance(SECOND);
 
-    assertThat(rig.verdicts).extracting(Verdict::id).hasSize(2).doesNotHaveDuplicates();
+    assertThat(driver.verdicts).extracting(Verdict::id).hasSize(2).doesNotHaveDuplicates();
     Map<String, String> fields = Map.of("hold", "h1", "amount", "12.5");
-    assertThat(rig.verdicts.getFirst().evidence())
+    assertThat(driver.verdicts.getFirst().evidence())
         .containsExactly(
             new Evidence.Event("hold", "app", 0, "start", "open", Map.of(), ""),
             new Evidence.Event("capture", "app", SECOND, "open", "captured", Map.of(), ""),
@@ -135,21 +136,22 @@ class EngineCasesTest {
   @Test
   void instancesOfAChangedRuleFinishUnderItsOldTextAndARemovedRuleForgetsThem() {
     List<AppliedRules> history = new ArrayList<>(List.of(applied(SETTLED, 0)));
-    Rig rig = new Rig(Program.of(history, 1), PositionRange.ALL, RowEngine.FAMILY_SIZE);
-    rig.emit(SECOND, "hold", "hold", "old");
-    rig.advance(SECOND);
+    EngineDriver driver =
+        new EngineDriver(Program.of(history, 1), PositionRange.ALL, RowEngine.FAMILY_SIZE);
+    driver.emit(SECOND, "hold", "hold", "old");
+    driver.advance(SECOND);
 
     history.add(applied(SETTLED.replace("30s", "5s"), 10 * SECOND));
     history.add(applied("event hold(hold: key)", 50 * SECOND));
-    rig.engine.setProgram(Program.of(history, 1));
-    rig.emit(10 * SECOND, "hold", "hold", "new");
-    rig.emit(44 * SECOND, "hold", "hold", "just in time");
-    rig.emit(45 * SECOND, "hold", "hold", "forgotten");
-    rig.advance(100 * SECOND);
+    driver.engine.setProgram(Program.of(history, 1));
+    driver.emit(10 * SECOND, "hold", "hold", "new");
+    driver.emit(44 * SECOND, "hold", "hold", "just in time");
+    driver.emit(45 * SECOND, "hold", "hold", "forgotten");
+    driver.advance(100 * SECOND);
 
-    assertThat(rig.summaries())
+    assertThat(driver.summaries())
         .containsExactlyInAnyOrder("[old] 31 open", "[new] 15 open", "[just in time] 49 open");
-    assertThat(rig.engine.rows()).isZero();
+    assertThat(driver.engine.rows()).isZero();
   }
 
   @Test
@@ -162,9 +164,9 @@ class EngineCasesTest {
           state start { on say if words == last fail "again"  on say set last = words }
         }
         """;
-    Rig rig = new Rig(rules).exhaustMemory();
+    EngineDriver driver = new EngineDriver(rules).exhaustMemory();
     for (int i = 0; i < 40; i++) {
-      rig.emit(
+      driver.emit(
           i * SECOND,
           "say",
           "a",
@@ -173,12 +175,12 @@ class EngineCasesTest {
           "#" + i % 20,
           "words",
           "w".repeat(i * 500 + 1));
-      rig.advance(i * SECOND);
+      driver.advance(i * SECOND);
     }
-    assertThat(rig.engine.coldBytes()).isGreaterThan(200_000);
+    assertThat(driver.engine.coldBytes()).isGreaterThan(200_000);
 
-    Rig restored = new Rig(rules).restore(rig.snapshot());
-    for (Rig each : List.of(rig, restored)) {
+    EngineDriver restored = new EngineDriver(rules).restore(driver.snapshot());
+    for (EngineDriver each : List.of(driver, restored)) {
       each.emit(
           50 * SECOND, "say", "a", "é".repeat(256), "b", "#1", "words", "w".repeat(21 * 500 + 1));
       each.emit(
@@ -190,14 +192,14 @@ class EngineCasesTest {
 
   @Test
   void aDamagedOrIncompleteSnapshotIsRefused() {
-    Rig rig = new Rig(SETTLED);
-    rig.emit(0, "hold", "hold", "h1");
-    rig.advance(0);
-    List<byte[]> chunks = rig.snapshot();
-    List<byte[]> low = Rig.drain(rig.engine.snapshot(PositionRange.part(0, 2)));
-    rig.advance(1);
+    EngineDriver driver = new EngineDriver(SETTLED);
+    driver.emit(0, "hold", "hold", "h1");
+    driver.advance(0);
+    List<byte[]> chunks = driver.snapshot();
+    List<byte[]> low = EngineDriver.drain(driver.engine.snapshot(PositionRange.part(0, 2)));
+    driver.advance(1);
     List<byte[]> atTwoCuts = new ArrayList<>(low);
-    atTwoCuts.addAll(Rig.drain(rig.engine.snapshot(PositionRange.part(1, 2))));
+    atTwoCuts.addAll(EngineDriver.drain(driver.engine.snapshot(PositionRange.part(1, 2))));
 
     assertRefused(SETTLED, chunks.subList(0, 2), "lacks its end");
     assertRefused(SETTLED, List.of(chunks.get(0), chunks.get(2)), "in place of chunk 1");
@@ -210,12 +212,12 @@ class EngineCasesTest {
 
   @Test
   void aSnapshotOfANewerReleaseIsNotTakenForADamagedOne() {
-    byte[] head = new Rig(SETTLED).snapshot().getFirst();
+    byte[] head = new EngineDriver(SETTLED).snapshot().getFirst();
     ByteWriter newer = new ByteWriter(head.length);
     newer.writeByte(Chunks.VERSION + 1);
     newer.writeRaw(head, 1, head.length - 1 - Long.BYTES);
 
-    assertThatThrownBy(() -> new Rig(SETTLED).restore(List.of(Chunks.seal(newer))))
+    assertThatThrownBy(() -> new EngineDriver(SETTLED).restore(List.of(Chunks.seal(newer))))
         .isInstanceOf(NewerFormatException.class);
   }
 
@@ -232,24 +234,24 @@ class EngineCasesTest {
         """;
     Set<List<Long>> digests = new HashSet<>();
     for (long[] trace : new long[][] {{1, 2, 0}, {2, 1, 0}, {1, 3, 0}, {1, 2, 1}}) {
-      Rig rig = new Rig(rules);
-      rig.emit(0, "put", "k", "a", "n", trace[0]);
-      rig.emit(trace[2], "put", "k", "b", "n", trace[1]);
-      rig.advance(SECOND);
-      digests.add(rig.digests());
+      EngineDriver driver = new EngineDriver(rules);
+      driver.emit(0, "put", "k", "a", "n", trace[0]);
+      driver.emit(trace[2], "put", "k", "b", "n", trace[1]);
+      driver.advance(SECOND);
+      digests.add(driver.digests());
     }
     assertThat(digests).hasSize(4);
   }
 
   @Test
   void anEventBehindTheCutAndAClosedEngineAreRefused() {
-    Rig rig = new Rig(SETTLED);
-    rig.advance(SECOND);
-    rig.emit(SECOND, "hold", "hold", "h1");
+    EngineDriver driver = new EngineDriver(SETTLED);
+    driver.advance(SECOND);
+    driver.emit(SECOND, "hold", "hold", "h1");
 
-    assertThatThrownBy(rig::flush).hasMessageContaining("not after the cut");
-    rig.close();
-    assertThatThrownBy(rig::flush).hasMessageContaining("closed");
+    assertThatThrownBy(driver::flush).hasMessageContaining("not after the cut");
+    driver.close();
+    assertThatThrownBy(driver::flush).hasMessageContaining("closed");
   }
 
   private static AppliedRules applied(String text, long fromNs) {
@@ -257,7 +259,7 @@ class EngineCasesTest {
   }
 
   private static void assertRefused(String rules, List<byte[]> chunks, String why) {
-    assertThatThrownBy(() -> new Rig(rules).restore(chunks))
+    assertThatThrownBy(() -> new EngineDriver(rules).restore(chunks))
         .isInstanceOf(IllegalArgumentException.class)
         .hasMessageContaining(why);
   }

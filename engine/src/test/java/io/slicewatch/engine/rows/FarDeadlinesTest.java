@@ -1,8 +1,9 @@
 package io.slicewatch.engine.rows;
 
-import static io.slicewatch.engine.rows.Rig.SECOND;
+import static io.slicewatch.engine.EngineDriver.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.engine.EngineDriver;
 import io.slicewatch.engine.Fleet;
 import io.slicewatch.engine.Input;
 import io.slicewatch.engine.RandomCase;
@@ -41,35 +42,36 @@ class FarDeadlinesTest {
     "ms * 1s,              after 200000d since valid"
   })
   void aTokenThatNeverExpiresCanStillBeRevoked(String due, String timer) {
-    Rig rig = new Rig(TOKENS.formatted(due, timer));
+    EngineDriver driver = new EngineDriver(TOKENS.formatted(due, timer));
 
-    rig.emit(SECOND, "issued", "token", "t", "ms", YEAR_9999_MS, "hours", new BigDecimal("1e11"));
-    rig.emit(1_000_000_000 * SECOND, "revoked", "token", "t");
-    rig.emit(1_000_000_001 * SECOND, "used", "token", "t");
-    rig.flush();
+    driver.emit(
+        SECOND, "issued", "token", "t", "ms", YEAR_9999_MS, "hours", new BigDecimal("1e11"));
+    driver.emit(1_000_000_000 * SECOND, "revoked", "token", "t");
+    driver.emit(1_000_000_001 * SECOND, "used", "token", "t");
+    driver.flush();
 
-    assertThat(rig.summaries()).containsExactly("[t] 1000000001 used after revocation");
+    assertThat(driver.summaries()).containsExactly("[t] 1000000001 used after revocation");
   }
 
   @ParameterizedTest
   @CsvSource({"0 - ms * 1s, at due - 1d, 1", "hours * 1h, after due + 1s, 5402"})
   void otherDeadlinesComeOnTime(String due, String timer, long second) {
-    Rig rig = new Rig(TOKENS.formatted(due, timer));
+    EngineDriver driver = new EngineDriver(TOKENS.formatted(due, timer));
 
-    rig.emit(SECOND, "issued", "token", "t", "ms", YEAR_9999_MS, "hours", new BigDecimal("1.5"));
-    rig.advance(10_000 * SECOND);
+    driver.emit(SECOND, "issued", "token", "t", "ms", YEAR_9999_MS, "hours", new BigDecimal("1.5"));
+    driver.advance(10_000 * SECOND);
 
-    assertThat(rig.summaries()).containsExactly("[t] " + second + " expired");
+    assertThat(driver.summaries()).containsExactly("[t] " + second + " expired");
   }
 
   @Test
   void aPlainProductStillOverflows() {
-    Rig rig = new Rig(TOKENS.formatted("ms * 1000000", "at due"));
+    EngineDriver driver = new EngineDriver(TOKENS.formatted("ms * 1000000", "at due"));
 
-    rig.emit(SECOND, "issued", "token", "t", "ms", YEAR_9999_MS, "hours", BigDecimal.ONE);
-    rig.flush();
+    driver.emit(SECOND, "issued", "token", "t", "ms", YEAR_9999_MS, "hours", BigDecimal.ONE);
+    driver.flush();
 
-    assertThat(rig.summaries()).containsExactly("[t] 1 a step's arithmetic overflowed");
+    assertThat(driver.summaries()).containsExactly("[t] 1 a step's arithmetic overflowed");
   }
 
   static IntStream seeds() {

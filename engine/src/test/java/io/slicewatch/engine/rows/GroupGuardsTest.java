@@ -2,6 +2,7 @@ package io.slicewatch.engine.rows;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.engine.EngineDriver;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.rules.RuleSet;
@@ -28,10 +29,10 @@ class GroupGuardsTest {
 
   @Test
   void costsNoStepForAChildUnlessItMayFailOne() {
-    try (Rig rig =
-        rig("on tick if price < stop - 1 fail \"through\" -> done  on tick -> resting", 32)) {
+    try (EngineDriver driver =
+        driver("on tick if price < stop - 1 fail \"through\" -> done  on tick -> resting", 32)) {
       for (int order = 0; order < 5000; order++) {
-        rig.emit(
+        driver.emit(
             0,
             "placed",
             "market",
@@ -42,14 +43,14 @@ class GroupGuardsTest {
             order == 7 ? 150L : order % 100L);
       }
       for (int tick = 0; tick < 3000; tick++) {
-        rig.emit(1 + tick, "tick", "market", "m", "price", tick < 1000 ? 200L : 120L);
+        driver.emit(1 + tick, "tick", "market", "m", "price", tick < 1000 ? 200L : 120L);
       }
-      rig.advance(4000);
+      driver.advance(4000);
 
-      assertThat(rig.verdicts)
+      assertThat(driver.verdicts)
           .extracting(each -> each.binding().get("order"))
           .containsExactly("o7");
-      assertThat(rig.engine.stats().getFirst().steps()).isBetween(5000L, 20_000L);
+      assertThat(driver.engine.stats().getFirst().steps()).isBetween(5000L, 20_000L);
     }
   }
 
@@ -74,27 +75,27 @@ class GroupGuardsTest {
   private static List<?> play(String lines, int familySize, int seed) {
     SplittableRandom random = new SplittableRandom(seed);
     long[] rare = {0, -1, Long.MAX_VALUE, Long.MIN_VALUE, 1L << 62, 40};
-    try (Rig rig = rig(lines, familySize)) {
+    try (EngineDriver driver = driver(lines, familySize)) {
       for (int i = 0; i < 200; i++) {
         long number =
             random.nextInt(15) == 0 ? rare[random.nextInt(rare.length)] : random.nextLong(1, 4);
         String order = "o" + random.nextInt(30);
         switch (random.nextInt(3)) {
-          case 0 -> rig.emit(i, "placed", "market", "m", "order", order, "bound", number);
-          case 1 -> rig.emit(i, "filled", "market", "m", "order", order);
-          default -> rig.emit(i, "tick", "market", "m", "price", number == 1 ? 5 : number);
+          case 0 -> driver.emit(i, "placed", "market", "m", "order", order, "bound", number);
+          case 1 -> driver.emit(i, "filled", "market", "m", "order", order);
+          default -> driver.emit(i, "tick", "market", "m", "price", number == 1 ? 5 : number);
         }
       }
-      rig.advance(200);
+      driver.advance(200);
       return List.of(
-          rig.verdicts.stream().map(Verdict::toJson).sorted().toList(),
-          rig.instances(),
-          rig.digests());
+          driver.verdicts.stream().map(Verdict::toJson).sorted().toList(),
+          driver.instances(),
+          driver.digests());
     }
   }
 
-  private static Rig rig(String lines, int familySize) {
-    return new Rig(
+  private static EngineDriver driver(String lines, int familySize) {
+    return new EngineDriver(
         Program.of(RuleSet.compile(RULE.replace("LINES", lines))), PositionRange.ALL, familySize);
   }
 }

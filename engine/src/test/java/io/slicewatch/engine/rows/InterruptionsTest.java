@@ -1,9 +1,10 @@
 package io.slicewatch.engine.rows;
 
-import static io.slicewatch.engine.rows.Rig.SECOND;
+import static io.slicewatch.engine.EngineDriver.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.slicewatch.engine.EngineDriver;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.Program;
@@ -33,25 +34,25 @@ class InterruptionsTest {
       rule pinged per id { state start { on ping fail "ping" } }
       """;
 
-  private final Rig rig = new Rig(RULES);
-  private final int storm = rig.engine.program().rulesNamed("storm").getFirst().index();
-  private final int pinged = rig.engine.program().rulesNamed("pinged").getFirst().index();
+  private final EngineDriver driver = new EngineDriver(RULES);
+  private final int storm = driver.engine.program().rulesNamed("storm").getFirst().index();
+  private final int pinged = driver.engine.program().rulesNamed("pinged").getFirst().index();
 
   @ParameterizedTest
   @ValueSource(strings = {"close", "expire", "mark"})
   void anotherRulePassesAStormAtOneInstant(String cause) {
     raiseStorm(cause, true);
 
-    assertThat(rig.engine.cutNs(pinged)).isEqualTo(5 * SECOND);
-    assertThat(rig.engine.cutNs(storm)).isZero();
-    assertThat(rig.verdicts).extracting(Verdict::message).contains("ping").hasSizeLessThan(200);
-    assertThatThrownBy(rig::snapshot).isInstanceOf(IllegalStateException.class);
+    assertThat(driver.engine.cutNs(pinged)).isEqualTo(5 * SECOND);
+    assertThat(driver.engine.cutNs(storm)).isZero();
+    assertThat(driver.verdicts).extracting(Verdict::message).contains("ping").hasSizeLessThan(200);
+    assertThatThrownBy(driver::snapshot).isInstanceOf(IllegalStateException.class);
 
-    while (rig.engine.isInterrupted(storm)) {
-      int before = rig.verdicts.size();
-      rig.engine.startTurn(STEPS, _ -> true);
-      rig.engine.resume(storm);
-      assertThat(rig.verdicts.size() - before).isLessThan(200);
+    while (driver.engine.isInterrupted(storm)) {
+      int before = driver.verdicts.size();
+      driver.engine.startTurn(STEPS, _ -> true);
+      driver.engine.resume(storm);
+      assertThat(driver.verdicts.size() - before).isLessThan(200);
     }
     assertWhole();
   }
@@ -65,22 +66,22 @@ class InterruptionsTest {
   @Test
   void aChangeOfProgramFinishesTheStormFirst() {
     raiseStorm("close", true);
-    rig.engine.setProgram(rig.engine.program());
+    driver.engine.setProgram(driver.engine.program());
     assertWhole();
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"close", "expire", "mark"})
   void aSinkThatOverflowsStopsAnyStormEvenAcrossAChangeOfProgram(String cause) {
-    rig.room = 300;
+    driver.room = 300;
     raiseStorm(cause, false);
-    rig.engine.startTurn(STEPS, _ -> true);
-    rig.engine.setProgram(Program.of(RuleSet.compile(RULES)));
-    assertThat(rig.verdicts).hasSizeBetween(300, 600);
+    driver.engine.startTurn(STEPS, _ -> true);
+    driver.engine.setProgram(Program.of(RuleSet.compile(RULES)));
+    assertThat(driver.verdicts).hasSizeBetween(300, 600);
 
-    rig.room = Integer.MAX_VALUE;
-    rig.engine.startTurn(STEPS, _ -> false);
-    rig.engine.interrupted().stream().forEach(rig.engine::resume);
+    driver.room = Integer.MAX_VALUE;
+    driver.engine.startTurn(STEPS, _ -> false);
+    driver.engine.interrupted().stream().forEach(driver.engine::resume);
     assertWhole();
   }
 
@@ -88,28 +89,28 @@ class InterruptionsTest {
   @ParameterizedTest
   @ValueSource(strings = {"close", "expire", "mark"})
   void aSinkThatOverflowsStopsAStormAtOnce(String cause) {
-    rig.room = 10;
+    driver.room = 10;
     raiseStorm(cause, false);
 
-    assertThat(rig.verdicts).hasSizeBetween(10, cause.equals("mark") ? 100 : 12);
+    assertThat(driver.verdicts).hasSizeBetween(10, cause.equals("mark") ? 100 : 12);
   }
 
   private void raiseStorm(String cause, boolean mayStop) {
     for (int hold = 0; hold < HOLDS; hold++) {
-      rig.emit(0, "hold", "account", "a", "hold", "h" + hold, "amount", 1L);
+      driver.emit(0, "hold", "account", "a", "hold", "h" + hold, "amount", 1L);
     }
-    rig.advance(0);
-    rig.engine.startTurn(STEPS, _ -> mayStop);
-    rig.emit(SECOND, cause, "account", "a");
-    rig.emit(3 * SECOND, "hold", "account", "a", "hold", "later", "amount", 1L);
-    rig.emit(4 * SECOND, "ping", "id", "p");
-    rig.advance(5 * SECOND);
+    driver.advance(0);
+    driver.engine.startTurn(STEPS, _ -> mayStop);
+    driver.emit(SECOND, cause, "account", "a");
+    driver.emit(3 * SECOND, "hold", "account", "a", "hold", "later", "amount", 1L);
+    driver.emit(4 * SECOND, "ping", "id", "p");
+    driver.advance(5 * SECOND);
   }
 
   private void assertWhole() {
-    assertThat(rig.verdicts).hasSize(HOLDS + 1);
-    assertThat(rig.verdicts.stream().map(Verdict::id).distinct().count()).isEqualTo(HOLDS + 1);
-    assertThat(rig.engine.cutNs(storm)).isEqualTo(5 * SECOND);
-    assertThat(rig.engine.rows()).isOne();
+    assertThat(driver.verdicts).hasSize(HOLDS + 1);
+    assertThat(driver.verdicts.stream().map(Verdict::id).distinct().count()).isEqualTo(HOLDS + 1);
+    assertThat(driver.engine.cutNs(storm)).isEqualTo(5 * SECOND);
+    assertThat(driver.engine.rows()).isOne();
   }
 }

@@ -2,6 +2,7 @@ package io.slicewatch.engine.rows;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.engine.EngineDriver;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.Verdicts;
 import java.util.ArrayList;
@@ -31,7 +32,7 @@ class LargeWindowsTest {
         }
         """;
     SplittableRandom random = new SplittableRandom(1);
-    Rig rig = new Rig(rules);
+    EngineDriver driver = new EngineDriver(rules);
     List<long[]> hot = new ArrayList<>();
     List<String> expected = new ArrayList<>();
     List<Verdict> verdicts = new ArrayList<>();
@@ -39,8 +40,8 @@ class LargeWindowsTest {
     for (int i = 1; i <= 120_000; i++) {
       nowNs += random.nextInt(20_000) == 0 ? random.nextInt(50_000) * MS : random.nextInt(2) * MS;
       long value = random.nextInt(500) == 0 ? 0 : random.nextLong(-1L << 40, 1L << 40);
-      rig.emit(nowNs, "a", "k", "hot", "n", value);
-      rig.emit(nowNs, "a", "k", "cold" + random.nextInt(5000), "n", 5L);
+      driver.emit(nowNs, "a", "k", "hot", "n", value);
+      driver.emit(nowNs, "a", "k", "cold" + random.nextInt(5000), "n", 5L);
       hot.add(new long[] {nowNs, value});
       if (value == 0) {
         long fromNs = nowNs - 40_000 * MS;
@@ -52,53 +53,54 @@ class LargeWindowsTest {
         expected.add(all.getCount() + " " + all.getSum() + " " + all.getMin() + " " + all.getMax());
       }
       if (i % 1000 == 0) {
-        rig.advance(nowNs++);
+        driver.advance(nowNs++);
       }
       if (i % 30_000 == 0) {
-        Rig next = isShortOfMemory ? new Rig(rules).exhaustMemory() : new Rig(rules);
-        next.restore(rig.snapshot());
+        EngineDriver next =
+            isShortOfMemory ? new EngineDriver(rules).exhaustMemory() : new EngineDriver(rules);
+        next.restore(driver.snapshot());
         assertThat(next.engine.coldBytes() > 0).isEqualTo(isShortOfMemory);
-        verdicts.addAll(rig.verdicts);
-        rig.close();
-        rig = next;
+        verdicts.addAll(driver.verdicts);
+        driver.close();
+        driver = next;
       }
     }
 
     assertThat(verdicts).extracting(Verdict::message).hasSizeGreaterThan(100).isEqualTo(expected);
-    assertThat(rig.engine.windows().bytes()).isPositive();
-    rig.advance(nowNs + 50_000 * MS);
-    assertThat(rig.engine.windows().bytes()).as("once all has left the windows").isZero();
-    rig.close();
+    assertThat(driver.engine.windows().bytes()).isPositive();
+    driver.advance(nowNs + 50_000 * MS);
+    assertThat(driver.engine.windows().bytes()).as("once all has left the windows").isZero();
+    driver.close();
   }
 
   @Test
   void aMillionMayComeAndNoMore() {
-    try (Rig rig =
-        new Rig("event a() rule r per all { expect a at most 1000000 times in any 1h }")) {
+    try (EngineDriver driver =
+        new EngineDriver("event a() rule r per all { expect a at most 1000000 times in any 1h }")) {
       for (int i = 1; i <= 1_000_001; i++) {
-        rig.emit(i * MS, "a");
+        driver.emit(i * MS, "a");
         if (i % 10_000 == 0) {
-          rig.advance(i * MS);
+          driver.advance(i * MS);
         }
       }
-      rig.emit(3_600_002 * MS + 1, "a");
-      rig.advance(3_700_000 * MS);
+      driver.emit(3_600_002 * MS + 1, "a");
+      driver.advance(3_700_000 * MS);
 
-      assertThat(rig.summaries()).containsExactly("[] 1000 a more than 1000000 times in 1h");
+      assertThat(driver.summaries()).containsExactly("[] 1000 a more than 1000000 times in 1h");
     }
   }
 
   @Test
   void aSumThatDoesNotFitOverflowsTheStepThatReadsIt() {
-    try (Rig rig =
-        new Rig(
+    try (EngineDriver driver =
+        new EngineDriver(
             "event a(k: key, n: int) rule r per k { window w = sum(a.n) in any 1s state s { on a if n == 0 and w < 0 fail \"x\" } }")) {
-      rig.emit(0, "a", "k", "k", "n", Long.MAX_VALUE);
-      rig.emit(MS, "a", "k", "k", "n", 1L);
-      rig.emit(2 * MS, "a", "k", "k", "n", 0L);
-      rig.advance(Rig.SECOND);
+      driver.emit(0, "a", "k", "k", "n", Long.MAX_VALUE);
+      driver.emit(MS, "a", "k", "k", "n", 1L);
+      driver.emit(2 * MS, "a", "k", "k", "n", 0L);
+      driver.advance(EngineDriver.SECOND);
 
-      assertThat(rig.verdicts)
+      assertThat(driver.verdicts)
           .singleElement()
           .matches(verdict ->
               verdict.reason().startsWith(Verdicts.OVERFLOW) && verdict.timeNs() == 2 * MS);

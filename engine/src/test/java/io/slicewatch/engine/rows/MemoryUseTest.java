@@ -1,9 +1,10 @@
 package io.slicewatch.engine.rows;
 
-import static io.slicewatch.engine.rows.Rig.SECOND;
+import static io.slicewatch.engine.EngineDriver.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import io.slicewatch.engine.EngineDriver;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.RuleStats;
@@ -69,32 +70,32 @@ class MemoryUseTest {
 
   @Test
   void anInstanceWithAUuidFitsInSeventyTwoBytes() {
-    try (Rig rig = new Rig(REMEMBERED)) {
-      see(rig, 0, 500_000);
+    try (EngineDriver driver = new EngineDriver(REMEMBERED)) {
+      see(driver, 0, 500_000);
 
-      assertThat(rig.engine.rows()).isEqualTo(500_000);
-      assertThat(rig.engine.bytes() / 500_000).isLessThanOrEqualTo(72);
-      assertThat(rig.snapshot().stream().mapToLong(chunk -> chunk.length).sum() / 500_000)
+      assertThat(driver.engine.rows()).isEqualTo(500_000);
+      assertThat(driver.engine.bytes() / 500_000).isLessThanOrEqualTo(72);
+      assertThat(driver.snapshot().stream().mapToLong(chunk -> chunk.length).sum() / 500_000)
           .isLessThanOrEqualTo(48);
     }
   }
 
   @Test
   void cancelledTimersLeaveNothingAndScatteredSurvivorsArePacked() {
-    try (Rig rig = new Rig(CHILDREN)) {
+    try (EngineDriver driver = new EngineDriver(CHILDREN)) {
       for (int i = 0; i < 200_000; i++) {
-        rig.emit(0, "hold", "account", "a" + i % 1000, "hold", uuid(i));
+        driver.emit(0, "hold", "account", "a" + i % 1000, "hold", uuid(i));
       }
-      rig.advance(0);
-      long peakBytes = rig.engine.bytes();
+      driver.advance(0);
+      long peakBytes = driver.engine.bytes();
       IntStream.range(0, 200_000)
           .filter(i -> i % 50 != 0)
-          .forEach(i -> rig.emit(1, "release", "hold", uuid(i)));
-      IntStream.range(1, 400).forEach(rig::advance);
+          .forEach(i -> driver.emit(1, "release", "hold", uuid(i)));
+      IntStream.range(1, 400).forEach(driver::advance);
 
-      assertThat(rig.engine.rows()).isEqualTo(4000);
+      assertThat(driver.engine.rows()).isEqualTo(4000);
       assertThat(peakBytes).isGreaterThan(16 * MIB);
-      assertThat(rig.engine.bytes()).isLessThan(6 * MIB);
+      assertThat(driver.engine.bytes()).isLessThan(6 * MIB);
     }
   }
 
@@ -110,15 +111,15 @@ class MemoryUseTest {
         }
         """;
     MemoryBudget budget = new MemoryBudget(1024 * MIB, MIB);
-    try (Rig rig = new Rig(rules).limitMemory(budget)) {
+    try (EngineDriver driver = new EngineDriver(rules).limitMemory(budget)) {
       for (int i = 0; i < 50_000; i++) {
-        rig.emit(i, "write", "db", "d" + i % 10, "txn", uuid(i));
-        rig.emit(i, "flush", "db", "d" + i % 10);
+        driver.emit(i, "write", "db", "d" + i % 10, "txn", uuid(i));
+        driver.emit(i, "flush", "db", "d" + i % 10);
       }
-      rig.advance(SECOND);
+      driver.advance(SECOND);
 
-      assertThat(rig.engine.rows()).isEqualTo(50_000);
-      assertThat(rig.engine.bytes() / 50_000).isLessThan(200);
+      assertThat(driver.engine.rows()).isEqualTo(50_000);
+      assertThat(driver.engine.bytes() / 50_000).isLessThan(200);
       assertThat(budget.isExhausted()).isFalse();
     }
   }
@@ -126,8 +127,8 @@ class MemoryUseTest {
   @Test
   void theObjectsOfPagesExhaustTheBudgetBeforeTheyFillTheHeap() {
     MemoryBudget budget = new MemoryBudget(1024 * MIB, MIB / 16);
-    try (Rig rig = new Rig(REMEMBERED).limitMemory(budget)) {
-      see(rig, 0, 100_000);
+    try (EngineDriver driver = new EngineDriver(REMEMBERED).limitMemory(budget)) {
+      see(driver, 0, 100_000);
       assertThat(budget.isExhausted()).isTrue();
     }
     assertThat(budget.isExhausted()).isFalse();
@@ -149,12 +150,12 @@ class MemoryUseTest {
             .filter(pool -> pool.getName().equals("direct"))
             .findFirst()
             .orElseThrow();
-    try (Rig rig = new Rig(rules)) {
+    try (EngineDriver driver = new EngineDriver(rules)) {
       long beforeBytes = leftToTheCollector.getMemoryUsed();
       long mostBytes = beforeBytes;
       for (int i = 0; i < 5000; i++) {
-        rig.emit(i * SECOND, "put", "id", uuid(i), "text", "x".repeat(5000));
-        rig.advance(i * SECOND);
+        driver.emit(i * SECOND, "put", "id", uuid(i), "text", "x".repeat(5000));
+        driver.advance(i * SECOND);
         mostBytes = Math.max(mostBytes, leftToTheCollector.getMemoryUsed());
       }
 
@@ -164,32 +165,33 @@ class MemoryUseTest {
 
   @Test
   void aParentsEventReadsOnlySomeChildrenFromDiskInATurn() {
-    try (Rig rig =
+    try (EngineDriver driver =
         counted(
-            CHILDREN.replace("on flip -> frozen", "on flip fail \"f\""), Rig.exhaustedBudget())) {
+            CHILDREN.replace("on flip -> frozen", "on flip fail \"f\""),
+            EngineDriver.exhaustedBudget())) {
       for (int i = 0; i < 100_000; i++) {
-        rig.emit(0, "hold", "account", "a", "hold", uuid(i));
+        driver.emit(0, "hold", "account", "a", "hold", uuid(i));
       }
-      rig.advance(0);
+      driver.advance(0);
       reads = 0;
 
-      rig.engine.startTurn(8192, _ -> true);
-      rig.emit(1, "flip", "account", "a");
-      rig.advance(1);
+      driver.engine.startTurn(8192, _ -> true);
+      driver.emit(1, "flip", "account", "a");
+      driver.advance(1);
 
       assertThat(reads).isBetween(1, 200);
-      rig.engine.setProgram(rig.engine.program());
-      assertThat(rig.verdicts).hasSize(100_000);
+      driver.engine.setProgram(driver.engine.program());
+      assertThat(driver.verdicts).hasSize(100_000);
     }
   }
 
   @Test
   void theStateOfOnePositionIsGivenWithoutReadingEveryOtherFromDisk() {
-    try (Rig rig = counted(REMEMBERED, Rig.exhaustedBudget())) {
-      see(rig, 0, 200_000);
+    try (EngineDriver driver = counted(REMEMBERED, EngineDriver.exhaustedBudget())) {
+      see(driver, 0, 200_000);
       reads = 0;
 
-      var _ = Rig.drain(rig.engine.snapshot(new PositionRange(1, 1)));
+      var _ = EngineDriver.drain(driver.engine.snapshot(new PositionRange(1, 1)));
 
       assertThat(reads).isLessThan(30);
     }
@@ -197,14 +199,14 @@ class MemoryUseTest {
 
   @Test
   void piecesOfAStateOnDiskHaveEveryInstanceBetweenThem() {
-    try (Rig cold = counted(CHILDREN, Rig.exhaustedBudget());
-        Rig warm = new Rig(CHILDREN)) {
-      for (Rig rig : List.of(cold, warm)) {
+    try (EngineDriver cold = counted(CHILDREN, EngineDriver.exhaustedBudget());
+        EngineDriver warm = new EngineDriver(CHILDREN)) {
+      for (EngineDriver driver : List.of(cold, warm)) {
         for (int i = 0; i < 60_000; i++) {
-          rig.emit(i, "hold", "account", "a" + i % 5000, "hold", uuid(i));
-          rig.emit(i, "release", "hold", uuid(i % 3 == 0 ? i / 2 : -1));
+          driver.emit(i, "hold", "account", "a" + i % 5000, "hold", uuid(i));
+          driver.emit(i, "release", "hold", uuid(i % 3 == 0 ? i / 2 : -1));
         }
-        rig.advance(SECOND);
+        driver.advance(SECOND);
       }
 
       for (long piece = 0; piece < 256; piece += 15) {
@@ -214,9 +216,10 @@ class MemoryUseTest {
     }
   }
 
-  private static long rowsIn(Rig rig, PositionRange range) {
-    try (Rig piece = new Rig(rig.engine.program(), range, RowEngine.FAMILY_SIZE)) {
-      return piece.restore(Rig.drain(rig.engine.snapshot(range))).engine.rows();
+  private static long rowsIn(EngineDriver driver, PositionRange range) {
+    try (EngineDriver piece =
+        new EngineDriver(driver.engine.program(), range, RowEngine.FAMILY_SIZE)) {
+      return piece.restore(EngineDriver.drain(driver.engine.snapshot(range))).engine.rows();
     }
   }
 
@@ -228,9 +231,9 @@ class MemoryUseTest {
                 "rule r%d per id { state s { on look -> t } state t { on look -> t after %dd -> done } }"
                     .formatted(i, i + 1))
             .collect(Collectors.joining(" ", "event look(id: key) ", ""));
-    try (Rig rig = new Rig(rules)) {
+    try (EngineDriver driver = new EngineDriver(rules)) {
       EventBlock block = new EventBlock(10_000);
-      int source = rig.engine.sources().intern("app", 0);
+      int source = driver.engine.sources().intern("app", 0);
       for (int i = 0; i < block.capacity(); i++) {
         block.add(0, 1, source, i, Keys.pack("c" + i % 10), 0);
       }
@@ -239,10 +242,10 @@ class MemoryUseTest {
       ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
       long beforeBytes = threads.getCurrentThreadAllocatedBytes();
 
-      rig.engine.apply(block, all);
+      driver.engine.apply(block, all);
 
       assertThat(threads.getCurrentThreadAllocatedBytes() - beforeBytes).isLessThan(32 * MIB);
-      assertThat(rig.engine.rows()).isEqualTo(3500);
+      assertThat(driver.engine.rows()).isEqualTo(3500);
     }
   }
 
@@ -252,38 +255,39 @@ class MemoryUseTest {
         IntStream.range(0, 1000)
             .mapToObj(i -> REMEMBERED.replace("seen", "seen" + i).replace("once", "once" + i))
             .collect(Collectors.joining());
-    try (Rig rig = new Rig(rules)) {
-      rig.emit(0, "seen7", "id", "x");
-      rig.advance(SECOND);
+    try (EngineDriver driver = new EngineDriver(rules)) {
+      driver.emit(0, "seen7", "id", "x");
+      driver.advance(SECOND);
 
-      assertThat(rig.engine.stats()).extracting(RuleStats::rule).containsExactly(7);
-      assertThat(rig.engine.bytes()).isLessThan(64 * 1024);
+      assertThat(driver.engine.stats()).extracting(RuleStats::rule).containsExactly(7);
+      assertThat(driver.engine.bytes()).isLessThan(64 * 1024);
     }
   }
 
   @Test
   void idleRowsGoToDiskWhereEventsTimersAndSnapshotsStillReachThem() {
     MemoryBudget budget = new MemoryBudget(5 * MIB);
-    try (Rig rig = counted(REMEMBERED, budget)) {
+    try (EngineDriver driver = counted(REMEMBERED, budget)) {
       for (int from = 0; from < 300_000; from += 5000) {
-        see(rig, from, from + 5000);
+        see(driver, from, from + 5000);
       }
       // Among this many keys, about ten pairs have the same 32-bit hash.
       assertThat(budget.thaws()).as("look-ups on disk for new keys").isLessThan(30);
       assertThat(reads).as("reads to merge frozen runs").isLessThan(300);
-      assertThat(rig.engine.bytes()).isLessThan(9 * MIB);
+      assertThat(driver.engine.bytes()).isLessThan(9 * MIB);
       assertThat(budget.coldBytes()).isGreaterThan(12 * MIB);
 
-      List<byte[]> chunks = rig.snapshot();
-      assertThat(rig.engine.bytes()).isLessThan(9 * MIB);
-      try (Rig restored = new Rig(REMEMBERED).limitMemory(5 * MIB).restore(chunks)) {
-        assertThat(restored.digests()).isEqualTo(rig.digests());
+      List<byte[]> chunks = driver.snapshot();
+      assertThat(driver.engine.bytes()).isLessThan(9 * MIB);
+      try (EngineDriver restored =
+          new EngineDriver(REMEMBERED).limitMemory(5 * MIB).restore(chunks)) {
+        assertThat(restored.digests()).isEqualTo(driver.digests());
         assertThat(restored.engine.bytes()).isLessThan(9 * MIB);
       }
 
-      rig.emit(400 * SECOND, "seen", "id", uuid(100_000));
-      rig.advance(HOUR + MILLISECOND);
-      assertThat(rig.summaries())
+      driver.emit(400 * SECOND, "seen", "id", uuid(100_000));
+      driver.advance(HOUR + MILLISECOND);
+      assertThat(driver.summaries())
           .containsExactly(
               "[" + uuid(100_000) + "] 400 again",
               "[" + uuid(0) + "] 3600 expired",
@@ -294,12 +298,12 @@ class MemoryUseTest {
 
   @Test
   void aNewKeyReadsOnlyIfItsHashIsTaken() {
-    MemoryBudget budget = Rig.exhaustedBudget();
-    try (Rig rig = counted(REMEMBERED, budget)) {
-      see(rig, 0, 200_000);
+    MemoryBudget budget = EngineDriver.exhaustedBudget();
+    try (EngineDriver driver = counted(REMEMBERED, budget)) {
+      see(driver, 0, 200_000);
       budget.add(-1L << 41, -1L << 41);
       reads = 0;
-      see(rig, 200_000, 400_000);
+      see(driver, 200_000, 400_000);
 
       // About ten of these keys have an old one's 32-bit hash. Each reads its entry and its row.
       assertThat(budget.thaws()).isBetween(1L, 29L);
@@ -316,32 +320,32 @@ class MemoryUseTest {
         """;
     int count = 500_000;
     MemoryBudget budget = new MemoryBudget(2 * MIB);
-    try (Rig rig = counted(rules, budget)) {
+    try (EngineDriver driver = counted(rules, budget)) {
       for (int from = 0; from < count; from += 2000) {
-        see(rig, from, from + 2000);
+        see(driver, from, from + 2000);
       }
-      IntStream.range(500, 510).forEach(second -> rig.advance(second * SECOND));
+      IntStream.range(500, 510).forEach(second -> driver.advance(second * SECOND));
       assertThat(budget.residentBytes() * 10 / count).isLessThan(50);
 
       reads = 0;
-      IntStream.range(0, count).forEach(i -> rig.emit(HOUR, "seen", "id", uuid(i)));
-      rig.advance(HOUR);
-      assertThat(rig.engine.rows()).isZero();
+      IntStream.range(0, count).forEach(i -> driver.emit(HOUR, "seen", "id", uuid(i)));
+      driver.advance(HOUR);
+      assertThat(driver.engine.rows()).isZero();
       assertThat(reads).isBetween(count / 100, count / 25);
-      assertThat(rig.engine.coldBytes()).isZero();
+      assertThat(driver.engine.coldBytes()).isZero();
     }
   }
 
   @Test
   void timersEndIdleRowsWithoutReadingTheirIndexEntries() {
-    MemoryBudget budget = Rig.exhaustedBudget();
-    try (Rig rig = counted(REMEMBERED.replace("fail \"expired\"", ""), budget)) {
-      see(rig, 0, 50_000);
-      rig.advance(2 * HOUR);
+    MemoryBudget budget = EngineDriver.exhaustedBudget();
+    try (EngineDriver driver = counted(REMEMBERED.replace("fail \"expired\"", ""), budget)) {
+      see(driver, 0, 50_000);
+      driver.advance(2 * HOUR);
 
-      assertThat(rig.engine.rows()).isZero();
+      assertThat(driver.engine.rows()).isZero();
       assertThat(budget.thaws()).isLessThan(3);
-      assertThat(rig.engine.coldBytes()).isZero();
+      assertThat(driver.engine.coldBytes()).isZero();
     }
   }
 
@@ -358,25 +362,25 @@ class MemoryUseTest {
     MemoryBudget budget = new MemoryBudget(100 * MIB);
     budget.add(1L << 40, 0);
     SplittableRandom random = new SplittableRandom(1);
-    try (Rig rig = counted(rules, budget)) {
+    try (EngineDriver driver = counted(rules, budget)) {
       int[] open = IntStream.range(0, 50_000).toArray();
-      IntStream.of(open).forEach(id -> rig.emit(0, "seen", "id", uuid(id)));
+      IntStream.of(open).forEach(id -> driver.emit(0, "seen", "id", uuid(id)));
       IntStream.range(0, 50_000)
           .filter(i -> i % 5 < 2)
-          .forEach(i -> rig.emit(0, "seen", "id", uuid(i)));
-      rig.flush();
+          .forEach(i -> driver.emit(0, "seen", "id", uuid(i)));
+      driver.flush();
       long sparseBytes = budget.residentBytes();
       for (int next = open.length; next < 250_000; next++) {
         int i = random.nextInt(10_000) * 5 + 2 + random.nextInt(3);
-        rig.emit(next, "seen", "id", uuid(open[i]));
-        rig.emit(next, "seen", "id", uuid(next));
+        driver.emit(next, "seen", "id", uuid(open[i]));
+        driver.emit(next, "seen", "id", uuid(next));
         open[i] = next;
       }
-      rig.advance(SECOND);
+      driver.advance(SECOND);
 
       assertThat(budget.residentBytes()).isLessThan(sparseBytes * 4 / 5);
-      rig.advance(2 * HOUR);
-      assertThat(rig.verdicts.stream().map(verdict -> verdict.binding().get("id")).sorted())
+      driver.advance(2 * HOUR);
+      assertThat(driver.verdicts.stream().map(verdict -> verdict.binding().get("id")).sorted())
           .isEqualTo(
               IntStream.range(0, 50_000)
                   .filter(i -> i % 5 >= 2)
@@ -390,14 +394,14 @@ class MemoryUseTest {
   void busyRowsStayInMemoryEvenIfTheyAloneAreOverTheBudget() {
     String rules = "event seen(id: key) rule n per id { state start { on seen -> start } }";
     SplittableRandom random = new SplittableRandom(1);
-    try (Rig rig = counted(rules, new MemoryBudget(MIB))) {
+    try (EngineDriver driver = counted(rules, new MemoryBudget(MIB))) {
       for (int i = 0; i < 200_000; i++) {
-        rig.emit(i * MILLISECOND / 10, "seen", "id", uuid(random.nextInt(40_000)));
+        driver.emit(i * MILLISECOND / 10, "seen", "id", uuid(random.nextInt(40_000)));
         if (i % 1000 == 0) {
-          rig.advance(i * MILLISECOND / 10);
+          driver.advance(i * MILLISECOND / 10);
         }
       }
-      assertThat(rig.engine.bytes()).isGreaterThan(2 * MIB);
+      assertThat(driver.engine.bytes()).isGreaterThan(2 * MIB);
       assertThat(reads).isZero();
     }
   }
@@ -415,27 +419,28 @@ class MemoryUseTest {
 
   @Test
   void aParentsEventTouchesNoChild() {
-    try (Rig rig = counted(CHILDREN, new MemoryBudget(0))) {
+    try (EngineDriver driver = counted(CHILDREN, new MemoryBudget(0))) {
       int children = 500_000;
       IntStream.range(0, children)
-          .forEach(i -> rig.emit(0, "hold", "account", "a", "hold", uuid(i)));
-      IntStream.rangeClosed(1, 10).forEach(second -> rig.advance(second * SECOND));
-      assertThat(rig.engine.coldBytes()).isGreaterThan(children * 76L);
+          .forEach(i -> driver.emit(0, "hold", "account", "a", "hold", uuid(i)));
+      IntStream.rangeClosed(1, 10).forEach(second -> driver.advance(second * SECOND));
+      assertThat(driver.engine.coldBytes()).isGreaterThan(children * 76L);
       reads = 0;
       for (int flip = 1; flip <= 1001; flip++) {
-        rig.emit(10 * SECOND + flip * MILLISECOND, "flip", "account", "a");
+        driver.emit(10 * SECOND + flip * MILLISECOND, "flip", "account", "a");
       }
-      rig.advance(12 * SECOND);
+      driver.advance(12 * SECOND);
 
       assertThat(reads).isZero();
-      assertThat(rig.engine.stats().getFirst().byState()).containsExactly(0, 0, children);
+      assertThat(driver.engine.stats().getFirst().byState()).containsExactly(0, 0, children);
 
-      IntStream.range(7, children).forEach(i -> rig.emit(13 * SECOND, "release", "hold", uuid(i)));
-      rig.advance(HOUR);
-      assertThat(rig.verdicts)
+      IntStream.range(7, children)
+          .forEach(i -> driver.emit(13 * SECOND, "release", "hold", uuid(i)));
+      driver.advance(HOUR);
+      assertThat(driver.verdicts)
           .hasSize(7)
           .allMatch(verdict -> verdict.timeNs() == 21_001 * MILLISECOND);
-      assertThat(rig.engine.rows()).isZero();
+      assertThat(driver.engine.rows()).isZero();
     }
   }
 
@@ -451,20 +456,20 @@ class MemoryUseTest {
   private int readsOfHotEvents(int holds) {
     MemoryBudget budget = new MemoryBudget(0);
     budget.add(-1L << 40, -1L << 40);
-    try (Rig rig = counted(HOT_ACCOUNT, budget)) {
+    try (EngineDriver driver = counted(HOT_ACCOUNT, budget)) {
       IntStream.range(0, holds)
-          .forEach(i -> rig.emit(0, "hold", "account", "hot", "hold", uuid(i)));
-      rig.advance(0);
+          .forEach(i -> driver.emit(0, "hold", "account", "hot", "hold", uuid(i)));
+      driver.advance(0);
       budget.add(1L << 50, 1L << 50);
-      IntStream.rangeClosed(1, 20).forEach(i -> rig.advance(i * SECOND / 20));
+      IntStream.rangeClosed(1, 20).forEach(i -> driver.advance(i * SECOND / 20));
       reads = 0;
       for (int i = 0; i < 500; i++) {
         String type = List.of("hold", "capture", "release", "freeze", "thaw").get(i % 5);
         String hold = uuid(type.equals("hold") ? holds + i : i * (holds / 500));
-        rig.emit((2 + i) * SECOND, type, "account", "hot", "hold", hold);
-        rig.advance((2 + i) * SECOND);
+        driver.emit((2 + i) * SECOND, type, "account", "hot", "hold", hold);
+        driver.advance((2 + i) * SECOND);
       }
-      assertThat(rig.engine.rows()).isEqualTo(holds + 100 - 200 + 1);
+      assertThat(driver.engine.rows()).isEqualTo(holds + 100 - 200 + 1);
       return reads;
     }
   }
@@ -482,9 +487,9 @@ class MemoryUseTest {
           state frozen { on flip_org or flip_account -> open }
         }
         """;
-    try (Rig rig = counted(rules, new MemoryBudget(0))) {
+    try (EngineDriver driver = counted(rules, new MemoryBudget(0))) {
       for (int i = 0; i < 20_000; i++) {
-        rig.emit(
+        driver.emit(
             0,
             "hold",
             "org",
@@ -494,39 +499,39 @@ class MemoryUseTest {
             "hold",
             uuid(i));
       }
-      rig.emit(1, "flip_account", "account", "a0");
-      IntStream.rangeClosed(1, 10).forEach(second -> rig.advance(second * SECOND));
+      driver.emit(1, "flip_account", "account", "a0");
+      IntStream.rangeClosed(1, 10).forEach(second -> driver.advance(second * SECOND));
       reads = 0;
       IntStream.rangeClosed(1, 3)
-          .forEach(i -> rig.emit(10 * SECOND + i, "flip_org", "org", "large"));
-      rig.advance(11 * SECOND);
+          .forEach(i -> driver.emit(10 * SECOND + i, "flip_org", "org", "large"));
+      driver.advance(11 * SECOND);
 
       assertThat(reads).as("pages of the small account").isBetween(1, 5);
-      assertThat(rig.engine.stats().getFirst().byState()).containsExactly(0, 0, 20_000);
+      assertThat(driver.engine.stats().getFirst().byState()).containsExactly(0, 0, 20_000);
     }
   }
 
   @Test
   void childrenThatEndTogetherAreGoneAtOnceAndFreedLater() {
-    try (Rig rig = new Rig(CHILDREN)) {
+    try (EngineDriver driver = new EngineDriver(CHILDREN)) {
       IntStream.range(0, 100_000)
-          .forEach(i -> rig.emit(0, "hold", "account", "a", "hold", uuid(i)));
-      rig.emit(1, "erase", "account", "a");
-      rig.emit(2, "hold", "account", "a", "hold", uuid(5));
-      rig.advance(2);
-      assertThat(rig.engine.rows()).isEqualTo(1);
-      assertThat(rig.engine.bytes()).isGreaterThan(8 * MIB);
+          .forEach(i -> driver.emit(0, "hold", "account", "a", "hold", uuid(i)));
+      driver.emit(1, "erase", "account", "a");
+      driver.emit(2, "hold", "account", "a", "hold", uuid(5));
+      driver.advance(2);
+      assertThat(driver.engine.rows()).isEqualTo(1);
+      assertThat(driver.engine.bytes()).isGreaterThan(8 * MIB);
 
-      IntStream.range(3, 200).forEach(rig::advance);
-      assertThat(rig.instances()).hasSize(1);
-      assertThat(rig.engine.bytes()).isLessThan(5 * MIB);
+      IntStream.range(3, 200).forEach(driver::advance);
+      assertThat(driver.instances()).hasSize(1);
+      assertThat(driver.engine.bytes()).isLessThan(5 * MIB);
     }
   }
 
-  private Rig counted(String rules, MemoryBudget budget) {
+  private EngineDriver counted(String rules, MemoryBudget budget) {
     ColdStore pages = new HeapColdStore();
-    Rig rig = new Rig(rules);
-    rig.engine.limitMemory(
+    EngineDriver driver = new EngineDriver(rules);
+    driver.engine.limitMemory(
         budget,
         () ->
             new ColdStore() {
@@ -551,13 +556,13 @@ class MemoryUseTest {
                 pages.close();
               }
             });
-    return rig;
+    return driver;
   }
 
   /** Emits one event a millisecond, each with a new key. */
-  private static void see(Rig rig, int from, int to) {
-    IntStream.range(from, to).forEach(i -> rig.emit(i * MILLISECOND, "seen", "id", uuid(i)));
-    rig.advance(to * MILLISECOND - 1);
+  private static void see(EngineDriver driver, int from, int to) {
+    IntStream.range(from, to).forEach(i -> driver.emit(i * MILLISECOND, "seen", "id", uuid(i)));
+    driver.advance(to * MILLISECOND - 1);
   }
 
   private static String uuid(int number) {

@@ -1,8 +1,9 @@
 package io.slicewatch.engine.rows;
 
-import static io.slicewatch.engine.rows.Rig.SECOND;
+import static io.slicewatch.engine.EngineDriver.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.engine.EngineDriver;
 import java.math.BigDecimal;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -33,8 +34,8 @@ class RoundingTest {
         "2     | int     | round(9223372036854775807 * x)         | overflow"
       })
   void theExactValueIsRoundedOnce(BigDecimal x, String type, String expression, String result) {
-    Rig rig =
-        new Rig(
+    EngineDriver driver =
+        new EngineDriver(
             """
             event a(k: key, x: decimal)
             rule r per k {
@@ -45,10 +46,10 @@ class RoundingTest {
             """
                 .formatted(type, expression));
 
-    rig.emit(0, "a", "k", "k", "x", x);
-    rig.advance(SECOND);
+    driver.emit(0, "a", "k", "k", "x", x);
+    driver.advance(SECOND);
 
-    assertThat(rig.verdicts)
+    assertThat(driver.verdicts)
         .extracting(verdict -> verdict.message().replace(OVERFLOW, "overflow"))
         .containsExactly(result);
   }

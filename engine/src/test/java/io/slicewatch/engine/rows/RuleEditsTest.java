@@ -1,8 +1,9 @@
 package io.slicewatch.engine.rows;
 
-import static io.slicewatch.engine.rows.Rig.SECOND;
+import static io.slicewatch.engine.EngineDriver.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.engine.EngineDriver;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.rules.RuleSet;
@@ -22,17 +23,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RuleEditsTest extends EditScenario {
   @Test
   void aBusyKeyDoesNotKeepAnOldLimitAlive() {
-    Rig rig = start("expect a at most 5 times in any 5s");
+    EngineDriver driver = start("expect a at most 5 times in any 5s");
     for (int half = 1; half < 100; half++) {
       if (half == 8) {
-        edit(rig, 4, "expect a at most 100 times in any 5s", Set.of());
+        edit(driver, 4, "expect a at most 100 times in any 5s", Set.of());
       }
-      rig.emit(half * SECOND / 2, "a", "k", "x", "n", 0L);
+      driver.emit(half * SECOND / 2, "a", "k", "x", "n", 0L);
     }
-    rig.advance(50 * SECOND);
+    driver.advance(50 * SECOND);
 
-    assertThat(rig.summaries()).hasSize(2).containsOnly("[x] 3 a more than 5 times in 5s");
-    assertThat(rig.engine.holdsNothing(0)).isTrue();
+    assertThat(driver.summaries()).hasSize(2).containsOnly("[x] 3 a more than 5 times in 5s");
+    assertThat(driver.engine.holdsNothing(0)).isTrue();
   }
 
   @Test
@@ -45,85 +46,87 @@ class RuleEditsTest extends EditScenario {
                       on a set sum = sum + n
                       after 20s fail "%s" -> done }
         """;
-    Rig rig = start(total.formatted(10, "\"over 10\"", "old words"));
-    emit(rig, 1, "a", 8);
-    emit(rig, 2, "a", 8);
-    edit(rig, 3, total.formatted(30, "f\"{sum} and {n} are over 30\"", "new words"), Set.of("a"));
-    emit(rig, 3, "a", 8);
-    emit(rig, 4, "a", 8);
-    rig.advance(30 * SECOND);
+    EngineDriver driver = start(total.formatted(10, "\"over 10\"", "old words"));
+    emit(driver, 1, "a", 8);
+    emit(driver, 2, "a", 8);
+    edit(
+        driver, 3, total.formatted(30, "f\"{sum} and {n} are over 30\"", "new words"), Set.of("a"));
+    emit(driver, 3, "a", 8);
+    emit(driver, 4, "a", 8);
+    driver.advance(30 * SECOND);
 
-    assertThat(rig.summaries())
+    assertThat(driver.summaries())
         .containsExactly("[x] 2 over 10", "[x] 4 24 and 8 are over 30", "[x] 21 new words");
-    assertThat(rig.verdicts).noneMatch(verdict -> verdict.rule().oldText());
+    assertThat(driver.verdicts).noneMatch(verdict -> verdict.rule().oldText());
   }
 
   @Test
   void aRaisedCountCountsTheEventsThatBrokeTheOldOne() {
-    Rig rig = start("expect a at most 2 times");
+    EngineDriver driver = start("expect a at most 2 times");
     for (int second = 1; second <= 6; second++) {
       if (second == 5) {
-        edit(rig, 5, "expect a at most 5 times", Set.of("a"));
+        edit(driver, 5, "expect a at most 5 times", Set.of("a"));
       }
-      emit(rig, second, "a", 0);
+      emit(driver, second, "a", 0);
     }
-    rig.flush();
+    driver.flush();
 
-    assertThat(rig.summaries())
+    assertThat(driver.summaries())
         .containsExactly(
             "[x] 3 a more than 2 times", "[x] 4 a more than 2 times", "[x] 6 a more than 5 times");
   }
 
   @Test
   void otherInstancesFinishUnderTheOldTextAndSaySo() {
-    Rig rig = start("expect a followed by b within 10s");
-    emit(rig, 1, "a", 0);
-    edit(rig, 2, "expect a followed by b within 20s", Set.of());
-    rig.emit(3 * SECOND, "a", "k", "y", "n", 0L);
-    rig.advance(30 * SECOND);
+    EngineDriver driver = start("expect a followed by b within 10s");
+    emit(driver, 1, "a", 0);
+    edit(driver, 2, "expect a followed by b within 20s", Set.of());
+    driver.emit(3 * SECOND, "a", "k", "y", "n", 0L);
+    driver.advance(30 * SECOND);
 
-    assertThat(rig.summaries())
+    assertThat(driver.summaries())
         .containsExactly("[x] 11 no b within 10s of a", "[y] 23 no b within 20s of a");
-    assertThat(rig.verdicts)
+    assertThat(driver.verdicts)
         .extracting(verdict -> verdict.rule().oldText())
         .containsExactly(true, false);
   }
 
   @Test
   void withNoPastATimerThatStartsItselfAgainReportsOnceMore() {
-    Rig rig = start("state start { on a -> nag } state nag { after 2s fail \"still\" -> nag }");
-    emit(rig, 1, "a", 0);
-    edit(rig, 4, "expect a at most once", Set.of());
-    rig.advance(30 * SECOND);
+    EngineDriver driver =
+        start("state start { on a -> nag } state nag { after 2s fail \"still\" -> nag }");
+    emit(driver, 1, "a", 0);
+    edit(driver, 4, "expect a at most once", Set.of());
+    driver.advance(30 * SECOND);
 
-    assertThat(rig.summaries()).containsExactly("[x] 3 still", "[x] 5 still");
-    assertThat(rig.engine.holdsNothing(0)).isTrue();
+    assertThat(driver.summaries()).containsExactly("[x] 3 still", "[x] 5 still");
+    assertThat(driver.engine.holdsNothing(0)).isTrue();
   }
 
   @Test
   void roundsOfAOneLineFormDoNotKeepItAlive() {
-    Rig rig = start("expect a followed by b or c within 5s, never both for 1h");
-    emit(rig, 1, "a", 0);
-    edit(rig, 2, "expect a followed by b or c within 50s, never both for 1h", Set.of());
-    emit(rig, 3, "b", 0);
-    emit(rig, 4, "a", 0);
-    emit(rig, 20, "b", 0);
-    rig.advance(30 * SECOND);
+    EngineDriver driver = start("expect a followed by b or c within 5s, never both for 1h");
+    emit(driver, 1, "a", 0);
+    edit(driver, 2, "expect a followed by b or c within 50s, never both for 1h", Set.of());
+    emit(driver, 3, "b", 0);
+    emit(driver, 4, "a", 0);
+    emit(driver, 20, "b", 0);
+    driver.advance(30 * SECOND);
 
-    assertThat(rig.summaries()).isEmpty();
-    assertThat(rig.engine.holdsNothing(0)).isTrue();
+    assertThat(driver.summaries()).isEmpty();
+    assertThat(driver.engine.holdsNothing(0)).isTrue();
   }
 
   @Test
   void aRunningHostIsStillWatchedIfTheNewTextWaitsForItsNextStart() {
-    Rig rig = start("expect b every 4s from a until c");
-    emit(rig, 1, "a", 0);
-    edit(rig, 2, "expect b every 5s from a until c", Set.of("a", "b"));
-    emit(rig, 3, "b", 0);
-    emit(rig, 4, "b", 0);
-    rig.advance(30 * SECOND);
+    EngineDriver driver = start("expect b every 4s from a until c");
+    emit(driver, 1, "a", 0);
+    edit(driver, 2, "expect b every 5s from a until c", Set.of("a", "b"));
+    emit(driver, 3, "b", 0);
+    emit(driver, 4, "b", 0);
+    driver.advance(30 * SECOND);
 
-    assertThat(rig.verdicts)
+    assertThat(driver.verdicts)
         .filteredOn(Verdict::isViolation)
         .extracting(Verdict::timeNs)
         .containsExactly(8 * SECOND);
@@ -131,15 +134,15 @@ class RuleEditsTest extends EditScenario {
 
   @Test
   void aKeyGoesToALaterTextThatWatchesIt() {
-    Rig rig = start("expect b every 4s from a until c");
-    emit(rig, 1, "a", 0);
-    edit(rig, 2, "expect b every 5s from a until c", Set.of());
-    emit(rig, 3, "b", 0);
-    edit(rig, 4, "expect b every 6s until c", Set.of());
-    emit(rig, 5, "b", 0);
-    rig.advance(30 * SECOND);
+    EngineDriver driver = start("expect b every 4s from a until c");
+    emit(driver, 1, "a", 0);
+    edit(driver, 2, "expect b every 5s from a until c", Set.of());
+    emit(driver, 3, "b", 0);
+    edit(driver, 4, "expect b every 6s until c", Set.of());
+    emit(driver, 5, "b", 0);
+    driver.advance(30 * SECOND);
 
-    assertThat(rig.verdicts).extracting(Verdict::timeNs).containsExactly(11 * SECOND);
+    assertThat(driver.verdicts).extracting(Verdict::timeNs).containsExactly(11 * SECOND);
   }
 
   @Test
@@ -155,14 +158,15 @@ class RuleEditsTest extends EditScenario {
         """;
     history.add(AppliedRules.always(RuleSet.compile(rule.formatted("7d"))));
     history.add(new AppliedRules(RuleSet.compile(rule.formatted("14d")), 3 * SECOND, Set.of()));
-    Rig rig = new Rig(Program.of(history, 0), PositionRange.ALL, RowEngine.FAMILY_SIZE);
-    rig.emit(SECOND, "freeze", "k", "x");
-    rig.emit(2 * SECOND, "exempt", "k", "x", "j", "y");
-    rig.emit(4 * SECOND, "spend", "k", "x", "j", "y");
-    rig.emit(5 * SECOND, "spend", "k", "x", "j", "y");
-    rig.flush();
+    EngineDriver driver =
+        new EngineDriver(Program.of(history, 0), PositionRange.ALL, RowEngine.FAMILY_SIZE);
+    driver.emit(SECOND, "freeze", "k", "x");
+    driver.emit(2 * SECOND, "exempt", "k", "x", "j", "y");
+    driver.emit(4 * SECOND, "spend", "k", "x", "j", "y");
+    driver.emit(5 * SECOND, "spend", "k", "x", "j", "y");
+    driver.flush();
 
-    assertThat(rig.verdicts).isEmpty();
+    assertThat(driver.verdicts).isEmpty();
   }
 
   @Test
@@ -174,16 +178,16 @@ class RuleEditsTest extends EditScenario {
         state late  { on b -> free }
         state free  { on a -> held  after 1h -> done }
         """;
-    Rig rig = start(cycle.formatted("1s"));
-    emit(rig, 1, "a", 0);
-    emit(rig, 1, "b", 0);
-    edit(rig, 2, cycle.formatted("5s"), Set.of());
-    emit(rig, 3, "a", 0);
-    emit(rig, 6, "b", 0);
-    rig.advance(30 * SECOND);
+    EngineDriver driver = start(cycle.formatted("1s"));
+    emit(driver, 1, "a", 0);
+    emit(driver, 1, "b", 0);
+    edit(driver, 2, cycle.formatted("5s"), Set.of());
+    emit(driver, 3, "a", 0);
+    emit(driver, 6, "b", 0);
+    driver.advance(30 * SECOND);
 
-    assertThat(rig.summaries()).isEmpty();
-    assertThat(rig.engine.holdsNothing(0)).isTrue();
+    assertThat(driver.summaries()).isEmpty();
+    assertThat(driver.engine.holdsNothing(0)).isTrue();
   }
 
   @Test
@@ -194,14 +198,14 @@ class RuleEditsTest extends EditScenario {
         state start { on a set sum = n -> open }
         state open  { on a if sum + n > %d fail "over"  on a set sum = sum + n  on b %s }
         """;
-    Rig rig = start(total.formatted(10, "set sum = 0"));
-    emit(rig, 1, "a", 1);
-    edit(rig, 2, total.formatted(100, "-> done"), Set.of());
-    emit(rig, 3, "b", 0);
-    emit(rig, 4, "a", 50);
-    rig.advance(30 * SECOND);
+    EngineDriver driver = start(total.formatted(10, "set sum = 0"));
+    emit(driver, 1, "a", 1);
+    edit(driver, 2, total.formatted(100, "-> done"), Set.of());
+    emit(driver, 3, "b", 0);
+    emit(driver, 4, "a", 50);
+    driver.advance(30 * SECOND);
 
-    assertThat(rig.summaries()).isEmpty();
+    assertThat(driver.summaries()).isEmpty();
   }
 
   @ParameterizedTest
@@ -219,15 +223,15 @@ class RuleEditsTest extends EditScenario {
         """
       })
   void aKeyIsNotHandedToATextWhoseGuardMayNotTakeItUp(String body) {
-    Rig rig = start(body.formatted(""));
-    emit(rig, 1, "a", 1);
-    edit(rig, 2, body.formatted("after 1h -> done"), Set.of());
-    emit(rig, 3, "b", 0);
-    emit(rig, 4, "a", 50);
-    emit(rig, 5, "c", 0);
-    rig.advance(30 * SECOND);
+    EngineDriver driver = start(body.formatted(""));
+    emit(driver, 1, "a", 1);
+    edit(driver, 2, body.formatted("after 1h -> done"), Set.of());
+    emit(driver, 3, "b", 0);
+    emit(driver, 4, "a", 50);
+    emit(driver, 5, "c", 0);
+    driver.advance(30 * SECOND);
 
-    assertThat(rig.summaries()).singleElement().asString().endsWith("over");
+    assertThat(driver.summaries()).singleElement().asString().endsWith("over");
   }
 
   @Test
@@ -237,13 +241,13 @@ class RuleEditsTest extends EditScenario {
         var sum: int = 0
         state start { on a if sum + n > %d fail "over"  on a set sum = sum + n %s }
         """;
-    Rig rig = start(total.formatted(10, ""));
-    emit(rig, 1, "a", 1);
-    edit(rig, 2, total.formatted(100, "on b -> done"), Set.of());
-    emit(rig, 4, "a", 50);
-    rig.advance(30 * SECOND);
+    EngineDriver driver = start(total.formatted(10, ""));
+    emit(driver, 1, "a", 1);
+    edit(driver, 2, total.formatted(100, "on b -> done"), Set.of());
+    emit(driver, 4, "a", 50);
+    driver.advance(30 * SECOND);
 
-    assertThat(rig.summaries()).isEmpty();
+    assertThat(driver.summaries()).isEmpty();
   }
 
   @ParameterizedTest
@@ -255,23 +259,23 @@ class RuleEditsTest extends EditScenario {
   })
   void aBurstThatStraddlesAnEditIsASuspectWhereItBreaksTheOldText(
       String before, String after, String seconds) {
-    Rig rig = start("expect " + before);
+    EngineDriver driver = start("expect " + before);
     for (int second = 1; second <= 5; second++) {
       if (second == 4) {
-        edit(rig, 4, "expect " + after, Set.of("a"));
+        edit(driver, 4, "expect " + after, Set.of("a"));
       }
-      emit(rig, second, "a", 0);
+      emit(driver, second, "a", 0);
     }
-    rig.advance(6 * SECOND);
+    driver.advance(6 * SECOND);
 
-    assertThat(rig.verdicts)
+    assertThat(driver.verdicts)
         .filteredOn(verdict -> verdict.timeNs() >= 4 * SECOND && !verdict.binding().isEmpty())
         .allMatch(verdict -> verdict.suspect() && verdict.reason().startsWith("edit:"))
         .extracting(verdict -> Long.toString(verdict.timeNs() / SECOND))
         .containsExactly(seconds.split(" "));
-    rig.advance(60 * SECOND);
+    driver.advance(60 * SECOND);
     if (after.contains("in any")) {
-      assertThat(rig.engine.holdsNothing(0)).isTrue();
+      assertThat(driver.engine.holdsNothing(0)).isTrue();
     }
   }
 
@@ -279,14 +283,14 @@ class RuleEditsTest extends EditScenario {
   @Test
   @KnownBug("V37")
   void aKeyThatKeepsARaisedTotalWithNoResetLeavesTheOldText() {
-    Rig rig = start("expect a at most once");
-    emit(rig, 1, "a", 0);
-    edit(rig, 2, "expect a at most 100 times", Set.of("a"));
-    IntStream.rangeClosed(3, 10).forEach(second -> emit(rig, second, "a", 0));
-    rig.advance(60 * SECOND);
+    EngineDriver driver = start("expect a at most once");
+    emit(driver, 1, "a", 0);
+    edit(driver, 2, "expect a at most 100 times", Set.of("a"));
+    IntStream.rangeClosed(3, 10).forEach(second -> emit(driver, second, "a", 0));
+    driver.advance(60 * SECOND);
 
-    assertThat(rig.verdicts).filteredOn(Verdict::suspect).hasSizeLessThan(2);
-    assertThat(rig.engine.holdsNothing(0)).isTrue();
+    assertThat(driver.verdicts).filteredOn(Verdict::suspect).hasSizeLessThan(2);
+    assertThat(driver.engine.holdsNothing(0)).isTrue();
   }
 
   @Test
@@ -297,14 +301,14 @@ class RuleEditsTest extends EditScenario {
         state brief { on b -> done  on c fail "c"  after 50ms -> done }
         state held  { on b -> done  after %s fail "too long" -> done }
         """;
-    Rig rig = start(rule.formatted("12s"));
-    rig.emit(SECOND, "c", "k", "y");
-    edit(rig, 2, rule.formatted("13s"), Set.of("a", "b", "c"));
-    rig.emit(2 * SECOND - 1, "a", "k", "x", "n", 0L);
-    emit(rig, 3, "b", 0);
-    rig.advance(30 * SECOND);
+    EngineDriver driver = start(rule.formatted("12s"));
+    driver.emit(SECOND, "c", "k", "y");
+    edit(driver, 2, rule.formatted("13s"), Set.of("a", "b", "c"));
+    driver.emit(2 * SECOND - 1, "a", "k", "x", "n", 0L);
+    emit(driver, 3, "b", 0);
+    driver.advance(30 * SECOND);
 
-    assertThat(rig.summaries()).contains("[y] 13 too long");
+    assertThat(driver.summaries()).contains("[y] 13 too long");
   }
 
   @ParameterizedTest
@@ -315,22 +319,22 @@ class RuleEditsTest extends EditScenario {
         "never both a and b within %s"
       })
   void aKeyThatKeepsOnlyAShortenedWindowLeavesTheOldOne(String form) {
-    Rig rig = start("expect " + form.formatted("8s"));
+    EngineDriver driver = start("expect " + form.formatted("8s"));
     for (int second = 1; second < 40; second += 3) {
       if (second == 4) {
-        edit(rig, 2, "expect " + form.formatted("1s"), Set.of("a", "b"));
+        edit(driver, 2, "expect " + form.formatted("1s"), Set.of("a", "b"));
       }
-      emit(rig, second, second % 2 == 0 ? "b" : "a", 1);
+      emit(driver, second, second % 2 == 0 ? "b" : "a", 1);
     }
-    rig.advance(40 * SECOND);
+    driver.advance(40 * SECOND);
 
-    assertThat(rig.verdicts).noneMatch(Verdict::suspect);
-    assertThat(rig.engine.holdsNothing(0)).isTrue();
+    assertThat(driver.verdicts).noneMatch(Verdict::suspect);
+    assertThat(driver.engine.holdsNothing(0)).isTrue();
   }
 
   @Test
   void aHostThatFellSilentJustBeforeAnEditToAHeartbeatIsToldOf() {
-    Rig rig =
+    EngineDriver driver =
         start(
             """
             var missed: int = 0
@@ -339,11 +343,11 @@ class RuleEditsTest extends EditScenario {
                           after 3s if missed < 2 set missed = missed + 1 -> alive
                           after 3s fail "silent" -> done }
             """);
-    emit(rig, 1, "a", 0);
-    edit(rig, 2, "expect a every 5s", Set.of("a"));
-    rig.advance(30 * SECOND);
+    emit(driver, 1, "a", 0);
+    edit(driver, 2, "expect a every 5s", Set.of("a"));
+    driver.advance(30 * SECOND);
 
-    assertThat(rig.verdicts)
+    assertThat(driver.verdicts)
         .filteredOn(Verdict::suspect)
         .extracting(Verdict::timeNs)
         .containsExactly(10 * SECOND);
@@ -351,18 +355,18 @@ class RuleEditsTest extends EditScenario {
 
   @Test
   void aKeyThatKeepsTheOldLimitLeavesItAfterOneWindow() {
-    Rig rig = start("expect a at most 5 times in any 5s");
+    EngineDriver driver = start("expect a at most 5 times in any 5s");
     for (int second = 2; second < 20; second += 2) {
       if (second == 4) {
-        edit(rig, 4, "expect a at most 100 times in any 5s", Set.of("a"));
+        edit(driver, 4, "expect a at most 100 times in any 5s", Set.of("a"));
       }
-      emit(rig, second, "a", 0);
+      emit(driver, second, "a", 0);
     }
-    IntStream.range(0, 10).forEach(_ -> emit(rig, 20, "a", 0));
-    rig.advance(21 * SECOND);
+    IntStream.range(0, 10).forEach(_ -> emit(driver, 20, "a", 0));
+    driver.advance(21 * SECOND);
 
-    assertThat(rig.verdicts).allMatch(verdict -> verdict.binding().isEmpty());
-    assertThat(rig.engine.holdsNothing(0)).isTrue();
+    assertThat(driver.verdicts).allMatch(verdict -> verdict.binding().isEmpty());
+    assertThat(driver.engine.holdsNothing(0)).isTrue();
   }
 
   @ParameterizedTest
@@ -374,23 +378,23 @@ class RuleEditsTest extends EditScenario {
         state start { on a set sum = n -> open }
         state open  { on a if sum + n > %d fail "over"  on b %s  on a set sum = sum + n %s }
         """;
-    Rig rig = start(total.formatted(10, "set sum = 0", renewal));
-    emit(rig, 1, "a", 8);
-    edit(rig, 2, total.formatted(12, "-> done", renewal), Set.of("a"));
-    emit(rig, 3, "a", 1);
-    emit(rig, 4, "a", 4);
-    emit(rig, 5, "a", 4);
-    emit(rig, 6, "b", 0);
-    emit(rig, 7, "a", 11);
-    emit(rig, 8, "a", 1);
-    rig.advance(30 * SECOND);
+    EngineDriver driver = start(total.formatted(10, "set sum = 0", renewal));
+    emit(driver, 1, "a", 8);
+    edit(driver, 2, total.formatted(12, "-> done", renewal), Set.of("a"));
+    emit(driver, 3, "a", 1);
+    emit(driver, 4, "a", 4);
+    emit(driver, 5, "a", 4);
+    emit(driver, 6, "b", 0);
+    emit(driver, 7, "a", 11);
+    emit(driver, 8, "a", 1);
+    driver.advance(30 * SECOND);
 
-    assertThat(rig.verdicts)
+    assertThat(driver.verdicts)
         .filteredOn(verdict -> !verdict.binding().isEmpty())
         .allMatch(Verdict::suspect)
         .extracting(Verdict::timeNs)
         .containsExactly(4 * SECOND, 5 * SECOND);
-    assertThat(rig.engine.holdsNothing(0)).isTrue();
+    assertThat(driver.engine.holdsNothing(0)).isTrue();
   }
 
   @Test
@@ -400,14 +404,14 @@ class RuleEditsTest extends EditScenario {
         var sum: int = 0
         state start { on a if sum + n > 10 fail "over"  on a set sum = sum + n %s }
         """;
-    Rig rig = start(total.formatted(""));
-    emit(rig, 1, "a", 8);
-    edit(rig, 2, total.formatted("on c fail \"c\""), Set.of("a"));
-    emit(rig, 3, "a", 4);
-    emit(rig, 4, "a", 4);
-    rig.flush();
+    EngineDriver driver = start(total.formatted(""));
+    emit(driver, 1, "a", 8);
+    edit(driver, 2, total.formatted("on c fail \"c\""), Set.of("a"));
+    emit(driver, 3, "a", 4);
+    emit(driver, 4, "a", 4);
+    driver.flush();
 
-    assertThat(rig.verdicts).filteredOn(Verdict::isViolation).hasSize(2);
+    assertThat(driver.verdicts).filteredOn(Verdict::isViolation).hasSize(2);
   }
 
   @ParameterizedTest
@@ -420,16 +424,16 @@ class RuleEditsTest extends EditScenario {
             + " state held { on b -> free  after %s fail \"too long\" -> done }"
       })
   void aRoundThatOwesNothingToThePastGoesToTheNewTextWithNoSuspect(String body) {
-    Rig rig = start(body.formatted("4s"));
-    emit(rig, 1, "a", 0);
-    emit(rig, 1, "b", 0);
-    edit(rig, 2, body.formatted("9s"), Set.of("a", "b", "c"));
-    emit(rig, 3, "a", 0);
-    emit(rig, 10, "c", 0);
-    rig.advance(11 * SECOND);
+    EngineDriver driver = start(body.formatted("4s"));
+    emit(driver, 1, "a", 0);
+    emit(driver, 1, "b", 0);
+    edit(driver, 2, body.formatted("9s"), Set.of("a", "b", "c"));
+    emit(driver, 3, "a", 0);
+    emit(driver, 10, "c", 0);
+    driver.advance(11 * SECOND);
 
-    assertThat(rig.verdicts).allMatch(verdict -> verdict.binding().isEmpty());
-    assertThat(rig.engine.holdsNothing(0)).isTrue();
+    assertThat(driver.verdicts).allMatch(verdict -> verdict.binding().isEmpty());
+    assertThat(driver.engine.holdsNothing(0)).isTrue();
   }
 
   /** Each has a, b, the edit, a and c. The first two would not be started so by a fresh key. */
@@ -452,15 +456,15 @@ class RuleEditsTest extends EditScenario {
   void aKeyDoesNotLoseItsStateWithOrWithoutAPast(Verdict.Kind kind, String body) {
     for (Set<String> past : List.of(Set.of("a", "b"), Set.<String>of())) {
       history.clear();
-      Rig rig = start(body.formatted("1h"));
-      emit(rig, 1, "a", 0);
-      emit(rig, 2, "b", 0);
-      edit(rig, 3, body.formatted("2h"), past);
-      emit(rig, 4, "a", 0);
-      emit(rig, 5, "c", 0);
-      rig.advance(30 * SECOND);
+      EngineDriver driver = start(body.formatted("1h"));
+      emit(driver, 1, "a", 0);
+      emit(driver, 2, "b", 0);
+      edit(driver, 3, body.formatted("2h"), past);
+      emit(driver, 4, "a", 0);
+      emit(driver, 5, "c", 0);
+      driver.advance(30 * SECOND);
 
-      assertThat(rig.verdicts)
+      assertThat(driver.verdicts)
           .filteredOn(verdict -> verdict.message().equals("x"))
           .extracting(Verdict::kind)
           .containsExactly(kind);
@@ -481,22 +485,22 @@ class RuleEditsTest extends EditScenario {
         state start  { on a set sum = n -> window }
         state window { on a if sum + n > 100 fail "over"  on a set sum = sum + n  after %s -> done }
         """;
-    Rig rig = start(budget.formatted("4500ms"));
+    EngineDriver driver = start(budget.formatted("4500ms"));
     for (int second = 1; second <= 100; second++) {
       if (second == 3) {
-        edit(rig, 3, budget.formatted("4600ms"), Set.of("a"));
+        edit(driver, 3, budget.formatted("4600ms"), Set.of("a"));
       }
-      emit(rig, second, "a", second == 97 || second == 98 ? 60 : 1);
+      emit(driver, second, "a", second == 97 || second == 98 ? 60 : 1);
     }
-    rig.advance(104 * SECOND);
-    assertThat(rig.engine.holdsNothing(0)).isFalse();
-    rig.advance(106 * SECOND);
+    driver.advance(104 * SECOND);
+    assertThat(driver.engine.holdsNothing(0)).isFalse();
+    driver.advance(106 * SECOND);
 
-    assertThat(rig.verdicts)
+    assertThat(driver.verdicts)
         .filteredOn(verdict -> !verdict.binding().isEmpty())
         .singleElement()
         .matches(verdict -> verdict.suspect() && verdict.timeNs() == 98 * SECOND);
-    assertThat(rig.engine.holdsNothing(0)).isTrue();
+    assertThat(driver.engine.holdsNothing(0)).isTrue();
   }
 
   @Test
@@ -508,13 +512,13 @@ class RuleEditsTest extends EditScenario {
   @Test
   void aFailureBeforeAnEditIsNoViolationAgainAfterIt() {
     String once = "state start { on a fail \"x\" -> quiet } state quiet { after %s -> done }";
-    Rig rig = start(once.formatted("1m"));
-    emit(rig, 1, "a", 0);
-    edit(rig, 2, once.formatted("2m"), Set.of("a"));
-    emit(rig, 3, "a", 0);
-    rig.advance(30 * SECOND);
+    EngineDriver driver = start(once.formatted("1m"));
+    emit(driver, 1, "a", 0);
+    edit(driver, 2, once.formatted("2m"), Set.of("a"));
+    emit(driver, 3, "a", 0);
+    driver.advance(30 * SECOND);
 
-    assertThat(rig.verdicts)
+    assertThat(driver.verdicts)
         .filteredOn(Verdict::isViolation)
         .extracting(Verdict::timeNs)
         .containsExactly(SECOND);
@@ -523,13 +527,13 @@ class RuleEditsTest extends EditScenario {
   /** The past then hides only triggers, which can only have brought the timeout forward. */
   @Test
   void aTimeoutOfTheOldTextIsNoViolationAgainThoughNoOutcomeWasEverAccepted() {
-    Rig rig = start("expect a followed by b within 10s");
-    emit(rig, 1, "a", 0);
-    edit(rig, 2, "expect a followed by b within 11s", Set.of("a"));
-    emit(rig, 5, "a", 0);
-    rig.advance(30 * SECOND);
+    EngineDriver driver = start("expect a followed by b within 10s");
+    emit(driver, 1, "a", 0);
+    edit(driver, 2, "expect a followed by b within 11s", Set.of("a"));
+    emit(driver, 5, "a", 0);
+    driver.advance(30 * SECOND);
 
-    assertThat(rig.verdicts)
+    assertThat(driver.verdicts)
         .filteredOn(Verdict::isViolation)
         .extracting(Verdict::timeNs)
         .containsExactly(11 * SECOND);
@@ -546,16 +550,16 @@ class RuleEditsTest extends EditScenario {
                        after 12s -> done }
         state exempt { after %s -> done }
         """;
-    Rig rig = start(budget.formatted("1h"));
-    emit(rig, 1, "a", 10);
+    EngineDriver driver = start(budget.formatted("1h"));
+    emit(driver, 1, "a", 10);
     if (isEdited) {
-      edit(rig, 2, budget.formatted("2h"), Set.of("a", "b"));
+      edit(driver, 2, budget.formatted("2h"), Set.of("a", "b"));
     }
-    emit(rig, 9, "a", 10);
-    emit(rig, 16, "a", 60);
-    emit(rig, 24, "a", 60);
-    rig.advance(30 * SECOND);
-    return rig.verdicts.stream()
+    emit(driver, 9, "a", 10);
+    emit(driver, 16, "a", 60);
+    emit(driver, 24, "a", 60);
+    driver.advance(30 * SECOND);
+    return driver.verdicts.stream()
         .filter(verdict -> verdict.isViolation() || verdict.suspect())
         .map(verdict -> verdict.timeNs() / SECOND + " " + verdict.message())
         .toList();
@@ -563,16 +567,16 @@ class RuleEditsTest extends EditScenario {
 
   @Test
   void aTextWithACycleIsFinishedThoughItsPastWasAGap() {
-    Rig rig = start("expect a at most once");
-    edit(rig, 1, "expect a at most 5 times in any 5s", Set.of("a"));
-    emit(rig, 2, "a", 0);
-    edit(rig, 3, "expect a at most 6 times in any 5s", Set.of("a"));
-    rig.advance(4 * SECOND);
-    assertThat(rig.engine.holdsNothing(1)).isFalse();
+    EngineDriver driver = start("expect a at most once");
+    edit(driver, 1, "expect a at most 5 times in any 5s", Set.of("a"));
+    emit(driver, 2, "a", 0);
+    edit(driver, 3, "expect a at most 6 times in any 5s", Set.of("a"));
+    driver.advance(4 * SECOND);
+    assertThat(driver.engine.holdsNothing(1)).isFalse();
 
-    rig.advance(30 * SECOND);
+    driver.advance(30 * SECOND);
 
-    assertThat(rig.engine.holdsNothing(1)).isTrue();
+    assertThat(driver.engine.holdsNothing(1)).isTrue();
   }
 
   @Test
@@ -582,15 +586,16 @@ class RuleEditsTest extends EditScenario {
     for (int second = 1; second <= 1_000; second++) {
       history.add(new AppliedRules(compile(limit.formatted(second)), second * SECOND, Set.of("a")));
     }
-    Rig rig = new Rig(Program.of(history, 0), PositionRange.ALL, RowEngine.FAMILY_SIZE);
+    EngineDriver driver =
+        new EngineDriver(Program.of(history, 0), PositionRange.ALL, RowEngine.FAMILY_SIZE);
     List<String> expected = new ArrayList<>();
     for (int second = 1; second <= 1_000; second++) {
-      emit(rig, second, "a", second);
-      emit(rig, second, "a", second + 1);
+      emit(driver, second, "a", second);
+      emit(driver, second, "a", second + 1);
       expected.add("[x] %d over %1$d".formatted(second));
     }
-    rig.flush();
+    driver.flush();
 
-    assertThat(rig.summaries()).isEqualTo(expected);
+    assertThat(driver.summaries()).isEqualTo(expected);
   }
 }

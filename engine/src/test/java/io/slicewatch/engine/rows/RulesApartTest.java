@@ -2,6 +2,7 @@ package io.slicewatch.engine.rows;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.engine.EngineDriver;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Fleet;
 import io.slicewatch.engine.Input;
@@ -70,8 +71,8 @@ class RulesApartTest {
     RuleSet rules = RuleSet.compile(EVENTS + String.join("", texts));
     List<AppliedRules> history = new ArrayList<>(List.of(AppliedRules.always(rules)));
     List<Input> inputs = inputs(rules, random);
-    try (Rig apart = rig(Program.of(history, 0));
-        Rig together = rig(Program.of(history, 0))) {
+    try (EngineDriver apart = driver(Program.of(history, 0));
+        EngineDriver together = driver(Program.of(history, 0))) {
       if (seed % 4 == 0) {
         together.exhaustMemory();
       }
@@ -89,14 +90,15 @@ class RulesApartTest {
         cutNs += EPOCHS_IN_ROUND * epochNs;
 
         assertSame(together, apart, cutNs);
-        try (Rig restored = rig(Program.of(history, 0)).restore(Rig.drain(snapshot))) {
+        try (EngineDriver restored =
+            driver(Program.of(history, 0)).restore(EngineDriver.drain(snapshot))) {
           assertThat(restored.instances()).isEqualTo(before);
         }
       }
     }
   }
 
-  private static void assertSame(Rig together, Rig apart, long cutNs) {
+  private static void assertSame(EngineDriver together, EngineDriver apart, long cutNs) {
     assertThat(together.instances()).isEqualTo(apart.instances());
     assertThat(together.digests()).isEqualTo(apart.digests());
     assertThat(together.engine.rows()).isEqualTo(apart.engine.rows());
@@ -228,14 +230,15 @@ class RulesApartTest {
     return choices[random.nextInt(choices.length)];
   }
 
-  private static Rig rig(Program program) {
-    return new Rig(program, PositionRange.ALL, RowEngine.FAMILY_SIZE);
+  private static EngineDriver driver(Program program) {
+    return new EngineDriver(program, PositionRange.ALL, RowEngine.FAMILY_SIZE);
   }
 
-  private static void edit(List<AppliedRules> history, String text, long atNs, Rig... rigs) {
+  private static void edit(
+      List<AppliedRules> history, String text, long atNs, EngineDriver... drivers) {
     history.add(new AppliedRules(RuleSet.compile(text), atNs, Set.of()));
-    for (Rig rig : rigs) {
-      rig.engine.setProgram(Program.of(history, 0));
+    for (EngineDriver driver : drivers) {
+      driver.engine.setProgram(Program.of(history, 0));
     }
   }
 }

@@ -1,8 +1,9 @@
 package io.slicewatch.engine.rows;
 
-import static io.slicewatch.engine.rows.Rig.SECOND;
+import static io.slicewatch.engine.EngineDriver.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.engine.EngineDriver;
 import io.slicewatch.engine.Sources;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -28,15 +29,15 @@ class ShortCutsTest {
             .flatMap(i -> LongStream.of(1L << i, (1L << i) - 1))
             .boxed()
             .toList();
-    try (Rig rig = new Rig(rules)) {
+    try (EngineDriver driver = new EngineDriver(rules)) {
       for (long n : numbers) {
         String first = "é".repeat(1 + Long.bitCount(n));
-        rig.emit(0, "put", "second", "s" + n, "n", n, "first", first, "words", "yes");
-        rig.emit(0, "get", "first", first, "second", "s" + n);
+        driver.emit(0, "put", "second", "s" + n, "n", n, "first", first, "words", "yes");
+        driver.emit(0, "get", "first", first, "second", "s" + n);
       }
-      rig.advance(0);
+      driver.advance(0);
 
-      assertThat(rig.verdicts.stream().map(verdict -> Long.parseLong(verdict.message())))
+      assertThat(driver.verdicts.stream().map(verdict -> Long.parseLong(verdict.message())))
           .containsExactlyElementsOf(numbers);
     }
   }
@@ -57,17 +58,17 @@ class ShortCutsTest {
         IntStream.range(0, count)
             .mapToObj(i -> rule.replace("#", Integer.toString(i)))
             .collect(Collectors.joining());
-    try (Rig rig = new Rig(rules)) {
+    try (EngineDriver driver = new EngineDriver(rules)) {
       for (String type : List.of("open", "shut")) {
         for (int id = type.equals("open") ? 0 : 1; id < 4; id++) {
           for (int i = 0; i < count; i++) {
-            rig.emit(0, type + i, "id", Integer.toString(id));
+            driver.emit(0, type + i, "id", Integer.toString(id));
           }
         }
       }
-      rig.advance(SECOND);
+      driver.advance(SECOND);
 
-      assertThat(rig.summaries()).hasSize(count).containsOnly("[0] 1 left open");
+      assertThat(driver.summaries()).hasSize(count).containsOnly("[0] 1 left open");
     }
   }
 

@@ -2,6 +2,7 @@ package io.slicewatch.engine.rows;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.engine.EngineDriver;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Snapshot;
 import io.slicewatch.engine.Verdict;
@@ -31,7 +32,7 @@ class StorageIsInvisibleTest {
   private static final long TICK_NS = 1_000_000;
   private static final int NEVER_GROUP = Integer.MAX_VALUE / 16;
 
-  private static final MemoryBudget EXHAUSTED = Rig.exhaustedBudget();
+  private static final MemoryBudget EXHAUSTED = EngineDriver.exhaustedBudget();
 
   @AfterAll
   static void someLookUpsFoundTheirIndexEntriesOnDisk() {
@@ -56,8 +57,8 @@ class StorageIsInvisibleTest {
                 .generate(rules, 0, large ? 2500 : 300));
     long endNs = trace.getLast().timeNs() + 100 * TICK_NS;
 
-    Rig plain = new Rig(program, PositionRange.ALL, NEVER_GROUP);
-    Rig busy = busyRig(program, random);
+    EngineDriver plain = new EngineDriver(program, PositionRange.ALL, NEVER_GROUP);
+    EngineDriver busy = busyRig(program, random);
     List<Verdict> busyVerdicts = new ArrayList<>();
     Snapshot open = busy.engine.snapshot(PositionRange.ALL);
     List<String> instancesInOpen = List.of();
@@ -67,7 +68,7 @@ class StorageIsInvisibleTest {
         plain.advance(timeNs - 1);
         busy.advance(timeNs - 1);
         assertSame(busy, plain, text);
-        try (Rig restored = busyRig(program, random).restore(Rig.drain(open))) {
+        try (EngineDriver restored = busyRig(program, random).restore(EngineDriver.drain(open))) {
           assertThat(restored.instances()).as(text).isEqualTo(instancesInOpen);
         }
         if (random.nextInt(4) == 0) {
@@ -93,23 +94,26 @@ class StorageIsInvisibleTest {
         .isEqualTo(Interpreter.check(rules, trace, endNs));
   }
 
-  private static Rig busyRig(Program program, SplittableRandom random) {
-    return new Rig(program, PositionRange.ALL, 1 + random.nextInt(3)).limitMemory(EXHAUSTED);
+  private static EngineDriver busyRig(Program program, SplittableRandom random) {
+    return new EngineDriver(program, PositionRange.ALL, 1 + random.nextInt(3))
+        .limitMemory(EXHAUSTED);
   }
 
-  private static Rig splitAndMerge(Rig whole, Program program, SplittableRandom random) {
+  private static EngineDriver splitAndMerge(
+      EngineDriver whole, Program program, SplittableRandom random) {
     long[] positions = whole.engine.sampleRows(8);
     long cut = positions.length == 0 ? 1 : positions[random.nextInt(positions.length)] | 1;
     List<byte[]> chunks = new ArrayList<>();
-    try (Rig high = new Rig(program, PositionRange.ALL.from(cut), 2).restore(whole.snapshot())) {
+    try (EngineDriver high =
+        new EngineDriver(program, PositionRange.ALL.from(cut), 2).restore(whole.snapshot())) {
       chunks.addAll(high.snapshot());
     }
-    chunks.addAll(Rig.drain(whole.engine.snapshot(PositionRange.ALL.below(cut))));
+    chunks.addAll(EngineDriver.drain(whole.engine.snapshot(PositionRange.ALL.below(cut))));
     whole.close();
     return busyRig(program, random).restore(chunks);
   }
 
-  static void assertSame(Rig busy, Rig plain, String text) {
+  static void assertSame(EngineDriver busy, EngineDriver plain, String text) {
     List<String> instances = plain.instances();
     assertThat(busy.instances()).as(text).isEqualTo(instances);
     assertThat(busy.digests()).as(text).isEqualTo(plain.digests());
@@ -117,8 +121,8 @@ class StorageIsInvisibleTest {
     assertThat(counts(busy)).isEqualTo(counts(plain));
   }
 
-  private static List<String> counts(Rig rig) {
-    return rig.engine.stats().stream()
+  private static List<String> counts(EngineDriver driver) {
+    return driver.engine.stats().stream()
         .filter(stats -> Arrays.stream(stats.byState()).anyMatch(count -> count != 0))
         .map(stats -> stats.rule() + Arrays.toString(stats.byState()))
         .toList();

@@ -5,6 +5,7 @@ import static io.slicewatch.engine.rows.StorageIsInvisibleTest.json;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.EngineDriver;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.RandomCase;
@@ -122,8 +123,8 @@ class TiersAreInvisibleTest {
     AppliedRules first = AppliedRules.always(RuleSet.compile(founder + kept));
     AppliedRules second = new AppliedRules(RuleSet.compile(kept), 10, Set.of());
     Program after = Program.of(List.of(first, second), 0);
-    try (Rig old = rig(Program.of(List.of(first), 0), PositionRange.ALL, true);
-        Rig restored = rig(after, PositionRange.ALL, true)) {
+    try (EngineDriver old = driver(Program.of(List.of(first), 0), PositionRange.ALL, true);
+        EngineDriver restored = driver(after, PositionRange.ALL, true)) {
       old.setProgram(after);
       for (int key = 0; key < 20; key++) {
         old.emit(20 + 2 * key, "a", "k", "k" + key);
@@ -138,22 +139,22 @@ class TiersAreInvisibleTest {
   }
 
   private void run(Program before, Program after, long editNs, List<TraceEvent> trace) {
-    Rig plain = new Rig(before, PositionRange.ALL, RowEngine.FAMILY_SIZE);
-    Rig tiered = rig(before, PositionRange.ALL, true);
+    EngineDriver plain = new EngineDriver(before, PositionRange.ALL, RowEngine.FAMILY_SIZE);
+    EngineDriver tiered = driver(before, PositionRange.ALL, true);
     Snapshot open = tiered.engine.snapshot(PositionRange.ALL);
     List<String> instancesInOpen = List.of();
     for (int i = 0; i < trace.size(); i++) {
       long timeNs = trace.get(i).timeNs();
       if (timeNs >= editNs && !plain.engine.program().equals(after)) {
-        List.of(plain, tiered).forEach(rig -> rig.setProgram(after));
+        List.of(plain, tiered).forEach(driver -> driver.setProgram(after));
       }
       if (i > 0 && timeNs > trace.get(i - 1).timeNs() && random.nextInt(trace.size()) < 25) {
         plain.advance(timeNs - 1);
         tiered.advance(timeNs - 1);
         assertSameToReaders(tiered, plain);
         if (random.nextInt(3) == 0) {
-          try (Rig restored = rig(after, PositionRange.ALL, random.nextBoolean())) {
-            assertThat(restored.restore(Rig.drain(open)).instances())
+          try (EngineDriver restored = driver(after, PositionRange.ALL, random.nextBoolean())) {
+            assertThat(restored.restore(EngineDriver.drain(open)).instances())
                 .as(text)
                 .isEqualTo(instancesInOpen);
           }
@@ -174,36 +175,37 @@ class TiersAreInvisibleTest {
     assertThat(json(verdicts)).as(text).isEqualTo(json(plain.verdicts));
   }
 
-  private Rig rig(Program program, PositionRange range, boolean hasRings) {
-    Rig rig = new Rig(program, range, random.nextInt(1, 4));
-    rig.shuffler = hasRings ? new TierShuffler(rig.engine, random) : null;
-    return random.nextInt(8) == 0 ? rig.exhaustMemory() : rig;
+  private EngineDriver driver(Program program, PositionRange range, boolean hasRings) {
+    EngineDriver driver = new EngineDriver(program, range, random.nextInt(1, 4));
+    driver.shuffler = hasRings ? new TierShuffler(driver.engine, random) : null;
+    return random.nextInt(8) == 0 ? driver.exhaustMemory() : driver;
   }
 
-  private void retire(Rig rig) {
-    verdicts.addAll(rig.verdicts);
-    TAKEN.addAndGet(rig.shuffler == null ? 0 : rig.shuffler.taken);
-    rig.close();
+  private void retire(EngineDriver driver) {
+    verdicts.addAll(driver.verdicts);
+    TAKEN.addAndGet(driver.shuffler == null ? 0 : driver.shuffler.taken);
+    driver.close();
   }
 
   /** The halves move their instances apart, and may overlap. */
-  private Rig splitAndMerge(Rig whole) {
+  private EngineDriver splitAndMerge(EngineDriver whole) {
     Program program = whole.engine.program();
     long[] positions = whole.engine.sampleRows(8);
     long cut = positions.length == 0 ? 1 : positions[random.nextInt(positions.length)] | 1;
     List<byte[]> chunks = new ArrayList<>();
     PositionRange high = random.nextInt(4) == 0 ? PositionRange.ALL : PositionRange.ALL.from(cut);
-    try (Rig half = rig(program, high, random.nextInt(4) > 0).restore(whole.snapshot())) {
+    try (EngineDriver half =
+        driver(program, high, random.nextInt(4) > 0).restore(whole.snapshot())) {
       half.shuffle();
       chunks.addAll(half.snapshot());
     }
-    List<byte[]> low = Rig.drain(whole.engine.snapshot(PositionRange.ALL.below(cut)));
+    List<byte[]> low = EngineDriver.drain(whole.engine.snapshot(PositionRange.ALL.below(cut)));
     chunks.addAll(random.nextBoolean() ? 0 : chunks.size(), low);
     retire(whole);
-    return rig(program, PositionRange.ALL, true).restore(chunks);
+    return driver(program, PositionRange.ALL, true).restore(chunks);
   }
 
-  private void assertSameToReaders(Rig tiered, Rig plain) {
+  private void assertSameToReaders(EngineDriver tiered, EngineDriver plain) {
     assertSame(tiered, plain, text);
     for (RuleVersion rule : plain.engine.program().rules()) {
       assertThat(tiered.engine.holdsNothing(rule.index()))
@@ -218,21 +220,21 @@ class TiersAreInvisibleTest {
     }
   }
 
-  private static List<Object> views(Rig rig, Instance one, Binding part) {
+  private static List<Object> views(EngineDriver driver, Instance one, Binding part) {
     int rule = one.rule().index();
     StepState stepState = new StepState();
-    rig.engine.stepState(rule, one.binding(), stepState);
+    driver.engine.stepState(rule, one.binding(), stepState);
     List<Binding> under = new ArrayList<>();
-    rig.engine.forEachContaining(rule, part, each -> under.add(each.binding()));
+    driver.engine.forEachContaining(rule, part, each -> under.add(each.binding()));
     List<Binding> due = new ArrayList<>();
     long untilNs = Math.min(one.deadlineNs(), Long.MAX_VALUE - 1);
-    rig.engine.forEachDue(
+    driver.engine.forEachDue(
         rule, untilNs - 9 * TICK_NS, untilNs, _ -> true, each -> due.add(each.binding()));
     long[] numbers = new long[one.numbers().length];
     Arrays.setAll(numbers, i -> one.rule().variables().isText(i) ? 0 : stepState.frame.number(i));
     return List.of(
         List.of(stepState.state, stepState.deadlineNs, Arrays.toString(numbers)),
-        Objects.requireNonNull(rig.engine.find(rule, one.binding())).evidence(),
+        Objects.requireNonNull(driver.engine.find(rule, one.binding())).evidence(),
         under.stream().sorted().toList(),
         due.stream().sorted().toList());
   }

@@ -1,22 +1,20 @@
 package io.slicewatch.engine.scout;
 
 import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.EngineDriver;
 import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.InboxFeed;
 import io.slicewatch.engine.Input;
 import io.slicewatch.engine.PositionRange;
-import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.Verdict.Kind;
 import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.Verdicts;
-import io.slicewatch.engine.order.Inbox;
-import io.slicewatch.engine.order.Router;
-import io.slicewatch.engine.order.SourceNames;
 import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.rows.EngineSink;
+import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
-import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -33,62 +31,34 @@ final class StalledShard implements AutoCloseable {
   long maxBytes = Long.MAX_VALUE;
   private final Program program;
   private final Engine engine;
-  private final Inbox inbox;
-  private final Router router;
-  private final SourceNames names = new SourceNames();
-  private final List<String> sources = new ArrayList<>();
+  private final InboxFeed feed;
   long lentBytes;
   private long offset;
 
   StalledShard(Program program, PositionRange range, long patienceNs) {
-    Sources table = new Sources();
+    EngineDriver driver = new EngineDriver(program, range, exact::add);
     this.program = program;
-    this.engine = Engine.create(program, range, table, exact::add);
-    this.inbox = new Inbox(program, table, null);
-    this.router = new Router(program, List.of(range), names);
+    this.engine = driver.engine;
+    this.feed = new InboxFeed(driver);
     this.scout =
         new Scout(engine, early::add, patienceNs, change -> (lentBytes += change) <= maxBytes);
-    inbox.setLatecomers(scout);
+    feed.inbox.setLatecomers(scout);
   }
 
   void deliver(List<? extends Input> inputs) {
     for (Input input : inputs) {
       switch (input) {
-        case Input.Notice news -> router.route(news.notice());
-        case Input.Event event ->
-            program.typesNamed(event.event().type()).forEach(type -> route(event, type));
+        case Input.Notice news -> feed.router.route(news.notice());
+        case Input.Event(TraceEvent event, long sequence, int flags, long placeNs) ->
+            feed.route(event, sequence, flags, placeNs, event.timeNs());
       }
     }
-    byte[] batch = router.take(0);
-    router.clear();
-    if (batch != null) {
-      inbox.add(0, offset++, batch);
-    }
-  }
-
-  private void route(Input.Event input, RoutedType type) {
-    String source = input.event().source();
-    if (!sources.contains(source)) {
-      names.put(sources.size(), source, 0);
-      sources.add(source);
-    }
-    byte[] fields = input.event().encode(type.schema(), input.flags() != 0);
-    router.route(
-        type.index(),
-        input.flags(),
-        input.placeNs(),
-        input.event().timeNs(),
-        sources.indexOf(source),
-        input.sequence(),
-        fields,
-        0,
-        fields.length,
-        -1);
+    feed.deliver(offset++);
   }
 
   /** Runs the engine for at most {@code stepNs} of event time, and the scout as far as it goes. */
   void turn(long commonNs, Map<String, Long> overdue, long stepNs) {
-    inbox.advance(
+    feed.inbox.advance(
         new EngineSink(engine),
         rule -> {
           long cutNs = engine.cutNs(rule);
@@ -100,9 +70,9 @@ final class StalledShard implements AutoCloseable {
         });
     boolean more = true;
     while (more) {
-      more = scout.advance(inbox, commonNs, overdue);
+      more = scout.advance(feed.inbox, commonNs, overdue);
     }
-    inbox.release(engine::cutNs, Long.MAX_VALUE);
+    feed.inbox.release(engine::cutNs, Long.MAX_VALUE);
   }
 
   /** Returns the IDs that the steps reported early would have had as inconclusive verdicts. */

@@ -91,4 +91,9 @@ public enum Fault {
   boolean strikes() {
     return compareTo(OVERLOAD) < 0;
   }
+
+  /** Whether {@link NodeFaults#strike} does this. */
+  boolean isAimedAtANode() {
+    return compareTo(NODE_LOSS) < 0 && this != PARTITION_WITH_CLIENTS;
+  }
 }

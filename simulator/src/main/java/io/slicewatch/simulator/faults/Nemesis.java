@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Strikes at random until it is told to stop, and then undoes everything.
@@ -53,6 +54,7 @@ public final class Nemesis {
   private final Set<Tenant.Habit> habits = EnumSet.noneOf(Tenant.Habit.class);
   private final long meanPauseNs;
   private final Map<Fault, Integer> struck = new EnumMap<>(Fault.class);
+  private long startedNs;
   private boolean stopped;
   private boolean lostNode;
   private boolean drained;
@@ -110,9 +112,43 @@ public final class Nemesis {
   }
 
   public void start() {
+    startedNs = cluster.world().elapsedNs();
+    planStrike();
+  }
+
+  /** Starts to do the steps of an earlier run, in place of drawing any. */
+  public void replay(List<FaultStep> steps) {
+    steps.forEach(step -> cluster.world().schedule(step.atNs(), () -> repeat(step)));
+  }
+
+  /** A line for each step so far, which {@link FaultStep#parse} reads up to its comment. */
+  public List<String> stepLines() {
+    return schedule.stepLines();
+  }
+
+  private void repeat(FaultStep step) {
+    Fault fault = step.fault();
+    Host host =
+        cluster.hosts().stream().filter(each -> each.id() == step.node()).findAny().orElse(null);
+    if (stopped || (host == null && step.node() != FaultStep.NO_NODE)) {
+      schedule.note(
+          "skipped, as " + (stopped ? "the faults are over: " : "there is no such node: ") + step);
+    } else if (fault == null) {
+      schedule.repeat(step, nodes::rememberDisk);
+    } else {
+      count(fault);
+      schedule.repeat(step, host == null ? () -> inflict(fault) : () -> nodes.strike(fault, host));
+    }
+  }
+
+  private void take(@Nullable Fault fault, int node, Runnable effect) {
+    schedule.take(cluster.world().elapsedNs() - startedNs, fault, node, effect);
+  }
+
+  private void planStrike() {
     if (!stopped && !faults.isEmpty()) {
       if (faults.contains(Fault.OLD_DISK)) {
-        nodes.rememberDisk();
+        take(null, FaultStep.NO_NODE, nodes::rememberDisk);
       }
       cluster.world().schedule(random.nextLong(2 * meanPauseNs), this::strike);
     }
@@ -169,13 +205,28 @@ public final class Nemesis {
       return;
     }
     strike(schedule.pick(faults));
-    start();
+    planStrike();
   }
 
   private void strike(Fault fault) {
+    count(fault);
+    if (fault.isAimedAtANode()) {
+      strikeNode(fault);
+    } else {
+      take(fault, FaultStep.NO_NODE, () -> inflict(fault));
+    }
+    if (fault == Fault.MOVE_SOURCES) {
+      strikeInMidMove();
+    }
+  }
+
+  private void count(Fault fault) {
     struck.merge(fault, 1, Integer::sum);
     guesses.struck(fault);
     tenants.forEach(Tenant::noteFaultOfCluster);
+  }
+
+  private void inflict(Fault fault) {
     switch (fault) {
       case NODE_LOSS -> loseNode();
       case JOIN -> join();
@@ -210,7 +261,7 @@ public final class Nemesis {
           sources.strike(fault);
       case SOURCE_VANISHES -> sources.vanish();
       case DISMISSAL -> dismissals.dismissWaiting();
-      default -> strikeNode(fault);
+      default -> throw new IllegalArgumentException(fault + " is aimed at a node");
     }
   }
 
@@ -222,6 +273,9 @@ public final class Nemesis {
           new LaneMessage.Shed(schedule.pick(lanes).id(), Math.min(1, random.nextDouble(2)));
       operator.ask(lane.primary(), shed, _ -> {});
     }
+  }
+
+  private void strikeInMidMove() {
     Fault next = schedule.pick(faults);
     cluster
         .world()
@@ -235,12 +289,13 @@ public final class Nemesis {
   }
 
   private void strikeNode(Fault fault) {
+    Consumer<Host> hit = host -> take(fault, host.id(), () -> nodes.strike(fault, host));
     if (random.nextBoolean()) {
-      nodes.strike(fault, schedule.pick(cluster.hosts()));
+      hit.accept(schedule.pick(cluster.hosts()));
     } else {
       messageTrigger.lay(host -> {
         if (!stopped && cluster.hosts().contains(host)) {
-          nodes.strike(fault, host);
+          hit.accept(host);
         }
       });
     }

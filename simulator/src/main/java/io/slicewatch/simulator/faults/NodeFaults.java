@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -191,7 +192,8 @@ final class NodeFaults {
   }
 
   private void loseMessages(int percent) {
-    network.setFilter((_, _, _) -> random.nextInt(100) < percent);
+    BooleanSupplier isLost = schedule.chance(percent);
+    network.setFilter((_, _, _) -> isLost.getAsBoolean());
     schedule.undoWithin(
         LONGEST, "LOST_MESSAGES, " + percent + "%", () -> network.setFilter((_, _, _) -> false));
   }

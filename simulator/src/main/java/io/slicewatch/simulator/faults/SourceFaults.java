@@ -121,19 +121,14 @@ final class SourceFaults {
     if (!application.isWatched() || vanished++ >= MOST_VANISHED) {
       return;
     }
-    application.whenIdle(() ->
-        cluster
-            .world()
-            .schedule(
-                0,
-                () -> {
-                  client.vanish(schedule.random().nextBoolean());
-                  dead.add(application.name());
-                  schedule.note("SOURCE_VANISHES of " + application.name());
-                  cluster
-                      .world()
-                      .schedule(schedule.random().nextLong(LONG.toNanos()), application::boot);
-                }));
+    Runnable vanish =
+        schedule.inThisStep(() -> {
+          client.vanish(schedule.random().nextBoolean());
+          dead.add(application.name());
+          schedule.note("SOURCE_VANISHES of " + application.name());
+          cluster.world().schedule(schedule.random().nextLong(LONG.toNanos()), application::boot);
+        });
+    application.whenIdle(() -> cluster.world().schedule(0, vanish));
   }
 
   private Tenant tenant(Tenant.Fate fate) {

@@ -8,6 +8,7 @@ import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Virtual time and the hosts that live in it. The same seed and calls give the same history. */
@@ -22,6 +23,7 @@ public final class SimulatedWorld {
     }
   }
 
+  private final long seed;
   private final SplittableRandom random;
   private final PriorityQueue<Due> agenda = new PriorityQueue<>();
   private final Map<Integer, Host> hosts = new TreeMap<>();
@@ -29,10 +31,12 @@ public final class SimulatedWorld {
   private final Costs costs = new Costs();
   private long elapsedNs;
   private long scheduled;
+  private int splits;
 
   public SimulatedWorld(long seed) {
+    this.seed = seed;
     random = new SplittableRandom(seed);
-    network = new Network(this, random.split());
+    network = new Network(this, newRandom());
   }
 
   /** Time since the world began. */
@@ -47,7 +51,21 @@ public final class SimulatedWorld {
 
   /** A new generator, so that one user's draws do not shift another's. */
   public SplittableRandom newRandom() {
+    splits++;
     return random.split();
+  }
+
+  /** Does the same, but gives as many equal copies of the new generator as are asked for. */
+  public Supplier<SplittableRandom> newRepeatableRandom() {
+    int earlier = splits;
+    var _ = newRandom();
+    return () -> {
+      SplittableRandom root = new SplittableRandom(seed);
+      for (int i = 0; i < earlier; i++) {
+        var _ = root.split();
+      }
+      return root.split();
+    };
   }
 
   public Costs costs() {

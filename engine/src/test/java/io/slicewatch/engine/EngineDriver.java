@@ -1,17 +1,10 @@
-package io.slicewatch.engine.rows;
+package io.slicewatch.engine;
 
-import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.EventBlock;
-import io.slicewatch.engine.Instance;
-import io.slicewatch.engine.PositionRange;
-import io.slicewatch.engine.Restore;
-import io.slicewatch.engine.Snapshot;
-import io.slicewatch.engine.Sources;
-import io.slicewatch.engine.Verdict;
-import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.memory.HeapColdStore;
 import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.engine.rings.TierShuffler;
+import io.slicewatch.engine.rows.Engine;
+import io.slicewatch.engine.rows.RowEngine;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.Program;
@@ -23,49 +16,73 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** One engine, fed with readable events, and the verdicts that it has reached. */
-final class Rig implements AutoCloseable {
-  static final long SECOND = 1_000_000_000L;
+/**
+ * Runs one engine for a test. It encodes readable events, applies them in blocks, and takes and
+ * restores snapshots. To send events through a shard's inbox instead, add an {@link InboxFeed}.
+ */
+public final class EngineDriver implements AutoCloseable {
+  public static final long SECOND = 1_000_000_000L;
 
-  final Engine engine;
-  final List<Verdict> verdicts = new ArrayList<>();
+  private static final int BLOCK_EVENTS = 100;
+
+  public final Engine engine;
+
+  /** What the engine has reported, unless the driver was given a sink. */
+  public final List<Verdict> verdicts = new ArrayList<>();
 
   /** The sink overflows with this many verdicts. */
-  int room = Integer.MAX_VALUE;
+  public int room = Integer.MAX_VALUE;
 
   /** Moves instances to the rings and back, if the engine has any. */
-  @Nullable TierShuffler shuffler;
+  public @Nullable TierShuffler shuffler;
 
-  private final Sources sources = new Sources();
-  private final EventBlock block = new EventBlock(100);
+  private final Sources sources;
+  private final EventBlock block;
   private long sequence;
 
-  Rig(String rules) {
+  public EngineDriver(String rules) {
     this(Program.of(RuleSet.compile(rules)), PositionRange.ALL, RowEngine.FAMILY_SIZE);
   }
 
-  Rig(Program program, PositionRange range, int familySize) {
-    VerdictSink sink =
-        new VerdictSink() {
-          @Override
-          public void accept(Verdict verdict) {
-            verdicts.add(verdict);
-          }
+  public EngineDriver(Program program, PositionRange range, int familySize) {
+    this(program, range, familySize, new Sources(), BLOCK_EVENTS, null);
+  }
 
-          @Override
-          public boolean isOverflowing() {
-            return verdicts.size() >= room;
-          }
-        };
-    engine = new RowEngine(program, range, sources, sink, familySize);
+  public EngineDriver(Program program, PositionRange range, VerdictSink sink) {
+    this(program, range, RowEngine.FAMILY_SIZE, new Sources(), BLOCK_EVENTS, sink);
+  }
+
+  EngineDriver(
+      Program program,
+      PositionRange range,
+      int familySize,
+      Sources sources,
+      int blockEvents,
+      @Nullable VerdictSink sink) {
+    this.sources = sources;
+    this.block = new EventBlock(blockEvents);
+    this.engine =
+        new RowEngine(program, range, sources, sink == null ? new ListSink() : sink, familySize);
+  }
+
+  private final class ListSink implements VerdictSink {
+    @Override
+    public void accept(Verdict verdict) {
+      verdicts.add(verdict);
+    }
+
+    @Override
+    public boolean isOverflowing() {
+      return verdicts.size() >= room;
+    }
   }
 
   /** Gives the engine a store on the heap, and a limit. */
-  Rig limitMemory(long bytes) {
+  public EngineDriver limitMemory(long bytes) {
     return limitMemory(new MemoryBudget(bytes));
   }
 
-  Rig limitMemory(MemoryBudget budget) {
+  public EngineDriver limitMemory(MemoryBudget budget) {
     engine.limitMemory(budget, HeapColdStore::new);
     return this;
   }
@@ -73,18 +90,18 @@ final class Rig implements AutoCloseable {
   /**
    * Makes the engine spill every page at every chance, as if other engines had used up the budget.
    */
-  Rig exhaustMemory() {
+  public EngineDriver exhaustMemory() {
     return limitMemory(exhaustedBudget());
   }
 
-  static MemoryBudget exhaustedBudget() {
+  public static MemoryBudget exhaustedBudget() {
     MemoryBudget budget = new MemoryBudget(0);
     budget.add(1L << 40, 1L << 40);
     return budget;
   }
 
   /** Queues an event from the source "app". The fields are names and values in turn. */
-  void emit(long timeNs, String type, Object... fields) {
+  public void emit(long timeNs, String type, Object... fields) {
     Map<String, Object> byName = new HashMap<>();
     for (int i = 0; i < fields.length; i += 2) {
       byName.put((String) fields[i], fields[i + 1]);
@@ -92,17 +109,32 @@ final class Rig implements AutoCloseable {
     emit(TraceEvent.of(type, "app", timeNs, byName), sequence++);
   }
 
-  void emit(TraceEvent event, long number) {
+  public void emit(TraceEvent event, long number) {
     for (RoutedType type : engine.program().typesNamed(event.type())) {
-      byte[] fields = event.encode(type.schema(), false);
-      block.add(type.index(), event.timeNs(), sources.intern(event.source(), 0), number, fields, 0);
-      if (block.isFull()) {
+      queue(Input.Event.accepted(event, number), type);
+      if (isBlockFull()) {
         flush();
       }
     }
   }
 
-  void flush() {
+  /** Queues an event under one declaration of its type. The block must have room. */
+  void queue(Input.Event input, RoutedType type) {
+    byte[] fields = input.event().encode(type.schema(), input.flags() != 0);
+    int source = sources.intern(input.event().source(), 0);
+    int index = block.add(type.index(), input.placeNs(), source, input.sequence(), fields, 0);
+    if (input.flags() == EventBlock.LOST) {
+      block.markLost(index);
+    } else if (input.flags() == EventBlock.LATE) {
+      block.markLate(index, input.event().timeNs());
+    }
+  }
+
+  boolean isBlockFull() {
+    return block.isFull();
+  }
+
+  public void flush() {
     if (shuffler != null && block.size() > 0) {
       shuffler.beforeEvents(block, allRules());
       beforeTimers(block.timeNs(block.size() - 1));
@@ -111,7 +143,7 @@ final class Rig implements AutoCloseable {
     block.clear();
   }
 
-  void advance(long timeNs) {
+  public void advance(long timeNs) {
     flush();
     beforeTimers(timeNs);
     engine.advance(allRules(), timeNs);
@@ -124,26 +156,26 @@ final class Rig implements AutoCloseable {
     }
   }
 
-  void shuffle() {
+  public void shuffle() {
     for (int rule = 0; shuffler != null && rule < engine.program().rules().size(); rule++) {
       shuffler.atCut(rule, (_, _) -> true);
     }
   }
 
-  void setProgram(Program program) {
+  public void setProgram(Program program) {
     flush();
     engine.setProgram(program);
   }
 
   /** Returns each verdict as its binding's keys, its time in seconds and its message. */
-  List<String> summaries() {
+  public List<String> summaries() {
     return verdicts.stream()
         .map(each -> each.binding().values() + " " + each.timeNs() / SECOND + " " + each.message())
         .toList();
   }
 
   /** Describes every instance fully, in a fixed order. */
-  List<String> instances() {
+  public List<String> instances() {
     List<String> all = new ArrayList<>();
     for (int rule = 0; rule < engine.program().rules().size(); rule++) {
       engine.forEachContaining(rule, Binding.EMPTY, instance -> all.add(describe(instance)));
@@ -151,22 +183,32 @@ final class Rig implements AutoCloseable {
     return all.stream().sorted().toList();
   }
 
-  List<Long> digests() {
+  public List<Long> digests() {
     return allRules().stream().mapToObj(engine::digest).toList();
   }
 
-  List<byte[]> snapshot() {
-    return drain(engine.snapshot(engine.range()));
+  public List<byte[]> snapshot() {
+    return snapshot(engine.range());
   }
 
-  Rig restore(List<byte[]> chunks) {
-    Restore restore = engine.restore();
-    chunks.forEach(restore::add);
-    restore.finish();
+  public List<byte[]> snapshot(PositionRange part) {
+    try (Snapshot snapshot = engine.snapshot(part)) {
+      return drain(snapshot);
+    }
+  }
+
+  public EngineDriver restore(List<byte[]> chunks) {
+    restore(engine, chunks);
     return this;
   }
 
-  static List<byte[]> drain(Snapshot snapshot) {
+  public static void restore(Engine engine, List<byte[]> chunks) {
+    Restore restore = engine.restore();
+    chunks.forEach(restore::add);
+    restore.finish();
+  }
+
+  public static List<byte[]> drain(Snapshot snapshot) {
     List<byte[]> chunks = new ArrayList<>();
     for (byte[] chunk = snapshot.nextChunk(); chunk != null; chunk = snapshot.nextChunk()) {
       chunks.add(chunk);
