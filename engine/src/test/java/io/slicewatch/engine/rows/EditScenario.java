@@ -17,6 +17,10 @@ abstract class EditScenario {
 
   EngineDriver start(String body) {
     history.add(AppliedRules.always(compile(body)));
+    return driverOfHistory();
+  }
+
+  EngineDriver driverOfHistory() {
     return new EngineDriver(Program.of(history, 0), PositionRange.ALL, RowEngine.FAMILY_SIZE);
   }
 

@@ -158,8 +158,7 @@ class RuleEditsTest extends EditScenario {
         """;
     history.add(AppliedRules.always(RuleSet.compile(rule.formatted("7d"))));
     history.add(new AppliedRules(RuleSet.compile(rule.formatted("14d")), 3 * SECOND, Set.of()));
-    EngineDriver driver =
-        new EngineDriver(Program.of(history, 0), PositionRange.ALL, RowEngine.FAMILY_SIZE);
+    EngineDriver driver = driverOfHistory();
     driver.emit(SECOND, "freeze", "k", "x");
     driver.emit(2 * SECOND, "exempt", "k", "x", "j", "y");
     driver.emit(4 * SECOND, "spend", "k", "x", "j", "y");
@@ -586,8 +585,7 @@ class RuleEditsTest extends EditScenario {
     for (int second = 1; second <= 1_000; second++) {
       history.add(new AppliedRules(compile(limit.formatted(second)), second * SECOND, Set.of("a")));
     }
-    EngineDriver driver =
-        new EngineDriver(Program.of(history, 0), PositionRange.ALL, RowEngine.FAMILY_SIZE);
+    EngineDriver driver = driverOfHistory();
     List<String> expected = new ArrayList<>();
     for (int second = 1; second <= 1_000; second++) {
       emit(driver, second, "a", second);
