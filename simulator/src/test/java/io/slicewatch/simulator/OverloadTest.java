@@ -22,4 +22,11 @@ class OverloadTest {
     }
     assertThat(fellFarBehind).isEqualTo(2);
   }
+
+  @Test
+  void soDoesOneWithCrowdedLanes() {
+    Outcome outcome =
+        new Simulation(new Recipe(2, Set.of(Fault.OVERLOAD), 0, Set.of(), true), _ -> {}).run();
+    assertThat(outcome.passed()).as(outcome::report).isTrue();
+  }
 }

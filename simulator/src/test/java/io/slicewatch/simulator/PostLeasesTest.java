@@ -15,9 +15,12 @@ import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.FakePort;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
+import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -426,6 +429,24 @@ class PostLeasesTest extends ClusterScenario {
     run(7000);
 
     assertThat(subscriber.verdicts()).hasSize(400).allMatch(Verdict::isViolation);
+  }
+
+  @Test
+  @KnownBug("N1521")
+  void postsToOneNodeDoNotMakeEveryNodeReportToALane() {
+    Address lane = cluster.map().lanes().getFirst().primary();
+    Set<Integer> reporters = new HashSet<>();
+    world
+        .network()
+        .addObserver((from, to, message) -> {
+          if (message instanceof PostDesk.Report && to.equals(lane)) {
+            reporters.add(from.node());
+          }
+        });
+
+    postHolds(0, 10);
+
+    assertThat(reporters).hasSizeLessThan(cluster.hosts().size());
   }
 
   private void postHolds(int from, int until) {

@@ -15,16 +15,17 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.aggregator.ArgumentsAccessor;
 import org.junit.jupiter.params.provider.CsvFileSource;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The quick set of whole-cluster runs. {@code simulator/run} does thousands. */
 class SeedsTest {
   private static final Set<Fault> ALL = EnumSet.allOf(Fault.class);
 
   @ParameterizedTest
-  @ValueSource(longs = {0, 1, 2})
-  void withoutFaultsEveryVerdictIsExact(long seed) {
-    Outcome outcome = run(seed, Set.of());
+  @CsvSource({"0, false", "1, false", "2, false", "2, true"})
+  void withoutFaultsEveryVerdictIsExact(long seed, boolean isCrowded) {
+    Outcome outcome =
+        new Simulation(new Recipe(seed, Set.of(), 0, Set.of(), isCrowded), _ -> {}).run();
     assertThat(outcome.passed()).as(outcome::report).isTrue();
     assertThat(outcome.tally().demanded()).isPositive();
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.slicewatch.cluster.control.ControlMessage;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.simulator.world.Host;
+import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -141,6 +142,17 @@ class SlowNodeTest {
       losePackets(rig, second, 0);
 
       rig.assertEveryPingIsOneViolation();
+    }
+  }
+
+  @Test
+  @KnownBug(value = "N1520", always = false)
+  void aLeaderThatLosesPacketsDelaysNoAlertByThreeSeconds() {
+    try (Pingers rig = new Pingers(3, 2, 0)) {
+      losePackets(rig, rig.statusAt(0).leader(), 20);
+      rig.ping(20);
+
+      assertThat(rig.takeWorstAlert()).isLessThan(Duration.ofSeconds(3));
     }
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -150,5 +151,24 @@ class LookupScenariosTest extends StampedScenarios {
     opened(9000, "new", "bob", "s");
     lateFrom(3500);
     assertThat(withdrawnMs(EACH_USE, 1)).containsExactly(4000L);
+  }
+
+  @Test
+  @KnownBug("N1523")
+  void butNotThoseOfAnotherLoginAndUser() {
+    opened(1000, "x", "ann", "s");
+    used(4000, "y", "s");
+    opened(9000, "new", "bob", "t");
+    lateFrom(3500);
+    assertThat(withdrawnMs(EACH_USE, 1)).isEmpty();
+  }
+
+  @Test
+  @KnownBug("N1523")
+  void inspectShowsThatAKeysCountRestsOnAMatchThatAGapMayHaveChanged() {
+    opened(1000, "x", "ann", "s");
+    gap("opened", 2000, 2100);
+    used(3000, "y", "s");
+    assertThat(gapsDoubting(USED_ONCE, Map.of("user", "ann"))).isNotEmpty();
   }
 }

@@ -127,6 +127,17 @@ abstract class StampedScenarios {
     return shards(Program.of(RuleSet.compile(rules)), entryEvents).whole().keptBindings;
   }
 
+  /** The gaps that {@code inspect} shows for a binding of the first rule, at the end. */
+  List<Verdict.Gap> gapsDoubting(String rules, Map<String, String> keys) {
+    Program program = Program.of(RuleSet.compile(rules));
+    Binding binding = Binding.of(program.rule(0), keys);
+    List<List<Verdict.Gap>> seen = new ArrayList<>();
+    shards(program, 1)
+        .inTurns(1 << 16, engine -> seen.add(engine.gaps().gapsDoubting(0, binding)))
+        .whole();
+    return seen.getLast();
+  }
+
   private RacingShards shards(Program program, int entryEvents) {
     return new RacingShards(program, events, at(endMs + 5000), entryEvents)
         .withGaps(refusedNs, notices);

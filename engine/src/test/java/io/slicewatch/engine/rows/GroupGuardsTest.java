@@ -7,6 +7,7 @@ import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.testing.KnownBug;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -51,6 +52,22 @@ class GroupGuardsTest {
           .extracting(each -> each.binding().get("order"))
           .containsExactly("o7");
       assertThat(driver.engine.stats().getFirst().steps()).isBetween(5000L, 20_000L);
+    }
+  }
+
+  @Test
+  @KnownBug("N1522")
+  void norDoesOneThatSetsThem() {
+    try (EngineDriver driver = driver("on tick set stop = price", 32)) {
+      for (long order = 0; order < 1000; order++) {
+        driver.emit(0, "placed", "market", "m", "order", "o" + order, "bound", order);
+      }
+      for (long tick = 1; tick <= 100; tick++) {
+        driver.emit(tick, "tick", "market", "m", "price", tick);
+      }
+      driver.advance(200);
+
+      assertThat(driver.engine.stats().getFirst().steps()).isLessThan(5000);
     }
   }
 

@@ -4,11 +4,9 @@ import static io.slicewatch.engine.EngineDriver.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.EngineDriver;
-import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;
-import io.slicewatch.rules.program.Program;
 import io.slicewatch.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;

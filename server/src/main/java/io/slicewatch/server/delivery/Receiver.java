@@ -10,7 +10,7 @@ interface Receiver {
   /** The console's address has no path. */
   static Receiver of(Destination destination, VerdictLog log, String cluster, String console) {
     return switch (destination.kind()) {
-      case WEBHOOK -> new Webhook(destination, cluster);
+      case WEBHOOK -> new Webhook(destination, cluster, System::nanoTime);
       case ALERTMANAGER -> new Alertmanager(destination, log, cluster, console);
     };
   }

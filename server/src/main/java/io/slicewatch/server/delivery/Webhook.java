@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
@@ -28,6 +29,7 @@ final class Webhook implements Receiver {
   private final Destination destination;
   private final String cluster;
   private final JsonPoster poster;
+  private final LongSupplier nanoTime;
   private SigningKeys keys;
 
   /** What to try if the receiver refuses, until it has accepted one or the other. */
@@ -36,7 +38,8 @@ final class Webhook implements Receiver {
   private @Nullable List<String> toldTroubles;
   private long toldNanos;
 
-  Webhook(Destination destination, String cluster) {
+  Webhook(Destination destination, String cluster, LongSupplier nanoTime) {
+    this.nanoTime = nanoTime;
     this.destination = destination;
     this.cluster = cluster;
     this.poster = new JsonPoster(destination.urls(), destination.authorization());
@@ -55,13 +58,13 @@ final class Webhook implements Receiver {
   @Override
   public void send(List<Trouble> troubles) throws PostFailure, InterruptedException {
     List<String> ids = troubles.stream().map(Trouble::id).toList();
-    boolean isOld = System.nanoTime() - toldNanos > REPEAT_TROUBLES.toNanos();
+    boolean isOld = nanoTime.getAsLong() - toldNanos > REPEAT_TROUBLES.toNanos();
     if (!ids.equals(toldTroubles) || (isOld && !ids.isEmpty())) {
       post(
           "troubles-" + UUID.randomUUID(),
           body("troubles", json -> json.writePOJOProperty("troubles", troubles)));
       toldTroubles = ids;
-      toldNanos = System.nanoTime();
+      toldNanos = nanoTime.getAsLong();
     }
   }
 

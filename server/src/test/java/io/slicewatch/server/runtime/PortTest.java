@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.netty.channel.epoll.Epoll;
@@ -17,6 +18,7 @@ import io.slicewatch.server.http.HttpRoute;
 import io.slicewatch.server.security.ClusterKey;
 import io.slicewatch.server.security.Guard;
 import io.slicewatch.server.security.Role;
+import io.slicewatch.testing.KnownBug;
 import io.slicewatch.wire.Protocol;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -298,6 +300,35 @@ class PortTest {
       openLane(Protocol.DIRECTORY).close();
     } finally {
       for (Socket socket : sources) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
+  @KnownBug("N1204")
+  void aFullNodeShowsItsLaneEvenALargeHello() throws IOException {
+    CompletableFuture<byte[]> shown = new CompletableFuture<>();
+    node.spawnEcho(Address.log(0, LANE + 1), context -> context.listen(LANE + 1, noting(shown)));
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      while (catchThrowable(() -> sockets.add(openLane(LANE))) == null) {
+        assertThat(sockets).hasSizeLessThan(TestNode.OPEN_FILES);
+      }
+      sockets.add(node.connect());
+      assertThatThrownBy(
+              () -> {
+                sockets.getLast().getOutputStream().write(Protocol.preamble(LANE + 1));
+                sockets.getLast().getOutputStream().write(frame(new byte[100_000]));
+                readFrame(sockets.getLast());
+              })
+          .isInstanceOf(IOException.class);
+      // A small hello follows, so that the wait ends either way.
+      assertThatThrownBy(() -> openLane(LANE + 1)).isInstanceOf(IOException.class);
+
+      assertThat(shown.orTimeout(60, SECONDS).join()).hasSize(100_000);
+    } finally {
+      for (Socket socket : sockets) {
         socket.close();
       }
     }

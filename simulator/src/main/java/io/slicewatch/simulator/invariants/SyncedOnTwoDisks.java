@@ -1,6 +1,7 @@
 package io.slicewatch.simulator.invariants;
 
 import io.slicewatch.cluster.log.LogMessage;
+import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.LogPlacement;
 import io.slicewatch.cluster.map.Member;
@@ -9,18 +10,27 @@ import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.world.FakeDisk;
 import io.slicewatch.simulator.world.Network;
-import java.util.LinkedHashSet;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
-import java.util.SequencedSet;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.IntPredicate;
 
 /** Looks on both disks for the newest entry that a primary calls committed. */
 public final class SyncedOnTwoDisks implements Network.Observer {
   private static final int SAMPLE_ONE_IN = 8;
 
+  /** A move that was planned by an older map may take this long to land. */
+  private static final Duration MOVE = Duration.ofSeconds(10);
+
+  /** The holders of a log's open segment, and whether they could pair, zones included. */
+  private record Holders(Set<Integer> nodes, boolean wereAllowed) {}
+
   private final SimulatedCluster cluster;
   private final IntPredicate hasBadDisk;
-  private final SequencedSet<List<Member>> memberships = new LinkedHashSet<>();
+  private final Map<List<Member>, Long> endNsByMembers = new HashMap<>();
+  private final Map<Integer, Holders> holdersByLog = new HashMap<>();
   private long beats;
 
   /**
@@ -29,8 +39,26 @@ public final class SyncedOnTwoDisks implements Network.Observer {
   public SyncedOnTwoDisks(SimulatedCluster cluster, IntPredicate hasBadDisk) {
     this.cluster = cluster;
     this.hasBadDisk = hasBadDisk;
-    memberships.add(cluster.map().members());
-    cluster.onNewMap(map -> memberships.addLast(map.members()));
+    follow(cluster.map());
+    cluster.onNewMap(this::follow);
+  }
+
+  /**
+   * A log may move into one zone only while no other is up. It may then stay until the recovery.
+   */
+  private void follow(ClusterMap map) {
+    long nowNs = cluster.world().elapsedNs();
+    endNsByMembers.replaceAll((_, endNs) -> Math.min(endNs, nowNs));
+    endNsByMembers.values().removeIf(endNs -> endNs < nowNs - MOVE.toNanos());
+    endNsByMembers.put(map.members(), Long.MAX_VALUE);
+    for (LogChain log : map.logs()) {
+      List<Integer> nodes = log.open().holders();
+      boolean areAllowed =
+          new Holders(Set.copyOf(nodes), true).equals(holdersByLog.get(log.id()))
+              || endNsByMembers.keySet().stream()
+                  .anyMatch(members -> new LogPlacement(members).pairAmong(nodes).isPresent());
+      holdersByLog.put(log.id(), new Holders(Set.copyOf(nodes), areAllowed));
+    }
   }
 
   @Override
@@ -46,11 +74,9 @@ public final class SyncedOnTwoDisks implements Network.Observer {
                     cluster.map().members().stream().map(node -> node.withZone("")).toList())
                 .canPair(from.node(), to.node()),
             () -> "both copies of " + chain + " are on one machine");
-        // Copies that one zone was left with take a while to move back, which the recovery checks.
         Invariant.SYNCED_ON_TWO_DISKS.require(
-            memberships.reversed().stream()
-                .anyMatch(nodes -> new LogPlacement(nodes).canPair(from.node(), to.node())),
-            () -> "both copies of " + chain + " are in one zone, though two have always been up");
+            new Holders(Set.of(from.node(), to.node()), true).equals(holdersByLog.get(chain.id())),
+            () -> "both copies of " + chain + " were put in one zone, though two were up");
         chain.open().holders().forEach(node -> check(chain, node, newest));
       }
     }

@@ -197,6 +197,7 @@ final class BindingJudge {
                 version, binding, seen, lossNs, Math.min(beforeNs, scale.toTrueTime(untilNs)))
             .stream()
             .map(this::around)
+            .filter(window -> window.untilNs() < windowOverflowNs(version, stamped))
             // A rule that is removed forgets what a gap still holds back.
             .filter(window -> window.untilNs() < touchedFromNs || !isHeldAtRemoval(version, window))
             .forEach(certain::add);
@@ -204,11 +205,6 @@ final class BindingJudge {
     }
     late.forEach(event -> certain.remove(around(event.timeNs())));
     certain.removeIf(window -> window.untilNs() > untilNs);
-    if (history.versions().stream().anyMatch(version -> !version.rule.windows().isEmpty())) {
-      stamped.stream()
-          .filter(finding -> !finding.isViolation())
-          .forEach(overflow -> certain.removeIf(window -> window.untilNs() >= overflow.timeNs()));
-    }
     certain.sort(Comparator.comparingLong(Window::untilNs));
     demanded = certain.size();
     List<Verdict> left = new ArrayList<>(verdicts);
@@ -227,6 +223,15 @@ final class BindingJudge {
                           window,
                           context((window.fromNs() + window.untilNs()) / 2)));
     }
+  }
+
+  /** The first overflow since a version with windows began, or the end of time. */
+  private static long windowOverflowNs(Version version, List<Finding> stamped) {
+    return stamped.stream()
+        .filter(finding -> !finding.isViolation() && !version.rule.windows().isEmpty())
+        .mapToLong(Finding::timeNs)
+        .filter(timeNs -> timeNs >= version.fromNs)
+        .reduce(Long.MAX_VALUE, Math::min);
   }
 
   private boolean isHeldAtRemoval(Version version, Window window) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.Posted;
+import io.slicewatch.testing.KnownBug;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -120,6 +121,21 @@ class PostedBridgesTest {
 
     assertThat(rig.transcript).containsSubsequence("next", "backlog");
     assertThat(rig.notices).hasSize(pauses ? 0 : 9);
+  }
+
+  @Test
+  @KnownBug("N667")
+  void relayingTheSameEventUnderANewNameAtEachStartIsNotGettingOn() {
+    long stuckNs = rig.nowNs();
+    for (int start = 0; start < 50; start++) {
+      Posted event =
+          new Posted(RULES)
+              .line("bridge-" + start, "ship", "again", stuckNs + 200 * MS, Post.ABSENT, false);
+      rig.post(event.as(Post.Numbering.CLIENT, 10 + start, 0, Bridge.times(stuckNs, false)));
+      rig.run(3000);
+    }
+
+    assertThat(lagMs()).isLessThan(40_000);
   }
 
   @Test

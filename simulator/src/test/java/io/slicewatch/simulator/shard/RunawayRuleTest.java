@@ -12,6 +12,7 @@ import io.slicewatch.engine.Verdict;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.Host;
+import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -91,6 +92,16 @@ class RunawayRuleTest {
     rig.run(20);
 
     assertHoldIsReported();
+  }
+
+  @Test
+  @KnownBug("W3")
+  void andSoDoItsShardsCheckpoints() {
+    rig.play(250, 25, i -> shop.emit("capture", Map.of("id", "c" + i)));
+
+    assertThat(rig.copies())
+        .map(copy -> Duration.ofNanos(rig.status(copy).checkpointAgeNs()))
+        .allMatch(age -> !age.isNegative() && age.toSeconds() < 20);
   }
 
   @Test
