@@ -97,7 +97,7 @@ class RunawayRuleTest {
   @Test
   @KnownBug("W3")
   void andSoDoItsShardsCheckpoints() {
-    rig.play(250, 25, i -> shop.emit("capture", Map.of("id", "c" + i)));
+    rig.play(50_000, 25, i -> shop.emit("capture", Map.of("id", "c" + i)));
 
     assertThat(rig.copies())
         .map(copy -> Duration.ofNanos(rig.status(copy).checkpointAgeNs()))
