@@ -173,6 +173,14 @@ final class KeyOrigins implements OpenEntries.Opened {
     return Math.min(sinceNs, Math.min(asked.earliestNs(), lastSure.time().earliestNs()));
   }
 
+  /** An event cannot have matched any origin from before this time. */
+  long earliestMatchNs(EventTime asked) {
+    return past.stream()
+        .filter(origin -> isSurelyBefore(origin, asked))
+        .mapToLong(origin -> origin.time().earliestNs())
+        .reduce(Times.plus(asked.earliestNs(), -durationNs), Math::max);
+  }
+
   /** Lists the cells of every origin that may have come from a time on, and before an event. */
   void addThoseSince(long sinceNs, EventTime asked, List<byte[][]> all) {
     Stream.concat(

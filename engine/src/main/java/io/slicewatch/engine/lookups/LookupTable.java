@@ -202,7 +202,7 @@ final class LookupTable {
     long sinceNs = origins.addPossibleMatches(event.time, missing, mostEarlyNs, matches);
     if (keysReachNs > 0) {
       open.get(anyKey).passTo(event);
-      open.get(anyKey).addThoseSince(sinceNs, event.time, matches);
+      open.get(anyKey).addThoseSince(origins.earliestMatchNs(event.time), event.time, matches);
     }
     if (event.isLate && (keysReachNs > 0 || !origins.stillHasMatchOf(event.time))) {
       matches.add(unknown);

@@ -54,6 +54,30 @@ class LookupScenariosTest extends StampedScenarios {
         .containsExactly("suspect 1001", "violation 1010", "suspect 10999");
   }
 
+  /** Each grant by "y" races with too many logins for its user to be known. */
+  @Test
+  void aSureOriginReplacesOneWhoseKeyIsUnknown() {
+    opened(500, "x", "ann", "sure");
+    for (int ms : new int[] {1000, 4000}) {
+      for (int i = 0; i < 12; i++) {
+        opened(ms + 1, "x", "u" + i, "busy");
+      }
+      emit(ms, 2, "y", "granted", Map.of("login", "busy", "role", "guest"));
+    }
+    emit(2000, 2, "x", "granted", Map.of("login", "sure", "role", "admin"));
+    emit(3000, 2, "x", "acted", Map.of("user", "ann"));
+    emit(5000, 2, "x", "acted", Map.of("user", "ann"));
+
+    String rules =
+        """
+        event opened(user: key, login: key)
+        event granted(login: key, role: key) with user from last opened by login within 10s
+        event acted(user: key) with role from last granted by user within 10s
+        rule r per role { state s { on acted fail "x" } }
+        """;
+    assertThat(failures(rules)).containsExactly("violation 3000", "suspect 5000");
+  }
+
   @Test
   void originsThatRaceMatterOnlyIfTheyDiffer() {
     opened(1000, "x", "ann", "alike");
