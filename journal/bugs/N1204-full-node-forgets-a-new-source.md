@@ -1,6 +1,6 @@
 # N1204: a source that started while its node was full was not waited for
 
-State: fixed
+State: partly fixed
 
 **Found by** a model tester's fault check on three nodes with 2,000 open files each, and 3,000 sources.
 
@@ -28,3 +28,5 @@ Both also showed that a node which had returned got no lane for 8 s, since backu
 **What remains.** While the nodes that are up cannot hold all sources, rules wait for those that are kept out, and `status` says so. A hello of over 64 KiB is not shown.
 
 **Tests.** `UnreachablePrimaryTest.aSourceThatStartsWhileEveryNodeIsFullIsWaitedFor`, and in `PortTest`, `aNodeThatSourcesHaveFilledStillAnswersHttpAndTheDirectory` and `standbysThatTheirLanesAreTooBusyToCloseStillLeaveRoomForASource`.
+
+**Left.** `PortTest.aFullNodeShowsItsLaneEvenALargeHello` is expected to fail. A lane does not learn of a source with such a hello, so it cannot wait for it.

@@ -10,8 +10,10 @@ State: partly fixed
 
 **Fix.** Its courier goes on, and sends one empty list. A drained node cannot know the true list, so the leader repeats one that is not empty to a webhook every 5 minutes.
 
-**Test.** `TroubleWatchTest.oneThatWasDrainedEndsItsTroublesOnce`, and `CouriersTest`. The repeat has no test.
+**Test.** `TroubleWatchTest.oneThatWasDrainedEndsItsTroublesOnce`, and `CouriersTest`. `WebhookTest` has the repeat.
 
 **Cost.** If other troubles last then, a webhook's list lacks them for up to 5 minutes.
 
 **Left.** If the node is stopped before the cut heals, nothing ends its list until the leader's changes.
+
+`WebhookTest.orThatItHasNone` is expected to fail: the leader does not repeat an empty list.

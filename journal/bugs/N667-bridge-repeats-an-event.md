@@ -1,6 +1,6 @@
 # N667: a bridge that relayed the same event at each start held its rules for ever
 
-State: fixed
+State: partly fixed
 
 **Found by** a model that tested the fix of N660 on real processes.
 
@@ -26,3 +26,5 @@ The lane cannot tell it from a stuck clock, and a gap is reported where stopped 
 `sendingOneTimeOverAndOverCountsAsSilenceUntilTheTimesMoveOn` failed without this, and its neighbour shows that rising times are waited for.
 
 **Left.** From reading the code, two senders can still hold their rules for as long as they go on. One takes a new name at each start. The other's times crawl, by 1 ms or more in each source wait.
+
+`PostedBridgesTest.relayingTheSameEventUnderANewNameAtEachStartIsNotGettingOn` shows the first, and is expected to fail. Its rules wait for all 150 s.

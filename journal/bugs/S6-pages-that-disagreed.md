@@ -36,3 +36,5 @@ A later tester followed `demo` from the archive, `drain --cancel`, and upgrades 
 A replaced machine that is started with its successor's `--host` exits with 3 and a stack trace. After an upgrade from baf7057, `sources` counts bytes as events for a Node source that ran through it.
 
 Two more were each seen once, on a busy machine, and not traced. Just after the first `rules apply`, `status` said "checking is 1799407374 s behind". And with two nodes paused, a webhook for troubles heard of none for 40 s.
+
+`CutOffStatusTest` shows the word of an outage, and is expected to fail.

@@ -33,3 +33,5 @@ A runaway that nobody removes is now [suspended](../shares.md), and never slows 
 **Left.** Until then it holds up its shards' checkpoints.
 On cores that other work had filled, two runs of three on real nodes went worse. In one, another team's post met backpressure 5 s into the runaway, and its retry was accepted. In the other, four of five
 alerts were over 6 s late. No alert was lost, and three runs on quieter cores passed. The cause was not found.
+
+`RunawayRuleTest.andSoDoItsShardsCheckpoints` is expected to fail, and passes if the rule's timer is an hour.
