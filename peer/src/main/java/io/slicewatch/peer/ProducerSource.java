@@ -138,6 +138,7 @@ final class ProducerSource implements LoadSource {
   private void send(Payment payment, long afterNs, Callback done) {
     lastNs = Math.max(clusterTimeNs(), Math.max(lastNs, afterNs) + 1);
     payment.timeNs = lastNs;
-    producer.send(new ProducerRecord<>(LocalBrokers.EVENTS, partition, null, payment.toBytes()), done);
+    producer.send(
+        new ProducerRecord<>(LocalBrokers.EVENTS, partition, null, payment.toBytes()), done);
   }
 }
