@@ -32,7 +32,7 @@ A later tester followed `demo` from the archive, `drain --cancel`, and upgrades 
 
 **The systemd unit** passes `systemd-analyze verify`. Its command also ran three secured nodes by the manual's steps, with the unit's confinement made by hand: another user, no home, a read-only root and a private `/tmp`. They raised an alert, and exited with 143.
 
-**Left.** systemd itself did not run it. Every build is called 0.1.0, so nothing tells an operator which one a node has. `status` at a drained node calls the cluster not ready, and on a side that is cut off it says that lanes wait for sources that started during an outage.
+**Left.** systemd itself did not run it. `status` at a drained node calls the cluster not ready, and on a side that is cut off it says that lanes wait for sources that started during an outage.
 A replaced machine that is started with its successor's `--host` exits with 3 and a stack trace. After an upgrade from baf7057, `sources` counts bytes as events for a Node source that ran through it.
 
 Two more were each seen once, on a busy machine, and not traced. Just after the first `rules apply`, `status` said "checking is 1799407374 s behind". And with two nodes paused, a webhook for troubles heard of none for 40 s.

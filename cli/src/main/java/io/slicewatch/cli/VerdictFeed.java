@@ -44,7 +44,7 @@ final class VerdictFeed {
         if (failure.exitStatus() == CommandFailure.BAD_INPUT) {
           throw failure;
         }
-        if (connected) {
+        if (connected && !Thread.currentThread().isInterrupted()) {
           System.err.println("slicewatch: still trying, but " + failure.getMessage());
         }
         connected = false;

@@ -16,7 +16,7 @@ import tools.jackson.databind.json.JsonMapper;
 class BenchTest {
   @TempDir Path folder;
 
-  private String runBesideAnotherCluster(String... words) throws IOException {
+  private Processes.Ended runBesideAnotherCluster(String... words) throws IOException {
     try (ServerSocketChannel other = ServerSocketChannel.open()) {
       other
           .bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
@@ -28,14 +28,15 @@ class BenchTest {
           .put("SLICEWATCH_CREDENTIALS", folder.resolve("other.credentials").toString());
       Processes.Ended ended = Processes.run(command, "");
       assertThat(other.accept()).as("a connection to the other cluster").isNull();
-      return ended.outIfOk();
+      assertThat(ended.status()).as(ended.err()).isZero();
+      return ended;
     }
   }
 
   @Test
   void benchUsesItsOwnClusterAndWaitsUntilTheRunIsJudged() throws IOException {
     String out =
-        runBesideAnotherCluster("bench", "--rate=500", "--sources=6", "--seconds=2", "--seed=3");
+        runBesideAnotherCluster("bench", "--rate=500", "--sources=6", "--seconds=2", "--seed=3").out();
 
     JsonNode result = JsonMapper.shared().readTree(out.lines().toList().getLast());
     assertThat(result.path("accepted").asLong()).isGreaterThan(900);
@@ -61,7 +62,9 @@ class BenchTest {
   }
 
   @Test
-  void demoUsesItsOwnCluster() throws IOException {
-    runBesideAnotherCluster("demo", "--seconds=1", "--port=" + LocalCluster.freePorts(3));
+  void demoUsesItsOwnClusterAndEndsWithoutAnError() throws IOException {
+    String told = runBesideAnotherCluster("demo", "--seconds=1", "--port=" + LocalCluster.freePorts(3)).err();
+
+    assertThat(told).contains("That was").doesNotContain("interrupted");
   }
 }
