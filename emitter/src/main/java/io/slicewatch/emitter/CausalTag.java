@@ -7,9 +7,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Turns a causal tag into text, for a header, a message or baggage, and back.
  *
- * <p>The text has a time, and says whose events the tag follows. The {@code long} is only a time,
- * for which this process remembers the rest while it is among its last few thousand tags. Later, or
- * in another process, it still places its bearer in the trace, but proves no order.
+ * <p>Pass the text between processes, and not the {@code long}. The text has a time, and names the
+ * source that gave the tag. The {@code long} is only the time: this process remembers the source
+ * for its last few thousand tags. Without the source, a tag still sorts the event that carries it
+ * after that time, but does not settle a race.
  */
 public final class CausalTag {
   /** The tag of an event with no known cause. */

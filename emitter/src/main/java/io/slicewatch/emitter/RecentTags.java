@@ -5,11 +5,12 @@ import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
- * Lets one {@code long} stand for a tag's time and its giver, so that a tag takes no allocation.
+ * Lets one {@code long} stand for both parts of a causal tag, so that a tag takes no allocation.
+ * The parts are a time and the <em>giver</em>, which names the source that made the tag.
  *
- * <p>That <em>number</em> is the tag's time and a few nanoseconds, so it is always right as a time.
- * It is never a whole microsecond, which a caller may have worked out for itself. A number that is
- * not found, or no longer, is a tag with no giver.
+ * <p>That <em>number</em> is the tag's time plus a few nanoseconds, so it is always right as a
+ * time. It is never a whole microsecond, so it cannot be confused with a time that a caller worked
+ * out for itself. A number that is not in this table, or no longer, is a tag with no giver.
  *
  * <p>Each number has one slot, in a line of eight that is filled in turn. So a new tag takes the
  * place of its line's oldest. Any thread may call, and none waits.

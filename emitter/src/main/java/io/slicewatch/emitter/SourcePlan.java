@@ -8,7 +8,7 @@ import io.slicewatch.wire.SourceInfo;
 import io.slicewatch.wire.SourceKind;
 import java.util.List;
 
-/** A source as it was described, from which each of its incarnations is made. */
+/** A source's settings, from which it is opened. Each opening is a new incarnation. */
 record SourcePlan(
     Sender sender,
     String name,

@@ -12,11 +12,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reports the events that an emitter cannot take at all, because it did not declare their type or
  * is closed. Each becomes a drop, and so a gap, of a second source with the same name that declares
- * just that type. This is a mistake's path, which may lock and allocate.
+ * just that type. Only a mistake leads here, so this may lock and allocate.
  *
- * <p>A bridge that is behind keeps rules waiting only in its own lane, and only until it goes on.
- * So its second sources use that lane, and it gives way to those of their first drops that are
- * late.
+ * <p>A bridge, which relays events with their own times, may be far behind. Rules wait for it only
+ * in its own lane, and only until it promises more. So its second sources use that lane, and it
+ * briefly stops sending while their first drops would otherwise arrive late.
  */
 final class StrayEvents {
   private static final int MOST_TYPES = 256;

@@ -3,7 +3,10 @@ package io.slicewatch.emitter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Numbers an emitter's types. A map's nodes and boxes would each be a miss of a cold cache. */
+/**
+ * Finds an event type's index among those that an emitter declared. It is a hash table in two
+ * arrays, because a map's nodes and boxed values would each cost {@code emit} a cache miss.
+ */
 final class TypeIndex {
   private final @Nullable EventType[] slots;
   private final int[] indexes;

@@ -5,8 +5,9 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 
 /**
- * Keeps something of every n-th event, and halves both the sample and the rate when the sample is
- * full. So it costs the same at any load, and needs no list of keys.
+ * A sample of bounded size from a stream of events. It keeps an item for every n-th event, and when
+ * it is full it halves both the sample and the rate. So it costs the same at any load, and needs no
+ * list of keys.
  */
 public final class EventSample<T> {
   private final RandomGenerator random;

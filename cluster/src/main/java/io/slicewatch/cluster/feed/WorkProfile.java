@@ -6,7 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.TreeSet;
 
-/** How sampled work lies among the positions, and so where a range is best cut. */
+/** How sampled work is spread over the positions, and so where a range is best split. */
 public final class WorkProfile {
   private static final long LOW_HALF = 0xFFFF_FFFFL;
 

@@ -14,8 +14,9 @@ import java.util.function.LongSupplier;
  * they move the frontier and so relieve it. That is also what makes it fair: all sources are held
  * at the same moment of event time.
  *
- * <p>Emitters learn that moment as their credit, and send nothing later. So it moves back only when
- * it must: when the log has stalled, a disk is full, or a new primary finds its shards far behind.
+ * <p>Emitters are told that moment, which is their <em>credit</em>, and send no event later than
+ * it. So it moves back only when it must: when the log has stalled, a disk is full, or a new
+ * primary finds its shards far behind.
  */
 final class Admission {
   /** How far the log may run ahead of what the shards have taken in, at most. */

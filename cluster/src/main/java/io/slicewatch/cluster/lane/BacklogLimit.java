@@ -3,10 +3,12 @@ package io.slicewatch.cluster.lane;
 import java.util.ArrayDeque;
 
 /**
- * Says how much event time a lane may let in ahead of its shards. A second of a surge is several
- * seconds of work, and all that is let in must be checked before any later alert. So the window is
- * as many bytes as the shards have been seen to take in that time. A steady load keeps all of it,
- * even while they stand still.
+ * Limits how far, in event time, a lane may accept events ahead of its shards.
+ *
+ * <p>All that is accepted must be checked before any later alert, and one second of a surge is
+ * several seconds of work. So the window of 5 s shrinks, to no less than 2 s, until it holds only
+ * as many bytes as the shards have been seen to check in 5 s. A steady load keeps the whole window,
+ * even while the shards stand still.
  */
 final class BacklogLimit {
   static final long WINDOW_NS = 5_000_000_000L;

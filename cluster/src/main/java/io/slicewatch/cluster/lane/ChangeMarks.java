@@ -19,7 +19,11 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** A lane's part in a {@link Change}: first its marker, then the event types from before it. */
+/**
+ * Does a lane's part in a {@link Change}, such as one of rules. It logs a marker and tells the
+ * controller the marker's time. Once the controller has fixed when the change takes effect, it
+ * reports which event types the lane accepted before then.
+ */
 final class ChangeMarks {
   private static final long RESEND_NS = 200_000_000;
 

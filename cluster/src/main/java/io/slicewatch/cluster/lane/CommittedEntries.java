@@ -12,7 +12,9 @@ import io.slicewatch.wire.EventSchema;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Reads entries for the feed, naming their emitters from the committed state. */
+/**
+ * Reads a lane's committed entries for the feed, and looks up the sources that they name by number.
+ */
 record CommittedEntries(LaneState state) implements LaneEntries {
   @Override
   public void read(byte[] entry, LaneRecords visitor) {

@@ -4,7 +4,11 @@ import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import java.util.function.Consumer;
 
-/** Either end of one connection's way between two nodes. It numbers the {@link DetourFrame}s. */
+/**
+ * One end of a detour, which is an emitter's connection that another node passes on to the lane's
+ * primary. It numbers the {@link DetourFrame}s that it sends, and notices if one that it should
+ * receive is missing.
+ */
 final class DetourEnd {
   final Address peer;
 

@@ -10,7 +10,7 @@ import java.util.TreeSet;
 import java.util.function.LongSupplier;
 
 /**
- * Joins stretches into a few notices for each entry of the log. Every notice costs each rule in
+ * Merges closed gaps into a few notices for each entry of the log. Every notice costs each rule in
  * each shard some work and a verdict, so their number must not grow with drops or with sources.
  */
 final class GapPool {

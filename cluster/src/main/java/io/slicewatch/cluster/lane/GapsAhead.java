@@ -7,8 +7,9 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /**
- * The closed gaps that end long after all else in a lane's log, as those of sampled events do. A
- * reader that starts from a head would otherwise never hear of them.
+ * Remembers the logged gaps whose end is still far in the future, as those of sampled events are.
+ * They are stored in the lane's head, because a reader that starts from there skips the entries
+ * that announced them.
  */
 final class GapsAhead {
   private final Map<List<String>, GapNotice.Stretch> longestByTypes = new LinkedHashMap<>();

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** A record of a lane's log that is not for shards. */
+/** A record in a lane's log that changes the lane's own state, and that shards do not get. */
 sealed interface Note {
   /** Every kind. The order is stored. */
   List<Class<? extends Note>> KINDS =

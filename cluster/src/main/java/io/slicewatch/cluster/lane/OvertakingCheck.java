@@ -19,11 +19,12 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * Finds out whether a post without times may have overtaken anything that was judged.
+ * Finds out whether a post without times may truly have come before an event that has been judged.
  *
- * <p>Nobody waits for a rule's first such post, nor for one that a joining node takes, so its bound
- * can reach into judged time. It is then {@link PartlyLateEvents}, unless its rules had had no
- * event by that time. Only all the lanes together know that, so the post waits for their answers.
+ * <p>Lanes do not wait for a rule's first such post, nor for one that a joining node takes, so its
+ * error bound can reach into judged time. Its events are then {@link PartlyLateEvents}, unless its
+ * rules had had no event by that time. Only all the lanes together know that, so the post waits for
+ * their answers.
  */
 final class OvertakingCheck {
   /** A lane that is slower than this may have had any event. */

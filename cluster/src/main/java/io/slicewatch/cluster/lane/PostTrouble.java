@@ -12,11 +12,13 @@ import java.util.List;
 import java.util.TreeMap;
 
 /**
- * Makes trouble that could have kept posts out a gap, without keys, for all the posted types.
+ * Logs a gap when a fault may have kept posts out of the cluster, as when a node turned them away,
+ * fell silent or died. The gap has no keys, and covers all the {@link PostedTypes}.
  *
- * <p>Nothing marks a retry as old, or as a repeat if it has no key. So the gap starts where the
- * trouble did, and lasts until clients have had time to retry. Rules can weigh events that may have
- * moved only in a gap with an end, so lasting trouble is logged in pieces that join.
+ * <p>The cluster stamps a retry with the time of its arrival, and cannot tell that it is a repeat
+ * if it has no idempotency key. So the gap starts where the trouble did, and lasts until clients
+ * have had time to retry. Only in a gap with an end can rules allow for events whose times have
+ * moved, so lasting trouble is logged as a series of closed gaps that join.
  *
  * <p>Trouble that no post is known to have met is only suspected. It becomes a gap if a post
  * arrives between its start and the end of the time for retries, and otherwise leaves no trace.

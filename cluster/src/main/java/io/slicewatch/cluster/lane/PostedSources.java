@@ -18,12 +18,13 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sources that hold the numbers and promises of posts: one for a numbered client or a relayed
- * log, one for each idempotency key, and one for each numbering that a node lends.
+ * The sources that a lane makes to hold the sequence numbers and promises of posts. There is one
+ * for a client that numbers its events, for a relayed log, for each idempotency key, and for each
+ * series of numbers that a node lends to posts which have none.
  *
  * <p>They have no events of their own, and know their types only by name. One whose events the
- * cluster stamps is always retired: it is a receipt, and only {@link PostWatermark} waits for it.
- * One with its own times stays open until it closes.
+ * cluster stamps is retired from the start: it serves to recognise retries, and only {@link
+ * PostWatermark} waits for its posts. One with its own times stays open until it closes.
  */
 final class PostedSources {
   /** A source gathers the types of all its posts, but no undeclared names past this many. */

@@ -9,9 +9,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 
 /**
- * Finds the time from which a lane goes on that has lost its end: how far the shards have judged.
- * Any earlier, and its gaps would withdraw what was judged with every event. Any later, and it
- * would refuse what sources have kept for it.
+ * Finds the time from which a lane goes on after the end of its log was lost. That is the furthest
+ * that any shard has judged. Any earlier, and the lane's gaps would withdraw violations that were
+ * judged with no event missing. Any later, and it would refuse what sources have kept for it.
  */
 final class Resumption {
   private static final long PATIENCE_NS = TimeUnit.SECONDS.toNanos(3);

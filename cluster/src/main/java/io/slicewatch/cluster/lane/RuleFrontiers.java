@@ -8,8 +8,9 @@ import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RoutedType;
 
 /**
- * How far a lane has let the rules go. A rule stops at the least frontier of its types, so all that
- * use one type may be well short of that type's own.
+ * Finds the earliest time at which a late event can be placed without being behind any rule that
+ * uses its type. A rule stops at the least frontier of all its types, so that may be well before
+ * the frontier of the event's own type.
  */
 final class RuleFrontiers {
   private final Programs programs;

@@ -7,7 +7,10 @@ import io.slicewatch.wire.SourceKind;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What a lane knows of one visit by one incarnation of a source. */
+/**
+ * What a lane knows of one incarnation of a source, during one <em>visit</em>: a stay on this lane,
+ * which ends if the source moves to another.
+ */
 final class Source {
   final int visit;
 

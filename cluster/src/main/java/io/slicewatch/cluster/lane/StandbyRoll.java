@@ -12,9 +12,10 @@ import java.util.SequencedSet;
 import java.util.Set;
 
 /**
- * Tells a lane's connections where its backup is, and counts those that stand by there. All soon
- * learn the address, which they call if the primary fails. An invitation to connect at once costs
- * the backup a handshake and an open file, so those go out a few at a time, while it has room.
+ * Tells a lane's emitters where its backup is, and counts those that keep an idle connection there,
+ * ready for a failover. All soon learn the address, which they call if the primary fails. An
+ * invitation to connect at once costs the backup a handshake and an open file, so those go out a
+ * few at a time, while it has room.
  */
 final class StandbyRoll {
   private static final long NS_BETWEEN_INVITATIONS = 2_000_000;

@@ -10,8 +10,8 @@ import io.slicewatch.wire.Protocol;
 import java.util.List;
 
 /**
- * Logs what is doubtful about cluster time itself. Every shard reads every lane, so only the first
- * does.
+ * Logs a notice when cluster time itself is doubtful: when it had to be guessed, or differs from
+ * the calendar. Every shard reads every lane, so only the first lane does this.
  */
 final class TimeDoubts {
   /** A skew is logged this far ahead, so that a term need not know what the last one logged. */

@@ -2,7 +2,7 @@ package io.slicewatch.cluster.map;
 
 import java.util.List;
 
-/** Where a map stands among all those of its cluster. */
+/** Where a map stands in its cluster's history, which tells whether it descends from another. */
 public record Ancestry(Lineage lineage, long version) {
   /** That of a node with no map, from which every map descends. */
   public static final Ancestry NONE = new Ancestry(Lineage.FIRST, -1);

@@ -3,7 +3,8 @@ package io.slicewatch.cluster.map;
 import java.util.List;
 
 /**
- * An operator's word for the disk of one process. A later process may have another disk.
+ * An operator's statement that a restarted node's disk may be used. It holds for one process. A
+ * later process may have another disk.
  *
  * @param restored whether that disk is an old copy, to be used all the same, with a gap
  * @param missing the nodes that the controller did not hear then. The word gives up only on those

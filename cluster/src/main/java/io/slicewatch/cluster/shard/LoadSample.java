@@ -20,7 +20,7 @@ import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 
-/** A sample of a copy's recent steps, from which come its best cuts and its hot keys. */
+/** A sample of a copy's recent steps, which shows where to split its range, and its hot keys. */
 final class LoadSample {
   private static final int MAX_EVENTS = 256;
   private static final int MIN_STEPS = 16;

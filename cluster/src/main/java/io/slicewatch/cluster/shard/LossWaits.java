@@ -8,11 +8,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /**
- * Stops a copy in front of a lane's loss until it has judged what came before.
+ * Holds a copy back, where a lane's log has lost entries, until it has judged all that came before
+ * them.
  *
- * <p>The loss's gap starts at the copy's cuts. One that has just loaded a checkpoint would so doubt
- * steps for which it has every event, and whose verdicts are stored. A delivery that is passed over
- * here is only late, since the next one makes the copy ask for it again.
+ * <p>The gap for the lost entries starts at the copy's cuts. If a copy that has just loaded a
+ * checkpoint went straight on, it would doubt steps for which it has every event, and whose
+ * verdicts are stored. A delivery that is ignored here is only delayed, since the next one makes
+ * the copy ask for it again.
  */
 final class LossWaits {
   /** A copy that gets no further, as when another lane is down, goes on with the wider gap. */

@@ -7,8 +7,9 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Where a copy stands among those that share its positions. Only their own word counts, since the
- * map calls a dead node up for many seconds. Being wrong here costs time, and never a verdict.
+ * Works out whether a copy is ahead of the other copies of its positions, so that alerts wait for
+ * it, or can leave its CPU to others. It goes by what those copies report, since the map calls a
+ * dead node up for many seconds. Being wrong here costs time, and never a verdict.
  */
 final class Rank {
   /** What another copy said counts for this long after it last got further. */

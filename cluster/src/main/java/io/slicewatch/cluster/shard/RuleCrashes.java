@@ -10,12 +10,12 @@ import java.util.Map;
 import java.util.function.IntToLongFunction;
 
 /**
- * Keeps a mistake that one rule runs into from stopping the others. It is a function of the log, so
- * it would stop both twins, and again at every start.
+ * Keeps an exception in one rule's work from stopping the other rules. The same log would cause it
+ * again, so it would stop both twins, and again at every start.
  *
  * <p>An engine that has thrown is never used again: the copy loads its state anew. The rules that
- * were at work then pass that stretch in groups, which get smaller each time. A rule that throws
- * there alone is {@linkplain Engine#abandon abandoned}.
+ * were at work then retry that stretch of time in groups, which get smaller after each exception. A
+ * rule that throws there alone is {@linkplain Engine#abandon abandoned}.
  */
 final class RuleCrashes {
   private static final int GROUPS = 16;

@@ -6,7 +6,8 @@ import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Spreads a storm over many turns, even one at a single instant, while the other rules go on.
+ * Spreads one rule's storm of verdicts over many turns, even one at a single instant, while the
+ * other rules go on.
  *
  * <p>A state cannot be saved while a rule is interrupted. So while a save is wanted, a rule that
  * has finished its storm starts no other.

@@ -21,8 +21,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Withdraws the violations that a copy's {@link LateNews} could have averted, by reading them back
- * from the verdict log.
+ * Withdraws the violations that late events could have averted. The engine describes such events as
+ * {@link LateNews}, and this searches the verdict log for the violations that they bear on.
  *
  * <p>The copy that gets the news is one that reported those violations, so it first waits until its
  * own verdicts are stored. News stays here, and in checkpoints, until its search has ended. A

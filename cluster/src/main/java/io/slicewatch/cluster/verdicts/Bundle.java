@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * An entry that holds again the batches that the {@link VerdictCompactor} has spared between two
- * offsets. It replaces whatever was there, earlier bundles too.
+ * An entry with copies of the batches between two offsets that the {@link VerdictCompactor} saves
+ * from being trimmed. It replaces whatever was between those offsets, earlier bundles too.
  *
  * @param wholeFrom what {@link VerdictRuns#wholeFrom} was before it
  * @param expiredEnds for each rule that it leaves verdicts out of, the offset after the last

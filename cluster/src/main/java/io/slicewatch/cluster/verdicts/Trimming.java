@@ -4,7 +4,7 @@ import io.slicewatch.cluster.log.Log;
 
 /**
  * Decides how much of the verdict log to keep. Beyond the operator's {@link Retention}, verdicts
- * take no more of a disk than they leave free for events, after a reserve.
+ * take no more room on a disk than they leave free for events, after a reserve.
  */
 final class Trimming {
   /** Twice what lanes need free to accept events. */

@@ -4,8 +4,9 @@ import io.slicewatch.wire.DataFrame.Asks;
 
 /**
  * Decides which of a source's frames ask for an acknowledgement. Sending one costs a lane more than
- * reading a frame, so that is about once a second, unless something waits for records not yet asked
- * for. A source that keeps asking for the time gets acknowledgements with it, and so asks for none.
+ * reading a frame, so a source asks about once a second, and sooner only if something waits for
+ * newer records. The answer to a request for the time also acknowledges, so a source that keeps
+ * making those asks for none.
  */
 final class AckRequests {
   private static final long INTERVAL_NS = 900_000_000;

@@ -11,7 +11,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Knows where a cluster's lanes are, and asks its nodes for as long as somebody doubts that.
+ * Knows where a cluster's lanes are, and polls its nodes for as long as a connection suspects that
+ * its lane has moved.
  *
  * <p>It keeps asking a node that answers, but only for a second at first, because that node may be
  * the one that is cut off. It does not wait for a host that is silent: the next poll asks another

@@ -3,7 +3,10 @@ package io.slicewatch.emitter.sender;
 import io.slicewatch.wire.Reply;
 import org.jspecify.annotations.Nullable;
 
-/** What speaks for a source under one handle of a {@link LaneConnection}. */
+/**
+ * One source's end of a {@link LaneConnection}. A connection can carry many sources, and tells them
+ * apart by a small number, the <em>handle</em>.
+ */
 abstract class HandleOwner {
   enum State {
     APART,

@@ -3,12 +3,13 @@ package io.slicewatch.emitter.sender;
 import io.slicewatch.emitter.spool.Ring;
 
 /**
- * Keeps a source that has overflowed from taking events again while the cluster is further behind
- * than its buffer can bridge.
+ * Keeps a source whose buffer has overflowed from taking events again, while the cluster lags by
+ * more time than that buffer holds. The source is then <em>resting</em>.
  *
- * <p>It would only overflow again. Each overflow costs the cluster its drops with keys and the
- * partners of all that is lost, which is more than it gains in the blind stretch that follows. So a
- * busy cluster would stay behind for ever, on overflows of its own making.
+ * <p>Otherwise it would soon overflow again. Each overflow begins with drops that keep their keys,
+ * and leaves events whose partners were lost. Those cost the cluster more than it saves in the
+ * <em>blind</em> stretch that follows, in which drops keep no keys. So a busy cluster would stay
+ * behind for ever, on overflows of its own making.
  *
  * <p>A resting source sends one record for its blind stretch at a time. The lane takes each when
  * the shards have come near its start, so its age then tells how far behind they are.

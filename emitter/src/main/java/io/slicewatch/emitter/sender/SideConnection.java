@@ -6,7 +6,10 @@ import io.slicewatch.wire.WireException;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** A connection beside the one that a lane's sources use, which may take that one's place. */
+/**
+ * A spare connection towards a lane, which carries no events and only asks for the time. It can be
+ * handed over to replace the connection that the lane's sources use.
+ */
 final class SideConnection implements Platform.Listener {
   final boolean isDetour;
 

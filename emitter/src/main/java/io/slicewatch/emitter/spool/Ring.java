@@ -20,8 +20,9 @@ import org.jspecify.annotations.Nullable;
  * it which chunk it follows, and moves the tail there by compare-and-set. The chain is thus always
  * whole when read back from the tail, wherever the process is killed.
  *
- * <p>When no chunk can be had, a writer only marks the tail as <em>blind</em>. Whoever moves the
- * tail next starts the new chunk with a record for that stretch.
+ * <p>When no chunk can be had, a writer only marks the tail as <em>blind</em>, which says that
+ * events were dropped with no record of their keys. Whoever moves the tail next starts the new
+ * chunk with a record for that stretch.
  */
 public final class Ring {
   /** What became of a record. */

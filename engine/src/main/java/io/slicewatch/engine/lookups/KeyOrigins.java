@@ -13,8 +13,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The events that one look-up may match under one key, on the heap, while a block that has the key
- * is joined.
+ * The <em>origins</em> under one key: the earlier events from which one look-up may take its
+ * fields. They are on the heap while a block that has the key is joined.
  *
  * <p>The last event is not enough. One that races with the event that asks may have come after it,
  * and two that race with each other may have come in either order. So an origin is kept until

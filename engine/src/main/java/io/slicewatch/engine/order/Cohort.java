@@ -3,7 +3,10 @@ package io.slicewatch.engine.order;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
-/** Rules with the same cut, stop and frontier, that have had as much of the next instant. */
+/**
+ * Rules that are equally far, and so can go through an inbox's events together. They have the same
+ * cut, stop and frontier, and have had the same events of the next instant.
+ */
 record Cohort(long cutNs, long stopNs, long frontierNs, @Nullable TracePlace reached) {
   static final Comparator<Cohort> LEADERS_FIRST =
       Comparator.comparingLong(Cohort::cutNs)

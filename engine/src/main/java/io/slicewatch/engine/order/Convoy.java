@@ -8,8 +8,8 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Cohorts that all have a backlog, and so share their passes whatever their frontiers. Each pass
- * reads the same input again, which a shard that is behind has no time for.
+ * {@link Cohort}s that all have a backlog, and so share their passes whatever their frontiers. A
+ * pass for each would read the same input again, which a shard that is behind has no time for.
  *
  * @param members the cohorts that have no pass of their own in this round
  * @param pass takes the hindmost of them up to the next, which waits

@@ -11,8 +11,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where one sink's rules are in <em>crowds</em>: more events at one instant, or within reach of a
- * race, than fit in memory together. It must last as long as the sink's state does.
+ * Tracks how far each rule of one {@link TraceSink} has got through a <em>crowd</em>: more events
+ * at one instant, or within reach of a race, than fit in memory together. It must last as long as
+ * the sink's state does.
  *
  * <p>A rule takes a crowded instant in pieces, and its cut stays just before that until the last.
  * Races in a crowd cannot be worked out, so a rule that might have one gets a gap in which no order

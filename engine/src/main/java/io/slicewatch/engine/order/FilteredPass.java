@@ -8,7 +8,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 
-/** A {@link Pass} over the loaded events of a view. */
+/** The inbox's implementation of {@link Pass}, over the events of a {@link HeldView} in memory. */
 final class FilteredPass implements Pass {
   private final Passes passes;
   private final TraceSink sink;

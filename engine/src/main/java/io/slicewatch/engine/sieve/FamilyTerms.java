@@ -16,7 +16,10 @@ import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** What the engine allows the sieve to do with one family's rules in one pass. */
+/**
+ * What the sieve may do with one family's rules in one pass: which of them it steps, and which of
+ * their bindings and events it must leave to the engine.
+ */
 final class FamilyTerms {
   private static final double FADING = 0.95;
   private static final int BUSY_WORDS = 32;

@@ -5,7 +5,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
-/** For each rule, the keys and the parents' events of one pass that are the engine's. */
+/** Lists, for each rule, the keys and parents' events of one pass that go on to the engine. */
 final class Forwarded {
   private final Map<Integer, IntList> headsByRule = new HashMap<>();
   private final Map<Integer, Long> membersByHead = new HashMap<>();

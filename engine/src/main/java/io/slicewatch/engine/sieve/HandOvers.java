@@ -13,7 +13,10 @@ import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
-/** Gives the engine all that it needs of the rings, for rules that get every event for a while. */
+/**
+ * Moves instances from the rings to the engine, for rules whose events bypass the sieve for a
+ * while. It moves those that the events match, and those whose deadlines are due.
+ */
 final class HandOvers {
   private final EngineCore engine;
   private final RingStore rings;

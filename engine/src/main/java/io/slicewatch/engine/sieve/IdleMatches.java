@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the matches that can do nothing, in families that have fewer instances than events in the
- * pass, as when each payment is checked against a few blocked accounts. Such a match only reads,
- * and its key has no row, no event of another kind, and nothing in the engine.
+ * pass, as when each payment is checked against a few blocked accounts. Such a match can change no
+ * state, and its key has no row, no event of another kind, and nothing in the engine.
  */
 final class IdleMatches {
   /** A filter pays only for more matches than this. */

@@ -12,10 +12,10 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Steps the rows of a few hundred keys of one family at a time. Those that are alike and take the
- * same lines are stepped together, column by column. A key that fails any test is {@link #left},
- * unchanged, to {@link KeySteps}, which would do the same with the others at several times the
- * cost.
+ * The sieve's fast path, which steps the rows of a few hundred keys of one family at a time. Rows
+ * that are alike and take the same lines of their rules are stepped together, column by column. A
+ * key that does not fit is {@link #left}, unchanged, to {@link KeySteps}, which can step any key
+ * but costs several times as much.
  */
 final class KeyRuns {
   /** Once a run's keys have been looked at this often each, they are too unlike to gain. */

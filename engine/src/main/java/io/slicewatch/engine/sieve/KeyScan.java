@@ -4,9 +4,10 @@ import io.slicewatch.engine.order.PassMatches;
 import io.slicewatch.engine.rings.RingStore;
 
 /**
- * Goes through the keys of a pass, in the order in which their events lie in memory. A pass is
- * larger than the processor's own cache, and a miss that is not overlapped with others costs as
- * much as a whole step.
+ * Shares the keys of a pass out among {@link LoneKeys}, {@link KeySums} and {@link KeySteps}. It
+ * goes in the order in which their events lie in memory, because a pass is larger than the
+ * processor's own cache, and a miss that is not overlapped with others costs as much as a whole
+ * step.
  */
 final class KeyScan {
   private static final int CHUNK = 256;

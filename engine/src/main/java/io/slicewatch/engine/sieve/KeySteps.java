@@ -10,8 +10,8 @@ import io.slicewatch.engine.rings.WideKeys;
 import java.util.BitSet;
 
 /**
- * Plays each key's events of one pass on its row, and hands the key to the engine for the rules
- * that find it eventful.
+ * The sieve's general path. It applies one key's events of a pass to its row, in order, and hands
+ * the key to the engine for each rule in which a step could bear on a verdict.
  */
 final class KeySteps {
   /** A key that the engine has is offered back in one pass of this many, so that few bounce. */

@@ -10,7 +10,8 @@ import io.slicewatch.engine.rings.RowGroup;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes the keys that have one event in a pass, which most have, a run of one entrance at a time.
+ * Steps the keys that have just one event in a pass, as most do. They need no sorting, so those of
+ * one event type and family are stepped together.
  */
 final class LoneKeys {
   private final MatchWindow window;

@@ -13,8 +13,8 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The matches of one pass, {@linkplain KeyGroups grouped} by key. A match is named by its position,
- * and a key by its head.
+ * The {@link PassMatches} of one pass, {@linkplain KeyGroups grouped} by key. A match is named by
+ * its position in their arrays, and a key by its head, which is the position of its last match.
  */
 final class MatchWindow {
   static final int NONE = -1;

@@ -5,7 +5,10 @@ import io.slicewatch.engine.paths.Families;
 import io.slicewatch.engine.paths.RuleFamily;
 import java.util.function.Function;
 
-/** The {@link FamilyTerms} of one pass, by entrance. */
+/**
+ * Tables for one pass that say, for each {@link Entrance}, which rules take its events and which of
+ * those need the engine to see them. They come from the {@link FamilyTerms}.
+ */
 final class PassTerms {
   final Entrance[] entrances;
   final FamilyTerms[] families;

@@ -8,7 +8,8 @@ import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.order.Pass;
 
 /**
- * How far one pass goes, and which times in it are too near to something to be taken unseen.
+ * How far one pass goes, and which of its events the engine must see because they may race with a
+ * gap, or with an event outside the pass.
  *
  * @param untilNs the events after the cut and up to this time are <em>due</em>
  * @param errorNs no event that is shown is further off

@@ -13,7 +13,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the members of a family for which one key's events may race, to some effect. */
+/** Finds the rules of a family for which a race among one key's events could change the result. */
 final class RacingMembers {
   private static final int SLOTS = 16;
 

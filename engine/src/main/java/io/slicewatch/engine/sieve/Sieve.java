@@ -18,8 +18,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps away from an engine's rows, and from its reasoning about races and gaps, the steps in which
- * nothing happens that could bear on a verdict.
+ * Stands in front of an engine, and itself takes the steps that cannot bear on a verdict. That
+ * spares them the cost of the engine's rows, and of its reasoning about races and gaps.
  *
  * <p>Each binding of a rule is either in the {@linkplain RingStore rings} or in the engine, which
  * alone raises verdicts. To the engine the rings are like another shard, whose bindings have no

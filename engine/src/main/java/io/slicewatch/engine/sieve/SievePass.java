@@ -27,7 +27,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 
-/** One pass of a {@link Sieve}, for rules that have the same cut. */
+/** One pass of a {@link Sieve}: it takes rules that have the same cut through a stretch of time. */
 final class SievePass {
   private record Parent(Entrance entrance, Binding keys) {}
 
