@@ -36,7 +36,8 @@ class BenchTest {
   @Test
   void benchUsesItsOwnClusterAndWaitsUntilTheRunIsJudged() throws IOException {
     String out =
-        runBesideAnotherCluster("bench", "--rate=500", "--sources=6", "--seconds=2", "--seed=3").out();
+        runBesideAnotherCluster("bench", "--rate=500", "--sources=6", "--seconds=2", "--seed=3")
+            .out();
 
     JsonNode result = JsonMapper.shared().readTree(out.lines().toList().getLast());
     assertThat(result.path("accepted").asLong()).isGreaterThan(900);
@@ -63,7 +64,8 @@ class BenchTest {
 
   @Test
   void demoUsesItsOwnClusterAndEndsWithoutAnError() throws IOException {
-    String told = runBesideAnotherCluster("demo", "--seconds=1", "--port=" + LocalCluster.freePorts(3)).err();
+    String told =
+        runBesideAnotherCluster("demo", "--seconds=1", "--port=" + LocalCluster.freePorts(3)).err();
 
     assertThat(told).contains("That was").doesNotContain("interrupted");
   }
