@@ -48,3 +48,5 @@ Two nodes of one core, which check about 750,000 events a second, were offered 1
 
 No alert was false or missing. **The target is still missed, and the worst stretch got worse:** for 40 s the slowest rule checked nothing. In that time nearly half of the shards' work was a storm of deadlines in the engine, with their marks and cases.
 With 2,000 sources the same run was 74 s behind some 25 s after the load's end, and still losing ground. It was stopped there, so its alerts were not checked.
+
+Those marks and deadlines have since gone, and a cluster with few sources recovers. [The overload's journal](../overload.md) has the causes, the figures and what is left.
