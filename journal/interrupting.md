@@ -2,7 +2,7 @@
 
 ## The problem
 
-[The last round](storms.md) left three places where a lone alert waited for all of a storm: the shard's turn, the link to the verdict
+[The first work on storms](storms.md) left three places where a lone alert waited for all of a storm: the shard's turn, the link to the verdict
 log, and the subscriber's place in the log. `bench --profile fanout` hides most of that, since a storm delays few of a run's alerts.
 [`storms/Overtake.java`](storms/Overtake.java) fails another rule every 10 ms during a storm, and times both at the output of
 `alerts --follow`.

@@ -83,7 +83,7 @@ nor what the subscriber has yet to read, so those have to be quick. On its own s
 ## Left
 
 A storm at one instant is one turn of one shard, of 0.35 to 1 s, and that shard's other alerts wait for it. Making that step
-resumable would end this, at the price of a state in the middle of a step that checkpoints must avoid. [The next round](interrupting.md) did that.
+resumable would end this, at the price of a state in the middle of a step that checkpoints must avoid. [A later change](interrupting.md) did that.
 
 ## How other alerts pass a storm
 

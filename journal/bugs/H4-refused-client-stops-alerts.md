@@ -12,6 +12,6 @@ one place for ever.
 **Fix.** When any wait ends, every post that holds the frontier over 1.4 s back is logged with it, so the frontier moves. The suggested fix measured the wait
 from the event's time. That would have logged a 409 at once whenever the source's last event was old, and so made a gap of a request that was only overtaken.
 
-**Test.** `RefusedTimesTest.aClientThatIsRefusedAgainAndAgainHoldsUpNoAlert`. Both of the reviewer's scripts pass.
+**Test.** `RefusedTimesTest.aClientThatIsRefusedAgainAndAgainHoldsUpNoAlert`. Both of the reviewing model's scripts pass.
 
 **Cost.** While one client is refused again and again, another's refused post with old times may get less than 0.7 s to come again.

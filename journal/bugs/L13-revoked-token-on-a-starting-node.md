@@ -13,7 +13,7 @@ also asks the controller for its newest map, and checks the token again. That co
 
 `status`, `/metrics`, `join`, `vouch` and `override` are how a cluster without a controller is brought back. They go on by the folder's list if no controller answers.
 
-**Test.** `SecuredClusterTest.aNodeThatWasDownWhenATokenWasRevokedNeverObeysIt`. The reviewer's script passes.
+**Test.** `SecuredClusterTest.aNodeThatWasDownWhenATokenWasRevokedNeverObeysIt`. The reviewing model's script passes.
 
 **Cost.** On a secured cluster each admin's request takes one more round trip to the controller, and 3 s more while there is none.
 

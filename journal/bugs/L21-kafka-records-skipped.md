@@ -13,7 +13,7 @@ State: fixed
 
 Checking the ID after sending would have counted the new topic's records twice.
 
-**Tests.** `KafkaFaultsTest`, `PartitionTest`, `OwnTimesTest`. All 16 of the reviewer's cases were run on real brokers, and pass.
+**Tests.** `KafkaFaultsTest`, `PartitionTest`, `OwnTimesTest`. All 16 of the reviewing model's cases were run on real brokers, and pass.
 
 **Cost.** Records wait up to 100 ms longer, and a partition moves at most about 20 MB/s. Each look asks the brokers for the topic too. A compacted topic with transactions gets a gap after each stop of over 2 s, because markers leave the
 same holes. A batch and its receipt have a new optional member. A tester saw an earlier release's command fail on it, after a new one had read its partition. It is now sent only to new ones, which no test checks.

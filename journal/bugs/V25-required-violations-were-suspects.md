@@ -1,4 +1,4 @@
-# V25: violations that the contract requires were only suspects
+# V25: violations that the semantics require were only suspects
 
 State: partly fixed
 

@@ -26,7 +26,7 @@ nothing tells whose it is. Three ways were weighed:
 
 | Way | Why not |
 |---|---|
-| Drop the proof by exact time | The contract's tag is "the effective time of the cause". Every hand-off that is tagged so, as Kafka records are, would be a suspect |
+| Drop the proof by exact time | A tag is defined as "the effective time of the cause". Every hand-off that is tagged so, as Kafka records are, would be a suspect |
 | Always sign | That lifts by 33 µs a tag on average, so a source that gives 30,000 a second runs ahead of the cluster until its events are refused |
 | A wider hash in the lift | The same, for two sources that answer each other at once |
 
@@ -40,7 +40,7 @@ A model that reviewed this proposed that an emitter that cannot sign should give
 
 It passed `ProofsTest` and 1,800 simulator seeds, whose sources never tag that fast. On real processes it was far worse than the bug: see [N291](N291-fast-hand-offs-run-ahead.md).
 Above some 15,000 tags a second a source cannot sign, so its tags either prove by their exact time, or prove nothing. The second breaks the promise that tagged hand-offs are conclusive, with no fault and at once.
-The first goes wrong once in 256 ties. A tag with room for its source's name would end both, but the contract makes a tag a time.
+The first goes wrong once in 256 ties. A tag with room for its source's name would end both, but a tag was defined as a time.
 
 ## Seen again
 

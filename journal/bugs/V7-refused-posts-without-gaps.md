@@ -19,7 +19,7 @@ fills its batch up with the next event passes that test, so it would have kept t
 
 The same change stopped one zero byte in a refused line from putting every rule in doubt (part of V20).
 
-**Tests.** Five cases of `RefusedPostsTest`, and `RefusedTimesTest.anUnreadableEventOfASourceWithItsOwnTimesMayBeAsOldAsItsPromise`. The reviewer's script passes.
+**Tests.** Five cases of `RefusedPostsTest`, and `RefusedTimesTest.anUnreadableEventOfASourceWithItsOwnTimesMayBeAsOldAsItsPromise`. The reviewing model's script passes.
 
 **Cost.** A line whose keys were unreadable is a gap for its type even if it is mended at once.
 

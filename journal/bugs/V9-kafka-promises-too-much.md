@@ -23,7 +23,7 @@ Registering an added partition was not enough: one false violation stayed. Its f
 
 The admin client cannot ask for a leader's true end without rights on the whole Kafka cluster. The greatest timestamp needs only those on the topic. The consumer also waited 30 s for a vanished leader, and now waits 5 s.
 
-**Tests.** `PartitionProgressTest`, `RelayedEventsTest`, and two cases of `KafkaFaultsTest` with two real brokers, which take 45 s each. Both gave a false violation without their fixes. The reviewer's cases pass on real brokers.
+**Tests.** `PartitionProgressTest`, `RelayedEventsTest`, and two cases of `KafkaFaultsTest` with two real brokers, which take 45 s each. Both gave a false violation without their fixes. The reviewing model's cases pass on real brokers.
 
 **Cost.** A look at a replicated partition is three requests, and one for each broker that follows. After a leader's crash, alerts are 35 s late for five and a half minutes, which gives up their promised promptness for that long. A partition with too few replicas promises nothing, even if its
 producers do not ask for all. Without `DescribeConfigs`, that goes for any partition with a replica out of sync. An added partition that is written to at once is a short gap.

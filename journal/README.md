@@ -1,0 +1,155 @@
+# Journal
+
+Each entry records one design decision: the problem, the options, their figures, and what failed. Entries are history,
+so a later one may overrule an earlier, and [classes have been renamed](names-and-layers.md) since some were written.
+[The manual](../docs/README.md) describes the product as it is. Bugs have [their own list](bugs/README.md).
+
+## Emitters and other feeds
+
+- [emit-path](emit-path.md): The path of `emit`
+- [emitter-protocol](emitter-protocol.md): The emitter's protocol, clock and spools
+- [tentative-frames](tentative-frames.md): A frame's arrival as its reading of the clock
+- [last-hook](last-hook.md): Closing emitters after the application's shutdown hooks
+- [bridges](bridges.md): Keeping rules waiting while a relay of outside events is redeployed
+- [http-events](http-events.md): Events over HTTP
+- [post-leases](post-leases.md): Leases, a watermark and one gap for posts without times
+- [relayed-logs](relayed-logs.md): Kafka, Python and Node: one relay, and no state in it
+- [without-an-agent](without-an-agent.md): Python and Node without an agent
+- [go-emitter](go-emitter.md): The Go emitter
+- [kafka-progress](kafka-progress.md): How far a Kafka partition is complete
+- [kafka-formats](kafka-formats.md): Avro, Protobuf, repeats, and verdicts to a topic
+- [debezium](debezium.md): Debezium's changes, and other wrapped events
+- [otlp](otlp.md): Receiving OpenTelemetry's logs and spans
+
+## Time and order
+
+- [cluster-time](cluster-time.md): Cluster time and its error
+- [tags](tags.md): What a tag carries
+- [frontiers](frontiers.md): Frontiers and admission at the lane
+- [ordering](ordering.md): Putting a shard's input in order
+
+## Lanes and logs
+
+- [log](log.md): The log: two copies, and a controller that only seals
+- [direct-writes](direct-writes.md): Logs and checkpoints go past the page cache
+- [credit](credit.md): How a lane tells emitters what it can take
+- [routing](routing.md): Checking, routing and decoding an event
+- [sources](sources.md): Forgetting sources
+- [moving-sources](moving-sources.md): Sources that change lane
+
+## Rules
+
+- [rule-language](rule-language.md): Growing the language without growing the engine
+- [rule-parser](rule-parser.md): A hand-written parser for rules
+- [windows](windows.md): Sliding windows, kept beside the rows
+- [look-ups](look-ups.md): Giving an event the fields of an earlier one
+- [rounding-and-counting](rounding-and-counting.md): Rounding, distinct values and long windows
+- [rule-edits](rule-edits.md): Edits that reach live instances
+- [lengthening-timers](lengthening-timers.md): Lengthening a timer in place
+- [early-stops](early-stops.md): Stopping a removed rule before its removal
+- [backtests](backtests.md): Trying a rule on past traffic
+
+## Trace files
+
+- [trace-reader](trace-reader.md): Checking a file: fast, and in bounded memory
+- [saved-files](saved-files.md): Files as people save them
+
+## The engine
+
+- [rows-or-actors](rows-or-actors.md): Rows, not an actor for each slice
+- [step-speed](step-speed.md): Making a step cheap
+- [timers](timers.md): Timers with no entry for each row
+- [group-moves](group-moves.md): A parent's event moves groups, not children
+- [cold-rows](cold-rows.md): Cold rows go to disk by the page
+- [frozen-index](frozen-index.md): Index entries follow their rows to disk
+- [shared-rows](shared-rows.md): Rules that share a row, which the sieve has replaced
+
+## The sieve
+
+- [sieve](sieve.md): Taking the steps that cannot bear on a verdict in front of the engine
+- [moves](moves.md): Compiling rules into the sieve's steps
+- [ring-store](ring-store.md): Where the sieve keeps instances
+- [columns](columns.md): Stepping the sieve's keys in columns
+- [seam](seam.md): Moving instances between the sieve and the engine
+
+## Gaps and races
+
+- [doubt](doubt.md): The first design of doubt: a side table of possible worlds
+- [doubt-replay](doubt-replay.md): Doubt without limits: a replay at failure
+- [held-back](held-back.md): Where held-back violations wait
+- [mass-loss](mass-loss.md): Summarising mass loss
+- [withdrawal](withdrawal.md): Withdrawing a violation
+- [stragglers](stragglers.md): Stragglers: wait, give up, or look ahead
+- [races](races.md): Judging events whose order the clocks cannot tell
+- [busy-parents](busy-parents.md): Bounding the work of races
+
+## Verdicts and alerts
+
+- [verdict-log](verdict-log.md): The verdict log: each ID once, in bounded memory
+- [sharing-the-verdict-log](sharing-the-verdict-log.md): Whose verdicts go when the log is full
+- [storms](storms.md): Half a million alerts from one close
+- [interrupting](interrupting.md): Letting other alerts pass a storm
+- [notifications](notifications.md): Delivering notifications
+- [console-trends](console-trends.md): Trends in the console
+
+## Shards and placement
+
+- [twins](twins.md): Twins against one copy with replay
+- [giving-way](giving-way.md): The redundant twin gives way
+- [moving](moving.md): Moving a shard while it runs
+- [balancing](balancing.md): Deciding which shards to split, move and merge
+- [hot-keys](hot-keys.md): Splitting inside a hot key
+- [surges](surges.md): Cutting a hot range from the lanes' samples
+- [shares](shares.md): Each rule's share, and suspension
+- [zones](zones.md): Surviving the loss of a zone
+- [machine-names](machine-names.md): What counts as one machine
+
+## Faults and failover
+
+- [consensus](consensus.md): Consensus: Raft in generations
+- [split-clusters](split-clusters.md): A lane on the small side of a split
+- [slow-nodes](slow-nodes.md): Which end of a bad link is at fault
+- [reconnecting](reconnecting.md): When 10,000 sources reconnect
+- [standby-connections](standby-connections.md): Sources that wait at the backup
+- [after-a-kill](after-a-kill.md): Where the seconds went after a kill
+- [backlog](backlog.md): Why a backlog goes slowly with 40,000 sources
+- [planned-stops](planned-stops.md): Planned stops, and lanes that pile up
+
+## Operation
+
+- [levels](levels.md): Rolling upgrades
+- [backups](backups.md): Backups, and disks that are gone for good
+- [teams](teams.md): Letting several teams share a cluster
+- [local-users](local-users.md): Who may use a node that has no credentials
+- [running-in-containers](running-in-containers.md): Running in containers
+- [pods-that-die](pods-that-die.md): Pods die, and nobody has to act
+
+## A node's CPU and memory
+
+- [transport](transport.md): Transport and threads
+- [node-cost](node-cost.md): What a node costs outside its shards
+- [small-nodes](small-nodes.md): A node that is small, cold or idle
+- [heap-bounds](heap-bounds.md): Bounds that did not add up
+- [request-memory](request-memory.md): Memory for requests and connections
+
+## Benchmarks
+
+- [benchmark](benchmark.md): A load generator that can prove a verdict wrong
+- [baseline](baseline.md): The commit that later figures are compared with
+- [separate-senders](separate-senders.md): A benchmark whose sources are strangers to each other
+- [tallyfin-whole](tallyfin-whole.md): The benchmark's full load on four nodes
+- [churn](churn.md): What lost hosts and slow sources cost
+- [feedback-loops](feedback-loops.md): Loops that only separate machines showed
+- [six-machines](six-machines.md): The whole load on six machines
+- [sixty-four-machines](sixty-four-machines.md): Failover and throughput on 64 machines
+- [large-clusters](large-clusters.md): Hundreds of small machines
+- [hundreds-of-machines](hundreds-of-machines.md): The main job on 256 and 1,000 machines
+
+## Tests and the code
+
+- [simulator](simulator.md): The simulator, and whether it has teeth
+- [fault-check](fault-check.md): Judging a cluster from outside
+- [every-history](every-history.md): One oracle for gaps and races
+- [test-drivers](test-drivers.md): Test drivers, saved runs, and a review of changed checks
+- [names-and-layers](names-and-layers.md): Names of classes, and layers of packages
+- [switches](switches.md): Switches that are off by default
