@@ -6,7 +6,7 @@ import java.util.random.RandomGenerator;
 
 /** Emits Tallyfin's events for one player. Each method returns a causal tag for its event. */
 final class Payments {
-  /** The contract allows each of two events an error of up to a second. */
+  /** Each of two events may have an error bound of up to a second. */
   private static final long SAFE_SPACING_NS = 2 * Workload.SECOND_NS;
 
   private final Fleet fleet;

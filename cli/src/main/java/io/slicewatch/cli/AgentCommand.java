@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
+/** Relays the spools that this host's emitters cannot send themselves. */
 @Command(
     name = "agent",
     description = {

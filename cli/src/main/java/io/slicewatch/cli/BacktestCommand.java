@@ -49,7 +49,8 @@ final class BacktestCommand implements Callable<Integer> {
   boolean diff;
 
   // This and --emitted make more of a backtest conclusive. They are off because each gives false
-  // violations if it is untrue. See journal/switches.md.
+  // violations if it is untrue. Use this one if every key is new after the start, and that one for
+  // types that only Java emitters send. See journal/switches.md.
   @Option(
       names = "--fresh",
       description =

@@ -126,14 +126,17 @@ final class KafkaCommand implements Callable<Integer> {
   @Mixin WrappingOptions wrapping = new WrappingOptions();
 
   // Lets rules read a record's topic, key and headers. It is off because the command must then
-  // parse
-  // and rewrite each record. Use it if a rule's from names one. See journal/kafka-formats.md.
+  // parse and rewrite each record. Use it if a rule's `from` names one. See
+  // journal/kafka-formats.md.
   @Option(
       names = "--metadata",
       description =
           "Give each record the members @topic, @key and @header.NAME. An option that names one implies this.")
   boolean addsMetadata;
 
+  // Keeps a record that was written twice from counting twice. It is off because only the user
+  // knows which member is unique. Use it if a producer or connector may repeat records. See
+  // journal/kafka-formats.md.
   @Option(
       names = "--id-column",
       paramLabel = "NAME",

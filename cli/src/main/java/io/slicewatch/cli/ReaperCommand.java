@@ -18,6 +18,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
 
+/** Retires the silent sources whose hosts Kubernetes proves gone. */
 @Command(
     name = "reaper",
     description = {

@@ -11,6 +11,9 @@ final class WrappingOptions {
       description = "The member of each object that holds its event, or an array of them.")
   @Nullable String eventsIn;
 
+  // Reads a database's changes as events with no other option. It is off because the format cannot
+  // be guessed: a plain event may have the envelope's members too. Use it for what Debezium wrote.
+  // See journal/debezium.md.
   @Option(
       names = "--debezium",
       description = "Read changes of rows in Debezium's envelope. Each has its table as its type.")

@@ -9,8 +9,9 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns violations into suspects where the instance that failed cannot tell whether the rule in
- * force is broken. That follows from the evidence, so it is the same whoever found them.
+ * Turns a violation into a suspect if its instance may not reflect the rule in force. That is so if
+ * it lingers under a replaced text, or if release 0.1.0 stored it without something that the rule
+ * now needs. It goes by the evidence, so the result is the same whoever found the violation.
  */
 public final class Caveats implements VerdictSink {
   private static final String UNCOUNTED =

@@ -5,7 +5,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a rule's windows and look-ups leave open about one failure.
+ * The doubt about one failure that comes from the windows and look-ups that its step read.
  *
  * @param reason why it is only a suspect, whatever the gaps
  * @param events those that could have spared it, if a gap held any from {@code fromNs} on

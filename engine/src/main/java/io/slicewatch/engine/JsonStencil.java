@@ -9,8 +9,8 @@ import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.io.JsonStringEncoder;
 
 /**
- * The line of JSON of a {@link VerdictModel}, with the places of its blanks. The line of a verdict
- * like it is a few copies, with no verdict decoded and no generator run.
+ * A template for the JSON of the verdicts that are like one {@link VerdictModel}. Writing one
+ * copies the model's line and fills in what differs, with no verdict decoded and no generator run.
  */
 public final class JsonStencil {
   private static final int ID_OFFSET = "{\"id\":\"".length();

@@ -1,4 +1,7 @@
-/** Rows, steps, timers and gaps, with no I/O. */
+/**
+ * The values and interfaces that the engine's parts share. The engine runs rules over ordered
+ * events, with no I/O. Start at {@code rows.Engine}, which puts the parts together.
+ */
 @NullMarked
 package io.slicewatch.engine;
 

@@ -71,6 +71,9 @@ public final class FaultCheck {
         description = "The slicewatch command. 'record' can do without.")
     @Nullable Path command;
 
+    // Puts the Python and Node emitters, and their agent, under the faults too. It is off because
+    // it needs both languages and a checkout. Use it where you have those. See
+    // journal/fault-check.md.
     @Option(
         names = "--scripts",
         description = "Python and Node send events too. It needs both, and a checkout's command.")

@@ -15,9 +15,10 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides at which steps an instance of a replaced text is forgotten, so that a busy key does not
- * keep that text alive. They are the steps that start a new round, and only where the new text then
- * watches the key and the old one cannot get it back.
+ * Decides when a key passes from a rule's old text to the new text that has replaced it. The old
+ * instance is forgotten at such a step, so that a busy key does not keep the old text alive. These
+ * are the steps that start a new round, and only where the new text then watches the key and the
+ * old one cannot get it back.
  *
  * <p>If the new text has missed events of the key that may still matter, the instance {@linkplain
  * LingeringStates lingers} instead, also past its own end, until a step after which they cannot.

@@ -16,7 +16,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
- * The states in which a replaced text goes on following a key that the new text may have wrong.
+ * Extra states for a rule's old text, after an edit has replaced it. In them it goes on following a
+ * key that the new text may misjudge, having missed the key's earlier events.
  *
  * <p>They come after the text's own: a copy of each, and then one in which a key <em>rests</em>
  * between instances. That one acts as the first state does, and ends once the key has been quiet

@@ -12,8 +12,8 @@ import java.util.List;
 import java.util.SequencedMap;
 
 /**
- * Asks the emitters that find a node before it has the time. Those that ran on through an outage
- * still know it, whatever has happened to the wall clocks.
+ * Asks the emitters that connect to a node for the cluster's time, while the node lacks it. Those
+ * that ran on through an outage still know it, whatever has happened to the wall clocks.
  */
 public final class EmitterWitnesses {
   private static final int MOST_KEPT = 64;

@@ -6,8 +6,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Finds out whether a leap of the leader's clock was a pause or a jump, before the others follow
- * it. One node whose clock agrees settles that. Two whose clocks are behind outvote the leader.
+ * Finds out why the leader's clock has suddenly moved far ahead, before the other nodes follow it.
+ * Either the process was paused and the time is right, or the clock jumped. One node whose clock
+ * agrees shows a pause. Two whose clocks are behind outvote the leader.
  */
 final class LeapCheck {
   /** Time for several heartbeats of every node. */

@@ -8,7 +8,10 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Counts which of the nodes that were heard lately have taken the leader's time under protest. */
+/**
+ * Counts, among the nodes heard lately, those whose clocks disagreed with the time that the leader
+ * gave them, and keeps by how much. The leader uses it to notice that it is the one that is wrong.
+ */
 final class Objections {
   private static final long LATELY_NS = Duration.ofSeconds(3).toNanos();
 

@@ -3,11 +3,13 @@ package io.slicewatch.cluster.clock;
 import java.time.Duration;
 
 /**
- * Brings cluster time back to the wall clocks, once they have been too far apart for a while.
+ * Slowly brings cluster time back to the wall clocks, once they have been too far apart for a
+ * while. That slight change of its rate is the <em>lean</em>.
  *
- * <p>That puts out every duration that is measured meanwhile. So nodes first add {@link #ERROR_NS}
- * to their bounds, the lean starts only when every such duration has begun with that bound, and it
- * moves by no more than that in the longest.
+ * <p>A lean distorts every duration that is measured meanwhile. So nodes first add {@link
+ * #ERROR_NS} to their error bounds, and the lean starts only when every duration still being
+ * measured began with that wider bound. It then moves time by no more than that within the rules'
+ * longest duration.
  */
 final class SkewCorrection {
   static final long ERROR_NS = Duration.ofMillis(6).toNanos();

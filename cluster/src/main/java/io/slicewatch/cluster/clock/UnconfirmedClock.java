@@ -5,10 +5,10 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Doubts a clock that ran on only one machine while the others restarted, if their wall clocks have
- * gained on it. Either they were set, or that machine was paused with all its clocks. Such a node
- * is not given the time until a second machine proves to have it, or an emitter has told the node.
- * If neither happens, the time is a guess.
+ * Doubts cluster time that has run on only one machine while the others restarted, if their wall
+ * clocks have gained on it. Either those were set, or that machine was paused with all its clocks.
+ * So a restarted node is not given the time until a second machine confirms it, or an emitter has
+ * told the node. If neither happens, the time counts as a {@link TimeGuess}.
  */
 final class UnconfirmedClock {
   /** A wall clock starts from a battery's, which counts whole seconds. */

@@ -8,7 +8,8 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * Finds out for a {@link PostDesk} whether an idempotency key has had another first source.
+ * Finds out for a {@link PostDesk} whether a post's idempotency key was already used with another
+ * source. A post may name several sources, and only its first counts.
  *
  * <p>A post and its receipt go to its first source's lane, which knows nothing of other sources'
  * keys. So the key is first claimed in a lane that the key chooses. A claim can only refuse a new

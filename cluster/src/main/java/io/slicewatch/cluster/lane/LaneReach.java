@@ -11,8 +11,8 @@ import java.util.function.Supplier;
 /**
  * Finds out which lanes can commit what a node's {@link PostDesk} sends them.
  *
- * <p>Clients may still reach a node that is cut off. It should send them on at once, and not keep
- * each post until its patience ends.
+ * <p>Clients may still reach a node that is cut off. It should refuse their posts at once, so that
+ * they try another node, and not keep each until it times out.
  */
 public final class LaneReach {
   private static final long PROBE_EVERY_NS = Duration.ofSeconds(1).toNanos();

@@ -10,14 +10,14 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Holds all rules for sources that the cluster itself has kept from their first contact. They have
- * reached no lane, so nothing else waits for them. Only the rules' types are held, and not the
- * common frontier, so the lane goes on taking events at its full rate.
+ * Makes all rules wait for new sources that could not connect because the cluster was down or busy.
+ * They have reached no lane, so nothing else waits for them. Only the rules' types are held back,
+ * and not the common frontier, so the lane goes on taking events at its full rate.
  *
  * <p>After every node was down, it holds them once, for as long as a silent source is waited for.
- * Only time in which the lane could have heard a source counts. The log records the voters'
- * processes. A primary whose own process is not among them waits, until one of those processes
- * turns out to have survived.
+ * Only time in which the lane could have heard a source counts. To recognise such an outage, the
+ * log records the voters' processes. A primary whose own process is not among them waits, until one
+ * of those processes turns out to have survived.
  *
  * <p>It also holds them while clients are stuck in the node's queue for TLS handshakes, and again
  * no longer than a silent source is waited for.

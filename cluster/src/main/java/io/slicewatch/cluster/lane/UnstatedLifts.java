@@ -3,7 +3,8 @@ package io.slicewatch.cluster.lane;
 import io.slicewatch.wire.Protocol;
 
 /**
- * Works out how far a tag may have lifted the times of one emitter of protocol 2, which cannot say.
+ * Works out how far causal tags may have raised, or <em>lifted</em>, the times of one emitter's
+ * events. It is for emitters of protocol 2, which do not report that.
  *
  * <p>A tag that is ahead of such an emitter's clock lifts its event, and gives the same time to all
  * that follow until the clock gets there. So a record was lifted if it is later than its own

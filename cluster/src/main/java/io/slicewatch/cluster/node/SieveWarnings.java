@@ -10,7 +10,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 
-/** What a change of rules leaves to the engine and not the sieve, for whoever applies it. */
+/**
+ * Warns whoever changes rules of those that will cost more: a rule whose steps the sieve cannot
+ * take, and an event that must go to every shard.
+ */
 final class SieveWarnings {
   private SieveWarnings() {}
 

@@ -12,7 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 
-/** Says what new rules ask of sources that the present ones do not. */
+/** Words the notes that tell whoever changes rules what sources must now send differently. */
 final class SourceNotes {
   private SourceNotes() {}
 

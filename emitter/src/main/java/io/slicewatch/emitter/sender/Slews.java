@@ -4,9 +4,9 @@ import io.slicewatch.wire.Protocol;
 import java.util.function.LongSupplier;
 
 /**
- * Adds up how far a time daemon has slewed the monotonic clock, either way, beyond one clock's
- * share of the allowance for drift. A slew that is undone between two readings of the cluster's
- * clock shows in nothing else.
+ * Adds up how far a time daemon has sped up or slowed down the monotonic clock, beyond what the
+ * error bounds already allow for its drift. It compares that clock with one that no daemon adjusts.
+ * Nothing else would show a slew that is undone between two readings of the cluster's clock.
  */
 final class Slews {
   private static final long SHORTEST_NS = 50_000_000;

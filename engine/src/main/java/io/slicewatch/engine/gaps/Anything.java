@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** Every world that any trace at all could have led one rule to, for where nothing is known. */
+/** Every {@link World} that a rule can reach, for use when nothing is known of a binding. */
 final class Anything {
   /** Moments are rounded up to about 17 ms, so that nearby ones share the work. */
   private static final long GRID_MASK = (1 << 24) - 1;

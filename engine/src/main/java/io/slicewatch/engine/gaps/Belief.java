@@ -6,8 +6,8 @@ import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 
 /**
- * Every way that one instance could be: for each state at most one plain world, and one hidden one
- * for each count that it is {@linkplain World#owed owed}. There is always a plain world. Nobody
+ * Every {@link World} that one instance could be in. For each state it has at most one plain world,
+ * and one hidden world for each value of {@link World#owed}. There is always a plain world. Nobody
  * changes the list.
  */
 record Belief(List<World> worlds) {

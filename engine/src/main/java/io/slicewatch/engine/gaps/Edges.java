@@ -20,8 +20,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds how gaps and error bounds may spare a binding together. Cases take each step at its stamp,
- * and the search for races follows only the rows.
+ * Finds the failures that a gap and a race together could explain. Neither's own search sees those:
+ * a {@link Case} takes each step at its stamp, and the search for races follows only the rows.
  *
  * <p>So where the two meet, the binding may be in any state from then on, until its later steps
  * tell which. They meet where events race whose order may matter in what a gap left, and where a

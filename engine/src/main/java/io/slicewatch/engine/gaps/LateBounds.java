@@ -11,10 +11,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * For each rule's name, the stretches by which steps with large error bounds may truly have come
- * after their stamps. A late event in one may have averted a violation from the stretch's start on.
- * Stretches that overlap are joined, and so are the oldest. So that many short ones do not pass for
- * a long one, they are kept by {@linkplain LateNews#gradeOf grade}, each with all the longer ones.
+ * For each rule's name, the stretches from a step's stamp to the latest that it may truly have
+ * happened, where that is long. A late event in one may have averted a violation from its start on.
+ * Overlapping stretches are joined, and so are the oldest. So that many short ones do not pass for
+ * a long one, they are kept by {@linkplain LateNews#gradeOf length}, each with all the longer ones.
  */
 final class LateBounds {
   private final Map<String, List<Periods>> byRule = new TreeMap<>();

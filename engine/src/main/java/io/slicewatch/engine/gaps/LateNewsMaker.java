@@ -19,7 +19,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Makes an engine's {@link LateNews}, and keeps what that must say of the past. */
+/** Makes an engine's {@link LateNews}, and keeps the past doubts and error bounds for it. */
 final class LateNewsMaker {
   private final EngineCore engine;
   final LateBounds lateBounds = new LateBounds();

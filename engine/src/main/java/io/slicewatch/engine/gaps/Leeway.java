@@ -4,13 +4,13 @@ import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 
 /**
- * What a case remembers of the error bounds of its steps.
+ * What a {@link Case} remembers of the error bounds of its steps.
  *
  * @param errorNs the worst of them, and so how far any of its deadlines may be off
- * @param firedNs the last deadline that a plain world passed while dropped events had it astray
- * @param racingNs the last event that raced had happened by then, or the gap that a step raced with
- *     had begun
- * @param lateNs its late events had truly happened by then
+ * @param firedNs the last deadline that a plain world passed while drops made it unlike the row
+ * @param racingNs a time by which its last racing event had happened, or a gap that one of its
+ *     steps raced with had begun
+ * @param lateNs a time by which its late events had truly happened
  * @param startNs the last gap that starts within the bound of one of its events
  * @param isTangled whether a gap may have met an instance that only another order or a drop gave it
  */

@@ -7,8 +7,8 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * For each event that fails where its binding has no instance, the events that would have spared it
- * by coming first: the hold that a capture needs. It lists only those that need no reasoning.
+ * For each event that fails when its binding has no instance, the events that would have prevented
+ * that by coming first, as a hold does for a capture. It lists only those that no guard affects.
  */
 final class Preludes {
   /** An event of a type that starts an instance, which then stays in its state for so long. */

@@ -13,8 +13,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Ends doubt in a flat rule where events that lack a key could keep an unseen instance alive for
- * ever, so that a {@link Presumption} never does.
+ * Ends doubt key by key, in a rule with one level whose {@link Presumption} never ends, because
+ * events that lack a key could keep an unseen instance alive for ever.
  *
  * <p>Timers alone end every instance within some time. A binding whose slice has had no event for
  * that long after the last gap has none, and is exact from then on. So this notes who has an event

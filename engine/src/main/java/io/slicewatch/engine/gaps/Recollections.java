@@ -12,10 +12,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The steps that a binding's row and its parents' will remember, so that a {@link Rehearsal} gives
- * the evidence that the engine would.
- */
+/** The steps that rows would remember, so that a {@link Rehearsal} gives the engine's evidence. */
 final class Recollections {
   /** A step, and its trigger or {@link Instance.Story#TIMER}. */
   private record Taken(Evidence step, int trigger) {

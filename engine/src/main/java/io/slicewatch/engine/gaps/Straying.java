@@ -6,10 +6,10 @@ import io.slicewatch.engine.Times;
 import io.slicewatch.wire.Protocol;
 
 /**
- * How a case has fared since dropped events made it stray from the rows.
+ * What a {@link Case} remembers since dropped events made it differ from the rows.
  *
- * @param latestNs the last step that it took astray had happened by then
- * @param hasRaced whether one of those steps had a racer
+ * @param latestNs a time by which the last step that it took while it differed had happened
+ * @param hasRaced whether one of those steps was part of a race
  * @param isOnlyHastened whether the drops can only have brought failures forward, and every
  *     violation since has been the rows' own
  */

@@ -43,7 +43,7 @@ final class Tracker {
   private final PastDoubts pastDoubts;
 
   /**
-   * By whether there are cases, marks, quiet, an overflow and a start. Good until the gaps or the
+   * Caches {@link #interest} for each combination of its five conditions, until the gaps or the
    * program change.
    */
   private final @Nullable Interest[] interests = new Interest[32];

@@ -5,7 +5,10 @@ import io.slicewatch.engine.paths.RowImage;
 import io.slicewatch.wire.Protocol;
 import java.util.Arrays;
 
-/** What a {@link BatchMatcher} needs of the columns of some events, parted by their types. */
+/**
+ * The unpacked times, origins and field offsets of some events, grouped by event type for a {@link
+ * BatchMatcher}.
+ */
 final class EventHeads {
   private static final byte[] GRADE_BY_PACKED_BOUND = new byte[1 << Byte.SIZE];
 

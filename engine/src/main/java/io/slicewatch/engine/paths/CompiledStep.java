@@ -9,7 +9,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one entrance's events do to some members in one shape.
+ * What the events of one {@link Entrance} do to rows of one {@link RowShape}, for some of the
+ * family's rules, which are its members.
  *
  * <p>Members whose lines have a guard or a {@code set} each make a choice, and a tree of those
  * choices leads to the rewrite. The tree grows as events take its branches: fifty rules have no

@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Tells a reader that is ahead of the rows whether a failure has nothing to do with any race. */
+/** Tells the scout, which reads ahead of the rows, whether no race can affect a failure. */
 public final class EarlyJudge {
   /** How many events from before the cut a step is taken to race with. */
   private static final int UNSEEN = 1 << 20;

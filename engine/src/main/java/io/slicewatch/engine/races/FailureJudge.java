@@ -19,8 +19,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes a stretch's failures to {@link Margins} as the rows raise them, which is while each row is
- * still as its event met it.
+ * Decides whether a race that no replay follows makes a failure a suspect. It asks {@link Margins}
+ * just as a row raises the failure, while the row is still as the failing event found it.
  */
 final class FailureJudge {
   /** Two events further apart than this cannot race. */

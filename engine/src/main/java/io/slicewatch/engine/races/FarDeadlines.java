@@ -9,8 +9,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The deadlines of a binding's own instance that a replay can only carry along or cancel. With
- * stand-ins in their place, many children of a parent start alike.
+ * The deadlines of an instance that are too far off to race with any event of a replay. They are
+ * swapped for placeholders, so that children which differ only in those can share one replay.
  */
 final class FarDeadlines {
   private static final long MARGIN_NS = 2L * Protocol.MAX_ERROR_NS;

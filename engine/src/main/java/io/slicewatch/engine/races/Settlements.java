@@ -7,7 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 
-/** The {@linkplain SliceReplay#settlementsNs settlements} of one stretch, in order of time. */
+/** The times in one stretch at which each binding's differing orders come to agree, in order. */
 final class Settlements {
   private final BindingMap map;
 

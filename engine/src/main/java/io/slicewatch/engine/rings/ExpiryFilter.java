@@ -1,6 +1,6 @@
 package io.slicewatch.engine.rings;
 
-/** Tells whether something that is due is left to expire in the rings. */
+/** Tells whether an instance that is due may expire in the rings, unseen by the engine. */
 public interface ExpiryFilter<T> {
   /** Takes an instance and its deadline, or a ring's part and a row's address. */
   boolean test(T due, long value);

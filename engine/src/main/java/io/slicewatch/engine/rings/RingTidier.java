@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gives the rings' memory back, a little at a time. Nothing that it does changes an instance.
  *
- * <p>Most pages go whole, as their rows end or expire together. A hand goes round the others, and
- * pours a sparse one into the page before it, which keeps the ring in order of time.
+ * <p>Most pages go whole, as their rows end or expire together. The others are visited in turn, and
+ * a sparse one is merged into the page before it, which keeps the ring in order of time.
  */
 final class RingTidier {
   /** A call may always deal with this many rows, which takes about a millisecond. */

@@ -12,8 +12,9 @@ import io.slicewatch.rules.program.ColumnFrame;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads and replaces the rows of those keys of a {@link RowRun} that are of one kind, as {@link
- * RingStore} does for one key. They have one layout before and one after, so each word is a loop.
+ * Reads and replaces several rows of a {@link RowRun} at once, as {@link RingStore} does for one.
+ * They all have one layout before and one after, so each word is copied for all of them in one
+ * loop.
  */
 public final class RowGroup {
   /** The keys, by their indexes in the run. */

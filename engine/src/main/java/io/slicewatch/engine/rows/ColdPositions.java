@@ -10,8 +10,9 @@ import java.util.Set;
 import java.util.function.Predicate;
 
 /**
- * The top bits of the positions of the rows on disk. Pages are in no order of positions, so without
- * these every piece of a cut, however narrow, would read all of them.
+ * Records the top bits of the positions of the rows on disk, so that a snapshot of part of a range
+ * reads only the pages that it needs. Pages are in no order of positions, so without this every
+ * part of a split shard, however narrow, would read all of them.
  *
  * <p>They go to disk too, in sheets. A sheet lists pages: each with its number, a count, and that
  * many tops. An entry that is out of date only makes its page be read.

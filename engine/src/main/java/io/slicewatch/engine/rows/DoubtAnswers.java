@@ -13,7 +13,7 @@ import io.slicewatch.engine.windows.Windows;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 
-/** Answers the reasoning about gaps from one engine's races, windows and look-ups. */
+/** Answers the questions of {@code gaps} about one engine's races, windows and look-ups. */
 record DoubtAnswers(Races races, Windows windows, Lookups lookups) implements OtherDoubts {
   @Override
   public RaceFacts races(int rule) {

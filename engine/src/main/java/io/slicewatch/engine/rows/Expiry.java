@@ -4,9 +4,9 @@ import io.slicewatch.engine.memory.Slabs;
 import io.slicewatch.rules.program.Line;
 
 /**
- * Ends a run of rows whose timers do nothing else, as most do: they only bound how long a rule
- * remembers. Nobody can see the order of those, so they need not take turns with other pages' rows,
- * and their cache misses overlap.
+ * Ends, in bulk, rows whose timer does nothing but end the instance. Most timers are like that:
+ * they only bound how long a rule remembers. No verdict depends on their order, so they need not
+ * take turns with other pages' rows, and their cache misses overlap.
  */
 final class Expiry {
   private static final int MAX_ROWS = Slabs.BLOCK_BYTES / RowLayout.MIN_BYTES;

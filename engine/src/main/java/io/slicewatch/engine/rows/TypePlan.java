@@ -7,7 +7,10 @@ import java.util.Comparator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The bindings in one event type's records, and which of its routes an event takes. */
+/**
+ * Precomputed for one event type: where its {@link DecodedEvents} hold each binding, and the quick
+ * tests that pick the routes which an event takes.
+ */
 final class TypePlan {
   /** One route, with what it takes to turn an event away laid out flat. */
   static final class Gate {

@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** What follows from the text of a rule that has windows. */
+/** What is worked out once for a rule with windows: what feeds each, and which lines read it. */
 public final class WindowPlan {
   /**
    * How a route's events enter one window.

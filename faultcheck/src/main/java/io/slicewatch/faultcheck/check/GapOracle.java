@@ -14,8 +14,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Adds to an {@link VerdictOracle} what is due from the rules whose gaps have unknown keys: the
- * past of an edit, delayed posts, lost sources and long overflows.
+ * Adds to a {@link VerdictOracle} what is due from the rules whose gaps have unknown keys: the past
+ * of an edit, delayed posts, lost sources and long overflows.
  */
 final class GapOracle {
   /** A stretch that must be reported for a whole rule. */

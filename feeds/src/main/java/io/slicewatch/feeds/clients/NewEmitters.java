@@ -7,8 +7,9 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * The emitters of a host that the cluster does not wait for yet. The others wait in their place, so
- * that a parent's promise or end never passes the first events of its child.
+ * Tracks a host's new emitters, which the cluster does not wait for yet. The host's other emitters
+ * hold back their promises meanwhile, so that a process's promise or end never passes the first
+ * events of a process that it started.
  */
 final class NewEmitters {
   /** One that the cluster will not take must not make the others silent, which takes 30 s. */

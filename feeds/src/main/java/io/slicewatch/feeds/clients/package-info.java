@@ -1,4 +1,4 @@
-/** Relays the logs that Python and Node emitters write on this host. */
+/** Relays the logs that Python, Node and Go emitters write on this host. */
 @NullMarked
 package io.slicewatch.feeds.clients;
 

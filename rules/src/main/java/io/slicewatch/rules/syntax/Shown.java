@@ -15,7 +15,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The names after {@code show}. One that is a field becomes a variable, which the first state sets.
+ * Checks the names that a rule lists after {@code show}. One that is a field becomes a variable,
+ * which is set by the lines that start an instance.
  */
 final class Shown {
   private final RuleDecl declared;

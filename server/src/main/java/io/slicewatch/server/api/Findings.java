@@ -5,7 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What {@code status} says is wrong, for those who are told without asking.
+ * The troubles that {@code status} reports, in the form in which destinations are told of them.
  *
  * @param leader the controller's, if this node can reach one
  */

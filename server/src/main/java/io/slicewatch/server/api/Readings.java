@@ -14,7 +14,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** How a node reads JSON events while it knows one change as the newest. */
+/** The declarations by which a node reads JSON events, as of the newest change that it knows. */
 final class Readings {
   /** A post is given up sooner, so after this none that is stamped can be older than a change. */
   private static final long RECENT_NS = Duration.ofSeconds(15).toNanos();

@@ -6,9 +6,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Shares among callers an answer that takes some five questions of every node. However many
- * consoles and destinations watch a large cluster through this node, it then asks about 1,000 a
- * second.
+ * Briefly caches an answer that costs some five questions to every node, once the cluster is large.
+ * However many consoles and destinations watch through this node, it then asks only about 1,000
+ * questions a second.
  */
 final class RecentAnswer<T> {
   /** A smaller cluster is asked afresh each time. */

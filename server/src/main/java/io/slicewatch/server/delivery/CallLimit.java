@@ -4,11 +4,12 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Learns how seldom a receiver takes a call, if it refuses the others with a 503.
+ * Learns a receiver's rate limit, if it refuses calls that come too soon with a 503.
  *
- * <p>That answer may also be one verdict's fault. So it counts as a limit only once new verdicts
- * have had it too, in two spells in a row between successes. The shorter spell is then at least as
- * long as any limit, and a 503 that comes later than that shows that there is none.
+ * <p>A 503 may also be one verdict's fault. So it counts as a limit only once new verdicts have had
+ * it too, in two intervals in a row between successes. The shorter of those is then at least as
+ * long as the receiver needs, and a 503 that comes later than that after a success is not due to a
+ * limit.
  */
 final class CallLimit {
   /** Proxies go down to one call a minute. A longer spell was an outage. */

@@ -10,7 +10,7 @@ import java.net.InetSocketAddress;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 
-/** Steps on a channel whose outcome nobody waits for. */
+/** Operations on Netty's channels, for callers that do not wait for the outcome. */
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class Sockets {
   /** How long a closing connection waits for a client that does not read. */

@@ -3,9 +3,10 @@ package io.slicewatch.server.net;
 import io.slicewatch.wire.Protocol;
 
 /**
- * Tells how old a stamp of the wall clock is at least. That clock may have been set or sped up
- * since, so it is compared with one that nobody adjusts. What it has lately gained on that one is
- * taken off, and no age reaches back past a moment at which it was seen to have been set.
+ * Gives a lower bound on the age of a timestamp from the wall clock. That clock may have been set
+ * or sped up since, so it is compared with one that nobody adjusts. What it has lately gained on
+ * that one is taken off, and no age reaches back past a moment at which it was seen to have been
+ * set.
  */
 final class WallClockAges {
   /** The two clocks must be read within this time of each other. */

@@ -2,7 +2,7 @@ package io.slicewatch.simulator.invariants;
 
 import java.util.function.Supplier;
 
-/** What every run is checked for. The first seven are the design's invariants, in its order. */
+/** What every run is checked for. */
 public enum Invariant {
   /** An entry is synced on two machines before it is committed, and again after any damage. */
   SYNCED_ON_TWO_DISKS,

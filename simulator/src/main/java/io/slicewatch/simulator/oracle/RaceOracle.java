@@ -19,12 +19,12 @@ import org.jspecify.annotations.Nullable;
  * Finds the failures of one binding that no race can excuse, by trying every order of its slice's
  * events and deadlines that the limits on the clocks allow.
  *
- * <p>It may miss such a failure, which only asks less of the cluster. It stops for good where the
- * contract lets the cluster stop, where there are too many orders, and where a guard that reads the
- * time is too close to call.
+ * <p>It may miss such a failure, which only asks less of the cluster. It stops for good where
+ * docs/semantics.md lets the cluster stop, where there are too many orders, and where a guard that
+ * reads the time is too close to call.
  */
 final class RaceOracle {
-  /** The contract lets more events than this go untried, unless their steps commute. */
+  /** The cluster need not try the orders of more events than this, unless their steps commute. */
   private static final int MOST_TRIED = 8;
 
   /** The cluster may round the bound of a timer up to double, and apply it both ways. */

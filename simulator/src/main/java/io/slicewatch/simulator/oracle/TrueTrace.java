@@ -26,7 +26,7 @@ final class TrueTrace {
   /** The tags that a source has given may have lifted a lost event by up to this much. */
   private static final long OWN_TAGS_LIFT_NS = 200_000;
 
-  /** The contract makes a gap of an event whose bound is over this. */
+  /** The cluster makes a gap of an event whose bound is over this. */
   private static final long MOST_ERROR_NS = 1_000_000_000;
 
   private final TenantHistory history;
@@ -116,7 +116,7 @@ final class TrueTrace {
   }
 
   /**
-   * Here the effective time is the truth. That of a lost event is worked out as the contract says.
+   * Here the effective time is the truth. That of a lost event follows docs/semantics.md.
    */
   private TrueEvent inClusterTime(Emission emission, @Nullable TrueEvent previous) {
     long stampNs = stampsNs[emission.serial()];
