@@ -12,8 +12,9 @@ import io.slicewatch.wire.DropReason;
  * <p>The length is 0 until a writer starts, negative while it writes, and positive once the record
  * is whole. The shape holds the record's kind, its event type and why it was dropped.
  *
- * <p>The origin says when the event happened, before a tag or an earlier event raised its time: a {@link #moment}, which is
- * negative, or a time. The sender <em>seals</em> a record by making its time final, and then replaces the origin with the error bounds. A spool of version 1 has none. A
+ * <p>The origin says when the event happened, before a tag or an earlier event raised its time: a
+ * {@link #moment}, which is negative, or a time. The sender <em>seals</em> a record by making its
+ * time final, and then replaces the origin with the error bounds. A spool of version 1 has none. A
  * record that is sealed <em>tentatively</em> has no late bound yet, and keeps its moment instead.
  */
 public final class Records {

@@ -115,9 +115,7 @@ final class TrueTrace {
     return new TrueEvent(emission, atNs, atNs - reachNs, latestNs, stampsNs[emission.serial()]);
   }
 
-  /**
-   * Here the effective time is the truth. That of a lost event follows docs/semantics.md.
-   */
+  /** Here the effective time is the truth. That of a lost event follows docs/semantics.md. */
   private TrueEvent inClusterTime(Emission emission, @Nullable TrueEvent previous) {
     long stampNs = stampsNs[emission.serial()];
     boolean own = emission.timing() == Emission.Timing.OWN;
