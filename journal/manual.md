@@ -19,4 +19,4 @@ A model that had not read the code did the rewriting. The README went from 3,300
 - Node IDs follow the order of joining, so `node can-stop 2` named another machine than the reader expected.
 - `rules apply` warns about the sieve, which no guide had defined.
 
-The Kubernetes guide and the systemd steps were not run, nor the steps for two controllers or for resetting cluster time.
+The Kubernetes guide and the systemd steps were not run, nor was an upgrade. Loopback addresses stood in for machines, and Kafka's Java client for its console tools.
