@@ -25,8 +25,8 @@ public final class RaceTerms {
   /** The bindings that a race has left in doubt or is being replayed for, or null for none. */
   public @Nullable KeptBindings kept() {
     BusyParents busy = races.busy;
-    return races.raced.size() + races.picked.size() + busy.size() == 0
-        ? null
+    return races.picked.size() + busy.size() == 0
+        ? (races.raced.size() == 0 ? null : races.raced::mayHave)
         : (mask, hash, orLarger) ->
             races.raced.mayHave(mask, hash, orLarger)
                 || races.picked.mayHave(mask, hash, orLarger)
