@@ -60,11 +60,7 @@ final class Marker {
   }
 
   boolean hasMarks() {
-    return marks.hasAny() || hasDeferred();
-  }
-
-  private boolean hasDeferred() {
-    return deferredPart != null || !deferred.isEmpty();
+    return marks.hasAny() || deferredPart != null || !deferred.isEmpty();
   }
 
   /** Whether a trigger's events, or deadlines, may need a mark up to a time. */
@@ -110,7 +106,8 @@ final class Marker {
 
   /** Whether a step that has failed is the one last shown here. A deadline has no route. */
   boolean isUnderWay(@Nullable Route route, long timeNs) {
-    return hasDeferred() && deferredNs == timeNs && Objects.equals(deferredRoute, route);
+    boolean hasDeferred = deferredPart != null || !deferred.isEmpty();
+    return hasDeferred && deferredNs == timeNs && Objects.equals(deferredRoute, route);
   }
 
   /** Call this before anything else, but for the failures of a step that is under way. */
