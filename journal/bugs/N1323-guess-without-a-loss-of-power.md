@@ -10,6 +10,8 @@ In the first, no witness is exact to better than 2.08 ms. In the second, the vot
 With all faults, about one seed in 1,500 shows it. In 6000021006 both nodes restart amid jumps of their monotonic clocks, and the best witness is within 4.5 ms.
 In 6000011365 two restarted voters had witnesses within 3.4 ms, and did not hear the node that still had the time.
 
+Seed 83000597 shows it at `cde15931`, where [paced syncs](../event-cost.md#what-lost) gave it another course. Two voters restart, votes are up to 19 ms late, and the clock that ran on has leapt and is then suspended.
+
 **Not done.** The oracle once excused such guesses, which also hid needless ones. Sparing them takes timers that carry the election's error.
 
 **Test.** The seeds are in `seeds.csv`, where they are expected to break `NO_NEEDLESS_DOUBT`.

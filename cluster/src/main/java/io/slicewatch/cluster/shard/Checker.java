@@ -208,6 +208,8 @@ final class Checker {
     intake.worked(
         parts::cutNs, frontiers.commonNs(), isOutOfMemory() && !seeksRelief() ? 0 : progressNs);
     pace.turned(startNs, more ? lagNs : 0, Math.max(0, frontiers.commonNs()) - lagNs);
+    long commonNs = Math.max(0, frontiers.commonNs());
+    pace.sawBounds(commonNs - intake.inbox().lookBackNs(commonNs));
     if (more) {
       turnAfter(0);
     } else if (isOutOfMemory()) {

@@ -97,7 +97,7 @@ final class TurnPace {
       }
       lastCpuNs = cpuNs;
     }
-    alternateTicks.review(backloggedNs, nowNs);
+    
     backlogged = backlogNs > 0;
     lastNs = nowNs;
     restsUntilNs = nowNs + restNs(role, nowNs - startNs, nowNs);
@@ -139,6 +139,11 @@ final class TurnPace {
     isGivingPiece = isGiving;
     restsUntilNs = hasEnded ? site.context.monotonicNs() : restsUntilNs;
     return hasEnded;
+  }
+
+  /** Follows each turn. See {@link AlternateTicks#review}. */
+  void sawBounds(long boundsNs) {
+    alternateTicks.review(backloggedNs, boundsNs, lastNs);
   }
 
   /** How long new input may wait, since the twin checks it in this tick. */

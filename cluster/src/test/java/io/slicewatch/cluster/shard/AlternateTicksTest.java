@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.shard;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -14,7 +15,7 @@ class AlternateTicksTest {
 
   @Test
   void oneTwinChecksInEachTickAndTheOtherBeforeTheNextHasEnded() {
-    ticks.review(100 * MS, 1000 * MS);
+    ticks.review(100 * MS, MS, 1000 * MS);
 
     for (long nowNs = 5000 * MS; nowNs < 6000 * MS; nowNs += 7 * MS) {
       long evenNs = ticks.waitNs(true, TICK_NS, nowNs);
@@ -25,11 +26,31 @@ class AlternateTicksTest {
     }
   }
 
+  @Test
+  void boundsThatStayWideMakePassesOfFourTicksHoweverBusyTheCopy() {
+    for (long second = 1; second <= 5; second++) {
+      assertThat(ownTicks(true)).hasSize(8);
+      ticks.review(second * 600 * MS, 100 * MS, second * 1000 * MS);
+    }
+    assertThat(ownTicks(true)).containsExactly(0, 4);
+    assertThat(ownTicks(false)).containsExactly(2, 6);
+
+    ticks.review(3100 * MS, MS, 6000 * MS);
+
+    assertThat(ownTicks(true)).containsExactly(0, 2, 4, 6);
+  }
+
+  private int[] ownTicks(boolean isFirstTwin) {
+    return IntStream.range(0, 8)
+        .filter(tick -> ticks.waitNs(isFirstTwin, TICK_NS, 8020 * MS + tick * TICK_NS) == 0)
+        .toArray();
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {5, 500})
   void aCopyThatBecomesNearlyIdleOrVeryBusyChecksInEveryTick(long workedMs) {
-    ticks.review(100 * MS, 1000 * MS);
-    ticks.review((100 + workedMs) * MS, 2000 * MS);
+    ticks.review(100 * MS, MS, 1000 * MS);
+    ticks.review((100 + workedMs) * MS, MS, 2000 * MS);
 
     assertThat(ticks.waitNs(true, TICK_NS, 5000 * MS)).isZero();
     assertThat(ticks.waitNs(false, TICK_NS, 5000 * MS)).isZero();

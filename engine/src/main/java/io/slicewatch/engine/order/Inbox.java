@@ -200,7 +200,8 @@ public final class Inbox {
     return more;
   }
 
-  private long lookBackNs(long cutNs) {
+  /** Events up to the time that this returns race with none that is after a cut. */
+  public long lookBackNs(long cutNs) {
     return isRereading
         ? Times.plus(cutNs, -2L * Protocol.MAX_ERROR_NS)
         : held.view(null).lookBackNs(cutNs);
