@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -52,6 +53,30 @@ class LookupScenariosTest extends StampedScenarios {
     used(11_100, "y", "s");
     assertThat(failures(EACH_USE))
         .containsExactly("suspect 1001", "violation 1010", "suspect 10999");
+  }
+
+  /** Each grant by "y" races with too many logins for its user to be known. */
+  @Test
+  void aSureOriginReplacesOneWhoseKeyIsUnknown() {
+    opened(500, "x", "ann", "sure");
+    for (int ms : new int[] {1000, 4000}) {
+      for (int i = 0; i < 12; i++) {
+        opened(ms + 1, "x", "u" + i, "busy");
+      }
+      emit(ms, 2, "y", "granted", Map.of("login", "busy", "role", "guest"));
+    }
+    emit(2000, 2, "x", "granted", Map.of("login", "sure", "role", "admin"));
+    emit(3000, 2, "x", "acted", Map.of("user", "ann"));
+    emit(5000, 2, "x", "acted", Map.of("user", "ann"));
+
+    String rules =
+        """
+        event opened(user: key, login: key)
+        event granted(login: key, role: key) with user from last opened by login within 10s
+        event acted(user: key) with role from last granted by user within 10s
+        rule r per role { state s { on acted fail "x" } }
+        """;
+    assertThat(failures(rules)).containsExactly("violation 3000", "suspect 5000");
   }
 
   @Test
@@ -150,5 +175,24 @@ class LookupScenariosTest extends StampedScenarios {
     opened(9000, "new", "bob", "s");
     lateFrom(3500);
     assertThat(withdrawnMs(EACH_USE, 1)).containsExactly(4000L);
+  }
+
+  @Test
+  @KnownBug("N1523")
+  void butNotThoseOfAnotherLoginAndUser() {
+    opened(1000, "x", "ann", "s");
+    used(4000, "y", "s");
+    opened(9000, "new", "bob", "t");
+    lateFrom(3500);
+    assertThat(withdrawnMs(EACH_USE, 1)).isEmpty();
+  }
+
+  @Test
+  @KnownBug("N1523")
+  void inspectShowsThatAKeysCountRestsOnAMatchThatAGapMayHaveChanged() {
+    opened(1000, "x", "ann", "s");
+    gap("opened", 2000, 2100);
+    used(3000, "y", "s");
+    assertThat(gapsDoubting(USED_ONCE, Map.of("user", "ann"))).isNotEmpty();
   }
 }
