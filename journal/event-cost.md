@@ -38,10 +38,10 @@ Ns an event in both nodes, before these changes. The floors are those of the ent
 |---|---|---|
 | A lane with over 256 sources ends no entry early | A lane counted as quiet in any tick with few replies. But sources that connected together ask together, so most ticks had few, and each flush got an entry. No profile showed it; counting messages by type did | Entries a second on eight lanes fell from 177 to 95. At the prices above, 0.1 core. A flush on such a lane now always waits for the tick |
 | Twins check on alternate ticks (`AlternateTicks`) | A pass also decodes its surroundings, 25 to 50 ms for 100 that are due. Each twin now takes 200 ms at a time, and one of them still alerts in every tick | A copy took 588 and 616 ns in the microbenchmark, against 663 and 688; a third of that is noise, by the router's time. In real nodes it could not be told from the noise. A copy that is busy a third of its time checks in every tick, since its passes would be too long. While a twin is stalled and still counts as up, alerts are up to a tick later |
-| With bounds of 40 ms or more for 5 s, on every fourth tick | There the surroundings are twice the tick | `untagged` at 400,000 events/s: 4.27 CPU-s per million against 5.64, with `standard` at 3.96. The median alert came after 924 ms against 827, and p99 after 1.37 s against 1.20. Every verdict was right |
+| With bounds of 40 ms or more for 5 s, on every fourth tick | There the surroundings are twice the tick | `untagged` at 400,000 events/s: 4.27 CPU-s per million against 5.64, with `standard` at 3.96. The median alert came after 924 ms against 827, and p99 after 1.37 s against 1.20. Every verdict was right. The dearer run also had a stall of 6 s |
 | A sieve's window may hold 131,072 events, not 65,536 | The hot range's tick was cut in two at 2M events/s, and so was every backlog | 581 ns against 620 and 639. The longest pass doubles, to about 45 ms of CPU |
 | An index grows by 1.41 times, not 1.25 | An entry is moved 3.4 times, not 5 | While state grows, adding took 76 and 72 ns against 159 and 161. Rebuilds come in bursts, and on paper the gain is 45. It costs up to 1.7 bytes an instance |
-| A paced loop wakes for its timers, and otherwise every 15 ms, not 10 | It slept through the lanes' and feeds' ticks, by up to 10 ms each | Not timed alone. With the first two changes, p99 on four nodes was 0.78 s, against 0.84 to 0.89 without it |
+| A paced loop wakes for its timers, and otherwise every 15 ms, not 10 | It slept through the lanes' and feeds' ticks, by up to 10 ms each | Not timed alone. With the first two changes, p99 on four nodes was 0.78 s, against 0.84 to 0.89 without it. **But under heavier load the median alert rose from about 710 ms to 795,** probably because each of a commit's three tasks could now wait 15 ms, so that it missed the feed's tick |
 | The sieve asks only the map of races that has entries | It asked four for each key and rule | That stage took 38 ns against 67 with racing stories, and 211 and 234 against 277 and 314 without tags |
 
 ## What lost
