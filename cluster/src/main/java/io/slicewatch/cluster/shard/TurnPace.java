@@ -113,7 +113,7 @@ final class TurnPace {
       }
       lastCpuNs = cpuNs;
     }
-    
+
     backlogged = backlogNs > 0;
     lastNs = nowNs;
     restsUntilNs = nowNs + restNs(role, nowNs - startNs, nowNs);
