@@ -64,7 +64,7 @@ A model that had written neither the check nor the product traced the last: `loc
 - A separate script counted the record. The 444 holds that were open then, and not captured, all had a suspect that named the gap. Every other failing hold had its verdict.
 
 So the check was wrong. `PaymentMassLosses` now takes a report only if both ends of its stretch are at recorded drops. A hold that was live then may be a suspect, which must be listed, with its failure's message and time.
-No more drops may lack a verdict than the size exceeds 1,000. `PaymentMassLossesTest` plants eight mistakes. The same record now passes, and the run was not repeated.
+No more drops may lack a verdict than the size exceeds 1,000. `PaymentMassLossesTest` plants nine mistakes. The ninth came from another model's review: the pieces of one loss had been summed. The same record now passes, and the run was not repeated.
 
 ## On a starved machine
 

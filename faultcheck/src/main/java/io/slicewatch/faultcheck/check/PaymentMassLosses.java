@@ -27,7 +27,13 @@ final class PaymentMassLosses {
    *
    * @param doubt its stretch, and the life of any instance that it could have started
    */
-  private record Piece(ReceivedVerdict report, TimeSpan stretch, TimeSpan doubt) {}
+  private record Piece(ReceivedVerdict report, TimeSpan stretch, TimeSpan doubt) {
+    boolean continues(Piece other) {
+      return other.report.lostEvents() < report.lostEvents()
+          && other.report.gapSource().equals(report.gapSource())
+          && other.stretch.widened(SECOND).overlaps(stretch);
+    }
+  }
 
   private final List<Piece> pieces = new ArrayList<>();
   private final Map<String, TimeSpan> holds = new HashMap<>();
@@ -80,12 +86,22 @@ final class PaymentMassLosses {
     return of(drop.slice().rule()).stream().anyMatch(p -> p.stretch().overlaps(drop.time()));
   }
 
-  /** How many of a rule's drops may have lost their keys, going by the reported sizes. */
+  /**
+   * How many of a rule's drops may have lost their keys. A piece gives the size of its loss so far,
+   * so it adds only what it has beyond its source's piece just before.
+   */
   long mostUnkeyed(String rule) {
-    return of(rule).stream()
-        .mapToLong(
-            piece -> Math.max(0, piece.report().lostEvents() - VerdictCheck.MOST_KEYED_DROPS))
-        .sum();
+    List<Piece> ofRule = of(rule);
+    long unkeyed = 0;
+    for (Piece piece : ofRule) {
+      long before =
+          ofRule.stream()
+              .filter(piece::continues)
+              .mapToLong(other -> other.report().lostEvents())
+              .reduce(VerdictCheck.MOST_KEYED_DROPS, Math::max);
+      unkeyed += Math.max(0, piece.report().lostEvents() - before);
+    }
+    return unkeyed;
   }
 
   /** Whether this is a suspect that blames a loss, which came between its hold and its failure. */

@@ -81,6 +81,10 @@ record ReceivedVerdict(
     return tree().path("lost_events").asLong(0);
   }
 
+  String gapSource() {
+    return tree().path("gaps").path(0).path("source").asString("");
+  }
+
   /** The stretch of the gap that it reports. */
   TimeSpan stretch() {
     return new TimeSpan(

@@ -60,6 +60,20 @@ class PaymentMassLossesTest {
   }
 
   @Test
+  void thePiecesOfOneLossCountOnce() {
+    story.sent("hold", "r-m", "r-more", 0, 19_900);
+    story.entries.add(new Entry.Sent("capture", "", "r-more", 0, Story.span(20_100, 20_100), true));
+    story.suspectOfOverflow("r-more", "settled", "r-more", "not captured", 24_900);
+    story.verdicts.put("first piece", story.verdicts.get("mass ends_with_account"));
+    story.mark("first piece", "id", "first piece");
+    story.massLoss("ends_with_account", 1002, 20_100, 20_100);
+    assertThat(broken()).isEmpty();
+
+    story.verdicts.remove("keyed 7");
+    assertThat(broken()).containsExactly(Promise.DROPS_ARE_REPORTED);
+  }
+
+  @Test
   void aHoldThatFailedBeforeTheLossIsAViolation() {
     suspectHold("r-before", 14_900);
     assertThat(broken()).containsExactly(Promise.NO_LOST_ALERT, Promise.NO_NEEDLESS_DOUBT);
