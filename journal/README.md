@@ -128,6 +128,7 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 
 - [transport](transport.md): Transport and threads
 - [node-cost](node-cost.md): What a node costs outside its shards
+- [event-cost](event-cost.md): What an event still costs
 - [small-nodes](small-nodes.md): A node that is small, cold or idle
 - [heap-bounds](heap-bounds.md): Bounds that did not add up
 - [request-memory](request-memory.md): Memory for requests and connections
