@@ -54,6 +54,9 @@ public final class IoLoop extends SingleThreadIoEventLoop {
   private int framesInWindow;
   private boolean busy;
 
+  /** The loop's thread, while it may be waiting for its next visit. */
+  private volatile @Nullable Thread pausing;
+
   public IoLoop(String name) {
     this(Threads.named(name));
   }
@@ -179,6 +182,13 @@ public final class IoLoop extends SingleThreadIoEventLoop {
     }
   }
 
+  /** A commit takes three tasks in a row. If each waited for a visit, it would miss its tick. */
+  @Override
+  public void execute(Runnable task) {
+    super.execute(task);
+    LockSupport.unpark(pausing);
+  }
+
   @Override
   protected int runIo() {
     flushAll();
@@ -188,11 +198,13 @@ public final class IoLoop extends SingleThreadIoEventLoop {
       framesInWindow = 0;
       windowStartNs = nowNs;
     }
+    pausing = busy ? Thread.currentThread() : null;
     if (busy && !hasTasks() && !hasScheduledTasks()) {
       LockSupport.parkNanos(
           Math.min(lastVisitNs + PACE_NS - nowNs, delayNanos(ticker().nanoTime())));
       lastVisitNs = System.nanoTime();
     }
+    pausing = null;
     int handled = super.runIo();
     flushAll();
     return handled;
