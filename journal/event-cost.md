@@ -41,7 +41,7 @@ Ns an event in both nodes, before these changes. The floors are those of the ent
 | With bounds of 40 ms or more for 5 s, on every fourth tick | There the surroundings are twice the tick | `untagged` at 400,000 events/s: 4.27 CPU-s per million against 5.64, with `standard` at 3.96. The median alert came after 924 ms against 827, and p99 after 1.37 s against 1.20. Every verdict was right. The dearer run also had a stall of 6 s |
 | A sieve's window may hold 131,072 events, not 65,536 | The hot range's tick was cut in two at 2M events/s, and so was every backlog | 581 ns against 620 and 639. The longest pass doubles, to about 45 ms of CPU |
 | An index grows by 1.41 times, not 1.25 | An entry is moved 3.4 times, not 5 | While state grows, adding took 76 and 72 ns against 159 and 161. Rebuilds come in bursts, and on paper the gain is 45. It costs up to 1.7 bytes an instance |
-| A paced loop wakes for its timers, and otherwise every 15 ms, not 10 | It slept through the lanes' and feeds' ticks, by up to 10 ms each | Not timed alone. With the first two changes, p99 on four nodes was 0.78 s, against 0.84 to 0.89 without it. **But under heavier load the median alert rose from about 710 ms to 795,** probably because each of a commit's three tasks could now wait 15 ms, so that it missed the feed's tick |
+| A paced loop wakes for its timers, and otherwise every 15 ms, not 10 | It slept through the lanes' and feeds' ticks, by up to 10 ms each | Not timed alone. With the first two changes, p99 on four nodes was 0.78 s, against 0.84 to 0.89 without it. **But under heavier load the median alert rose from about 710 ms to 795,** probably because each of a commit's three tasks could now wait 15 ms, so that it missed the feed's tick. Since f9377064 a task wakes the loop too, whose cost in CPU was not timed here |
 | The sieve asks only the map of races that has entries | It asked four for each key and rule | That stage took 38 ns against 67 with racing stories, and 211 and 234 against 277 and 314 without tags |
 
 ## What lost
