@@ -59,6 +59,20 @@ Traced in a sample of the emitters, with 24,000 sources. The latest alert was 2.
 
 An event was already up to 0.6 s old when its lane stopped, and its alert takes another 0.15 s.
 
+## What an alert waits for in calm
+
+| Wait | ms |
+|---|---|
+| The promise of every source of a crowded lane, which each sends twice a second | 500 |
+| The lane's next entry | 0 to 100 |
+| Its commit, and the feed's tick | 40, or 140 if the commit takes longer |
+| The shard's turn, the verdict log, and the subscriber's next answer | About 100, as the rest of the median |
+
+So the median is about 0.7 s, and most periods have a p99 of 0.85 to 0.95 s. Only more frames would take much off that.
+
+When busy loops came to visit their sockets every 15 ms, the median rose to 0.8 s. A commit is three tasks in a row, and each waited for a visit. A task now wakes the loop: 685 ms against 810, in one pair of runs
+at 30,000 events/s from 8,000 sources, on shared cores. Its cost at the whole load was not timed. My first guess was the twins' alternate ticks, but without them the median was the same.
+
 ## What did not pay
 
 | Trial | Result |
@@ -71,4 +85,6 @@ That the rebuild was the trouble: it starts 19 s after the kill, when the harm w
 ## What is left
 
 - A cold start still has a p99 of about 3 s for 10 s on one core. In its first 8 s a node compiles 570 methods, of which 146 for the second time. The warm-up does not reach the lanes' code.
+- About one period in four still has a p99 of 1.2 to 1.4 s. Some fall on pauses of 0.1 s in the load, and one on the first deadlines. Not traced.
+- A host that starves the machine can still leave all copies 5 s behind after a kill. Error bounds were then 113 ms, and not 3.
 - Room for standbys goes to the lanes that ask first, so one lane may have nearly all of its sources standing by, and another none.

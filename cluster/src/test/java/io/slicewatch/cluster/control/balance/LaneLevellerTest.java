@@ -43,6 +43,15 @@ class LaneLevellerTest {
     assertThat(ordersIn(10, new double[] {0.24, 0.16, 0.2, 0.2, 0.2, 0.2, 0.2, 0.2})).isEmpty();
   }
 
+  @Test
+  void norWhileALostNodesCopiesAreMissing() {
+    ClusterMap lacking = map.with(map.members().getLast().withState(false, false));
+    ordersIn(1, new double[] {0.4, 0.4, 0.4, 0.1, 0.1, 0.1, 0.1, 0.1});
+
+    assertThat(leveller.advance(lacking)).isEmpty();
+    assertThat(leveller.advance(map)).isNotEmpty();
+  }
+
   private List<Order> ordersIn(int seconds, double[] cores) {
     List<Order> orders = new ArrayList<>();
     for (int second = 0; second < seconds; second++) {
