@@ -14,7 +14,7 @@ The network is tunnelled, which takes each machine's own core. Some machines los
 
 | Commit | Sources | Result |
 |---|---|---|
-| 1d1d7274 | 51,200 | **Collapsed.** No alert came after 90 s. By 300 s, 256 copies had become 743, and the controller had changed its leader 48 times |
+| 1d1d7274 | 51,200 | **Collapsed.** No alert came after 90 s. By the end, 256 copies had become 743, and the controller had changed its leader 48 times |
 | cba8d1bb | 12,800 | **Collapsed.** It was 90 s behind after 120 s, and had some 850 copies soon after |
 
 Both were stopped with no verdict checked. Machines were cut off only late in the first, long after it had collapsed. **1,000 machines were not tried, since 256 do not hold.**
