@@ -25,6 +25,8 @@ final class FitnessReview {
   private static final long FRESH_NS = Duration.ofSeconds(5).toNanos();
   private static final long FORGIVEN_AFTER_NS = Duration.ofSeconds(20).toNanos();
   private static final long LATELY_NS = Duration.ofSeconds(30).toNanos();
+  private static final long LEAST_LEAD_NS = Duration.ofSeconds(15).toNanos();
+  private static final long BETWEEN_HANDOVERS_NS = Duration.ofMinutes(3).toNanos();
   private static final int MEMBERS_A_FURTHER_SLOW_NODE = 20;
 
   private record Complaint(int by, long atNs, boolean isOfLoss) {}
@@ -34,9 +36,16 @@ final class FitnessReview {
   private final Map<Integer, Long> lastSlowNs = new HashMap<>();
   private final Map<Integer, Boolean> stopping = new HashMap<>();
   private final long startNs;
+  private final int leader;
+  private final long leastLeadNs;
 
-  FitnessReview(long nowNs) {
+  /** Starts a review for a leader that has just taken over this map. */
+  FitnessReview(ClusterMap map, int leader, long nowNs) {
     this.startNs = nowNs;
+    this.leader = leader;
+    boolean followsASlowVoter =
+        map.voters().stream().anyMatch(voter -> voter != leader && isSlow(map, voter));
+    this.leastLeadNs = followsASlowVoter ? BETWEEN_HANDOVERS_NS : LEAST_LEAD_NS;
   }
 
   /** Takes a node's report, and tells whether it should be reviewed at once. */
@@ -81,10 +90,13 @@ final class FitnessReview {
     return map;
   }
 
-  /** A slow leader gives the first seat, and so the lead, to another once its logs have left. */
-  static ClusterMap giveWay(ClusterMap map, int leader) {
+  /**
+   * A slow leader gives the first seat, and so the lead, to another once its logs have left. Taking
+   * over may itself make a node slow, so a new leader waits, and for minutes if the last was slow.
+   */
+  ClusterMap giveWay(ClusterMap map, long nowNs) {
     List<VoterSeat> seats = map.control().seats();
-    if (!isSlow(map, leader) || map.logs().stream().anyMatch(log -> log.open().involves(leader))) {
+    if (nowNs - startNs < leastLeadNs || !isSlow(map, leader) || map.logs().stream().anyMatch(log -> log.open().involves(leader))) {
       return map;
     }
     return seats.stream()

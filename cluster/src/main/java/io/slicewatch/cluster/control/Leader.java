@@ -68,7 +68,7 @@ final class Leader {
     this.keeper = new ClockKeeper(clock, self, context.monotonicNs());
     this.liveness = new Liveness(map, context.monotonicNs());
     this.shunning = new Shunning(self, liveness);
-    this.fitness = new FitnessReview(context.monotonicNs());
+    this.fitness = new FitnessReview(map, self, context.monotonicNs());
     this.upkeep = new Upkeep(self, liveness, checkpoints, history);
     this.requests =
         new Requests(context, draft, liveness, shunning, checkpoints, history, changes, upkeep);
@@ -245,7 +245,7 @@ final class Leader {
       checkpoints.forgiveLaggards();
     }
     draft.set(upkeep.run(shunning.review(reviewed, checkpoints.laggards(reviewed))));
-    draft.set(FitnessReview.giveWay(shunning.giveWay(draft.map()), context.self().node()));
+    draft.set(fitness.giveWay(shunning.giveWay(draft.map()), nowNs));
     for (LaneLeveller.Order order : lanes.advance(feed.map())) {
       context.send(feed.map().log(order.lane()).primary(), order.shed());
     }

@@ -61,6 +61,11 @@ public record ShardLoad(
     return speed > 0.05 && speed < 1.25;
   }
 
+  /** Whether it lost time with a mostly idle thread, and so waited for a lane or another shard. */
+  public boolean isHeldUp() {
+    return speed < 0.8 && cores < 0.5 && !isBacklogged();
+  }
+
   /** Whether it nearly always had work waiting. */
   public boolean isBacklogged() {
     return backlogShare > 0.8;

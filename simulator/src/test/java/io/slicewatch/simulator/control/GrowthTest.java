@@ -75,6 +75,24 @@ class GrowthTest {
     }
   }
 
+  @Test
+  void theLeaderOfManyNodesOutlastsASecondOfSilenceButIsReplacedIfItDies() {
+    try (ControlRig rig = ControlRig.started(1, nodes, nodes)) {
+      int leader = rig.status(0).leader();
+      long term = rig.status(0).term();
+      rig.host(leader).pause();
+      rig.world.schedule(1_200_000_000L, rig.host(leader)::resume);
+      rig.run(2);
+      assertThat(rig.status(0).leader()).isEqualTo(leader);
+      assertThat(rig.status(0).term()).isEqualTo(term);
+
+      int other = (leader + 1) % nodes;
+      rig.host(leader).losePower();
+      rig.run(5);
+      assertThat(rig.status(other).leader()).isNotNegative().isNotEqualTo(leader);
+    }
+  }
+
   private void count(Address from, Address to, Message message) {
     if (from.node() != to.node() && Math.max(from.node(), to.node()) < nodes) {
       frames[from.node()]++;

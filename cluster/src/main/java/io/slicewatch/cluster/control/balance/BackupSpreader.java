@@ -48,7 +48,7 @@ public final class BackupSpreader {
     List<LogChain> movable =
         backupSpreader.lanes.stream().filter(backupSpreader::isMovable).toList();
     if (!backupSpreader.relieveOverfull(movable)) {
-      boolean isCalm = plan.loads.allowance() != Loads.Allowance.NONE && !plan.budget.lacksCopies();
+      boolean isCalm = plan.loads.allowance() != Loads.Allowance.NONE && !plan.budget.lacksCopies() && !plan.loads.late();
       backupSpreader.spreadBackups(
           movable.stream().filter(lane -> isCalm || backupSpreader.isOverfull(lane)).toList());
     }
@@ -89,6 +89,7 @@ public final class BackupSpreader {
       }
       Integer successor =
           plan.nodes.stream()
+              .filter(node -> plan.isTrusted(node) || isOverfull(lane))
               .map(Member::id)
               .filter(node -> plan.canPair(node, primary))
               .filter(node -> afterLossOf(primary, node) + 3 * connections(lane) / 2 < now)

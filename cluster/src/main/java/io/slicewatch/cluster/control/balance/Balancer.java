@@ -162,7 +162,9 @@ public final class Balancer {
     List<Member> takers = takers();
     for (Member giver : leastLoadedFirst().reversed()) {
       List<Range> here = rangesByNode.getOrDefault(giver.id(), List.of());
-      Step best = steps < mostSteps ? bestStep(giver, here, takers) : null;
+      // While alerts are late, only the nodes that they may be waiting for are relieved.
+      boolean mayGive = !loads.late() || budget.isBacklogged(giver);
+      Step best = steps < mostSteps && mayGive ? bestStep(giver, here, takers) : null;
       if (best != null) {
         best.take.run();
         steps++;
@@ -182,7 +184,7 @@ public final class Balancer {
   }
 
   private List<Member> takers() {
-    return leastLoadedFirst().stream().filter(budget::canLoad).limit(TAKERS_TRIED).toList();
+    return leastLoadedFirst().stream().filter(plan::isTrusted).filter(budget::canLoad).limit(TAKERS_TRIED).toList();
   }
 
   /** A dearer kind of step is tried only if no cheaper kind helps, or will once others end. */
@@ -198,7 +200,7 @@ public final class Balancer {
         best(
             here.stream()
                 .flatMap(range -> takers.stream().flatMap(taker -> halve(range, giver, taker))));
-    if (best != null || movedLog || loads.calmSeconds() < CALM_SECONDS) {
+    if (best != null || movedLog || loads.late() || loads.calmSeconds() < CALM_SECONDS) {
       return best;
     }
     return best(

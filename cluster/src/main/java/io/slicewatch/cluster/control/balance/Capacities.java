@@ -5,7 +5,9 @@ import io.slicewatch.cluster.map.Member;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Learns what each node can give, in cores of the usual speed.
@@ -27,6 +29,19 @@ final class Capacities {
   /** A halving wears off in twenty minutes. Sooner, and the node would be given its work back. */
   private static final double RECOVERY_A_SECOND = 1.0006;
 
+  /** A slow node seems well once its work has left, so it is doubted for this long afterwards. */
+  private static final long SECONDS_DOUBTED = 180;
+
+  private static final int MOST_DOUBLINGS = 4;
+
+  /** The last second in which a node was slow, and how often it had become so before. */
+  private record Slowness(long second, int relapses) {
+    long secondsDoubted() {
+      return SECONDS_DOUBTED << Math.min(relapses, MOST_DOUBLINGS);
+    }
+  }
+
+  private final Map<Integer, Slowness> slowness = new TreeMap<>();
   private final Map<Integer, Double> speeds = new TreeMap<>();
   private final Map<Integer, Double> spent = new TreeMap<>();
   private final Map<Integer, Double> twinsWork = new HashMap<>();
@@ -35,6 +50,7 @@ final class Capacities {
   private final Map<Integer, Double> shares = new TreeMap<>();
 
   private final Map<Integer, Integer> secondsShort = new HashMap<>();
+  private long second;
 
   /** The work that a core of this node does in a second, where a usual one does 1. */
   double speed(int node) {
@@ -56,6 +72,8 @@ final class Capacities {
    * @param given for each node that keeps a copy short of CPU, the cores that its work did get
    */
   boolean advance(ClusterMap map, Map<Integer, Double> given) {
+    second++;
+    noteSlowNodes(map);
     learnSpeeds(map);
     shares.replaceAll((_, share) -> share * RECOVERY_A_SECOND);
     shares.entrySet().removeIf(each -> each.getValue() >= 1 || !map.isUp(each.getKey()));
@@ -80,6 +98,26 @@ final class Capacities {
       }
     }
     return shrunk;
+  }
+
+  private void noteSlowNodes(ClusterMap map) {
+    slowness.values().removeIf(last -> second - last.second > 2 * (SECONDS_DOUBTED << MOST_DOUBLINGS));
+    for (Member node : map.members()) {
+      if (node.fitness() == Member.Fitness.SLOW) {
+        slowness.merge(
+            node.id(),
+            new Slowness(second, 0),
+            (last, _) -> new Slowness(second, last.relapses + (last.second < second - 1 ? 1 : 0)));
+      }
+    }
+  }
+
+  /** The nodes that are still doubted. That lasts twice as long each time that one is slow. */
+  Set<Integer> latelySlow() {
+    return slowness.entrySet().stream()
+        .filter(each -> second - each.getValue().second < each.getValue().secondsDoubted())
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
   }
 
   /** With too little load to compare, nodes come to count as alike. */

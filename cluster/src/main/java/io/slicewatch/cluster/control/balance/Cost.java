@@ -26,7 +26,7 @@ final class Cost {
   private static final double UNUSED_NODE = 0.3;
 
   /** Every rule waits for every lane, so from this many nodes on, a lane gets one to itself. */
-  private static final int MANY_NODES = 48;
+  static final int MANY_NODES = 48;
 
   private final Map<Integer, Weight> byNode = new HashMap<>();
   private final Loads loads;

@@ -30,6 +30,12 @@ final class Demand {
   /** For forecasts, until steps have proved cheaper. Dearer ones are left to the reports. */
   static final double MOST_SECONDS_A_STEP = 100e-9;
 
+  /**
+   * For forecasts among many nodes, where they should err high. A needless cut costs little there,
+   * and a hot range may be sent many times what a thread can do.
+   */
+  static final double SECONDS_A_STEP_AMONG_MANY = 400e-9;
+
   /** A report covers two seconds, and takes up to as long to arrive. */
   static final int SECONDS_TO_MEASURE = 4;
 
@@ -109,7 +115,7 @@ final class Demand {
   }
 
   /** Takes in the lanes' latest samples, and tells whether some range's steps have jumped. */
-  boolean forecast(List<Range> ranges) {
+  boolean forecast(List<Range> ranges, int nodes) {
     Map<PositionRange, Track> next = new LinkedHashMap<>();
     TreeMap<Long, Track> byFirst = new TreeMap<>(Long::compareUnsigned);
     for (Range range : ranges) {
@@ -129,7 +135,7 @@ final class Demand {
     boolean jumped = false;
     for (Track track : tracks.values()) {
       double steps = track.steps();
-      double cores = steps * secondsAStep;
+      double cores = steps * (nodes >= Cost.MANY_NODES ? SECONDS_A_STEP_AMONG_MANY : secondsAStep);
       if (track.sent.size() < LEAST_SAMPLES || cores <= Math.max(LITTLE_CORES, track.cores())) {
         continue;
       }
@@ -180,6 +186,9 @@ final class Demand {
     track.recentRows.add(report.rows());
     if (track.recentRows.size() > SECONDS_TO_MEASURE + 1) {
       track.recentRows.removeFirst();
+    }
+    if (report.isHeldUp() && report.lagNs() > LoadHistory.LAGGING_NS) {
+      track.smallSeconds = 0;
     }
     track.rows = report.rows();
     track.bytes = report.bytes();

@@ -32,7 +32,7 @@ final class LaneSpreader {
 
   /** Has each node give or take at most one lane. */
   void spread() {
-    if (plan.loads.calmSeconds() < CALM_SECONDS) {
+    if (plan.loads.calmSeconds() < CALM_SECONDS || plan.loads.late()) {
       return;
     }
     Set<Integer> busy = new HashSet<>();
@@ -46,6 +46,7 @@ final class LaneSpreader {
       Member giver = plan.member(lane.primary().node());
       int backup = wanted(lane).getLast();
       plan.nodes.stream()
+          .filter(plan::isTrusted)
           .filter(node -> !busy.contains(giver.id()) && !busy.contains(node.id()))
           .filter(node -> share(node, 1) < share(giver, 0))
           .filter(node -> plan.canPair(node.id(), backup) || plan.canPair(node.id(), giver.id()))

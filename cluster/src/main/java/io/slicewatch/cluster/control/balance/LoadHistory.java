@@ -32,7 +32,7 @@ public final class LoadHistory {
 
   private static final double NEWEST_WEIGHT = 0.3;
   private static final long LOW_DISK_BYTES = 2L << 30;
-  private static final long LAGGING_NS = Duration.ofSeconds(1).toNanos();
+  static final long LAGGING_NS = Duration.ofSeconds(1).toNanos();
 
   private final Map<Long, ShardLoad> reports = new HashMap<>();
   private final Map<Integer, LaneLoad> lanes = new TreeMap<>();
@@ -82,7 +82,7 @@ public final class LoadHistory {
   /** Takes in the lanes' samples between two seconds, and tells whether the load has jumped. */
   public boolean foreseesAJump(ClusterMap map) {
     List<Range> ranges = Range.of(map);
-    if (ranges.isEmpty() || !demand.forecast(ranges)) {
+    if (ranges.isEmpty() || !demand.forecast(ranges, map.members().size())) {
       return false;
     }
     rateLimit.changed();
@@ -95,7 +95,7 @@ public final class LoadHistory {
     reports.keySet().removeIf(id -> !isRunning(map, map.shard(id)));
     lowDisks.removeIf(node -> !map.isUp(node));
     List<Range> ranges = Range.of(map);
-    boolean jumped = demand.forecast(ranges);
+    boolean jumped = demand.forecast(ranges, map.members().size());
     ranges.forEach(this::measure);
     demand.advance();
     boolean shrunk = capacities.advance(map, givenByShortNodes(map));
@@ -211,6 +211,10 @@ public final class LoadHistory {
     }
     ShardLoad report = leading(range.copies().stream()).orElse(null);
     if (report != null) {
+      if (least != null && report.isHeldUp()) {
+        // Its fixed costs, divided by the little event time that passes, would look like work.
+        least = Math.min(least, report.cores());
+      }
       demand.measure(range.positions(), report, least);
     }
   }
@@ -279,7 +283,9 @@ public final class LoadHistory {
         cores,
         backlogged,
         saturated,
+        capacities.latelySlow(),
         tooMuch || late,
+        late,
         rateLimit.allowance(),
         rateLimit.calmSeconds());
   }

@@ -16,7 +16,9 @@ import java.util.Set;
  * @param capacities by node, its cores, where they are not what it says that it has
  * @param backlogged the copies that have lag to work off
  * @param saturated the nodes that keep a copy short of CPU, and so have none to spare
+ * @param latelySlow the nodes that were called slow in the last minutes, and may be again if loaded
  * @param behind whether the load is more than the cluster has been checking
+ * @param late whether some range has no copy that is up to date
  * @param allowance how many steps may be taken now that would only even the nodes out
  * @param calmSeconds for how long sources have been connected, with no node or log coming or going
  */
@@ -26,11 +28,13 @@ public record Loads(
     Map<Integer, Double> capacities,
     Set<Long> backlogged,
     Set<Integer> saturated,
+    Set<Integer> latelySlow,
     boolean behind,
+    boolean late,
     Allowance allowance,
     int calmSeconds) {
   public static final Loads NONE =
-      new Loads(Map.of(), Map.of(), Map.of(), Set.of(), Set.of(), false, Allowance.NONE, 0);
+      new Loads(Map.of(), Map.of(), Map.of(), Set.of(), Set.of(), Set.of(), false, false, Allowance.NONE, 0);
 
   /** See {@link MoveRateLimit}. */
   public enum Allowance {

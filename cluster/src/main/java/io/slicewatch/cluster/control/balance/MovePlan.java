@@ -98,6 +98,11 @@ public final class MovePlan {
     return member(node).available();
   }
 
+  /** Whether a node may be given work that could stay where it is, or go elsewhere. */
+  boolean isTrusted(Member node) {
+    return !loads.latelySlow().contains(node.id());
+  }
+
   /**
    * Whether a node may hold the twin of a copy on another. With {@link #NOBODY} it may, unless that
    * leaves no place for the twin though two other nodes could hold both.
@@ -161,19 +166,24 @@ public final class MovePlan {
 
   /**
    * Leans towards some nodes, and away from those that the twin's node already shares much with.
+   * Any other node that was lately slow is the last resort.
    */
   private @Nullable Member cheapest(
       Weight weight, int twin, Predicate<Member> allowed, List<Member> near) {
     Member best = null;
     double bestCost = Double.MAX_VALUE;
+    boolean bestIsTrusted = false;
     List<Integer> usual = twinsByNode.getOrDefault(twin, List.of());
     for (Member node : nodes) {
       double shared = Collections.frequency(usual, node.id()) / (usual.size() + 1.0);
       double rise = cost.rise(node, weight);
       rise += Math.abs(rise) * PREFERENCE * (shared - (near.contains(node) ? 1 : 0));
-      if (rise < bestCost && canPair(node.id(), twin) && allowed.test(node)) {
+      boolean trusted = isTrusted(node) || near.contains(node);
+      boolean better = trusted == bestIsTrusted ? rise < bestCost : trusted;
+      if (better && canPair(node.id(), twin) && allowed.test(node)) {
         best = node;
         bestCost = rise;
+        bestIsTrusted = trusted;
       }
     }
     return best;

@@ -74,6 +74,7 @@ final class RaftGroup implements StateMachine, Transport {
     this.generation = map.generation();
     this.startedNs = context.monotonicNs();
     this.scheduler = new RaftScheduler(context, ledger);
+    scheduler.fitTo(map.members().size());
     this.raft =
         RaftNode.newBuilder()
             .setGroupId(generation)
@@ -206,6 +207,7 @@ final class RaftGroup implements StateMachine, Transport {
     scheduler.execute(() -> {
       appliedIndex = index;
       map = delta == null ? map : delta.applyTo(map);
+      scheduler.fitTo(map.members().size());
       listener.applied(map, delta);
     });
     return index;

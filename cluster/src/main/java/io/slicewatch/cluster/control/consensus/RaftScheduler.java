@@ -15,19 +15,26 @@ import java.util.concurrent.TimeUnit;
  * <p>MicroRaft counts its heartbeats in whole seconds, so it is shown a clock that runs {@link
  * #SPEED} times too fast. Its own noise on timeouts then shrinks to a few milliseconds, too little
  * to part two candidates, so more is added here.
+ *
+ * <p>A leader that every node of a large cluster calls at once can be silent for over a second, and
+ * a successor would be called by all of them again. So the clock runs less fast among many nodes.
  */
 final class RaftScheduler extends Clock implements RaftNodeExecutor {
   static final int SPEED = 8;
 
   private static final double MOST_NOISE = 0.25;
+  private static final int MEMBERS_AT_FULL_SPEED = 64;
+  private static final int MOST_SLOWDOWN = 4;
 
   /** MicroRaft takes a time near 0 to mean that it has just heard from a leader. */
   private static final long START_MS = TimeUnit.DAYS.toMillis(1);
 
   private final Context context;
   private final MapLedger ledger;
-  private final long originNs;
   private final ArrayDeque<Runnable> ready = new ArrayDeque<>();
+  private long originNs;
+  private long originMs = START_MS;
+  private int slowdown = 1;
   private boolean running;
   private boolean stopped;
 
@@ -35,6 +42,16 @@ final class RaftScheduler extends Clock implements RaftNodeExecutor {
     this.context = context;
     this.ledger = ledger;
     this.originNs = context.monotonicNs();
+  }
+
+  /** Sets the clock's speed from now on, for a cluster of this size. */
+  void fitTo(int members) {
+    int wanted = Math.clamp(Math.ceilDiv(members, MEMBERS_AT_FULL_SPEED), 1, MOST_SLOWDOWN);
+    if (wanted != slowdown) {
+      originMs = millis();
+      originNs = context.monotonicNs();
+      slowdown = wanted;
+    }
   }
 
   /** Runs a task now, or if another is running, straight after it. */
@@ -64,7 +81,7 @@ final class RaftScheduler extends Clock implements RaftNodeExecutor {
   @Override
   public void schedule(Runnable task, long delay, TimeUnit unit) {
     double noisy = unit.toNanos(delay) * (1 + context.random().nextDouble(MOST_NOISE));
-    context.schedule((long) (noisy / SPEED), () -> execute(task));
+    context.schedule((long) (noisy * slowdown / SPEED), () -> execute(task));
   }
 
   void stop() {
@@ -73,7 +90,7 @@ final class RaftScheduler extends Clock implements RaftNodeExecutor {
 
   @Override
   public long millis() {
-    return START_MS + TimeUnit.NANOSECONDS.toMillis((context.monotonicNs() - originNs) * SPEED);
+    return originMs + TimeUnit.NANOSECONDS.toMillis((context.monotonicNs() - originNs) * SPEED / slowdown);
   }
 
   @Override

@@ -388,6 +388,8 @@ class BalancerTest {
         Map.of(),
         Set.of(),
         Set.of(),
+        Set.of(),
+        false,
         false,
         Loads.Allowance.NONE,
         0);

@@ -69,6 +69,12 @@ final class Model {
   /** How far backpressure keeps every copy behind the clock. */
   double sharedLagSeconds;
 
+  /** The seconds of events that a late lane lets through in a second. Copies use as much CPU. */
+  double sharedSpeed = 1;
+
+  /** What a step really takes, if not what forecasts assume. */
+  double secondsAStep;
+
   /** Whether the copies of a node that is down are left in the map, as they are at first. */
   boolean waitsForNodesThatAreDown;
 
@@ -195,7 +201,10 @@ final class Model {
   private void cutSurges() {
     Truth all = truths.computeIfAbsent(PositionRange.ALL, this::truthOf);
     long[] positions = sample(all, 8_000).stream().mapToLong(Long::longValue).toArray();
-    history.record(new RouteSample(0, all.cores / Demand.MOST_SECONDS_A_STEP, positions));
+    boolean many = map.members().size() >= Cost.MANY_NODES;
+    double assumed = many ? Demand.SECONDS_A_STEP_AMONG_MANY : Demand.MOST_SECONDS_A_STEP;
+    double steps = all.cores / (secondsAStep > 0 ? secondsAStep : assumed);
+    history.record(new RouteSample(0, steps, positions));
     if (history.foreseesAJump(map)) {
       MovePlan plan = new MovePlan(map, history.loads());
       Balancer.cutOversized(plan);
@@ -248,7 +257,7 @@ final class Model {
         truth.rows,
         (long) (truth.rows * bytesARow),
         (long) (1e9 * lagSeconds),
-        speed,
+        speed * sharedSpeed,
         backlogged ? 1 : cores,
         sample(truth, 256),
         truth.rowSplit,
