@@ -1,6 +1,6 @@
 package io.slicewatch.engine;
 
-import io.slicewatch.rules.Handover;
+import io.slicewatch.rules.HandoverSteps;
 import io.slicewatch.rules.program.FirstRelease;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.List;
@@ -30,10 +30,10 @@ public final class Caveats implements VerdictSink {
   private static final String LINGERED =
       "edit: this breaks the old text, and the new one has not seen the key's earlier events";
 
-  private final Engine engine;
+  private final EngineCore engine;
   private final VerdictSink sink;
 
-  public Caveats(Engine engine, VerdictSink sink) {
+  public Caveats(EngineCore engine, VerdictSink sink) {
     this.engine = engine;
     this.sink = sink;
   }
@@ -55,7 +55,7 @@ public final class Caveats implements VerdictSink {
    */
   public void beforeAdvance(RuleVersion rule, long timeNs) {
     long cutNs = engine.firstReleaseCutNs();
-    if (cutNs != Engine.BEGINNING
+    if (cutNs != EngineCore.BEGINNING
         && engine.cutNs(rule.index()) <= cutNs
         && cutNs < timeNs
         && rule.fromNs() <= cutNs
@@ -99,7 +99,7 @@ public final class Caveats implements VerdictSink {
 
   private static boolean lingered(RuleVersion rule, Verdict violation) {
     Evidence step = violation.evidence().getLast();
-    String event = step instanceof Evidence.Event on ? on.event() : Handover.TIMER;
+    String event = step instanceof Evidence.Event on ? on.event() : HandoverSteps.TIMER;
     return violation.timeNs() < rule.untilNs()
         && rule.lingers(violation.timeNs(), step.from(), event);
   }
@@ -108,7 +108,7 @@ public final class Caveats implements VerdictSink {
   private boolean failsAsFirstReleaseLeftIt(Verdict violation) {
     long cutNs = engine.firstReleaseCutNs();
     List<Evidence> steps = violation.evidence();
-    return cutNs != Engine.BEGINNING
+    return cutNs != EngineCore.BEGINNING
         && steps.getLast() instanceof Evidence.Event
         && steps.reversed().stream()
             .skip(1)

@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.gaps.LateNews;
 import io.slicewatch.engine.gaps.Withdrawer;
+import io.slicewatch.engine.lookups.Lookups;
+import io.slicewatch.engine.memory.HeapColdStore;
+import io.slicewatch.engine.memory.MemoryBudget;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.rows.RowEngine;
 import io.slicewatch.reference.Finding;
-import io.slicewatch.rules.program.EventType;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.program.RoutedType;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -132,7 +136,8 @@ public final class Fleet {
   }
 
   private List<Verdict> reviews(List<Verdict> stored) {
-    Withdrawer withdrawer = new Withdrawer(program, PositionRange.ALL, List.copyOf(lateNews));
+    Withdrawer withdrawer =
+        new Withdrawer(program, PositionRange.ALL, List.copyOf(lateNews), Lookups::couldSpare);
     return stored.stream()
         .filter(withdrawer::wantsLike)
         .flatMap(verdict -> withdrawer.review(verdict).stream())
@@ -173,7 +178,7 @@ public final class Fleet {
     }
   }
 
-  private void add(Input.Event input, EventType type) {
+  private void add(Input.Event input, RoutedType type) {
     byte[] fields = input.event().encode(type.schema(), input.flags() != 0);
     int source = sources.intern(input.event().source(), 0);
     int index = block.add(type.index(), input.placeNs(), source, input.sequence(), fields, 0);

@@ -1,8 +1,8 @@
 package io.slicewatch.microbench;
 
-import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.Restore;
 import io.slicewatch.engine.Snapshot;
+import io.slicewatch.engine.rows.Engine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -23,9 +23,9 @@ import org.openjdk.jmh.annotations.Warmup;
 
 /**
  * The engine's time for one event, through every rule that it matches and with its share of timers,
- * once state is full: about 10 million instances, or 30 million for {@link Traffic#WHOLE}. At the
- * end it prints the first engine's memory, and the size and time of a snapshot and a restore. The
- * collector and the compiler are set as in a node.
+ * once state is full: about 10 million instances, or 30 million for {@link TrafficMix#WHOLE}. At
+ * the end it prints the first engine's memory, and the size and time of a snapshot and a restore.
+ * The collector and the compiler are set as in a node.
  */
 @State(Scope.Thread)
 @BenchmarkMode(Mode.AverageTime)
@@ -47,14 +47,14 @@ public class StepBenchmark {
   /** Longer than a settled hold is remembered. */
   private static final int FILL_SECONDS = 210;
 
-  @Param public Traffic traffic;
+  @Param public TrafficMix traffic;
 
   private EventFeeder feeder;
   private HoldGenerator generator;
 
   @Setup(Level.Trial)
   public void fill() {
-    feeder = new EventFeeder(traffic.rules(), traffic == Traffic.WHOLE);
+    feeder = new EventFeeder(traffic.rules(), traffic == TrafficMix.WHOLE);
     generator = new HoldGenerator(traffic, feeder);
     while (generator.seconds() < FILL_SECONDS) {
       generator.fillBlock();

@@ -49,6 +49,9 @@ public final class SlewedClock implements ClusterClock {
   /** Clocks that are nearer than this bear each other out. */
   static final long AGREEING_NS = Duration.ofMillis(100).toNanos();
 
+  /** By node. Only the leader uses it, and it is here to outlast that one's term. */
+  final Map<Integer, ClockVote> lastRunningVotes = new TreeMap<>();
+
   private final LongSupplier monotonicNs;
   private final LongSupplier wallNs;
   private final JumpWatch jumps;
@@ -83,7 +86,7 @@ public final class SlewedClock implements ClusterClock {
   private volatile NavigableMap<Long, Long> longestByUntilNs =
       new TreeMap<>(Map.of(Long.MAX_VALUE, Durations.ENDLESS));
 
-  private Guess guess = Guess.NONE;
+  private TimeGuess guess = TimeGuess.NONE;
   private long rememberedNs;
   private long rememberedGuessNs;
 
@@ -212,7 +215,7 @@ public final class SlewedClock implements ClusterClock {
   }
 
   @Override
-  public synchronized Guess guess() {
+  public synchronized TimeGuess guess() {
     return guess;
   }
 
@@ -234,13 +237,13 @@ public final class SlewedClock implements ClusterClock {
   }
 
   /** Takes the time, and the last guess, that an earlier process had got to. */
-  synchronized void remember(long timeNs, Guess last) {
+  synchronized void remember(long timeNs, TimeGuess last) {
     rememberedNs = timeNs;
     rememberedGuessNs = last.atNs();
     noteGuess(last);
   }
 
-  synchronized void noteGuess(Guess heard) {
+  synchronized void noteGuess(TimeGuess heard) {
     guess = heard.atNs() > guess.atNs() ? heard : guess;
   }
 

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.wire.SourceInfo;
 import java.util.ArrayList;
@@ -135,7 +136,7 @@ public record LaneStatus(
     }
   }
 
-  static List<SourceStatus> describeSources(LaneState lane, Watch watch, boolean all) {
+  static List<SourceStatus> describeSources(LaneState lane, SourceWatch watch, boolean all) {
     List<SourceStatus> found = new ArrayList<>();
     for (Source source : lane.sources()) {
       State state = stateOf(source, lane.frontier(), watch);
@@ -163,7 +164,7 @@ public record LaneStatus(
 
   /** Only an agent's logs are posted with a host, and their positions count bytes. */
   private static long recordsOf(Source source) {
-    boolean isAgents = source.ref() < 0 && !source.info.host().equals(Posts.HOST);
+    boolean isAgents = source.ref() < 0 && !source.info.host().equals(PostIntake.HOST);
     return isAgents ? source.taken + source.refused : source.nextSequence;
   }
 
@@ -180,7 +181,7 @@ public record LaneStatus(
     return kept;
   }
 
-  private static State stateOf(Source source, LaneFrontier frontier, Watch watch) {
+  private static State stateOf(Source source, LaneFrontier frontier, SourceWatch watch) {
     if (!source.holdsFrontier) {
       return source.phase == Note.Phase.DISMISSED ? State.DISMISSED : State.SILENT;
     }

@@ -1,6 +1,7 @@
 package io.slicewatch.cluster.lane;
 
 import io.slicewatch.cluster.clock.ClusterClock;
+import io.slicewatch.cluster.entries.LaneFrontier;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -12,9 +13,9 @@ final class PostedTypes {
   private static final long NOTED_EVERY_NS = Duration.ofHours(1).toNanos();
 
   private final ClusterClock clock;
-  private final Draft draft;
+  private final EntryDraft draft;
 
-  PostedTypes(ClusterClock clock, Draft draft) {
+  PostedTypes(ClusterClock clock, EntryDraft draft) {
     this.clock = clock;
     this.draft = draft;
   }

@@ -1,10 +1,11 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
-import io.slicewatch.cluster.node.Programs;
-import io.slicewatch.rules.program.EventType;
+import io.slicewatch.cluster.services.Programs;
 import io.slicewatch.rules.program.Route;
+import io.slicewatch.rules.program.RoutedType;
 
 /**
  * How far a lane has let the rules go. A rule stops at the least frontier of its types, so all that
@@ -31,7 +32,7 @@ final class RuleFrontiers {
     Change last = map.changes().getLast();
     boolean knowsTheRules = last.inForce() && last.number() >= frontier.change();
     long passedNs = knowsTheRules ? originalNs : Long.MAX_VALUE;
-    for (EventType declared : programs.latest(map).typesNamed(type)) {
+    for (RoutedType declared : programs.latest(map).typesNamed(type)) {
       for (Route route : declared.routes()) {
         if (Route.earliestNs(originalNs) < route.untilNs()) {
           passedNs = Math.max(passedNs, Math.max(route.fromNs(), reachedNs(route, frontier)));

@@ -1,9 +1,10 @@
 package io.slicewatch.cluster.lane;
 
 import io.slicewatch.cluster.clock.ClusterClock;
+import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.map.PastTypes;
-import io.slicewatch.rules.EventDeclaration;
 import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.ast.EventDeclaration;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -23,11 +24,11 @@ final class SenderDelays {
   private static final long NOTED_EVERY_NS = Duration.ofMinutes(5).toNanos();
 
   private final ClusterClock clock;
-  private final Draft draft;
+  private final EntryDraft draft;
   private final PostedTypes types;
   private final Supplier<RuleSet> rules;
 
-  SenderDelays(ClusterClock clock, Draft draft, PostedTypes types, Supplier<RuleSet> rules) {
+  SenderDelays(ClusterClock clock, EntryDraft draft, PostedTypes types, Supplier<RuleSet> rules) {
     this.clock = clock;
     this.draft = draft;
     this.types = types;
@@ -61,7 +62,7 @@ final class SenderDelays {
 
   private boolean hasRoomFor(String type) {
     Map<String, Long> postedNs = draft.state().postedNs();
-    return postedNs.size() < Posts.MAX_AWAITED_NAMES
+    return postedNs.size() < PostIntake.MAX_AWAITED_NAMES
         || postedNs.containsKey(type)
         || rules.get().events().containsKey(type);
   }

@@ -1,6 +1,7 @@
 package io.slicewatch.cluster.lane;
 
 import io.slicewatch.cluster.clock.ClusterClock;
+import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
 import java.util.ArrayDeque;
@@ -35,7 +36,7 @@ final class SourceGaps {
 
   private static final int MOST_ENDED_SILENCES = 1024;
 
-  private final Draft draft;
+  private final EntryDraft draft;
   private final ClusterClock clock;
   private final RandomGenerator random;
   private final GapPool pool;
@@ -47,7 +48,7 @@ final class SourceGaps {
   private long periodEndNs;
   private int gapsInPeriod;
 
-  SourceGaps(Draft draft, ClusterClock clock, RandomGenerator random) {
+  SourceGaps(EntryDraft draft, ClusterClock clock, RandomGenerator random) {
     this.draft = draft;
     this.clock = clock;
     this.random = random;

@@ -1,11 +1,11 @@
 package io.slicewatch.cluster.node;
 
-import io.slicewatch.cluster.control.Request;
-import io.slicewatch.rules.RuleFile;
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.rules.RuleSet;
-import io.slicewatch.rules.TeamNames;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.syntax.RuleCompiler;
+import io.slicewatch.rules.syntax.RuleFile;
+import io.slicewatch.rules.syntax.TeamNames;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -39,7 +39,7 @@ record RuleFileMerge(Map<String, String> files, Set<String> given, List<String> 
    *
    * @throws BadRequest if a file is blank, or a name is unknown or stands for several files
    */
-  static RuleFileMerge of(Map<String, String> present, Request.ApplyRules request) {
+  static RuleFileMerge of(Map<String, String> present, OperatorRequest.ApplyRules request) {
     Map<String, String> given = byBaseName(request.ruleFiles());
     Map<String, String> files = new TreeMap<>(present);
     for (String name : request.remove()) {

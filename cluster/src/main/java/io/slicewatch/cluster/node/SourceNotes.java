@@ -1,12 +1,12 @@
 package io.slicewatch.cluster.node;
 
 import io.slicewatch.cluster.feed.Conversion;
-import io.slicewatch.rules.EventDeclaration;
 import io.slicewatch.rules.RuleSet;
-import io.slicewatch.rules.RuleText;
+import io.slicewatch.rules.ast.EventDeclaration;
+import io.slicewatch.rules.ast.RuleText;
 import io.slicewatch.rules.program.AppliedRules;
-import io.slicewatch.rules.program.EventType;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.wire.EventSchema;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +18,7 @@ final class SourceNotes {
 
   /** One sentence for each change that a running source may not be ready for. */
   static List<String> of(Program present, RuleSet next) {
-    List<EventType> affected =
+    List<RoutedType> affected =
         next.declarations().values().stream()
             .filter(event -> !present.typesNamed(event.name()).isEmpty())
             .map(event -> present.latestType(event.name()))
@@ -30,14 +30,14 @@ final class SourceNotes {
       return List.of();
     }
     List<AppliedRules> history = new ArrayList<>(present.history());
-    history.add(new AppliedRules(next, AppliedRules.PENDING, Set.of()));
+    history.add(new AppliedRules(next, AppliedRules.PENDING, Set.of()).lengthening());
     Program planned = Program.of(history, present.seed());
     List<String> notes = new ArrayList<>();
     affected.forEach(before -> compare(before, planned.latestType(before.name()), notes));
     return notes;
   }
 
-  private static void compare(EventType before, EventType after, List<String> notes) {
+  private static void compare(RoutedType before, RoutedType after, List<String> notes) {
     EventDeclaration event = after.declaration();
     if (!event.spelling().equals(before.declaration().spelling())) {
       notes.add(

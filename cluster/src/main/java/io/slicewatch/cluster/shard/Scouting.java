@@ -1,15 +1,17 @@
 package io.slicewatch.cluster.shard;
 
+import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.shard.ShardMessage.Progress;
-import io.slicewatch.engine.Engine;
-import io.slicewatch.engine.MemoryBudget;
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.engine.order.Inbox;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.scout.Scout;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -28,8 +30,9 @@ final class Scouting {
    */
   private static final long MAX_INPUT_AGE_NS = TimeUnit.SECONDS.toNanos(5);
 
-  private final Home home;
+  private final ShardSite site;
   private final ScoutDuty duty = new ScoutDuty();
+  private List<Address> primaries = List.of();
   private @Nullable Scout scout;
   private @Nullable Inbox inbox;
   private boolean isChosen;
@@ -38,38 +41,50 @@ final class Scouting {
   private boolean toldOfStall;
   private long toldNs;
 
-  Scouting(Home home) {
-    this.home = home;
-    this.toldNs = home.context.monotonicNs();
+  Scouting(ShardSite site) {
+    this.site = site;
+    this.toldNs = site.context.monotonicNs();
     mapChanged();
   }
 
   void mapChanged() {
-    Stream<ShardCopy> me = home.map().shards().stream().filter(c -> c.id() == home.copy.id());
+    List<Address> before = primaries;
+    primaries = site.map().lanes().stream().map(LogChain::primary).toList();
+    if (before.size() == primaries.size() && !before.equals(primaries)) {
+      duty.laneMoved(site.context.monotonicNs());
+    }
+    Stream<ShardCopy> me = site.map().shards().stream().filter(c -> c.id() == site.copy.id());
     isChosen =
-        Stream.concat(me, home.twins().stream())
-            .filter(copy -> copy.live() && home.map().isUp(copy.node()))
+        Stream.concat(me, site.twins().stream())
+            .filter(copy -> copy.live() && site.map().isUp(copy.node()))
             .min(Comparator.comparingLong(copy -> copy.id() * 0x9E37_79B9_7F4A_7C15L))
-            .filter(copy -> copy.id() == home.copy.id())
+            .filter(copy -> copy.id() == site.copy.id())
             .isPresent();
   }
 
   /** Ends a scout whose rule has rows beyond the cut that it reads from. Call it in every turn. */
   void endIfOvertaken(Parts parts) {
     if (isOut()
-        && IntStream.range(0, home.program().rules().size())
+        && IntStream.range(0, site.program().rules().size())
             .anyMatch(rule -> isOutFor(rule) && parts.isBeyondCut(rule))) {
       close();
     }
   }
 
-  /** Looks a little further ahead of the stalled rules, and tells whether there is more to do. */
-  boolean turn(Parts parts, Inbox current, Frontiers frontiers) {
-    long nowNs = home.context.monotonicNs();
-    boolean isWorthIt = frontiers.commonNs() > home.services.clock().nowNs() - MAX_INPUT_AGE_NS;
+  /**
+   * Looks a little further ahead of the stalled rules, and tells whether there is more to do.
+   *
+   * @param isBehind whether the engine has a backlog that it could be working on
+   */
+  boolean turn(Parts parts, Inbox current, Frontiers frontiers, boolean isBehind) {
+    long nowNs = site.context.monotonicNs();
+    boolean isWorthIt = frontiers.commonNs() > site.services.clock().nowNs() - MAX_INPUT_AGE_NS;
+    long leastNs = frontiers.overdue().values().stream().reduce(frontiers.commonNs(), Math::min);
+    boolean isBusy = isBehind || site.services.cpuPriority().isClaimed(nowNs);
     boolean mayScout =
-        isWorthIt
-            && home.mishaps.mayScout()
+        duty.isAffordable(frontiers.commonNs() - leastNs, isOut(), isBusy, nowNs)
+            && isWorthIt
+            && site.crashes.mayScout()
             && parts.isWhole()
             && (isOut()
                 || (!parts.crowds(parts.whole()).isAnyInside() && duty.maySetOut(isChosen, nowNs)));
@@ -83,7 +98,7 @@ final class Scouting {
       inbox = current;
       current.setLatecomers(scout);
     }
-    home.mishaps.scoutAtWork();
+    site.crashes.scoutAtWork();
     return scout != null && scout.advance(current, frontiers.commonNs(), frontiers.overdue());
   }
 
@@ -99,26 +114,26 @@ final class Scouting {
         cutNs = Math.min(cutNs, Math.max(rule.fromNs(), engine.cutNs(rule.index())));
       }
     }
-    home.accept(found.decidedAt(cutNs), home.gapSuspectOf(found));
+    site.accept(found.decidedAt(cutNs), site.gapSuspectOf(found));
   }
 
   /** Tells the twin how a stall is going, and once that it is over. */
   void turned(long leastCutNs, long commonNs, boolean isCatchingUp) {
-    long nowNs = home.context.monotonicNs();
+    long nowNs = site.context.monotonicNs();
     isWaiting = hasRoomToWait && duty.isTwinGaining(nowNs);
     boolean isStalled = leastCutNs < commonNs - Scout.PATIENCE_NS;
     if (isStalled ? nowNs - toldNs >= PROGRESS_PERIOD_NS : toldOfStall) {
       toldNs = nowNs;
       toldOfStall = isStalled;
       Progress progress = new Progress(leastCutNs, isCatchingUp, isChosen, isOut());
-      for (ShardCopy twin : home.twins()) {
-        home.context.send(Address.shard(twin.node(), twin.id()), progress);
+      for (ShardCopy twin : site.twins()) {
+        site.context.send(Address.shard(twin.node(), twin.id()), progress);
       }
     }
   }
 
   void twinProgressed(Progress twin, long leastCutNs, long commonNs) {
-    duty.hear(twin, leastCutNs, home.context.monotonicNs());
+    duty.hear(twin, leastCutNs, site.context.monotonicNs());
     if (scout != null
         && twin.cutNs() > leastCutNs
         && twin.cutNs() >= commonNs - Scout.PATIENCE_NS) {
@@ -136,12 +151,12 @@ final class Scouting {
   }
 
   private boolean borrow(long changeBytes) {
-    MemoryBudget budget = home.services.rowBudget();
+    MemoryBudget budget = site.services.rowBudget();
     long spareBytes = budget.lend(changeBytes);
     // Only the engine's progress lets the scout free anything.
     hasRoomToWait = spareBytes > budget.lentBytes() / 8;
     if (spareBytes < 0 && changeBytes > 0) {
-      Shard.LOG.info("{} has no memory to look further ahead of an overdue source", home);
+      Shard.LOG.info("{} has no memory to look further ahead of an overdue source", site);
     }
     return spareBytes >= 0;
   }

@@ -1,6 +1,5 @@
 package io.slicewatch.emitter.host;
 
-import io.slicewatch.emitter.Credentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -34,7 +33,7 @@ public final class CredentialsFile {
         credentials = now.equals(modified) ? credentials : Credentials.read(file);
         modified = now;
       } catch (IOException e) {
-        Warnings.warn("keeping the old credentials: " + e, null);
+        WarningLog.warn("keeping the old credentials: " + e, null);
       }
     }
     return credentials;

@@ -4,9 +4,7 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.rules.program.Program;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -104,6 +102,16 @@ public final class BindingMap {
     return parts;
   }
 
+  void warm(List<Binding> bindings) {
+    if (slots != null) {
+      int[] hashes = new int[bindings.size()];
+      for (int i = 0; i < hashes.length; i++) {
+        hashes[i] = hash(bindings.get(i));
+      }
+      slots.warm(hashes);
+    }
+  }
+
   public boolean has(Binding binding) {
     return slots != null && find(slots, binding) != Slots.NONE;
   }
@@ -114,7 +122,8 @@ public final class BindingMap {
   }
 
   public void put(Binding binding, byte[] value, long dueNs) {
-    int print = fingerprint.of(binding, value, dueNs) * hash(binding);
+    int print = fingerprint.of(binding, value, dueNs);
+    print = print == 0 ? 0 : print * hash(binding);
     int slot = slots == null ? Slots.NONE : find(slots, binding);
     if (slots == null || slot == Slots.NONE) {
       count(binding, 1);
@@ -173,15 +182,7 @@ public final class BindingMap {
     return (has(event) && test.test(event)) || anyExtending(event, test);
   }
 
-  /** Returns the bindings that contain an event's binding, each after those inside it. */
-  public List<Binding> containing(Binding event) {
-    List<Binding> found = new ArrayList<>(0);
-    forEachContaining(event, found::add);
-    Collections.sort(found);
-    return found;
-  }
-
-  /** Visits those, in no fixed order. The visitor must not change the map. */
+  /** Visits the bindings that contain an event's, in any order, and must not change the map. */
   public void forEachContaining(Binding event, Consumer<Binding> visitor) {
     anyContaining(
         event,
@@ -285,7 +286,7 @@ public final class BindingMap {
 
   private int find(Slots in, Binding binding) {
     int slot = in.first(0, hash(binding));
-    while (slot != Slots.NONE && !in.binding(slot).equals(binding)) {
+    while (slot != Slots.NONE && !in.holds(slot, binding)) {
       slot = in.next(0, slot);
     }
     return slot;

@@ -49,9 +49,9 @@ public final class SpillingMap {
   private long archivedDigest;
   private int hand;
 
-  /** Makes a map whose bindings may be looked for by their parts in these masks. */
+  /** Makes a map with no digest, whose bindings may be looked for by their parts in some masks. */
   public SpillingMap(Room room, Program program, int[] partMasks, SpillSpace space) {
-    this(room, program, partMasks, space, BindingMap.WHOLE_VALUE);
+    this(room, program, partMasks, space, (_, _, _) -> 0);
   }
 
   private SpillingMap(
@@ -95,6 +95,11 @@ public final class SpillingMap {
         || (archived > 0
             && (mayConcern(mask, keysHash)
                 || (orLarger && archive.mayHave(hash(~mask, keysHash)))));
+  }
+
+  /** Brings the entries of a few dozen bindings into the processor's cache together. */
+  public void warm(List<Binding> bindings) {
+    near.warm(bindings);
   }
 
   public boolean has(Binding binding) {
@@ -201,12 +206,7 @@ public final class SpillingMap {
 
   /** Takes in the rest of a piece of {@link SavedEntries}, after its two indexes. */
   public void read(ByteReader in, Predicate<Binding> isWanted) {
-    while (in.hasMore()) {
-      Entry entry = Entry.read(in);
-      if (isWanted.test(entry.binding())) {
-        put(entry.binding(), entry.value(), entry.dueNs());
-      }
-    }
+    SavedEntries.read(in, this::put, isWanted);
   }
 
   /**

@@ -1,7 +1,7 @@
 package io.slicewatch.engine.paths;
 
-import io.slicewatch.rules.program.EventType;
 import io.slicewatch.rules.program.Route;
+import io.slicewatch.rules.program.RoutedType;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -12,9 +12,6 @@ public final class Entrance {
   public final int id;
   public final RuleFamily family;
   public final int slot;
-
-  /** The type's index in the program. */
-  public final int type;
 
   /**
    * {@link RuleFamily#fullMask}, or for a parent's events one of {@link RuleFamily#parentMasks}.
@@ -32,7 +29,7 @@ public final class Entrance {
   private final boolean isWhole;
   private final List<Connection> connections = new ArrayList<>(1);
   private Route anyRoute;
-  private EventType eventType;
+  private RoutedType eventType;
   private boolean isWide;
   private long members;
   private long steadyMembers;
@@ -42,7 +39,6 @@ public final class Entrance {
     this.id = id;
     this.family = family;
     this.slot = slot;
-    this.type = route.type().index();
     this.isWhole =
         route.rule().fullMask() == family.fullMask()
             ? route.mask() == family.fullMask()
@@ -106,11 +102,6 @@ public final class Entrance {
     return timeNs >= steadyFromNs ? steadyMembers : membersEarlier(timeNs);
   }
 
-  /** From this time on, every accepted event applies to some member. */
-  public long openFromNs() {
-    return steadyMembers == 0 ? Long.MAX_VALUE : steadyFromNs;
-  }
-
   private long membersEarlier(long timeNs) {
     long applying = 0;
     for (Connection each : connections) {
@@ -146,7 +137,7 @@ public final class Entrance {
     return anyRoute;
   }
 
-  public EventType eventType() {
+  public RoutedType eventType() {
     return eventType;
   }
 

@@ -3,7 +3,7 @@ package io.slicewatch.engine.rings;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.memory.Buckets;
@@ -43,7 +43,7 @@ public final class RingStore {
   /** A deadline that may be further off than this is left to the engine, and holds no cut back. */
   public static final int MOST_ERROR_NS = 1 << 26;
 
-  final Engine engine;
+  final EngineCore engine;
   final EngineRows engineRows;
   final RingPages pages;
   final HashIndex index;
@@ -78,8 +78,8 @@ public final class RingStore {
 
   private long foundSlot;
 
-  /** Use {@link Engine#useRings}. */
-  public RingStore(Engine engine, EngineRows engineRows) {
+  /** Use {@code rows.Engine.useRings}. */
+  public RingStore(EngineCore engine, EngineRows engineRows) {
     this.engine = engine;
     this.engineRows = engineRows;
     this.program = engine.program();
@@ -174,11 +174,6 @@ public final class RingStore {
     copy.load(page.ring, page.address(RingPages.numberOf((int) place)));
     return into.set(
         copy.bytes, 0, copy.length, (int) RowKey.hash(program, copy.bytes, 0, mask, mask));
-  }
-
-  /** Does the same with no wide keys. */
-  public long put(long hash, long place, byte[] key, int at, int length, RowImage row) {
-    return put(hash, place, key, at, length, row, null);
   }
 
   /**
@@ -385,7 +380,7 @@ public final class RingStore {
       long afterNs,
       long untilNs,
       IntPredicate states,
-      Stays<RingInstance> stays,
+      ExpiryFilter<RingInstance> stays,
       int mostRows) {
     return handOverDue(
         rule,
@@ -408,7 +403,7 @@ public final class RingStore {
       long afterNs,
       long untilNs,
       IntPredicate states,
-      Stays<RingPart> stays,
+      ExpiryFilter<RingPart> stays,
       int mostRows) {
     rowsLeft = mostRows;
     for (RingPart part : partsOf(rule)) {

@@ -1,7 +1,7 @@
 package io.slicewatch.engine.sieve;
 
 import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Instance;
@@ -11,9 +11,9 @@ import io.slicewatch.engine.order.Pass;
 import io.slicewatch.engine.order.PassMatches;
 import io.slicewatch.engine.paths.Entrance;
 import io.slicewatch.engine.paths.RuleFamily;
+import io.slicewatch.engine.rings.ExpiryFilter;
 import io.slicewatch.engine.rings.RingInstance;
 import io.slicewatch.engine.rings.RingStore;
-import io.slicewatch.engine.rings.Stays;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.ArrayList;
@@ -32,7 +32,7 @@ final class SievePass {
   private record Parent(Entrance entrance, Binding keys) {}
 
   private final Sieve sieve;
-  private final Engine engine;
+  private final EngineCore engine;
   private final RingStore rings;
   private final MatchWindow window;
   private final PassMatches matches;
@@ -85,7 +85,7 @@ final class SievePass {
     PassTimes times = PassTimes.of(pass, window, dueErrorNs);
     long untilNs = times.untilNs();
     int grade = ErrorGrade.of(Math.max(matches.mostEarlyNs, matches.mostLateNs));
-    engine.races().noteUnseen(untilNs > extent.cutNs() ? grade : ErrorGrade.EXACT, untilNs);
+    sieve.races.noteUnseen(untilNs > extent.cutNs() ? grade : ErrorGrade.EXACT, untilNs);
     if (untilNs > extent.cutNs()) {
       giveUnsieved(untilNs);
       if (terms != null) {
@@ -252,7 +252,7 @@ final class SievePass {
       return rings.handOverDue(rule, cutNs, settledNs, states, sieve.rowsPerPass);
     }
     int mask = family.rule(member).fullMask();
-    Stays<RingInstance> isUnheard =
+    ExpiryFilter<RingInstance> isUnheard =
         (due, deadlineNs) -> {
           Instance.Story story = due.storyIfOnlyOpened();
           return story != null

@@ -1,7 +1,7 @@
 package io.slicewatch.engine.windows;
 
 import io.slicewatch.engine.Times;
-import io.slicewatch.rules.Handover;
+import io.slicewatch.rules.HandoverSteps;
 import io.slicewatch.rules.ast.Deadline;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Rule;
@@ -53,7 +53,10 @@ public final class WindowPlan {
    */
   final boolean countsLikeEvents;
 
-  /** The longest that an instance lasts without an event of its own binding that changes it. */
+  /**
+   * The longest that an instance lasts without an event of its own binding that changes it, by the
+   * first text's timers.
+   */
   final long quietLifeNs;
 
   private final Rule rule;
@@ -143,11 +146,11 @@ public final class WindowPlan {
   private boolean isOnlyCounted(Trigger trigger) {
     Window window = windows.getFirst();
     Window.Feed feed = window.feedOf(trigger);
-    List<Expr> counted = Handover.conditions(feed == null ? null : feed.condition());
+    List<Expr> counted = HandoverSteps.conditions(feed == null ? null : feed.condition());
     List<Expr> read = new ArrayList<>();
     for (Transition line :
         rule.states().stream().flatMap(state -> lines(state, trigger)).toList()) {
-      List<Expr> tests = new ArrayList<>(Handover.conditions(line.guard()));
+      List<Expr> tests = new ArrayList<>(HandoverSteps.conditions(line.guard()));
       if (!tests.containsAll(counted)) {
         return false;
       }
@@ -209,7 +212,10 @@ public final class WindowPlan {
     return compiled;
   }
 
-  /** For how long an event can bear on a binding that has no other, or {@link Timer#NEVER}. */
+  /**
+   * For how long an event can bear on a binding that has no other, by the first text's timers, or
+   * {@link Timer#NEVER}.
+   */
   public long effectNs() {
     return !keepsInstances && windows.isEmpty()
         ? 0

@@ -2,13 +2,14 @@ package io.slicewatch.engine.windows;
 
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Sources;
+import io.slicewatch.engine.StepFields;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.wire.Tags;
 
 /**
  * One event of one binding, through one route, and where it lies in each of the binding's windows.
  */
-public final class WindowStep {
+public final class WindowStep implements StepFields {
   final BindingWindows owner;
   final Route route;
   final long timeNs;
@@ -24,7 +25,7 @@ public final class WindowStep {
   final boolean isOutOfPlace;
 
   /** Its place among its owner's steps. */
-  final int place;
+  int place;
 
   /** By window, how many entries there are up to and including its own. */
   final long[] ends;
@@ -55,7 +56,7 @@ public final class WindowStep {
     this.latestNs = block.latestNs(event) - movedNs;
     this.isDropped = block.flags(event) != 0;
     this.isOutOfPlace = block.isOutOfPlace(event);
-    this.place = owner.steps.size();
+
     this.ends = new long[owner.logs.length];
     this.source = block.source(event);
     this.sequence = block.sequence(event);
@@ -65,7 +66,7 @@ public final class WindowStep {
     this.tagGiver = block.tagGiver(event);
   }
 
-  /** What the event's lines read. The caller must not change the array. */
+  @Override
   public byte[] fields() {
     return fields;
   }
@@ -81,6 +82,11 @@ public final class WindowStep {
     return Math.max(timeNs - earliestNs, latestNs - timeNs);
   }
 
+  /** Whether it is of this incarnation of a source, which keeps its events in order. */
+  boolean sharesOrderWith(long other) {
+    return incarnation == other && Sources.isOrdered(other);
+  }
+
   boolean hasEntered(int window) {
     return (entered >>> window & 1) != 0;
   }
@@ -90,7 +96,7 @@ public final class WindowStep {
    */
   boolean precedes(WindowStep later) {
     return latestNs <= later.earliestNs
-        || (incarnation == later.incarnation && Sources.isOrdered(incarnation))
+        || later.sharesOrderWith(incarnation)
         || (source == later.source && sequence == later.sequence)
         || Tags.proves(later.tagNs, later.tagGiver, timeNs, incarnation, nameInTags);
   }

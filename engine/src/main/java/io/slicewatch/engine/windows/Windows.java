@@ -2,7 +2,7 @@ package io.slicewatch.engine.windows;
 
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
-import io.slicewatch.engine.Engine;
+import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.IndirectDoubt;
 import io.slicewatch.engine.PositionRange;
@@ -31,14 +31,14 @@ import org.jspecify.annotations.Nullable;
  * to disk when that is short. A rule with no window costs nothing here.
  */
 public final class Windows {
-  private final Engine engine;
+  private final EngineCore engine;
   private final Room room = new Room();
   private final Map<Integer, RuleWindows> byRule = new TreeMap<>();
   private final BitSet windowed = new BitSet();
   private int rulesSeen;
   private @Nullable Frame frame;
 
-  public Windows(Engine engine) {
+  public Windows(EngineCore engine) {
     this.engine = engine;
   }
 
@@ -63,9 +63,10 @@ public final class Windows {
       for (Route route : program.type(around.type(event)).routes()) {
         int rule = route.rule().index();
         if (route.hasWindows() && rules.get(rule) && route.appliesAt(timeNs)) {
-          Binding binding = Binding.of(route, around, event);
-          if (engine.range().overlaps(binding.range(program, route.rule()))) {
-            of(rule).lookAt(route, binding, around, event);
+          if (engine
+              .range()
+              .overlaps(Binding.of(route, around, event).range(program, route.rule()))) {
+            of(rule).lookAt(route, around, event);
             boolean isOpen = timeNs > engine.cutNs(rule) && around.latestNs(event) > horizonNs;
             untilNs = isOpen ? Math.min(untilNs, timeNs - 1) : untilNs;
           }
@@ -87,10 +88,23 @@ public final class Windows {
    *
    * @param step null for a deadline, or for an event that binds only some parameters
    * @param latestNs the last moment at which that may truly have come
+   * @param source that of the event, or null for a deadline
    */
   public IndirectDoubt doubt(
-      int rule, Binding binding, @Nullable WindowStep step, long timeNs, long latestNs) {
-    return of(rule).doubt(binding, step, timeNs, latestNs);
+      int rule,
+      Binding binding,
+      @Nullable WindowStep step,
+      long timeNs,
+      long latestNs,
+      @Nullable Integer source) {
+    return of(rule).doubt(binding, step, timeNs, latestNs, source);
+  }
+
+  /**
+   * Returns the step that was noted in a block for an event, or null if its route has no windows.
+   */
+  public static @Nullable WindowStep stepOf(EventBlock block, int event, Route route) {
+    return (WindowStep) block.windowStep(event, route);
   }
 
   /** Hears that a rule's cut has moved. No address of a row may be held. */
@@ -105,9 +119,13 @@ public final class Windows {
   }
 
   private RuleWindows of(int rule) {
-    Frame scratch = frame == null ? new Frame() : frame;
-    frame = scratch;
-    return byRule.computeIfAbsent(rule, _ -> new RuleWindows(engine, rule, room, scratch));
+    RuleWindows windows = byRule.get(rule);
+    if (windows == null) {
+      frame = frame == null ? new Frame() : frame;
+      windows = new RuleWindows(engine, rule, room, frame);
+      byRule.put(rule, windows);
+    }
+    return windows;
   }
 
   /** Copies the windows of the bindings in part of the engine's range. */

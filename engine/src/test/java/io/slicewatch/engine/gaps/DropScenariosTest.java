@@ -4,12 +4,12 @@ import static io.slicewatch.engine.Tallyfin.at;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.gaps.GapNotice.Dismissed;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.wire.Keys;
@@ -165,15 +165,7 @@ class DropScenariosTest extends Scenarios {
 
   @Test
   void dismissingAllLeavesADropThatWasLoggedLaterAtAnEarlierPlace() {
-    String rule =
-        """
-        event hold(account: key, hold: key, amount: int)
-        rule total per account {
-          var sum: int = 0
-          state start { on hold if sum >= 200 fail "over"  on hold set sum = sum + amount }
-        }
-        """;
-    program = Program.of(RuleSet.compile(rule));
+    useARunningTotal();
     trace.hold(0, "a", "h").hold(1, "a", "h").lost().hold(2, "a", "h");
     trace.notice(new Dismissed(at(4), Gap.ALL, at(0), Map.of())).hold(5, "a", "h");
 
@@ -182,15 +174,7 @@ class DropScenariosTest extends Scenarios {
 
   @Test
   void aRunningTotalIsInDoubtFromALostAmountUntilThatIsDismissed() {
-    String rule =
-        """
-        event hold(account: key, hold: key, amount: int)
-        rule total per account {
-          var sum: int = 0
-          state start { on hold if sum >= 200 fail "over"  on hold set sum = sum + amount }
-        }
-        """;
-    program = Program.of(RuleSet.compile(rule));
+    useARunningTotal();
     trace.hold(0, "a", "h").hold(1, "a", "h").lost().hold(2, "a", "h").hold(3, "a", "h");
     trace.notice(new Dismissed(at(4), Gap.ALL)).hold(5, "a", "h");
 
@@ -298,5 +282,17 @@ class DropScenariosTest extends Scenarios {
     write(6, 3);
 
     assertThat(verdicts("counts")).contains("f 6 inconclusive").noneMatch(v -> v.contains("skip"));
+  }
+
+  private void useARunningTotal() {
+    String rule =
+        """
+        event hold(account: key, hold: key, amount: int)
+        rule total per account {
+          var sum: int = 0
+          state start { on hold if sum >= 200 fail "over"  on hold set sum = sum + amount }
+        }
+        """;
+    program = Program.of(RuleSet.compile(rule));
   }
 }

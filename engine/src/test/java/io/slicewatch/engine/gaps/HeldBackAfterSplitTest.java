@@ -4,16 +4,16 @@ import static io.slicewatch.engine.Tallyfin.at;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Restore;
 import io.slicewatch.engine.Snapshot;
 import io.slicewatch.engine.Sources;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleSet;
-import io.slicewatch.rules.program.EventType;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.program.RoutedType;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -70,7 +70,7 @@ class HeldBackAfterSplitTest {
   }
 
   private void apply(Engine engine, String name, int second) {
-    EventType type = program.typesNamed(name).getFirst();
+    RoutedType type = program.typesNamed(name).getFirst();
     byte[] fields =
         TraceEvent.of(name, "shop", at(second), Map.of("account", "hot"))
             .encode(type.schema(), false);

@@ -1,22 +1,21 @@
 package io.slicewatch.engine.rows;
 
 import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.EventBlock;
-import io.slicewatch.engine.HeapColdStore;
 import io.slicewatch.engine.Instance;
-import io.slicewatch.engine.MemoryBudget;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Restore;
 import io.slicewatch.engine.Snapshot;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictSink;
+import io.slicewatch.engine.memory.HeapColdStore;
+import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.engine.rings.TierShuffler;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleSet;
-import io.slicewatch.rules.program.EventType;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.program.RoutedType;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -94,7 +93,7 @@ final class Rig implements AutoCloseable {
   }
 
   void emit(TraceEvent event, long number) {
-    for (EventType type : engine.program().typesNamed(event.type())) {
+    for (RoutedType type : engine.program().typesNamed(event.type())) {
       byte[] fields = event.encode(type.schema(), false);
       block.add(type.index(), event.timeNs(), sources.intern(event.source(), 0), number, fields, 0);
       if (block.isFull()) {

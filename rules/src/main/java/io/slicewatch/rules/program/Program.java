@@ -2,8 +2,11 @@ package io.slicewatch.rules.program;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.slicewatch.rules.RuleChange;
 import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.RuleInfo;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,9 +26,9 @@ public final class Program {
   private final List<AppliedRules> history;
   private final List<RuleVersion> rules;
   private final List<RuleVersion> stoppedEarly;
-  private final List<EventType> types;
-  private final Map<String, List<EventType>> typesByName;
-  private final Map<String, EventType> latestTypes;
+  private final List<RoutedType> types;
+  private final Map<String, List<RoutedType>> typesByName;
+  private final Map<String, RoutedType> latestTypes;
   private final Map<String, List<RuleVersion>> rulesByName;
 
   private Program(List<AppliedRules> history, long seed) {
@@ -85,32 +88,50 @@ public final class Program {
     return rulesByName.getOrDefault(name, List.of());
   }
 
+  /**
+   * What a change would do to each rule. Unlike {@link RuleChange#between}, this knows which
+   * versions have had their timers lengthened so often that another such edit makes a new one.
+   */
+  public List<RuleChange> changes(RuleSet current, RuleSet next) {
+    List<RuleChange> changes = new ArrayList<>(RuleChange.between(current, next));
+    for (int i = 0; i < next.rules().size(); i++) {
+      Rule text = next.rules().get(i);
+      List<RuleVersion> versions = rulesNamed(text.name());
+      if (changes.get(i).kind() == RuleChange.Kind.ADJUSTED
+          && !versions.isEmpty()
+          && !versions.getLast().history.hasRoomFor(text)) {
+        changes.set(i, new RuleChange(text.name(), RuleChange.Kind.CHANGED));
+      }
+    }
+    return changes;
+  }
+
   /** The versions that stop before their removal. See {@link RuleVersion#verdictsUntilNs()}. */
   public List<RuleVersion> stoppedEarly() {
     return stoppedEarly;
   }
 
   /** The types that files declare. In a program of one change, each is at its index. */
-  public List<EventType> declaredTypes() {
+  public List<RoutedType> declaredTypes() {
     return types.stream().filter(type -> typesNamed(type.name()).contains(type)).toList();
   }
 
   /** Every event type, by index, with the {@linkplain Route#joinedType joined} ones. */
-  public List<EventType> types() {
+  public List<RoutedType> types() {
     return types;
   }
 
-  public EventType type(int index) {
+  public RoutedType type(int index) {
     return types.get(index);
   }
 
   /** One event type for each declaration that this name has had, oldest first. */
-  public List<EventType> typesNamed(String name) {
+  public List<RoutedType> typesNamed(String name) {
     return typesByName.getOrDefault(name, List.of());
   }
 
   /** The type through which an event that {@link #latest} declares reaches those rules. */
-  public EventType latestType(String name) {
+  public RoutedType latestType(String name) {
     return Objects.requireNonNull(latestTypes.get(name), name);
   }
 

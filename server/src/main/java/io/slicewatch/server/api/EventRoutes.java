@@ -3,18 +3,18 @@ package io.slicewatch.server.api;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.cluster.clock.ClusterClock;
-import io.slicewatch.cluster.control.Reply;
+import io.slicewatch.cluster.control.OperatorReply;
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
-import io.slicewatch.cluster.node.NodeServices;
 import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.HttpFailure;
-import io.slicewatch.server.http.Route;
+import io.slicewatch.server.http.HttpRoute;
 import io.slicewatch.server.security.Role;
 import io.slicewatch.traces.Declarations;
 import io.slicewatch.traces.TraceOptions;
@@ -84,8 +84,9 @@ final class EventRoutes {
     this.cluster = cluster;
   }
 
-  List<Route> routes() {
-    return List.of(new Route("POST", "/v1/events", Role.EMIT, BodyLimit.MOST_BYTES, this::post));
+  List<HttpRoute> routes() {
+    return List.of(
+        new HttpRoute("POST", "/v1/events", Role.EMIT, BodyLimit.MOST_BYTES, this::post));
   }
 
   private Answer post(Call call) {
@@ -261,7 +262,7 @@ final class EventRoutes {
         new TreeMap<>(taken.refused())
             .entrySet().stream()
                 .map(refusal ->
-                    new Refusal(events.lineOf(refusal.getKey()), Words.of(refusal.getValue())))
+                    new Refusal(events.lineOf(refusal.getKey()), AnswerText.of(refusal.getValue())))
                 .toList();
     String error = null;
     if (!refused.isEmpty()) {
@@ -284,7 +285,7 @@ final class EventRoutes {
             events.lost(),
             refused.isEmpty() ? null : refused,
             nextSequence,
-            Words.time(taken.tag().timeNs()),
+            AnswerText.time(taken.tag().timeNs()),
             Tags.format(taken.tag())));
   }
 
@@ -310,7 +311,7 @@ final class EventRoutes {
   private Readings readings(int leastChange) {
     long giveUpNs = System.nanoTime() + CHANGE_PATIENCE.toNanos();
     while (true) {
-      Reply.NodeView view = cluster.recentReadyView();
+      OperatorReply.NodeView view = cluster.recentReadyView();
       ClusterClock clock = requireNonNull(view.services()).clock();
       Readings newest = newestReadings(view);
       boolean isBehind = newest.change() < leastChange;
@@ -327,7 +328,7 @@ final class EventRoutes {
     }
   }
 
-  private Readings newestReadings(Reply.NodeView view) {
+  private Readings newestReadings(OperatorReply.NodeView view) {
     ClusterMap map = requireNonNull(view.map());
     NodeServices services = requireNonNull(view.services());
     Change change = map.changes().getLast();

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.VerdictJson;
-import io.slicewatch.rules.TeamNames;
+import io.slicewatch.rules.syntax.TeamNames;
 import io.slicewatch.server.api.Trouble;
 import io.slicewatch.server.api.VerdictLog;
 import io.slicewatch.server.http.Answer;
@@ -91,7 +91,7 @@ final class Alertmanager implements Receiver {
 
   private final String cluster;
   private final String console;
-  private final Poster poster;
+  private final JsonPoster poster;
   private final FiredViolations violations;
   private final Map<String, Alert> firing = new LinkedHashMap<>();
   private final Map<String, Alert> lastOfGroups = new HashMap<>();
@@ -112,7 +112,7 @@ final class Alertmanager implements Receiver {
                     url.toString()
                         .replaceFirst("/*(/api/v2/alerts/?)?(?=[?#]|$)", "/api/v2/alerts")))
             .toList();
-    this.poster = new Poster(urls, destination.authorization());
+    this.poster = new JsonPoster(urls, destination.authorization());
   }
 
   @Override

@@ -13,10 +13,10 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslHandler;
+import io.slicewatch.server.security.AccessToken;
 import io.slicewatch.server.security.Guard;
 import io.slicewatch.server.security.LocalUser;
 import io.slicewatch.server.security.Role;
-import io.slicewatch.server.security.Token;
 import io.slicewatch.wire.Protocol;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
@@ -43,8 +43,8 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
   private final HeldBytes.Holder closer;
   private final IoLoop httpLoop;
   private final @Nullable Handshakes handshakes;
-  private final Seats seats;
-  private final Greetings greetings;
+  private final ConnectionSlots slots;
+  private final HandshakeStarts handshakeStarts;
   private final ByteBuf received = Unpooled.buffer(64);
   private @Nullable Future<?> timeout;
   private @Nullable SslHandler tls;
@@ -56,13 +56,13 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
       Port.Services services,
       IoLoop httpLoop,
       @Nullable Handshakes handshakes,
-      Seats seats,
-      Greetings greetings) {
-    this.greetings = greetings;
+      ConnectionSlots slots,
+      HandshakeStarts handshakeStarts) {
+    this.handshakeStarts = handshakeStarts;
     this.httpLoop = httpLoop;
     this.handshakes = handshakes;
     this.services = services;
-    this.seats = seats;
+    this.slots = slots;
     this.closer = () -> Sockets.abort(channel);
   }
 
@@ -97,7 +97,7 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
     Guard guard = services.guard();
     int magic = received.getInt(received.readerIndex());
     if (tls != null && (magic == PeerHello.MAGIC || Protocol.isEmitter(magic))) {
-      greetings.forget(channel);
+      handshakeStarts.forget(channel);
     }
     if (guard != null && tls == null) {
       requireTls(channel, guard, magic);
@@ -105,7 +105,7 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
       takePeer(channel, guard);
     } else if (Protocol.isEmitter(magic)) {
       takeEmitter(channel, guard);
-    } else if (!seats.hasRoomForClient()) {
+    } else if (!slots.hasRoomForClient()) {
       refuse(channel, Unpooled.EMPTY_BUFFER);
     } else if (magic >>> 24 >= 'A' && magic >>> 24 <= 'Z') {
       takeHttp(channel);
@@ -153,10 +153,10 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
     Runnable forget =
         () -> {
           if (!decided) {
-            greetings.forget(channel);
+            handshakeStarts.forget(channel);
           }
         };
-    var _ = channel.eventLoop().schedule(forget, Greetings.FOLLOWS_NS, NANOSECONDS);
+    var _ = channel.eventLoop().schedule(forget, HandshakeStarts.FOLLOWS_NS, NANOSECONDS);
   }
 
   private void requireTls(Channel channel, Guard guard, int magic) {
@@ -165,7 +165,7 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
       startTls(channel, guard);
     } else if (magic >>> 24 == TLS_HANDSHAKE) {
       awaitsHandshake = true;
-      greetings.began(channel);
+      handshakeStarts.began(channel);
       services.listeners().waiting.add(channel, System.nanoTime());
       requireNonNull(handshakes).enqueue(channel, () -> startTls(channel, guard));
     } else if (Protocol.isEmitter(magic)) {
@@ -198,19 +198,19 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
     if (hello == null) {
       return;
     }
-    Peers.Claim claim = services.peers().judge(hello);
+    PeerLinks.Claim claim = services.peers().judge(hello);
     if (guard == null && !isPeer(channel, guard)) {
       services.peers().warn(channel.remoteAddress() + " is not a process of this node's user");
       refuse(channel, Unpooled.EMPTY_BUFFER);
-    } else if (claim != Peers.Claim.UNOPPOSED) {
+    } else if (claim != PeerLinks.Claim.UNOPPOSED) {
       services.peers().warn(hello.endpoint() + " is a second node " + hello.from());
       refuse(
           channel,
-          claim == Peers.Claim.SECOND
+          claim == PeerLinks.Claim.SECOND
               ? Unpooled.wrappedBuffer(new byte[] {PeerHello.ID_IS_TAKEN})
               : Unpooled.EMPTY_BUFFER);
     } else {
-      seats.reserve(channel);
+      slots.reserve(channel);
       IoLoop loop = services.peers().admit(hello);
       if (loop == null) {
         refuse(channel, Unpooled.EMPTY_BUFFER);
@@ -228,10 +228,10 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
     if (received.readableBytes() < openingBytes) {
       return;
     }
-    Token token = null;
+    AccessToken token = null;
     if (guard != null) {
       int length = received.getInt(Protocol.PREAMBLE_BYTES);
-      if (length > 0 && length <= Token.MAX_BYTES) {
+      if (length > 0 && length <= AccessToken.MAX_BYTES) {
         if (received.readableBytes() < openingBytes + length) {
           return;
         }
@@ -248,7 +248,7 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
     received.skipBytes(openingBytes);
     if (listening == null) {
       refuse(channel, Unpooled.EMPTY_BUFFER);
-    } else if (seats.hasRoomForClient() && takeSeat(channel, lane)) {
+    } else if (slots.hasRoomForClient() && takeSlot(channel, lane)) {
       handToListener(channel, listening, token);
     } else {
       decide();
@@ -257,8 +257,8 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private void handToListener(Channel channel, Listening listening, @Nullable Token token) {
-    seats.reserve(channel);
+  private void handToListener(Channel channel, Listening listening, @Nullable AccessToken token) {
+    slots.reserve(channel);
     if ((tls == null || TlsRecords.canTakeOver(tls))
         && channel instanceof EpollSocketChannel epoll) {
       decide();
@@ -273,11 +273,11 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private boolean takeSeat(Channel channel, int lane) {
+  private boolean takeSlot(Channel channel, int lane) {
     return Protocol.isStandby(lane)
-        ? seats.takeForStandby(channel, lane, services.listeners()::hasPromoted)
+        ? slots.takeForStandby(channel, lane, services.listeners()::hasPromoted)
         : lane == Protocol.DIRECTORY
-            || seats.takeForLane(channel, services.listeners()::hasPromoted);
+            || slots.takeForLane(channel, services.listeners()::hasPromoted);
   }
 
   private void handOver(Channel channel, IoLoop loop, Consumer<ChannelPipeline> install) {

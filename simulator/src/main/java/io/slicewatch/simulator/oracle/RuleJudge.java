@@ -12,9 +12,9 @@ import io.slicewatch.rules.ast.Transition;
 import io.slicewatch.rules.ast.Trigger;
 import io.slicewatch.simulator.invariants.Invariant;
 import io.slicewatch.simulator.load.Emission;
-import io.slicewatch.simulator.load.History;
-import io.slicewatch.simulator.load.History.Cause;
 import io.slicewatch.simulator.load.Tenant;
+import io.slicewatch.simulator.load.TenantHistory;
+import io.slicewatch.simulator.load.TenantHistory.Cause;
 import io.slicewatch.simulator.oracle.RuleHistory.Version;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -75,7 +75,7 @@ final class RuleJudge {
     this.lookups =
         history.versions().stream().flatMap(version -> version.rule.lookups().stream()).toList();
     this.untilNs = untilNs;
-    this.scale = new TimeScale(trace.events(), tenant.history());
+    this.scale = new TimeScale(trace.events(), tenant.history(), tenant.isJudgedInTrueTime());
     history.versions().forEach(version -> triggers.addAll(version.rule.triggers()));
     this.types =
         history.versions().stream()
@@ -117,7 +117,7 @@ final class RuleJudge {
     return verdict.reason().startsWith(Lookups.NO_MATCH);
   }
 
-  Tally judge() {
+  OracleTally judge() {
     BindingJudge.Gaps gaps = gaps();
     checkGapReports(gaps);
     List<TrueEvent> accepted = accepted(_ -> false);
@@ -144,7 +144,7 @@ final class RuleJudge {
     checkOpenMatches(unsureNs, gaps);
     new MissJudge(stamped(accepted), lost(), scale)
         .judge(history, missReports, openMatches, untilNs);
-    Tally tally = Tally.NONE;
+    OracleTally tally = OracleTally.NONE;
     for (Map<String, String> binding : bindings) {
       Slice slice = sliceOf(binding);
       List<Verdict> own = reported.getOrDefault(binding, List.of());
@@ -160,7 +160,8 @@ final class RuleJudge {
           untilNs,
           mayDoubtDates,
           Math.min(firstChangeNs(late), unsureNs.applyAsLong(binding)),
-          late);
+          late,
+          stamped.getOrDefault(binding, List.of()));
       tally = tally.plus(judge.tally());
     }
     return tally;
@@ -265,14 +266,14 @@ final class RuleJudge {
     return lost.getCount() > MASS_LOSS ? lost.getMin() : Long.MAX_VALUE;
   }
 
-  private long firstGapNs(Predicate<History.PossibleGap> chosen) {
+  private long firstGapNs(Predicate<TenantHistory.PossibleGap> chosen) {
     long firstNs =
         events.stream()
             .filter(trace::mayBeTooUncertain)
             .mapToLong(TrueEvent::earliestNs)
             .min()
             .orElse(Long.MAX_VALUE);
-    for (History.PossibleGap gap : tenant.history().possibleGaps()) {
+    for (TenantHistory.PossibleGap gap : tenant.history().possibleGaps()) {
       if (chosen.test(gap) && !Collections.disjoint(gap.types(), types)) {
         // A gap starts at the last promise in the log, which may be older than the last answer.
         Emission after = gap.after();
@@ -295,8 +296,8 @@ final class RuleJudge {
     List<Verdict.Gap> reported =
         gapReports.stream().flatMap(verdict -> verdict.gaps().stream()).distinct().toList();
     for (TrueEvent event : lost) {
-      long fromNs = scale.toClusterTime(event.earliestNs()) - COVER_NS;
-      long toNs = scale.toClusterTime(event.latestNs()) + COVER_NS;
+      long fromNs = scale.toClusterTime(event, event.earliestNs()) - COVER_NS;
+      long toNs = scale.toClusterTime(event, event.latestNs()) + COVER_NS;
       Invariant.NO_SILENT_MISS.require(
           history.versions().stream().noneMatch(version -> reads(version, event))
               || reported.stream().anyMatch(gap -> gap.fromNs() <= toNs && gap.untilNs() >= fromNs)

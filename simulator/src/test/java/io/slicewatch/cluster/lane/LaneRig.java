@@ -2,6 +2,10 @@ package io.slicewatch.cluster.lane;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.cluster.entries.LaneFrontier;
+import io.slicewatch.cluster.entries.LaneRecords;
+import io.slicewatch.cluster.entries.LaneSource;
+import io.slicewatch.cluster.entries.RefusedEvent;
 import io.slicewatch.cluster.feed.FeedMessage;
 import io.slicewatch.cluster.log.Log;
 import io.slicewatch.cluster.map.Change;
@@ -11,17 +15,17 @@ import io.slicewatch.cluster.map.Loss;
 import io.slicewatch.cluster.map.MapUpdate;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.Settings;
-import io.slicewatch.cluster.node.NodeServices;
-import io.slicewatch.cluster.node.Programs;
-import io.slicewatch.cluster.node.Reconnections;
 import io.slicewatch.cluster.runtime.Actor;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.services.NodeServices;
+import io.slicewatch.cluster.services.Programs;
+import io.slicewatch.cluster.services.Reconnections;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.simulator.world.FakeConnection;
 import io.slicewatch.simulator.world.Host;
-import io.slicewatch.simulator.world.World;
+import io.slicewatch.simulator.world.SimulatedWorld;
 import io.slicewatch.wire.BlockWriter;
 import io.slicewatch.wire.DataFrame;
 import io.slicewatch.wire.DropReason;
@@ -46,7 +50,7 @@ import org.jspecify.annotations.Nullable;
 final class LaneRig implements Log {
   static final long MS = 1_000_000;
 
-  final World world = new World(7);
+  final SimulatedWorld world = new SimulatedWorld(7);
   final List<String> transcript = new ArrayList<>();
   final List<GapNotice> notices = new ArrayList<>();
   final List<Long> incarnations = new ArrayList<>();
@@ -218,7 +222,7 @@ final class LaneRig implements Log {
             own.sources(),
             own.rowBudget(),
             own.diskBudget(),
-            own.rightOfWay(),
+            own.cpuPriority(),
             reconnections);
     return new Lane(context, services, map, 0, new ParkedSources());
   }

@@ -121,7 +121,7 @@ public enum PlantedBug {
     }
   },
 
-  APPLIES_A_RETRY_TWICE(new Place("cluster.lane.Posts", "take", "Post"), POSTS, KILL) {
+  APPLIES_A_RETRY_TWICE(new Place("cluster.lane.PostIntake", "take", "Post"), POSTS, KILL) {
     @Override
     Object spoiled(Object sent) {
       Post post = (Post) sent;
@@ -166,7 +166,7 @@ public enum PlantedBug {
    *     result
    */
   record Place(String inProject, String methods, @Nullable String argumentType) {
-    static final Place VERDICTS = new Place("engine.Engine", "create", "VerdictSink");
+    static final Place VERDICTS = new Place("engine.rows.Engine", "create", "VerdictSink");
 
     String className() {
       return "io.slicewatch." + inProject;

@@ -1,13 +1,13 @@
 package io.slicewatch.traces.send;
 
 import io.slicewatch.emitter.EventType;
-import io.slicewatch.engine.Engine;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.order.TraceSink;
-import io.slicewatch.rules.EventDeclaration;
+import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.traces.Declarations;
 import io.slicewatch.traces.Events;
@@ -146,7 +146,7 @@ public final class Recording implements AutoCloseable {
   }
 
   void play(Listener listener) {
-    sorter.play(0, new Unwrapper(listener), summary.lastNs(), _ -> {});
+    sorter.play(0, new ListenerSink(listener), summary.lastNs(), _ -> {});
   }
 
   @Override
@@ -207,11 +207,11 @@ public final class Recording implements AutoCloseable {
     }
   }
 
-  private final class Unwrapper implements TraceSink {
+  private final class ListenerSink implements TraceSink {
     private final Listener listener;
     private long cutNs = Engine.BEGINNING;
 
-    Unwrapper(Listener listener) {
+    ListenerSink(Listener listener) {
       this.listener = listener;
     }
 
