@@ -20,10 +20,11 @@ public interface GapHooks {
   Interest interest(int rule);
 
   /**
-   * Returns the interest in the bindings that are not {@link #kept}, from the rule's cut until the
-   * next notice. It leaves out the steps that may truly have come after the start of a gap.
+   * Returns the interest in the bindings that are not {@link #kept}, from the rule's cut until a
+   * time or the next notice. It leaves out the steps that may truly have come after the start of a
+   * gap.
    */
-  Interest interestInUnkept(int rule);
+  Interest interestInUnkept(int rule, long untilNs);
 
   /**
    * Returns the bindings whose every step must be shown, or null if there is none. The same goes
@@ -35,10 +36,11 @@ public interface GapHooks {
   boolean samplesSuspects(int rule);
 
   /**
-   * Whether a whole binding's deadline surely makes a suspect that is left out of that sample, and
-   * leaves nothing behind, if no event of the binding is near it. Call this at the rule's cut.
+   * Whether a whole binding's deadline surely raises nothing that is in that sample, and leaves
+   * nothing behind, if no notice and no event of the binding is near it. Call this at the rule's
+   * cut.
    */
-  boolean failsUnheard(int rule, Binding binding, int state, long deadlineNs, Instance.Story story);
+  boolean endsUnheard(int rule, Binding binding, int state, long deadlineNs, Instance.Story story);
 
   /** Takes a lost or late event, after earlier timers. Through an input it is only reported. */
   void lost(Route route, EventBlock block, int event);
@@ -83,7 +85,12 @@ public interface GapHooks {
    * A step of a rule, or the failure that stands for it in another order, may truly have come so
    * long after its time. Tell this even while idle.
    */
-  void mayBeLater(RuleVersion rule, long timeNs, long byNs);
+  default void mayBeLater(RuleVersion rule, long timeNs, long byNs) {
+    mayBeLater(rule, timeNs, Times.plus(timeNs, byNs), byNs);
+  }
+
+  /** The same for steps whose stretches cover a longer one, and are each up to so long. */
+  void mayBeLater(RuleVersion rule, long fromNs, long untilNs, long byNs);
 
   /**
    * Until a time, other orders may give some binding another instance. Tell this even while idle.

@@ -97,10 +97,10 @@ public final class Doubts implements GapHooks {
   }
 
   @Override
-  public Interest interestInUnkept(int rule) {
+  public Interest interestInUnkept(int rule, long untilNs) {
     Tracker tracker = find(rule);
     Interest none = hasStarted(rule) ? Interest.IDLE : UNSTARTED;
-    return tracker == null ? none : Editions.interestOf(tracker, tracker.interestInUnkept());
+    return tracker == null ? none : Editions.interestOf(tracker, tracker.interestInUnkept(untilNs));
   }
 
   @Override
@@ -111,32 +111,26 @@ public final class Doubts implements GapHooks {
   @Override
   public boolean samplesSuspects(int rule) {
     Tracker tracker = find(rule);
-    return tracker != null && tracker.judge.lossTally.samplesAt(engine.cutNs(rule));
+    return tracker != null && tracker.cases.lossTally.samplesAt(engine.cutNs(rule));
   }
 
   @Override
-  public boolean failsUnheard(
+  public boolean endsUnheard(
       int rule, Binding binding, int state, long deadlineNs, Instance.Story story) {
     Tracker tracker = find(rule);
-    return tracker != null
-        && !ledger.hasAny(engine.cutNs(rule), Value.later(deadlineNs, story.enteredErrorNs()))
-        && tracker.failsUnheard(binding, state, deadlineNs, story);
+    return tracker != null && tracker.endsUnheard(binding, state, deadlineNs, story);
   }
 
   private @Nullable Tracker trackerForStretch(int rule) {
     Tracker tracker = find(rule);
-    return tracker == null && startsGapInStretch(rule)
-        ? tracker(engine.program().rule(rule))
-        : tracker;
-  }
-
-  private boolean startsGapInStretch(int rule) {
     RuleVersion version = engine.program().rule(rule);
-    return isGapComing(rule)
-        && engine.cutNs(rule) < version.untilNs()
-        && !ledger
-            .starting(version, engine.cutNs(rule), engine.others().races(rule).horizonNs())
-            .isEmpty();
+    if (tracker != null || !isGapComing(rule) || engine.cutNs(rule) >= version.untilNs()) {
+      return tracker;
+    }
+    long untilNs = engine.others().races(rule).horizonNs();
+    return ledger.starting(version, engine.cutNs(rule), untilNs).isEmpty()
+        ? null
+        : tracker(version);
   }
 
   /** Whether a step that is still to come may fail within its error bound of a gap's start. */
@@ -232,8 +226,8 @@ public final class Doubts implements GapHooks {
   }
 
   @Override
-  public void mayBeLater(RuleVersion rule, long timeNs, long byNs) {
-    newsMaker.mayBeLater(rule, timeNs, byNs);
+  public void mayBeLater(RuleVersion rule, long fromNs, long untilNs, long byNs) {
+    newsMaker.lateBounds.add(rule.name(), fromNs, untilNs, byNs);
   }
 
   @Override
@@ -471,7 +465,7 @@ public final class Doubts implements GapHooks {
       out.writeVarint(tracker.cases.shape().version.index());
       tracker.write(out);
       tracker.cases.quiet.write(out);
-      tracker.judge.lossTally.write(out);
+      tracker.cases.lossTally.write(out);
     }
     newsMaker.write(out);
     return out.toArray();
@@ -513,10 +507,10 @@ public final class Doubts implements GapHooks {
       if (engine.others().isSavedElsewhere(rule, from)) {
         tracker = new Tracker(editions.current(rule), engine, sink, room, ledger, new PastDoubts());
       }
-      tracker.read(in);
+      tracker.read(in, format > FORMAT_WITHOUT_LOSSES);
       tracker.cases.quiet.read(format > FORMAT_WITHOUT_OVERHANGS ? in : null, engine.cutNs(rule));
       if (format > FORMAT_WITHOUT_LOSSES) {
-        tracker.judge.lossTally.read(in);
+        tracker.cases.lossTally.read(in);
       } else if (format < FORMAT_WITHOUT_OVERHANGS) {
         tracker.readOldMaps(
             in, isIn(engine.range(), rule), format != FORMAT_WITHOUT_MARKS, engine.cutNs(rule));

@@ -1,8 +1,8 @@
 package io.slicewatch.engine.gaps;
 
+import static io.slicewatch.engine.gaps.Step.TIMER;
+
 import io.slicewatch.engine.Binding;
-import io.slicewatch.engine.ByteReader;
-import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.Instances;
 import io.slicewatch.engine.gaps.Marks.Mark;
@@ -29,39 +29,25 @@ final class Marker {
   /** How long it is remembered that a binding without a row is better known than the rest. */
   static final long GRACE_NS = 60_000_000_000L;
 
-  /** Stands for a deadline in the place of a trigger. */
-  private static final int TIMER = Step.TIMER;
-
-  /** What a step leaves of a whole binding. See {@link Mark}. */
-  private record Left(long timeNs, long fromNs, int rowState, long states, long errorNs) {
-    void write(ByteWriter out) {
-      out.writeLong(timeNs);
-      out.writeLong(fromNs);
-      out.writeSigned(rowState);
-      out.writeLong(states);
-      out.writeVarint(errorNs);
-    }
-
-    static Left read(ByteReader in) {
-      return new Left(
-          in.readLong(), in.readLong(), (int) in.readSigned(), in.readLong(), in.readVarint());
-    }
-  }
-
   private final Cases cases;
   private final Marks marks;
   private final Presumption presumption;
   private final Instances rows;
 
   /** What a deadline or a partial event leaves is noted later, as its failures must not see it. */
-  private final ScratchMap<Left> deferred;
+  private final ScratchMap<Mark> deferred;
 
   private @Nullable Runnable deferredPart;
   private @Nullable Route deferredRoute;
   private long deferredNs;
 
   Marker(Cases cases, Instances rows, Room room) {
-    this.deferred = new ScratchMap<>(room, rows.program(), Left::write, (_, in) -> Left.read(in));
+    this.deferred =
+        new ScratchMap<>(
+            room,
+            rows.program(),
+            (m, out) -> out.writeBytes(Marks.encode(m)),
+            (_, in) -> Marks.decode(in.readBytes()));
     this.cases = cases;
     this.marks = cases.marks;
     this.presumption = cases.presumption;
@@ -81,13 +67,16 @@ final class Marker {
     return deferredPart != null || !deferred.isEmpty();
   }
 
-  /** Whether events of a trigger, or deadlines, may need a mark if they leave no trace in a row. */
-  boolean wants(int state, int trigger, boolean isQuiet, boolean hasMarks) {
+  /** Whether a trigger's events, or deadlines, may need a mark up to a time. */
+  boolean wants(int state, int trigger, boolean isQuiet, boolean hasMarks, long untilNs) {
     RuleShape shape = cases.shape();
     boolean mayEnd = state >= 0 && shape.mayEnd(trigger, state);
     boolean mayStay = trigger != TIMER && shape.states(true).staying(state, trigger) != 0;
-    return (mayEnd && wants(state, trigger, true, isQuiet, hasMarks))
-        || (mayStay && wants(state, trigger, false, isQuiet, hasMarks));
+    boolean waits = trigger == TIMER && !shape.setsInPlace(state);
+    long lastStepNs = untilNs - (waits ? shape.version.timer(state).durationNs() : 0);
+    return !isShared(state, trigger, lastStepNs)
+        && ((mayEnd && wants(state, trigger, true, isQuiet, hasMarks))
+            || (mayStay && wants(state, trigger, false, isQuiet, hasMarks)));
   }
 
   private boolean wants(int state, int trigger, boolean ends, boolean isQuiet, boolean hasMarks) {
@@ -109,7 +98,8 @@ final class Marker {
     return state != World.ABSENT
         && !presumption.isExact()
         && presumption.unmarked(timeNs).lasting() != 0
-        && presumption.hasEarlierGaps();
+        && presumption.causeAt(timeNs).fromNs()
+            < presumption.doubtFromNs(presumption.lastHiddenNs());
   }
 
   /** Whether a partial event can do more than end every instance that it meets. */
@@ -142,7 +132,9 @@ final class Marker {
   /** Takes an event of a whole binding that leaves no trace in its row. */
   void untraced(Occasion.Event event, int state, boolean ends) {
     int trigger = event.route().trigger();
-    if (!ends && mightHaveBeenLost(trigger, event.timeNs())) {
+    if ((!ends && cases.timeline.overflowHides(cases.shape().typeBit(trigger), event.timeNs()))
+        || (isShared(state, trigger, event.timeNs())
+            && marks.find(event.binding(), event.timeNs()) == null)) {
       return;
     }
     if (marks.hasAny()
@@ -155,7 +147,7 @@ final class Marker {
   /** Takes a whole binding's deadline. */
   void beforeTimer(Instance row) {
     if (isNeeded()
-        && !mightHaveBeenUnseen(row.binding(), row.deadlineNs(), row.story())
+        && !mightHaveBeenUnseen(row.binding(), row.state(), row.deadlineNs(), row.story())
         && ends(row, Step.deadline(cases.shape(), row.deadlineNs()))) {
       deferredRoute = null;
       deferredNs = row.deadlineNs();
@@ -163,18 +155,34 @@ final class Marker {
     }
   }
 
-  private boolean mightHaveBeenLost(int trigger, long timeNs) {
-    return cases.timeline.overflowHides(cases.shape().typeBit(trigger), timeNs);
+  /**
+   * Whether the shared mark covers an event that meets no row, or the deadline of a row whose last
+   * step was at this time. The binding must have no mark of its own.
+   */
+  boolean isShared(int state, int trigger, long timeNs) {
+    Deviations all = presumption.unmarked(timeNs);
+    return trigger == TIMER
+        ? presumption.shares(all.at(state) | States.bit(state), timeNs)
+        : state == World.ABSENT
+            && presumption.shares(all.afterUntraced(state, trigger, false), timeNs);
   }
 
-  /** Whether a row that is due has had one event only, which an overflow could have held. */
-  boolean mightHaveBeenUnseen(Binding binding, long deadlineNs, Instance.Story story) {
+  boolean isShared(Mark own) {
+    return own.rowState() == World.ABSENT
+        && own.fromNs() + own.errorNs() >= presumption.causeAt(own.timeNs()).fromNs()
+        && presumption.shares(own.states(), own.timeNs());
+  }
+
+  /** Whether a row that is due needs no mark, as when an overflow could have held its one event. */
+  boolean mightHaveBeenUnseen(Binding binding, int state, long deadlineNs, Instance.Story story) {
     RuleShape shape = cases.shape();
-    return shape.hasOnlyOpened(story)
-        && deadlineNs - story.openedNs() <= shape.longestStayNs()
-        && !cases.timeline.hasOpenGap()
-        && mightHaveBeenLost(story.openedTrigger(), story.openedNs())
-        && !narrows(deadlineNs)
+    return (isShared(state, TIMER, Math.max(story.enteredNs(), story.changedNs()))
+            || (shape.hasOnlyOpened(story)
+                && deadlineNs - story.openedNs() <= shape.longestStayNs()
+                && !cases.timeline.hasOpenGap()
+                && cases.timeline.overflowHides(
+                    shape.typeBit(story.openedTrigger()), story.openedNs())
+                && !narrows(deadlineNs)))
         && marks.find(binding, story.openedNs()) == null;
   }
 
@@ -218,9 +226,8 @@ final class Marker {
       states |= cause == null ? 0 : States.bit(world.state()) & ~States.ABSENT;
       fromNs = cause == null ? fromNs : Math.min(fromNs, cause.fromNs());
     }
-    put(
-        doubt.binding,
-        new Left(doubt.nextNs - 1, fromNs, World.ABSENT, states, doubt.leeway.errorNs()));
+    long timeNs = doubt.nextNs - 1;
+    put(doubt.binding, Mark.at(timeNs, fromNs, World.ABSENT, states, doubt.leeway.errorNs()));
   }
 
   private void notePart(Binding part, int trigger, long timeNs, long errorNs) {
@@ -253,19 +260,15 @@ final class Marker {
         || (!isRowless && deviations.isHarmless(state, trigger, false))) {
       return;
     }
+    boolean listsUnseen = cases.shape().marksEveryEnd && timeNs <= presumption.unseenUntilNs();
     long states =
         trigger == TIMER
             ? deviations.afterTimer(state, presumption.isQuietBy(timeNs))
-                | unseenIfMarkIsWhole(timeNs)
+                | (listsUnseen ? presumption.unmarked(timeNs).at(World.ABSENT) : 0)
             : deviations.afterUntraced(state, trigger, ends);
-    Mark earlier = standing.mark();
-    Left left =
-        new Left(
-            timeNs,
-            standing.fromNs(),
-            isRowless ? World.ABSENT : state,
-            states,
-            Math.max(worstNs, earlier == null ? 0 : earlier.errorNs()));
+    worstNs = Math.max(worstNs, standing.mark() == null ? 0 : standing.mark().errorNs());
+    Mark left =
+        Mark.at(timeNs, standing.fromNs(), isRowless ? World.ABSENT : state, states, worstNs);
     if (given != null) {
       deferred.put(binding, left);
     } else {
@@ -273,15 +276,15 @@ final class Marker {
     }
   }
 
-  private void put(Binding binding, Left left) {
+  private void put(Binding binding, Mark left) {
     RuleShape shape = cases.shape();
-    long timeNs = left.timeNs;
-    int rowState = left.rowState;
-    boolean isPresumed = rowState == World.ABSENT && !isOld(left.fromNs, timeNs);
+    long timeNs = left.timeNs();
+    int rowState = left.rowState();
+    boolean isPresumed = rowState == World.ABSENT && !isOld(left.fromNs(), timeNs);
     long presumed = isPresumed ? presumption.unmarked(timeNs).lasting() : 0;
-    long news = left.states & ~presumed;
+    long news = left.states() & ~presumed;
     // A timer that it started may fire so much later, as the step that it races with sees it.
-    long latestNs = Value.later(timeNs, left.errorNs + Protocol.MAX_ERROR_NS);
+    long latestNs = Value.later(timeNs, left.errorNs() + Protocol.MAX_ERROR_NS);
     long expiryNs = Value.later(latestNs, shape.states(true).lifeNs(news, 0));
     long limitNs = Value.later(latestNs, shape.states(true).lifeNs(news, Cause.ALL_TYPES));
     if (narrows(timeNs)) {
@@ -291,28 +294,16 @@ final class Marker {
       marks.remove(binding);
       return;
     }
-    long noted = shape.marksEveryEnd ? left.states : news;
+    long noted = shape.marksEveryEnd ? left.states() : news;
+    limitNs = Math.max(expiryNs, limitNs);
     marks.put(
         binding,
-        new Mark(
-            timeNs,
-            expiryNs,
-            Math.max(expiryNs, limitNs),
-            Math.min(left.fromNs, timeNs),
-            rowState,
-            noted,
-            left.errorNs));
+        new Mark(timeNs, expiryNs, limitNs, left.fromNs(), rowState, noted, left.errorNs()));
   }
 
   /** Whether doubt began before the gaps on account of which lasting states are presumed. */
   private boolean isOld(long fromNs, long timeNs) {
     return presumption.unmarked(timeNs).lasting() != 0 && fromNs < presumption.doubtFromNs(timeNs);
-  }
-
-  private long unseenIfMarkIsWhole(long timeNs) {
-    return cases.shape().marksEveryEnd && timeNs <= presumption.unseenUntilNs()
-        ? presumption.unmarked(timeNs).at(World.ABSENT)
-        : 0;
   }
 
   private boolean mattersUnmarked(int state, int trigger, boolean ends, long timeNs) {
