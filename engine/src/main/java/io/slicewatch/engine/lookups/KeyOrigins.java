@@ -13,8 +13,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The events that one look-up may match under one key, on the heap, while a block that has the key
- * is joined.
+ * The <em>origins</em> under one key: the earlier events from which one look-up may take its
+ * fields. They are on the heap while a block that has the key is joined.
  *
  * <p>The last event is not enough. One that races with the event that asks may have come after it,
  * and two that race with each other may have come in either order. So an origin is kept until
@@ -171,6 +171,14 @@ final class KeyOrigins implements OpenEntries.Opened {
       return Math.min(sinceNs, Times.plus(asked.earliestNs(), -durationNs));
     }
     return Math.min(sinceNs, Math.min(asked.earliestNs(), lastSure.time().earliestNs()));
+  }
+
+  /** An event cannot have matched any origin from before this time. */
+  long earliestMatchNs(EventTime asked) {
+    return past.stream()
+        .filter(origin -> isSurelyBefore(origin, asked))
+        .mapToLong(origin -> origin.time().earliestNs())
+        .reduce(Times.plus(asked.earliestNs(), -durationNs), Math::max);
   }
 
   /** Lists the cells of every origin that may have come from a time on, and before an event. */
