@@ -96,7 +96,9 @@ final class FitnessReview {
    */
   ClusterMap giveWay(ClusterMap map, long nowNs) {
     List<VoterSeat> seats = map.control().seats();
-    if (nowNs - startNs < leastLeadNs || !isSlow(map, leader) || map.logs().stream().anyMatch(log -> log.open().involves(leader))) {
+    if (nowNs - startNs < leastLeadNs
+        || !isSlow(map, leader)
+        || map.logs().stream().anyMatch(log -> log.open().involves(leader))) {
       return map;
     }
     return seats.stream()

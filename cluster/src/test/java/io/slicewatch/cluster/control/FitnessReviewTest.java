@@ -24,6 +24,7 @@ class FitnessReviewTest {
     FitnessReview review = new FitnessReview(map, 0, 0);
 
     assertThat(review.giveWay(map, TimeUnit.SECONDS.toNanos(seconds - 1)).voters()).startsWith(0);
-    assertThat(review.giveWay(map, TimeUnit.SECONDS.toNanos(seconds)).voters()).startsWith(slowVoters);
+    assertThat(review.giveWay(map, TimeUnit.SECONDS.toNanos(seconds)).voters())
+        .startsWith(slowVoters);
   }
 }

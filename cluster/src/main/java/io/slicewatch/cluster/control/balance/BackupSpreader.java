@@ -48,7 +48,10 @@ public final class BackupSpreader {
     List<LogChain> movable =
         backupSpreader.lanes.stream().filter(backupSpreader::isMovable).toList();
     if (!backupSpreader.relieveOverfull(movable)) {
-      boolean isCalm = plan.loads.allowance() != Loads.Allowance.NONE && !plan.budget.lacksCopies() && !plan.loads.late();
+      boolean isCalm =
+          plan.loads.allowance() != Loads.Allowance.NONE
+              && !plan.budget.lacksCopies()
+              && !plan.loads.late();
       backupSpreader.spreadBackups(
           movable.stream().filter(lane -> isCalm || backupSpreader.isOverfull(lane)).toList());
     }

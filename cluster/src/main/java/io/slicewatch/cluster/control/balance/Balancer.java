@@ -184,7 +184,11 @@ public final class Balancer {
   }
 
   private List<Member> takers() {
-    return leastLoadedFirst().stream().filter(plan::isTrusted).filter(budget::canLoad).limit(TAKERS_TRIED).toList();
+    return leastLoadedFirst().stream()
+        .filter(plan::isTrusted)
+        .filter(budget::canLoad)
+        .limit(TAKERS_TRIED)
+        .toList();
   }
 
   /** A dearer kind of step is tried only if no cheaper kind helps, or will once others end. */

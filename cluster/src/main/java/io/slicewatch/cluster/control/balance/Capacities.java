@@ -101,7 +101,9 @@ final class Capacities {
   }
 
   private void noteSlowNodes(ClusterMap map) {
-    slowness.values().removeIf(last -> second - last.second > 2 * (SECONDS_DOUBTED << MOST_DOUBLINGS));
+    slowness
+        .values()
+        .removeIf(last -> second - last.second > 2 * (SECONDS_DOUBTED << MOST_DOUBLINGS));
     for (Member node : map.members()) {
       if (node.fitness() == Member.Fitness.SLOW) {
         slowness.merge(

@@ -34,7 +34,17 @@ public record Loads(
     Allowance allowance,
     int calmSeconds) {
   public static final Loads NONE =
-      new Loads(Map.of(), Map.of(), Map.of(), Set.of(), Set.of(), Set.of(), false, false, Allowance.NONE, 0);
+      new Loads(
+          Map.of(),
+          Map.of(),
+          Map.of(),
+          Set.of(),
+          Set.of(),
+          Set.of(),
+          false,
+          false,
+          Allowance.NONE,
+          0);
 
   /** See {@link MoveRateLimit}. */
   public enum Allowance {

@@ -90,7 +90,8 @@ final class RaftScheduler extends Clock implements RaftNodeExecutor {
 
   @Override
   public long millis() {
-    return originMs + TimeUnit.NANOSECONDS.toMillis((context.monotonicNs() - originNs) * SPEED / slowdown);
+    return originMs
+        + TimeUnit.NANOSECONDS.toMillis((context.monotonicNs() - originNs) * SPEED / slowdown);
   }
 
   @Override
