@@ -15,6 +15,7 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [post-leases](post-leases.md): Leases, a watermark and one gap for posts without times
 - [relayed-logs](relayed-logs.md): Kafka, Python and Node: one relay, and no state in it
 - [without-an-agent](without-an-agent.md): Python and Node without an agent
+- [client-packages](client-packages.md): Installing the clients, and one suite for all four
 - [go-emitter](go-emitter.md): The Go emitter
 - [kafka-progress](kafka-progress.md): How far a Kafka partition is complete
 - [kafka-formats](kafka-formats.md): Avro, Protobuf, repeats, and verdicts to a topic

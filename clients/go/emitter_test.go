@@ -57,15 +57,14 @@ func TestValuesAreJSON(t *testing.T) {
 	expect(t, fmt.Sprint(got), "map[@event:hold bytes:[<nil>] key:a\"\\\n\x00口 n:-7 ok:true trace:abc]")
 }
 
-func TestALargeEventIsLostWithItsKeys(t *testing.T) {
-	for _, note := range []string{strings.Repeat("x", 300_000), strings.Repeat("\n", 100_000)} {
-		emitter := start(t, 0)
+func TestAnEventThatItsEscapesMakeTooLargeIsLostWithItsKeys(t *testing.T) {
+	emitter := start(t, 0)
+	note := strings.Repeat("\n", 100_000)
 
-		expect(t, emitter.Emit("hold", String("hold", "h1"), String("note", note)), false)
+	expect(t, emitter.Emit("hold", String("hold", "h1"), String("note", note)), false)
 
-		line := strings.SplitN(linesOf(t, emitter, "0.log")[0], " ", 3)[2]
-		expect(t, line, `{"@event":"hold","hold":"h1","@lost":true}`)
-	}
+	line := strings.SplitN(linesOf(t, emitter, "0.log")[0], " ", 3)[2]
+	expect(t, line, `{"@event":"hold","hold":"h1","@lost":true}`)
 }
 
 func TestAFullBufferDropsAndTellsOfIt(t *testing.T) {

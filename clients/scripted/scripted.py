@@ -2,10 +2,23 @@ import sys
 
 from slicewatch import Emitter
 
-emitter = Emitter(sys.argv[1], events=["hold", "capture", "release"])
+
+def emit(event, key, tag=None, amount=None, note=None):
+    fields = {"hold": key}
+    if amount:
+        fields.update(amount=object() if amount == "wrong" else int(amount), note=note)
+    return ("BUFFERED " if emitter.emit(event, fields, after=tag) else "DROPPED ") + emitter.tag()
+
+
+emitter = Emitter(sys.argv[1], events=sys.argv[3:], buffer_bytes=int(sys.argv[2]))
 assert emitter.wait_until_watched(60)
 print("connected", flush=True)
 for line in sys.stdin.buffer:
-    event, key, *tag = line.decode().rstrip("\n").split(" ")
-    is_kept = emitter.emit(event, {"hold": key}, after=tag[0] if tag else None)
-    print("BUFFERED" if is_kept else "DROPPED", emitter.tag(), flush=True)
+    words = line.decode().rstrip("\n").split(" ")
+    if words[0] == "pass":
+        print(emitter.tag(words[1]), flush=True)
+    elif words[0] == "close":
+        emitter.close()
+        print("closed", flush=True)
+    else:
+        print(emit(*words), flush=True)

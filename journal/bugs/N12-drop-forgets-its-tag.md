@@ -11,6 +11,6 @@ State: fixed
 **Fix.** An event that is too large is now written as a lost line, with its time, tag, type and short fields. The gap of a full buffer ends 1 s after its last drop, the most that a tag can lift one.
 That needs no new format, and covers older clients too.
 
-**Tests.** `ClientFilesTest` (`too_large`), `ClientRelayTest.theNextAgentTellsOfADropAndOfTheEndThoughNoLineIsNew`.
+**Tests.** `ClientCasesTest.aLargeEventLeavesItsTypeKeysAndTagForTheAgent`, `ClientRelayTest.theNextAgentTellsOfADropAndOfTheEndThoughNoLineIsNew`.
 
 **Cost.** The gap of a full buffer is 1 s longer.

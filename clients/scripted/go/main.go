@@ -6,13 +6,15 @@ import (
 	"fmt"
 	"log"
 	"os"
+	"strconv"
 	"strings"
 
 	"slicewatch"
 )
 
 func main() {
-	emitter, err := slicewatch.New(os.Args[1], []string{"hold", "capture", "release"}, slicewatch.Options{})
+	bufferBytes, _ := strconv.Atoi(os.Args[2])
+	emitter, err := slicewatch.New(os.Args[1], os.Args[3:], slicewatch.Options{BufferBytes: bufferBytes})
 	if err == nil {
 		err = emitter.WaitUntilWatched(context.Background())
 	}
@@ -20,12 +22,36 @@ func main() {
 		log.Fatal(err)
 	}
 	fmt.Println("connected")
-	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
-		words := append(strings.Split(lines.Text(), " "), "")
-		status := "DROPPED"
-		if emitter.Emit(words[0], slicewatch.String("hold", words[1]), slicewatch.After(words[2])) {
-			status = "BUFFERED"
+	lines := bufio.NewScanner(os.Stdin)
+	lines.Buffer(nil, 1<<20)
+	for lines.Scan() {
+		switch words := strings.Split(lines.Text(), " "); words[0] {
+		case "pass":
+			fmt.Println(emitter.TagAfter(words[1]))
+		case "close":
+			emitter.Close()
+			fmt.Println("closed")
+		default:
+			status := "DROPPED"
+			if emitter.Emit(words[0], fieldsOf(words)...) {
+				status = "BUFFERED"
+			}
+			fmt.Println(status, emitter.Tag())
 		}
-		fmt.Println(status, emitter.Tag())
 	}
+}
+
+func fieldsOf(words []string) []slicewatch.Field {
+	fields := []slicewatch.Field{slicewatch.String("hold", words[1])}
+	if len(words) > 2 {
+		fields = append(fields, slicewatch.After(words[2]))
+	}
+	if len(words) > 3 {
+		amount := slicewatch.String("amount", "\xff")
+		if number, err := strconv.ParseInt(words[3], 10, 64); err == nil {
+			amount = slicewatch.Int("amount", number)
+		}
+		fields = append(fields, amount, slicewatch.String("note", words[4]))
+	}
+	return fields
 }

@@ -12,20 +12,15 @@ const emitter = new Emitter('app', { events: ['hold'], spoolDir: 's', bufferByte
 process.chdir('s');
 emitter.close();
 
-const tag = '2020-01-01T00:00:00Z';
-const named = '15e59a35b98a000085944171f73967e80566';
-assert.deepStrictEqual([emitter.tag(`${tag}@foobar`), emitter.tag(named)], [named, named]);
 assert(emitter.emit('hold', { hold: 'nested', more: [1n] }));
-assert(!emitter.emit('unlisted', { hold: 'large', note: 'x'.repeat(300000) }, { after: tag }));
 const clients = path.join(folder, 's/clients');
 const spool = fs
   .readdirSync(clients)
   .map((name) => path.join(clients, name))
   .find((each) => fs.statSync(path.join(each, '0.log')).size > 0);
-const lines = fs.readFileSync(path.join(spool, '0.log'), 'utf8').trim().split('\n');
-const [nested, large] = lines.map((line) => JSON.parse(line.slice(line.indexOf('{'))));
+const line = fs.readFileSync(path.join(spool, '0.log'), 'utf8');
+const nested = JSON.parse(line.slice(line.indexOf('{')));
 assert.deepStrictEqual(nested, { '@event': 'hold', hold: 'nested', more: ['1'] });
-assert.deepStrictEqual(Object.keys(large), ['@event', 'hold', '@after', '@lost']);
 
 while (emitter.emit('hold', { hold: 'filler', note: 'x'.repeat(10000) }));
 assert(!emitter.emit('other', {}));

@@ -110,13 +110,6 @@ def values_that_json_lacks():
     assert events(spool) == [{"@event": "hold", "hold": "nan", "absent": None, **wrong}]
 
 
-def too_large():
-    tag = emitter.tag()
-    assert not emitter.emit("unlisted", {"hold": "large", "note": "x" * 300000}, after=tag)
-    (spool,) = clients.iterdir()
-    assert events(spool) == [{"@event": "unlisted", "hold": "large", "@after": tag, "@lost": True}]
-
-
 def a_field_named_trace():
     assert emitter.emit("hold", {"trace": "mine"}, trace="4bf92f3577b34da6a3ce929d0e0e4736")
     (spool,) = clients.iterdir()
@@ -129,11 +122,6 @@ def one_tag_lifts_several_sources():
     assert all(other.emit("hold", {}, after=ahead.isoformat()) for other in others)
     incarnations = {log.parent.name for log in clients.glob("*/0.log") if log.stat().st_size}
     assert len(incarnations) == 3 and {other.tag()[16:32] for other in others} == incarnations
-
-
-def passes_on_a_tag_that_names_a_source():
-    hexed = "15e59a35b98a000085944171f73967e80566"
-    assert emitter.tag("2020-01-01T00:00:00Z@foobar") == emitter.tag(hexed) == hexed
 
 
 globals()[case]()

@@ -4,6 +4,7 @@ import static io.slicewatch.cli.Processes.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import io.slicewatch.wire.Tag;
 import io.slicewatch.wire.Tags;
@@ -19,8 +20,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.function.LongFunction;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -29,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Puts every client that is installed through the same cases, on one cluster and one agent. */
 @Timeout(240)
@@ -38,21 +41,40 @@ class ClientCasesTest {
   private static final String RULES =
       """
       event hold(hold: key) event capture(hold: key) event release(hold: key)
+      event refund(hold: key, amount: int, note: text)
       rule settled per hold {
         state start    { on hold -> open }
         state open     { on capture -> captured
+                         on refund -> done
                          after 3s fail "not captured" -> done }
         state captured { on release fail "released after capture" -> done }
       }
       """;
+
+  /** Types for one client alone, so that another's gap cannot cover its loss. */
+  private static final String OWN_RULES =
+      """
+      event hold_%1$s(hold: key) event refund_%1$s(hold: key, amount: int, note: text)
+      rule refunded_%1$s per hold { expect hold_%1$s followed by refund_%1$s within 3s }
+      """;
+
+  private static final String OLD_TAG = "15e59a35b98a000085944171f73967e80566";
+  private static final String TOO_LARGE = "x".repeat(300_000);
   private static final Path SCRIPTS = Path.of("../clients/scripted");
 
   /** A program of {@code clients/scripted}. */
-  private record Scripted(Process process, Writer input, BufferedReader output) {
+  private record Scripted(Process process, Writer input, BufferedReader output, Path log) {
     /** Emits an event, and gives the client's tag after it. */
     String emit(String... words) throws IOException {
       String[] answer = ask(words);
       assertThat(answer[0]).isEqualTo("BUFFERED");
+      return answer[1];
+    }
+
+    /** The same, for an event that the client must refuse. */
+    String drop(String... words) throws IOException {
+      String[] answer = ask(words);
+      assertThat(answer[0]).isNotEqualTo("BUFFERED");
       return answer[1];
     }
 
@@ -67,45 +89,53 @@ class ClientCasesTest {
   private static Children children;
   private static LocalCluster cluster;
   private static ClusterClient client;
-  private static final Map<String, Scripted> clients = new LinkedHashMap<>();
+  private static Process agent;
+  private static final Map<String, List<String>> commands = new LinkedHashMap<>();
+  private static final List<Process> launched = new ArrayList<>();
+  private static Map<String, Scripted> clients;
 
   @BeforeAll
   static void start() throws IOException {
     children = new Children(folder);
     cluster = LocalCluster.start(folder.resolve("data"), 2, LocalCluster.freePorts(2));
     client = new ClusterClient(cluster.endpoints(), null);
-    client.applyRules(Map.of("holds", RULES), false, false);
-    children.awaitOutput(children.start(onHost(Processes.command("agent"))), "serving");
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-    launch(
-        "java",
-        java,
-        "-cp",
-        System.getProperty("java.class.path"),
-        ScriptedApplication.class.getName());
+    String classes = System.getProperty("java.class.path");
+    commands.put("java", List.of(java, "-cp", classes, ScriptedApplication.class.getName()));
     if (Processes.isInstalled("python3")) {
-      launch("python", "python3", "-B", SCRIPTS.resolve("scripted.py").toString());
+      commands.put("python", List.of("python3", "-B", SCRIPTS + "/scripted.py"));
     }
     if (Processes.isInstalled("node")) {
-      launch("node", "node", SCRIPTS.resolve("scripted.js").toString());
+      commands.put("node", List.of("node", SCRIPTS + "/scripted.js"));
     }
     if (Processes.isInstalled("go")) {
       String program = folder.resolve("scripted").toString();
       ProcessBuilder build = new ProcessBuilder("go", "build", "-buildvcs=false", "-o", program);
       build.environment().put("CGO_ENABLED", "0");
       Processes.run(build.directory(SCRIPTS.resolve("go").toFile()), "").outIfOk();
-      launch("go", program);
+      commands.put("go", List.of(program));
     }
-    for (Scripted each : clients.values()) {
-      assertThat(each.output().readLine()).isEqualTo("connected");
-    }
+    Map<String, String> files = new LinkedHashMap<>(Map.of("holds", RULES));
+    commands.keySet().forEach(name -> files.put(name, OWN_RULES.formatted(name)));
+    client.applyRules(files, false, false);
+    startAgent();
+    clients = launchAll(_ -> List.of("hold", "capture", "release", "refund"));
   }
 
   @AfterAll
   static void stop() {
-    clients.values().forEach(each -> Children.kill(each.process()));
+    launched.forEach(Children::kill);
     children.close();
     cluster.close();
+  }
+
+  @Test
+  @Order(0)
+  void aClientWithNoEventsPassesOnATagThatNamesASource() throws IOException {
+    for (Scripted each : clients.values()) {
+      assertThat(each.ask("pass", "2020-01-01T00:00:00Z@foobar")).containsExactly(OLD_TAG);
+      assertThat(each.ask("pass", OLD_TAG)).containsExactly(OLD_TAG);
+    }
   }
 
   @Test
@@ -170,13 +200,23 @@ class ClientCasesTest {
   void anEventThatIsDroppedMakesASuspectOfItsOwnKeyAlone() throws IOException {
     String farAhead = Long.toString(clusterNs() + 3_600_000_000_000L);
     List<String> expected = new ArrayList<>();
-    for (var each : clients.entrySet()) {
-      String key = "drop-" + each.getKey();
-      each.getValue().emit("hold", key);
-      each.getValue().emit("hold", key + "-other");
+    for (var entry : clients.entrySet()) {
+      Scripted each = entry.getValue();
+      String key = "drop-" + entry.getKey();
+      for (String lost : List.of("", "-future", "-large", "-wrong")) {
+        each.emit("hold", key + lost);
+        expected.add("inconclusive " + key + lost);
+      }
+      each.emit("hold", key + "-other");
+      expected.add("violation " + key + "-other");
+      each.emit("refund", key + "-refunded", each.emit("hold", key + "-refunded"), "0", "");
+      each.emit("hold", key + "-damaged");
+      each.emit("refund", key + "-damaged", "0123456789abcdef0000", "12345678901", "");
 
-      assertThat(each.getValue().ask("capture", key, farAhead)[0]).isNotEqualTo("BUFFERED");
-      expected.addAll(List.of("inconclusive " + key, "violation " + key + "-other"));
+      each.drop("capture", key, farAhead);
+      each.drop("refund", key + "-future", "2100-01-01T00:00:00.5+01:00", "0", "");
+      each.drop("refund", key + "-large", "", "0", TOO_LARGE);
+      var _ = each.ask("refund", key + "-wrong", "", "wrong", "");
     }
 
     assertVerdicts("drop-", expected);
@@ -184,6 +224,71 @@ class ClientCasesTest {
 
   @Test
   @Order(5)
+  void aLargeEventLeavesItsTypeKeysAndTagForTheAgent() throws IOException {
+    for (Scripted each : clientsOfTheAgent().values()) {
+      String incarnation = each.drop("unlisted", "large", OLD_TAG, "7", TOO_LARGE).substring(16, 32);
+
+      String line =
+          Files.readAllLines(folder.resolve("spools/clients/" + incarnation + "/0.log")).getLast();
+      assertThat(JsonMapper.shared().readValue(line.split(" ", 3)[2], Object.class))
+          .isEqualTo(
+              Map.of("@event", "unlisted", "hold", "large", "amount", 7, "@after", OLD_TAG, "@lost", true));
+    }
+  }
+
+  /** The applications are dead before any agent sees their drops. */
+  @Test
+  @Order(6)
+  void aFullBufferIsAGapEvenIfNoAgentSawItFill() throws IOException {
+    Map<String, Scripted> fillers = launchAll(name -> List.of("hold_" + name, "refund_" + name));
+    Children.kill(agent);
+    for (var each : fillers.entrySet()) {
+      // Java's emitter needs no agent, so its buffer fills only while the nodes take nothing.
+      List<Process> paused = each.getKey().equals("java") ? cluster.processes() : List.of();
+      Processes.signal("-STOP", paused);
+      try {
+        overflowAndDie(each.getKey(), each.getValue());
+      } finally {
+        Processes.signal("-CONT", paused);
+      }
+    }
+    startAgent();
+
+    assertVerdicts(
+        "full-", fillers.keySet().stream().map(name -> "inconclusive full-" + name).toList());
+  }
+
+  private static void overflowAndDie(String name, Scripted filler) throws IOException {
+    String note = "x".repeat(1000);
+    filler.emit("hold_" + name, "full-" + name);
+    String status;
+    do {
+      status = filler.ask("refund_" + name, "filler", "", "0", note)[0];
+    } while (status.equals("BUFFERED"));
+    assertThat(status).isEqualTo("DROPPED");
+    // The gap must reach past the first drop.
+    LockSupport.parkNanos(10_000_000);
+    filler.drop("refund_" + name, "full-" + name, "", "0", "");
+    eventually(() -> contentOf(filler.log().toFile()), log -> log.contains("dropping events"));
+    Children.kill(filler.process());
+  }
+
+  /** Java's emitter stays closed. */
+  @Test
+  @Order(7)
+  void anEventAfterCloseStartsANewSource() throws IOException {
+    List<String> expected = new ArrayList<>();
+    for (var each : clientsOfTheAgent().entrySet()) {
+      assertThat(each.getValue().ask("close")).containsExactly("closed");
+      each.getValue().emit("hold", "closed-" + each.getKey());
+      expected.add("violation closed-" + each.getKey());
+    }
+
+    assertVerdicts("closed-", expected);
+  }
+
+  @Test
+  @Order(8)
   void aKillLosesNoEventAndLeavesNoSourceOpen() throws IOException {
     List<String> expected = new ArrayList<>();
     for (var each : clients.entrySet()) {
@@ -198,6 +303,8 @@ class ClientCasesTest {
     eventually(
         () -> client.call("GET", "/v1/sources", null).path("sources").size(), open -> open == 0);
     assertVerdicts("kill-", expected);
+    eventually(
+        () -> List.of(folder.resolve("spools/clients").toFile().list()), List.of("clock")::equals);
   }
 
   private static void assertVerdicts(String mentioning, List<String> expected) {
@@ -220,14 +327,37 @@ class ClientCasesTest {
     return requireNonNull(Tags.parse(tag)).timeNs();
   }
 
-  private static void launch(String name, String... command) throws IOException {
-    ProcessBuilder builder =
-        new ProcessBuilder(Stream.concat(Stream.of(command), Stream.of(name)).toList());
-    builder.environment().put("PYTHONPATH", "../clients/python");
-    Process process =
-        onHost(builder).redirectError(Files.createTempFile(folder, name, ".txt").toFile()).start();
-    clients.put(
-        name, new Scripted(process, process.outputWriter(UTF_8), process.inputReader(UTF_8)));
+  private static Map<String, Scripted> clientsOfTheAgent() {
+    Map<String, Scripted> others = new LinkedHashMap<>(clients);
+    others.remove("java");
+    return others;
+  }
+
+  private static void startAgent() throws IOException {
+    agent = children.start(onHost(Processes.command("agent")));
+    children.awaitOutput(agent, "serving");
+  }
+
+  /** Starts a program for each client, with the types for its name, and waits until all connect. */
+  private static Map<String, Scripted> launchAll(Function<String, List<String>> types)
+      throws IOException {
+    Map<String, Scripted> all = new LinkedHashMap<>();
+    for (var each : commands.entrySet()) {
+      String name = each.getKey();
+      ProcessBuilder builder = new ProcessBuilder(new ArrayList<>(each.getValue()));
+      builder.command().addAll(List.of(name, Integer.toString(2 << 20)));
+      builder.command().addAll(types.apply(name));
+      builder.environment().put("PYTHONPATH", "../clients/python");
+      Path log = Files.createTempFile(folder, name, ".txt");
+      Process process = onHost(builder).redirectError(log.toFile()).start();
+      launched.add(process);
+      all.put(
+          name, new Scripted(process, process.outputWriter(UTF_8), process.inputReader(UTF_8), log));
+    }
+    for (Scripted each : all.values()) {
+      assertThat(each.output().readLine()).isEqualTo("connected");
+    }
+    return all;
   }
 
   private static ProcessBuilder onHost(ProcessBuilder builder) {

@@ -23,9 +23,7 @@ class ClientFilesTest {
         "fork_that_can_make_no_file",
         "values_that_json_lacks",
         "a_field_named_trace",
-        "one_tag_lifts_several_sources",
-        "passes_on_a_tag_that_names_a_source",
-        "too_large"
+        "one_tag_lifts_several_sources"
       })
   void pythonLosesNoEventSilently(String situation) {
     ProcessBuilder python =

@@ -281,9 +281,7 @@ class ClientsInPodsTest {
   }
 
   private static void signalNodes(String signal) {
-    for (Process node : cluster.processes()) {
-      Processes.run(new ProcessBuilder("kill", signal, "" + node.pid()), "").outIfOk();
-    }
+    Processes.signal(signal, cluster.processes());
   }
 
   private Process startAgent(String option) throws IOException {

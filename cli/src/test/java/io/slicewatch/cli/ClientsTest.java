@@ -10,7 +10,6 @@ import io.slicewatch.traces.TraceOptions;
 import io.slicewatch.traces.relay.RelayBatch;
 import io.slicewatch.traces.relay.RelayedLog;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -82,46 +81,38 @@ class ClientsTest {
 
   @Test
   @Order(1)
-  void aKilledProcessLosesNothingAndItsMistakesAreGaps() throws IOException {
-    for (Process script : runScripts("mistakes")) {
-      children.awaitOutput(script, "done");
-    }
-    List<String> violations =
-        List.of(
+  void aSourceThatStartsJustBeforeItsProcessDiesLosesNothing() {
+    String forks =
+        """
+        import os, slicewatch
+        emitter = slicewatch.Emitter("py", ["lend", "give_back"])
+        emitter.wait_until_watched(60)
+        emitter.emit("lend", {"book": "py-kept"})
+        if os.fork() == 0:
+            emitter.emit("lend", {"book": "py-kept-by-child"})
+            os._exit(0)
+        os.wait()
+        os.kill(os.getpid(), 9)
+        """;
+    String reopens =
+        """
+        const emitter = new (require('slicewatch').Emitter)('js', {events: ['lend', 'give_back']});
+        emitter.waitUntilWatched(60000).then(() => {
+          emitter.emit('lend', {book: 'js-kept'});
+          emitter.close();
+          emitter.emit('lend', {book: 'js-kept-after-close'});
+          process.kill(process.pid, 'SIGKILL');
+        });
+        """;
+    run("python3", "-c", forks);
+    run("node", "-e", reopens);
+
+    assertThat(eventually(() -> verdicts("loans"), all -> all.size() >= 4))
+        .containsExactlyInAnyOrder(
             "violation py-kept",
             "violation js-kept",
             "violation py-kept-by-child",
             "violation js-kept-after-close");
-    List<String> verdicts = eventually(() -> verdicts("loans"), all -> all.containsAll(violations));
-    assertThat(verdicts)
-        .filteredOn(verdict -> verdict.startsWith("violation"))
-        .containsExactlyInAnyOrderElementsOf(violations);
-    assertThat(verdicts)
-        .contains("inconclusive py-bad-fine", "inconclusive js-bad-fine")
-        .contains("inconclusive py-future-tag", "inconclusive js-future-tag")
-        .noneMatch(verdict -> verdict.matches(".*(returned|bad-tag)"));
-    eventually(ClientsTest::spools, List.of("clock")::equals);
-  }
-
-  /** The application is dead before any agent sees its drops, and for longer than the deadline. */
-  @Test
-  @Order(2)
-  void aFullBufferIsAGapEvenIfNoAgentSawItFill() throws IOException {
-    List<Process> scripts = runScripts("overflow");
-    scripts.forEach(script -> children.awaitOutput(script, "watched"));
-    Children.kill(agent);
-    for (Process script : scripts) {
-      try (OutputStream input = script.getOutputStream()) {
-        input.write('\n');
-      }
-      assertThat(children.awaitOutput(script, "done")).contains("dropping events");
-    }
-    startAgent();
-    List<String> verdicts =
-        eventually(
-            () -> verdicts("-dropped"),
-            all -> all.toString().contains("py-dropped") && all.toString().contains("js-dropped"));
-    assertThat(verdicts).containsOnly("inconclusive py-dropped", "inconclusive js-dropped");
     eventually(ClientsTest::spools, List.of("clock")::equals);
   }
 
@@ -265,13 +256,6 @@ class ClientsTest {
     command.command().addAll(List.of(options));
     agent = children.start(onThisHost(command));
     children.awaitOutput(agent, "serving");
-  }
-
-  private static List<Process> runScripts(String script) {
-    Path scripts = Path.of("src/test/clients");
-    return List.of(
-        run("python3", scripts.resolve("scripted.py"), script, "py"),
-        run("node", scripts.resolve("scripted.js"), script, "js"));
   }
 
   private static Process shopInJava(String service, Object... ports) {

@@ -74,6 +74,13 @@ final class Processes {
     }
   }
 
+  /** Sends a signal, as {@code kill} spells it. */
+  static void signal(String signal, List<Process> processes) {
+    for (Process process : processes) {
+      run(new ProcessBuilder("kill", signal, "" + process.pid()), "").outIfOk();
+    }
+  }
+
   static boolean isInstalled(String program) {
     return Stream.of(System.getenv("PATH").split(File.pathSeparator, -1))
         .anyMatch(folder -> Files.isExecutable(Path.of(folder, program)));

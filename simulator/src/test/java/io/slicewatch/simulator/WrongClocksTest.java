@@ -15,6 +15,7 @@ import io.slicewatch.simulator.cluster.SimulatedSubscriber;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.SimulatedWorld;
+import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -146,6 +147,36 @@ class WrongClocksTest {
     leases.emit("lease", Map.of("id", "a", "ends_ms", 1L));
     run(10);
     assertThat(subscriber.violations()).hasSize(1);
+  }
+
+  @Test
+  void afterAFoundingWithFastClocksAnEventAnHourPastItsDateIsAViolation() {
+    leaseUntilAnHourAgoAfterAFoundingWithFastClocks();
+    assertThat(subscriber.verdicts())
+        .extracting(verdict -> verdict.rule().name())
+        .containsExactlyInAnyOrder("unexpired", "renewed");
+    assertThat(subscriber.violations()).extracting(one -> one.rule().name()).contains("unexpired");
+  }
+
+  @Test
+  @KnownBug("X14")
+  void afterAFoundingWithFastClocksADeadlineAnHourPastIsAViolation() {
+    leaseUntilAnHourAgoAfterAFoundingWithFastClocks();
+    assertThat(subscriber.violations()).extracting(one -> one.rule().name()).contains("renewed");
+  }
+
+  private void leaseUntilAnHourAgoAfterAFoundingWithFastClocks() {
+    setWallClocks(600);
+    Application leases = connect("lease");
+    setWallClocks(0);
+    String unexpired =
+        "rule unexpired per id { state start { on lease if time > ends_ms * 1ms fail \"over\" } }";
+    var _ =
+        new Operator(cluster)
+            .await(new OperatorRequest.ApplyRules(Map.of("all", RULES + unexpired), true, false));
+    run(15);
+    leases.emit("lease", Map.of("id", "a", "ends_ms", world.trueTimeNs() / 1_000_000 - 3_600_000));
+    run(10);
   }
 
   @Test
