@@ -51,13 +51,6 @@ class ClientCasesTest {
       }
       """;
 
-  /** Types for one client alone, so that another's gap cannot cover its loss. */
-  private static final String OWN_RULES =
-      """
-      event hold_%1$s(hold: key) event refund_%1$s(hold: key, amount: int, note: text)
-      rule refunded_%1$s per hold { expect hold_%1$s followed by refund_%1$s within 3s }
-      """;
-
   private static final String OLD_TAG = "15e59a35b98a000085944171f73967e80566";
   private static final String TOO_LARGE = "x".repeat(300_000);
   private static final Path SCRIPTS = Path.of("../clients/scripted");
@@ -116,7 +109,7 @@ class ClientCasesTest {
       commands.put("go", List.of(program));
     }
     Map<String, String> files = new LinkedHashMap<>(Map.of("holds", RULES));
-    commands.keySet().forEach(name -> files.put(name, OWN_RULES.formatted(name)));
+    commands.keySet().forEach(name -> files.put(name, ownRules(name)));
     client.applyRules(files, false, false);
     startAgent();
     clients = launchAll(_ -> List.of("hold", "capture", "release", "refund"));
@@ -226,13 +219,24 @@ class ClientCasesTest {
   @Order(5)
   void aLargeEventLeavesItsTypeKeysAndTagForTheAgent() throws IOException {
     for (Scripted each : clientsOfTheAgent().values()) {
-      String incarnation = each.drop("unlisted", "large", OLD_TAG, "7", TOO_LARGE).substring(16, 32);
+      String incarnation =
+          each.drop("unlisted", "large", OLD_TAG, "7", TOO_LARGE).substring(16, 32);
 
       String line =
           Files.readAllLines(folder.resolve("spools/clients/" + incarnation + "/0.log")).getLast();
       assertThat(JsonMapper.shared().readValue(line.split(" ", 3)[2], Object.class))
           .isEqualTo(
-              Map.of("@event", "unlisted", "hold", "large", "amount", 7, "@after", OLD_TAG, "@lost", true));
+              Map.of(
+                  "@event",
+                  "unlisted",
+                  "hold",
+                  "large",
+                  "amount",
+                  7,
+                  "@after",
+                  OLD_TAG,
+                  "@lost",
+                  true));
     }
   }
 
@@ -333,6 +337,14 @@ class ClientCasesTest {
     return others;
   }
 
+  /** Types for one client alone, so that another's gap cannot cover its loss. */
+  private static String ownRules(String name) {
+    return """
+      event hold_%1$s(hold: key) event refund_%1$s(hold: key, amount: int, note: text)
+      rule refunded_%1$s per hold { expect hold_%1$s followed by refund_%1$s within 3s }
+      """.formatted(name);
+  }
+
   private static void startAgent() throws IOException {
     agent = children.start(onHost(Processes.command("agent")));
     children.awaitOutput(agent, "serving");
@@ -352,7 +364,8 @@ class ClientCasesTest {
       Process process = onHost(builder).redirectError(log.toFile()).start();
       launched.add(process);
       all.put(
-          name, new Scripted(process, process.outputWriter(UTF_8), process.inputReader(UTF_8), log));
+          name,
+          new Scripted(process, process.outputWriter(UTF_8), process.inputReader(UTF_8), log));
     }
     for (Scripted each : all.values()) {
       assertThat(each.output().readLine()).isEqualTo("connected");
