@@ -340,9 +340,10 @@ class ClientCasesTest {
   /** Types for one client alone, so that another's gap cannot cover its loss. */
   private static String ownRules(String name) {
     return """
-      event hold_%1$s(hold: key) event refund_%1$s(hold: key, amount: int, note: text)
-      rule refunded_%1$s per hold { expect hold_%1$s followed by refund_%1$s within 3s }
-      """.formatted(name);
+    event hold_%1$s(hold: key) event refund_%1$s(hold: key, amount: int, note: text)
+    rule refunded_%1$s per hold { expect hold_%1$s followed by refund_%1$s within 3s }
+    """
+        .formatted(name);
   }
 
   private static void startAgent() throws IOException {
