@@ -154,4 +154,5 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [every-history](every-history.md): One oracle for gaps and races
 - [test-drivers](test-drivers.md): Test drivers, saved runs, and a review of changed checks
 - [names-and-layers](names-and-layers.md): Names of classes, and layers of packages
+- [manual](manual.md): A manual by reader
 - [switches](switches.md): Switches that are off by default
