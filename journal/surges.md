@@ -15,7 +15,7 @@ It cut the range 40 s later, when emitters had overflowed.
 | The lanes sample where their events go | Known within a tick, by nodes that are not in trouble | Steps are not CPU |
 
 We built the third, and kept the shards' own reports for rules whose steps are dear. When a range's steps double, they forecast its
-[demand](balancing.md) at 400 ns each, or at what steps have cost if that is less. All lanes together sample at most about 4,096 events a round.
+[demand](balancing.md) at 400 ns each. Under 48 nodes it is 100 ns, or what steps have cost if that is less ([N1590](bugs/N1590-waiting-shards-are-cut.md)). All lanes together sample at most about 4,096 events a round.
 
 New copies still take their state from the drowning one. We expected that to be the slow part, and planned to start from a
 checkpoint. It was not: a turn is at most 32,768 events, and a key that is cut out whole has few rows.
