@@ -215,3 +215,21 @@ At `039fcdd` and the commits just before it, 496 of the 500 seeds from 9,000 pas
 | 9368, 8541 | A failure that occurs in every order is only a suspect |
 | 9111, 8211 | An emitter reports a gap for a wrong clock, although no monotonic clock stopped |
 | 8253 | A source with its own times never finishes closing, after a node that it was trying to reach is lost for good between two outages |
+
+## Seeds that mix every feature
+
+From 6000000000 on, seeds take turns at windows, look-ups, zones and crowded lanes. Each row is 1,500 of them, on six threads of one JVM. A seed took 1.6 CPU-seconds.
+
+| First seed | Commit | Passed | The others |
+|---|---|---|---|
+| 6000010000 | `f29c649f` | 1,495 | N1240, N1323, N1324, N1325, V23 |
+| 6000020000 | `eedbdbb8` | 1,495 | N158, N1244, N1323, N1326 twice |
+| 6000030000 | `f4290e24` | 1,500 | |
+| 6000040000 | `e0aacff7` | 1,500 | |
+| 6000050000 | `ea11ca58` | 1,497 | N1321, N1323 twice |
+| 6000060000 | `ce39a53c` | 1,496 | N1323 twice, N1328, N1329 |
+| 6000070000 | `ad627b29` | 1,498 | N1323, N1330 |
+| 6000080000 | `dcf45b4d` | 1,500 | |
+| 6000090000 | `d136128c` | 1,496 | N1323 three times, V23 |
+
+None of the 23 had a false violation or lost an event. Seven pass with their fixes, and 16 belong to bugs that are open. The two of V23 were matched to it by their traces, and not followed through the code.

@@ -7,11 +7,12 @@ State: open
 **Cause.** [N490](N490-time-comes-back-10-ms-behind.md) makes the time a guess unless it is known to 2 ms. In both seeds most nodes restart while the network is slow and machines are suspended.
 In the first, no witness is exact to better than 2.08 ms. In the second, the votes take 73 ms to reach the leader, which cannot wait for a prompt one, since other nodes need the time too.
 
-With all faults, about one seed in 1,500 shows it. In 6000021006 both nodes restart amid jumps of their monotonic clocks, and the best witness is within 4.5 ms.
+With all faults, 10 of 13,500 seeds showed it. In 6000021006 both nodes restart amid jumps of their monotonic clocks, and the best witness is within 4.5 ms.
 In 6000011365 two restarted voters had witnesses within 3.4 ms, and did not hear the node that still had the time.
 
 **Tried, and taken back.** In commit `f693bc0d` the leader passed its unchecked time on to restarted nodes, and only a later leader that had nothing better guessed.
 That passed 6900000210. In 83000597 and in seed 7 the leader's term ended within a second, so the guess only came later, and seed 7 then failed.
+It may deserve another try. Six of those ten had a running clock behind a slow network, and were found only afterwards: 6000060956, 6000061416, 6000070223, 6000090810, 6000090982 and 6000091209.
 
 **Not done.** The oracle once excused such guesses, which also hid needless ones. Sparing them takes timers that carry the election's error.
 

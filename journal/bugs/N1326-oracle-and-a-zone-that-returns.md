@@ -2,7 +2,7 @@
 
 State: fixed
 
-**Found by** seed 6000020000 of the simulator, which broke `SYNCED_ON_TWO_DISKS` at `a036af8d`.
+**Found by** seed 6000020000 of the simulator, which broke `SYNCED_ON_TWO_DISKS` at `eedbdbb8`.
 
 **The check was wrong.** One zone was down and another drained, so a lane went on with two machines of the third, as documented. The check ran 0.2 s after the first zone was back, and asked whether the pair could be chosen now.
 
