@@ -16,4 +16,19 @@ One engine with 40,000 holds and turns of 100 steps, once, on busy cores:
 The drop itself took one turn of 1.3 s. Each of three later advances, over three minutes of event time with a dismissal, took one of 0.7 to 0.9 s.
 That fits the 21 s. It was not shown to explain all of the 180 s.
 
-**Test.** `DoubtInTurnsTest.soItDoesIfTheCloseWasDropped` is expected to fail.
+**Tried, and not kept.** In 14 lines, `RowEngine.reach` reviewed one case at a time, counted 64 steps for each, and stopped when the turn was used up.
+One warm engine with 40,000 holds and the cluster's turns of 65,536 steps, in CPU time, on busy cores:
+
+| Work | Longest turn today, four runs | With the change | Steps then counted for each hold |
+|---|---|---|---|
+| The drop | 247 to 411 ms | One turn still, of 326 to 485 ms, in four runs | 0 |
+| The timeouts | 240 to 452 ms | 79 turns, of at most 12 ms, in three runs | 128 |
+| The timeouts, if another account's `close` comes before the advance | Not measured | One turn, of 563 ms, once | 0 |
+| The next 160 s | 239 to 349 ms | 79 turns, of at most 68 ms, in four runs | 128 |
+
+- The longest turn is no shorter. The drop is not cut, and nor are the reviews that an event, a timer or a notice sets off.
+- It risks a loss where there is now a delay. `RuleShares` suspends a rule that falls 30 s behind and takes over 100 steps for each instance, and these reviews count 256. That follows from the code, and was not run.
+
+**A fix needs** a place to stop inside a drop and inside `Cases.sweep`, another before every call of `Tracker.reach`, and a count that ends a turn but does not count towards suspension.
+
+**Test.** `DoubtInTurnsTest.soItDoesIfTheCloseWasDropped` is expected to fail. It covers only the second row, so a fix needs tests of the others too.
