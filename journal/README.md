@@ -15,6 +15,7 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [post-leases](post-leases.md): Leases, a watermark and one gap for posts without times
 - [relayed-logs](relayed-logs.md): Kafka, Python and Node: one relay, and no state in it
 - [without-an-agent](without-an-agent.md): Python and Node without an agent
+- [client-packages](client-packages.md): Installing the clients, and one suite for all four
 - [go-emitter](go-emitter.md): The Go emitter
 - [kafka-progress](kafka-progress.md): How far a Kafka partition is complete
 - [kafka-formats](kafka-formats.md): Avro, Protobuf, repeats, and verdicts to a topic
@@ -128,6 +129,7 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 
 - [transport](transport.md): Transport and threads
 - [node-cost](node-cost.md): What a node costs outside its shards
+- [event-cost](event-cost.md): What an event still costs
 - [small-nodes](small-nodes.md): A node that is small, cold or idle
 - [heap-bounds](heap-bounds.md): Bounds that did not add up
 - [request-memory](request-memory.md): Memory for requests and connections
