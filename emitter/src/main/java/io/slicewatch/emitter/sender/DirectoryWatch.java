@@ -102,16 +102,18 @@ final class DirectoryWatch {
   private void poll() {
     long nowNs = platform.monotonicNs();
     boolean wanted = nowNs - doubtedNs < DOUBT_LASTS_NS;
-    if (queries.stream().anyMatch(query -> query.socket.isComputing())) {
-      sender.progressed();
-    }
     for (Query query : List.copyOf(queries)) {
+      if (query.socket.isComputing()) {
+        // The wait is for this process's own handshakes. Another connection would only add to them.
+        query.waitingSinceNs = nowNs;
+        sender.progressed();
+      }
       boolean spent =
           query.answered
               && (!wanted
                   || query.asks >= Math.max(ASKS_OF_ONE_NODE, Math.min(polls, EAGER_POLLS) / 2));
       long limitNs = wanted && query.isTaken() ? GIVE_UP_ON_BUSY_NODE_NS : GIVE_UP_NS;
-      if (spent || nowNs - query.askedNs > limitNs) {
+      if (spent || nowNs - query.waitingSinceNs > limitNs) {
         query.close();
       }
     }
@@ -134,7 +136,7 @@ final class DirectoryWatch {
   private void askNext() {
     List<Query> taken = queries.stream().filter(Query::isTaken).toList();
     if (!taken.isEmpty()
-        && platform.monotonicNs() - taken.get(taken.size() - 1).askedNs
+        && platform.monotonicNs() - taken.get(taken.size() - 1).waitingSinceNs
             < PATIENCE_WITH_BUSY_NODE_NS << (taken.size() - 1)) {
       return;
     }
@@ -202,7 +204,7 @@ final class DirectoryWatch {
   private final class Query implements Platform.Listener {
     private final String address;
     private final Platform.Connection socket;
-    private long askedNs;
+    private long waitingSinceNs;
     private int asks;
     private boolean answered;
 
@@ -212,10 +214,10 @@ final class DirectoryWatch {
     }
 
     void ask() {
-      askedNs = platform.monotonicNs();
+      waitingSinceNs = platform.monotonicNs();
       asks++;
       answered = false;
-      socket.send(new Request.AskDirectory(askedNs).encode());
+      socket.send(new Request.AskDirectory(waitingSinceNs).encode());
     }
 
     boolean isTaken() {
