@@ -49,19 +49,6 @@ class DirectoryTest {
   }
 
   @Test
-  void aQuestionThatWaitsBehindItsOwnHandshakesIsNotAskedAgain() {
-    host.directoryHandshakesQueue = true;
-    Emitter emitter = host.start(Holds.source());
-
-    host.run(60_000);
-    assertThat(host.directoryConnections).isEqualTo(1);
-
-    host.finishHandshakes();
-    host.run(3000);
-    assertThat(emitter.isWatched()).isTrue();
-  }
-
-  @Test
   void nodesThatAreBusyWithHandshakesAreAskedLessAndLessOften() {
     List<String> nodes = IntStream.range(0, 16).mapToObj(i -> "node-" + i + ":1").toList();
     host.silent.addAll(nodes);

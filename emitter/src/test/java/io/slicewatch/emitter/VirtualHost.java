@@ -41,9 +41,6 @@ final class VirtualHost implements Platform {
   /** Whether connections to the lane wait behind this process's other handshakes. */
   boolean handshakesQueue;
 
-  /** The same for connections to the directory. */
-  boolean directoryHandshakesQueue;
-
   long spareBytes = Long.MAX_VALUE;
 
   /** What is truly left, which other processes may have made less than {@link #spareBytes}. */
@@ -100,13 +97,6 @@ final class VirtualHost implements Platform {
       next.task().run();
     }
     elapsedNs = endNs;
-  }
-
-  /** Ends the wait of every queued connection. Its node never answers it. */
-  void finishHandshakes() {
-    handshakesQueue = false;
-    directoryHandshakesQueue = false;
-    links.forEach(link -> link.isQueued = false);
   }
 
   /** Lets time pass with nothing running, not even the monotonic clock. */
@@ -178,8 +168,7 @@ final class VirtualHost implements Platform {
   @Override
   public Connection connect(String address, int laneId, Listener listener) {
     Link link = new Link(address, lane.new Peer(address, laneId), listener);
-    link.isQueued =
-        laneId == Protocol.DIRECTORY ? directoryHandshakesQueue : handshakesQueue && laneId == 0;
+    link.isQueued = handshakesQueue && laneId == 0;
     links.add(link);
     laneConnections += laneId == 0 ? 1 : 0;
     directoryConnections += laneId == Protocol.DIRECTORY ? 1 : 0;

@@ -102,18 +102,16 @@ final class DirectoryWatch {
   private void poll() {
     long nowNs = platform.monotonicNs();
     boolean wanted = nowNs - doubtedNs < DOUBT_LASTS_NS;
+    if (queries.stream().anyMatch(query -> query.socket.isComputing())) {
+      sender.progressed();
+    }
     for (Query query : List.copyOf(queries)) {
-      if (query.socket.isComputing()) {
-        // The wait is for this process's own handshakes. Another connection would only add to them.
-        query.waitingSinceNs = nowNs;
-        sender.progressed();
-      }
       boolean spent =
           query.answered
               && (!wanted
                   || query.asks >= Math.max(ASKS_OF_ONE_NODE, Math.min(polls, EAGER_POLLS) / 2));
       long limitNs = wanted && query.isTaken() ? GIVE_UP_ON_BUSY_NODE_NS : GIVE_UP_NS;
-      if (spent || nowNs - query.waitingSinceNs > limitNs) {
+      if (spent || nowNs - query.askedNs > limitNs) {
         query.close();
       }
     }
@@ -136,7 +134,7 @@ final class DirectoryWatch {
   private void askNext() {
     List<Query> taken = queries.stream().filter(Query::isTaken).toList();
     if (!taken.isEmpty()
-        && platform.monotonicNs() - taken.get(taken.size() - 1).waitingSinceNs
+        && platform.monotonicNs() - taken.get(taken.size() - 1).askedNs
             < PATIENCE_WITH_BUSY_NODE_NS << (taken.size() - 1)) {
       return;
     }
@@ -204,7 +202,7 @@ final class DirectoryWatch {
   private final class Query implements Platform.Listener {
     private final String address;
     private final Platform.Connection socket;
-    private long waitingSinceNs;
+    private long askedNs;
     private int asks;
     private boolean answered;
 
@@ -214,10 +212,10 @@ final class DirectoryWatch {
     }
 
     void ask() {
-      waitingSinceNs = platform.monotonicNs();
+      askedNs = platform.monotonicNs();
       asks++;
       answered = false;
-      socket.send(new Request.AskDirectory(waitingSinceNs).encode());
+      socket.send(new Request.AskDirectory(askedNs).encode());
     }
 
     boolean isTaken() {
