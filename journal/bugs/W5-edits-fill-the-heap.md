@@ -26,3 +26,7 @@ State: partly fixed
 
 **Left.** The history still has each version's parsed text and its times: about 10 KB on each node, measured for a sliding window. So 10,000 changed rules take 100 MB of heap. Versions that cannot retire are [N760](N760-replaced-versions-fill-the-heap.md).
 `EditsAndMemoryTest` has a case for the history, marked as expected to fail.
+
+Quick edits also cost CPU. At each one, every copy works out `RuleShape` and `Deviations` again for each version that still runs, as stack samples show. A copy that is behind retires none, so its next edit costs more.
+With 20 rules edited every few seconds on nodes of 512m, and about five busy threads for each core, two runs had edits 18 and 20 fail for a minute. The second was traced: that was the refusal of [N760](N760-replaced-versions-fill-the-heap.md), and checking was 79 s behind after 320 events. No node died.
+On six cores shared with two other tests, all 80 edits came into force.
