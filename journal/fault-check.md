@@ -232,3 +232,40 @@ Teams under load, and Kafka's new formats, were only read.
 | `Guesses` | **No.** It allows a `clock` gap in three more cases. Each goes by which faults struck in the last 30 s, and not by whether they touched that node or its round trips. This can hide needless doubt, but no false violation |
 | `GrowthTest` | **In part.** It has three more checks, but the first seconds after every copy is live are no longer counted, and it picks another victim |
 | Every third seed of the simulator is crowded | **No.** That includes 118 of the 309 seeds that were kept in `seeds.csv`, which now take another course. Zones and look-ups got ranges of their own |
+
+## Teams, longer timers, upgrades and Kafka's formats
+
+A model tester who wrote none of the code recorded what clients sent and got back, on three node processes. Its scripts are not in this repository, and share no checking code with the product.
+
+| Scenario | Clients | Faults |
+|---|---|---|
+| Teams | Twelve bridges with exact times, two of which straggle, at 4,000 events/s. Three teams lengthen timers, edit, roll back, suspend, mute and overstep a quota | Kills of the leader, of the verdict log's primary and of all nodes; a pause; an empty disk |
+| Upgrade | The same, with bounds of 20 ms | Stops and kills into the next level and back. The leader is killed during `finalize` |
+| Formats | Avro, Protobuf, JSON and Debezium's envelopes, with repeats and new schemas, through a real broker and a mock registry | Kills of nodes, `kafka` and `kafka-alerts`; a paused command; outages of the registry |
+| Timers | A longer timer meets a rollback, a suspension, a ninth lengthening, a drop, a late event and a backtest | Two kills, one with an empty disk |
+| Retries | Posts with refused lines, each answered twice | Kills during edits |
+| Hooks | Applications that emit from shutdown hooks | Pauses |
+
+They found [N1470](bugs/N1470-virtual-hook-is-late.md), [N1471](bugs/N1471-inspect-shows-the-old-deadline.md) and [N1472](bugs/N1472-takeover-never-ends.md). These runs failed for other causes:
+
+| Run | Cause |
+|---|---|
+| Formats: totals were in doubt | The test. It wrote heartbeats before the command's first start, which is a documented gap. It now passes `--fresh` at that start |
+| Upgrade: 43 suspects where it wanted violations | The test. It allowed a deadline 20 ms, where [semantics](../docs/semantics.md#races) rounds that up to a power of two. Of the timeouts that were measured, suspects ended at a margin of 54.5 ms, and violations began at 55.5 |
+| Upgrade: not ready within 120 s of a restart | Probably too little CPU: two clusters and a build shared three cores. A run on one core showed the same, with shards that kept moving. It stayed 55 s behind |
+
+In that last run the compilers had taken 20 of a node's 46 CPU-seconds, and its shards 6. A lane that had failed over ran 50 s ahead of the others, since a new primary first lets 8 MiB in.
+
+After the three fixes, each ran once on d136128c, on four or eight cores of its own. All passed.
+
+| Run | Size | Latest alert |
+|---|---|---|
+| Teams; upgrade | 507,624 and 462,587 events, with 14,725 and 14,446 verdicts | Not timed |
+| Formats | 84,435 counted records, and 36,000 repeats | Not timed |
+| Timers, retries, hooks, the takeover of N1472, and `bench` at 100,000 events/s with restarts | | Not timed |
+| `local --partitions --sources 1800 --rate 10000 --seed 61001 --seconds 180` | 2.0 million events, 5 faults | 64 s, after `LOST_IN_OUTAGE` |
+| The same, with the faults of the runs that found N1205 and N1206 | 1.9 million events, 11 faults | 27 s, after `KILL_ALL` |
+| The second check: restarts and drains; overlapping faults | 692,110 and 686,486 events | 42 and 80 s. In both, every node was down for a time |
+
+The earlier runs' faults are `--faults KILL,PAUSE,ISOLATE,KILL_ALL,UNREACHABLE,ONE_WAY,ROLLING_RESTART,CLIENTS_WITH_MINORITY`. The seed alone draws others.
+The run with too few open files, which [still fails](bugs/N1204-full-node-forgets-a-new-source.md), was not repeated.
