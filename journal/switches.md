@@ -31,5 +31,5 @@ A default is the choice that cannot give a wrong verdict, lose data or hide a fa
 | Finding a leaked buffer | Netty's leak detection | Stack traces on the event path |
 | `jps` and `jstat` | The JVM's counters | A mapped file whose write-back can pause the JVM |
 
-The rest are for one task each, and would get in the way of any other: `node --local`, `rules test --strict`, `KILL_AFTER`, `-DupdateDocs`, `-DwriteFolder`, and the Maven profiles
+The rest are for one task each, and would get in the way of any other: `node --local`, `rules test --strict`, `KILL_AFTER`, `DOUBLE_AFTER`, `-DupdateDocs`, `-DwriteFolder`, and the Maven profiles
 `peer`, `checks`, `release` and `jmh`.

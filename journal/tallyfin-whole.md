@@ -87,7 +87,7 @@ Default inlining, in section 3, doubled the compiler's time for a minute, with n
 ## 5. The whole load is carried
 
 `8f41992` and `9ac1a27`: `--rate 2000000 --warmup 210 --seconds 30`, from cold, with a new seed each time. The release was stopped 20 s behind at 25, 35 and 31 s. All three runs of `9ac1a27` were right, and reached 215M instances.
-[The figures](../docs/performance.md#the-whole-load) are in the manual. The machine waited 7, 3 and 203 s beside over 4,000, so this host was calmer than most in section 3, and part of the gain may be that.
+They took 3.33, 3.04 and 2.82 CPU-s per million, at a p99 of 1.14, 1.30 and 1.15 s, and under 51 bytes an instance. The machine waited 7, 3 and 203 s beside over 4,000, so this host was calmer than most in section 3, and part of the gain may be that.
 
 | Cores at full state | Shards | Logs | Peers | Disk | Compiler | All |
 |---|---|---|---|---|---|---|
@@ -97,7 +97,7 @@ Default inlining, in section 3, doubled the compiler's time for a minute, with n
 
 ## 6. Cost
 
-[The manual](../docs/performance.md#against-the-last-release) has the runs of `8f41992` and `c15f38d`. Cores, for the release and then for now: shards 4.48 and 4.84, and 1.54, 1.51 and 1.68; logs 1.44 and 1.55, and 1.07, 1.05 and 1.19;
+With `CORES=4 --rate 1000000 --sources 20000 --warmup 45 --seconds 15`, `8f41992` took 7.10 and 7.80 CPU-s per million, and `c15f38d` 3.39, 3.37 and 3.69: 0.46. Cores, for the release and then for now: shards 4.48 and 4.84, and 1.54, 1.51 and 1.68; logs 1.44 and 1.55, and 1.07, 1.05 and 1.19;
 peers 0.33 and 0.26; the compiler 0.27 and 0.29. The worst p99 of the first 10 s was 1.9 and 4.6 s, and 1.2, 0.87 and 1.1. The release's first run was stopped 20 s behind, while the machine waited 239 s.
 
 The same command had given 6.97, 7.39 and 6.76 for the release against 5.24, 5.43 and 5.75 for `db99842`, the first commit with the sieve: 0.78. Before the sieve, with `CORES=5 --warmup 30 --seconds 40`, it gave 8.2, 6.6 and 6.6 against 7.0, 6.6 and 6.7 for `1450ddc`.
@@ -120,11 +120,40 @@ So section 5 does not hold on every host: the three runs on a fresh or busy one 
 **A guess that did not pay.** About one period in five has a p99 some 0.4 s above the rest, and the load falls 0.3 to 0.8 s behind its plan at times, where the release's fell 0.1. I blamed the load's collector. With G1 it still
 fell 927 ms behind, and those periods remained, so that change is not kept.
 
+## 8. Had recovery got worse?
+
+The command of section 7, with one machine for each row. The figures are p99 in seconds, with the seconds waited for the host in brackets.
+
+| Seeds | Before | After |
+|---|---|---|
+| Not kept | `c15f38d`: 2.4, 4.9, 6.0, 20.5, and two stopped | About `4f77853`: 2.0, 10, 12, 14.5, 15 and 46. This row alone is of several machines, sorted, and the last host was busy |
+| 1 | `c15f38d`: stopped (58), 6.9 (1), 11.0 (4) | `4cfc2d7`: 17.7 (68), 13.1 (104), 7.9 (1) |
+| 20556, 727, 15156 | `b1b7ca1`: 37.7 (77), 27.5 (237), 14.7 (72) | `25762fc`: 2.3 (89), 14.0 (109), 2.1 (1). These waits include a second workload that followed |
+
+The first row looked like a regression. The second showed none between calm runs: latency followed the host's waits. In both commits some copies were 7 to 9 s behind beside a twin at 1.3 s.
+[That was the scout](after-a-kill.md), and the third row times its fix. In the one bad run that is left, all copies were equally behind, and clocks' bounds reached 113 ms, against 3 in the others. It is not traced.
+In the last two rows every run that ended was right.
+
+## 9. Every target
+
+[The manual](../docs/performance.md) has this code's figures. These are the runs that alternated with them, in CPU-s per million and p99. Workloads ran side by side to fit them all in, which adds noise.
+
+| Commit, seeds | Runs |
+|---|---|
+| `8f41992`, 4101 to 4103. In the third pair the machine waited 750 and 341 s | `beside-peer` 8.3, 6.0, 6.1. `many-rules` 9.3, 11.9, 16.3. `fanout` 7.2, 6.9, 6.9, at 6.4, 3.8 and 14.4 s, the last with drops. `small` 9.1 at 18.6 s, and two cut off. `check` 1.81M, 1.85M and 1.33M a second, against 2.68M, 2.42M and 1.99M |
+| `b1b7ca1`, 4201 to 4203 | `standard` 3.4 at 0.94 s. `untagged` 5.4 at 1.1 s. `stragglers` 7.5 at 22 s. `churn` 6.5 at 16 s. `even` 3.2, and `moving-hot` 3.2 |
+| `8f41992`, 4301 to 4303, calm | `timers` ended with an error, 27 s behind. `pile-up` fell 212 s behind. `stragglers` 6.5 at 18 s, with drops |
+
+**Bytes.** `NODES=6 CORES=3 MEMORY=12g bench/summary --rate 1000000 --sources 20000 --warmup 25 --seconds 25`, once each: 267 an event on the loopback device and 131 to disk for `8f41992`, and 236 and 148 for `b0f29b0`.
+
+**Cost depends on when it is measured.** This code takes 3.4 after 45 s, and, with [later gains](event-cost.md), 2.7 at full state. The release took 6.0 to 10.1 there. Its highest was while the machine waited 350 s, and ours beside it 140, so the ratio of 0.27 flatters us.
+
+**A mistake.** A run of `cost` takes about 280 s, and I gave it a limit of 280. One was cut off as it waited for its last deadlines, with p99 at 0.88 s, so its verdicts were not checked.
+
 ## What is left
 
-- The missing alert.
-- **After a kill, p99 is 7 to 8 s,** where the aim is 2. In the three calm runs the nodes used only about 7 cores meanwhile, so it may not be CPU. Not traced.
-- The periods at 1.2 s, which keep p99 at full state over 1 s. Not traced.
-- A cold start on a fresh or busy host. Touching the heap in advance has not been tried at this size.
-- Cost. Shards and the logs' threads are about 55% and 33% of it.
-- Ten minutes at full state, and so the count of moves in them. Checkpoints were not timed apart.
+- [The missing alerts](bugs/N1060-alert-missing-after-a-kill.md) have a likely cause, and no proof.
+- About one period of 5 s in five has a p99 of 1.1 to 1.5 s. Not traced. The load itself falls up to 0.8 s behind its plan.
+- A kill, stragglers or churn on a busy host.
+- `pile-up` gave no alert in its last 5 s, and `small` costs 2.5 times what larger nodes do. Neither is traced.
+- Ten minutes at full state on one machine. Checkpoints were not timed apart.

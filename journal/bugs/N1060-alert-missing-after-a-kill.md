@@ -7,7 +7,21 @@ State: open
 **How it shows.** `bench` failed with one missing alert, and no false or inconclusive verdict. Nothing was refused. The kill came about 45 s into the load. After it alerts were up to 7.9 s late, events waited up to 5.2 s to be accepted,
 and copies were being rebuilt as the run ended. The load was up to 927 ms behind its own plan.
 
-**Cause.** Not known. The seed was random, and neither it nor the line that names the alert was kept, nor the nodes' logs. Either the cluster lost a true alert, or the load expected one that its late events did not cause.
-Treat it as the first until it is traced.
+A later run, of `4f77853` with seed 20556, ended with 14 missing.
 
-**Next.** Repeat the run with `LOGS` set. `bench/summary` now prints all of `bench`'s other lines when a verdict is wrong.
+**Likely cause.** A copy that does not answer `status` within 1.5 s is shown as `busy`. If its range has no other copy, the rules' lags leave that range out, and say `partial`. `bench` ignored that, took the run as judged,
+and counted the range's late alerts as missing. After a kill, half of the ranges have one copy.
+
+| Evidence | |
+|---|---|
+| Four nodes at 20,000 events/s, one killed, and another's shards held for 9 s as the load ended | The old `bench` reported 3, 1 and 2 missing, and all six were stored afterwards. The fixed one waited 11 s, and reported none |
+| The run with 14 missing | At least six of its ten load processes read "judged to the end" with `partial` |
+| Eleven kills at 2M events/s with the fix, two of them with seed 20556 | None missing. In seven, p99 was 7 to 38 s |
+| Wrong guesses | A late load: 16,922 alerts with the load paused again and again, and none wrong. A subscriber that skips a batch as it reconnects: not seen, nor found by reading |
+
+**Fix.** `Progress` gives no judged time while a rule is `partial`, and `status` reads its time before its lags. A model that did not write the first change reviewed it. The check is as strict: an absent alert is still missing
+once every range answers, and a cluster that never does fails the run as unfinished.
+
+**Why it stays open.** Those 15 alerts were never seen. The one that was looked up was not stored yet, while the cluster was 18 s behind. Eleven clean runs cannot rule out a fault that showed in about one run of six.
+
+**Test.** `EndingTest` covers the fault in `bench`. Any alert that is missing from now on is a lost one.
