@@ -122,11 +122,11 @@ fell 927 ms behind, and those periods remained, so that change is not kept.
 
 ## 8. Had recovery got worse?
 
-The command of section 7, with one machine for each row. The figures are p99 in seconds, with the seconds waited for the host in brackets.
+The command of section 7, with one machine for each of the last two rows. The figures are p99 in seconds, with the seconds waited for the host in brackets.
 
 | Seeds | Before | After |
 |---|---|---|
-| Not kept | `c15f38d`: 2.4, 4.9, 6.0, 20.5, and two stopped | About `4f77853`: 2.0, 10, 12, 14.5, 15 and 46. This row alone is of several machines, sorted, and the last host was busy |
+| Not kept | `c15f38d`: 2.4, 4.9, 6.0, 20.5, and two stopped | About `4f77853`: 2.0, 10, 12, 14.5, 15 and 46. These are sorted, and a host was busy |
 | 1 | `c15f38d`: stopped (58), 6.9 (1), 11.0 (4) | `4cfc2d7`: 17.7 (68), 13.1 (104), 7.9 (1) |
 | 20556, 727, 15156 | `b1b7ca1`: 37.7 (77), 27.5 (237), 14.7 (72) | `25762fc`: 2.3 (89), 14.0 (109), 2.1 (1). These waits include a second workload that followed |
 

@@ -22,6 +22,6 @@ and counted the range's late alerts as missing. After a kill, half of the ranges
 **Fix.** `Progress` gives no judged time while a rule is `partial`, and `status` reads its time before its lags. A model that did not write the first change reviewed it. The check is as strict: an absent alert is still missing
 once every range answers, and a cluster that never does fails the run as unfinished.
 
-**Why it stays open.** Those 15 alerts were never seen. The one that was looked up was not stored yet, while the cluster was 18 s behind. Eleven clean runs cannot rule out a fault that showed in about one run of six.
+**Why it stays open.** Those 15 alerts were never seen. The one that was looked up was not stored yet, while the cluster was 18 s behind. Eleven clean runs cannot rule out a fault that showed only twice.
 
 **Test.** `EndingTest` covers the fault in `bench`. Any alert that is missing from now on is a lost one.
