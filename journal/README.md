@@ -143,6 +143,7 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [churn](churn.md): What lost hosts and slow sources cost
 - [feedback-loops](feedback-loops.md): Loops that only separate machines showed
 - [six-machines](six-machines.md): The whole load on six machines
+- [overload](overload.md): What a cluster does while nothing is checked
 - [sixty-four-machines](sixty-four-machines.md): Failover and throughput on 64 machines
 - [large-clusters](large-clusters.md): Hundreds of small machines
 - [hundreds-of-machines](hundreds-of-machines.md): The main job on 256 and 1,000 machines

@@ -32,3 +32,21 @@ Our first guess was that the packets of 51,200 sources were to blame. The second
 | 120 to 160 | Nearly every range is cut in three to eight. Their threads take about 0.1 of a core, but event time hardly moves, so their CPU for each second of events counts as a core or more |
 
 Most machines were about half idle throughout. So the cluster had the CPU, and the controller's own reactions kept it from catching up.
+
+## After the fixes
+
+Commit 6a73a7b9 has the fixes of [N1590](bugs/N1590-waiting-shards-are-cut.md) and [N1591](bugs/N1591-leader-changes-every-second.md). Most changes of leader had been elections, and not hand-overs.
+These runs were on other machines of the same kind.
+
+| Load | Result |
+|---|---|
+| 5.12M/s from 12,800 sources, from a cold start | **Still collapsed**, and was stopped unchecked. The first cut came after 1 s, and the lag levelled at 29 s. From 67 s on, one primary of the verdict log after another fell silent, dozens of ranges were cut, and no alert came. Probably emitters had overflowed, and the suspects swamped that log ([H10](bugs/H10-three-times-capacity.md)) |
+| 1.7M/s from 6,400 sources, from a cold start, for 70 s | All 6,669 verdicts were right, and none inconclusive. p99 was 3.0 s |
+| 5.12M/s from 12,800 sources, on the nodes that this had warmed, for 150 s after 60 | **Kept up, but failed its check.** All 20,089 violations were reported, and none was false. But 24 verdicts were inconclusive, though nothing was lost |
+
+In the last run, alerts were up to 17 s late after the jump in load, and the cluster had caught up after 110 s. That gave a p99 of 5.7 s. From then on, the latest alert of each 5 s took 1.1 to 2.7 s.
+Two machines lost power in that time, and neither was a lane's primary. There were 541M instances, at 7.9 CPU-s per million.
+The inconclusive verdicts that we read were for `crowded` gaps in the load's first second, when the hot range was not yet cut.
+
+**So 256 small machines can carry 5.12M events/s, but not from a cold start, and not within 2 s.** What is left to try: voters that run no shards, a hot range that is cut into enough pieces at once,
+and nodes that have compiled the event path before they take load.

@@ -26,3 +26,27 @@ The network is tunnelled, and the tunnel's packets take each machine's own cores
 | Once copies were behind, the lanes' threads went from 0.27 to 0.6 of a core, at a lower rate | They read and route the log again for copies that lag |
 
 Runs of 30 s on one machine had shown none of the last three.
+
+## After the fixes
+
+Nodes were given `--memory 15g`, so that they [back their heaps](after-a-kill.md) before the load. Commit 6a73a7b9 also has the fix of [N1592](bugs/N1592-lanes-return-to-a-slow-node.md).
+These were other machines than above, so the gains cannot be told from the hosts' luck by these runs alone.
+
+| Commit | Sources | Result |
+|---|---|---|
+| 1eaabc82 | 40,000 | **Fell behind**, by 45 s after 110 s, and was stopped unchecked |
+| 6a73a7b9 | 40,000 | **Fell behind**, by 35 s after 105 s, and was stopped unchecked |
+| 6a73a7b9 | 10,000 | **Carried** for 700 s after 210, with a node killed at 815 s. All 86,374 verdicts were right, and none inconclusive |
+
+| The last run | |
+|---|---|
+| CPU | 3.2 CPU-s per million, without the tunnel's |
+| Memory | 55.6 bytes an instance, and flat |
+| Latest alert from cold | 1.5 s, where it had been 14 |
+| Alert p99 | 2.1 s. In most periods of 5 s, the latest alert took 0.9 to 1.3 s |
+| A machine was called slow, twice | The latest alerts took 2.8 and 3.8 s. The first machine got its lanes back after 3 minutes, once |
+| After the kill | 1.5 s. That node had given up its lanes at 627 s, so this was no failover of a lane |
+| Moves | 16 in the ten minutes, and then four rebuilds |
+
+**So ten minutes at full state hold with 10,000 sources, and 40,000 do not fit on these machines.** With 40,000, about half of each machine goes to the tunnel and to steal. Handshakes went on throughout,
+at 0.2 of a core, so sources were reconnecting, and we did not trace why. Fewer packets for each source is the next thing to try.

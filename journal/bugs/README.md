@@ -351,7 +351,7 @@ N was found while those were being fixed, and some of those came from a fix. Num
 | [N664](N664-answers-tags-that-prove-nothing.md) | partly fixed | the tags in two kinds of answer proved nothing |
 | [N665](N665-gap-reaches-back-twice-the-delay.md) | fixed | a failover's gap reached back twice `max_delay_ms`, and withdrew true violations |
 | [N666](N666-busy-port-hides-silence.md) | fixed | on a node with many HTTPS clients, a dead source held its rules for six times the source wait |
-| [N667](N667-bridge-repeats-an-event.md) | fixed | a bridge that relayed the same event at each start held its rules for ever |
+| [N667](N667-bridge-repeats-an-event.md) | partly fixed | a bridge that relayed the same event at each start held its rules for ever |
 | [N680](N680-children-without-an-agent.md) | fixed | with `cluster`, a child process lost its events, and the loss was no gap |
 | [N681](N681-edit-leaves-a-storm-running.md) | fixed | `apply` said that a changed rule's instances are forgotten, while its storm went on |
 | [N682](N682-agent-stopped-while-it-starts.md) | fixed | an agent that got SIGTERM while it started sent nothing |
@@ -393,7 +393,7 @@ N was found while those were being fixed, and some of those came from a fix. Num
 | [N1202](N1202-backtest-misses-sampling.md) | fixed | a backtest missed a sampled feed's gap |
 | [N1203](N1203-held-request-is-late.md) | fixed | a numbered sender's first request can be late by the receiver's own delay |
 | [N1240](N1240-harmless-race-inside-a-harmless-gap.md) | partly fixed | a race that changes nothing, inside a gap that changes nothing, makes a suspect |
-| [N1204](N1204-full-node-forgets-a-new-source.md) | fixed | a source that started while its node was full was not waited for |
+| [N1204](N1204-full-node-forgets-a-new-source.md) | partly fixed | a source that started while its node was full was not waited for |
 | [N1205](N1205-newcomer-behind-standby-handshakes.md) | fixed | a new source waited behind standby connections, and its events were late |
 | [N1206](N1206-answer-without-a-count.md) | fixed | during a failover, a post's first answer was a 422 with no `accepted` |
 | [N1241](N1241-unready-posts-dated-by-the-wall-clock.md) | fixed | a wall clock that was set moved the gap for posts that an unready node had turned away |
@@ -411,3 +411,18 @@ N was found while those were being fixed, and some of those came from a fix. Num
 | [N1360](N1360-upgrade-makes-a-poster-late.md) | fixed | the upgrade made a poster's first events partly late |
 | [N1470](N1470-virtual-hook-is-late.md) | fixed. It was in no release | a shutdown hook on a virtual thread caused a false violation |
 | [N1328](N1328-a-childs-replay-doubts-more-than-its-parents.md) | open | one twin calls a step a violation and the other a suspect, after a parent's race with dropped events |
+| [X14](X14-founded-with-fast-clocks.md) | open | after a founding with fast clocks, a missed date is only a suspect |
+| [N1329](N1329-replaced-origin-with-an-unknown-key.md) | fixed | an origin with an unknown key left later matches open, though a sure one had replaced it |
+| [N1330](N1330-partly-late-event-races-only-in-a-replay.md) | open | a partly late event races with an earlier step only in a copy that replays |
+| [N1361](N1361-doubt-takes-no-turns.md) | open | work on bindings in doubt is not cut into turns |
+| [N1471](N1471-inspect-shows-the-old-deadline.md) | fixed. It was in no release | `inspect` showed the old deadline after a timer was lengthened |
+| [N1472](N1472-takeover-never-ends.md) | fixed. It was in no release | `kafka` never finished taking over partitions with full windows of IDs |
+| [N1500](N1500-demo-ends-with-an-error.md) | fixed | the demo ended with an error message |
+| [N1520](N1520-leader-that-loses-packets.md) | open | alerts are late while the controller's leader loses packets |
+| [N1521](N1521-every-node-reports-to-each-lane.md) | open | under posts without times, every node reports to each lane that takes them |
+| [N1522](N1522-a-parents-set-steps-each-child.md) | open | a parent's `set` costs a step for each child |
+| [N1523](N1523-doubt-from-look-ups.md) | open | doubt from a look-up is wider than it need be, and `inspect` does not show it |
+| [N1570](N1570-sources-start-on-too-little-cpu.md) | open | thousands of sources that start together on half a core do not all connect |
+| [N1590](N1590-waiting-shards-are-cut.md) | fixed | shards that only waited were cut, and the hot one was cut late |
+| [N1591](N1591-leader-changes-every-second.md) | fixed | a large cluster's leader changed every second |
+| [N1592](N1592-lanes-return-to-a-slow-node.md) | fixed | lanes kept returning to a slow node |
