@@ -1,6 +1,6 @@
 # N1241: a wall clock that was set moved the gap for posts that an unready node had turned away
 
-State: fixed
+State: partly fixed
 
 **Found by** seed 171000898 of the simulator, at `4f778539`.
 
@@ -24,4 +24,4 @@ The leader also drops every vote whose round trip is negative, where [N1022](N10
 
 **Tests.** `PostLeasesTest.whateverIsDoneToItsWallClock` (8 of its 9 cases failed before) and `aGuessOfTheTimeDoesNotMoveThatGapToBeforeTheOutage` (both did), `ClockKeeperTest.votesWithNegativeRoundTripsDoNotTurnItsPauseIntoAJump`, and the seed.
 
-**Left.** Nothing shows a wall clock that was wrong only for one boot of the machine, in which the node was never ready and heard no emitter. If the wrong time still lies within the node's absence, the gap is misplaced by that error.
+**Left.** Nothing shows a wall clock that was wrong only for one boot of the machine, in which the node was never ready and heard no emitter. If the wrong time still lies within the node's absence, the gap is misplaced by that error, and a false violation can stand. That case has no test.

@@ -396,7 +396,7 @@ N was found while those were being fixed, and some of those came from a fix. Num
 | [N1204](N1204-full-node-forgets-a-new-source.md) | partly fixed | a source that started while its node was full was not waited for |
 | [N1205](N1205-newcomer-behind-standby-handshakes.md) | fixed | a new source waited behind standby connections, and its events were late |
 | [N1206](N1206-answer-without-a-count.md) | fixed | during a failover, a post's first answer was a 422 with no `accepted` |
-| [N1241](N1241-unready-posts-dated-by-the-wall-clock.md) | fixed | a wall clock that was set moved the gap for posts that an unready node had turned away |
+| [N1241](N1241-unready-posts-dated-by-the-wall-clock.md) | partly fixed | a wall clock that was set moved the gap for posts that an unready node had turned away |
 | [N1242](N1242-old-disk-and-a-set-wall-clock.md) | fixed | an old disk made the cluster guess the time, after the wall clocks had been set |
 | [N1243](N1243-proof-through-an-exact-event.md) | fixed | a tag's proof did not pass through an exact event of the same instant |
 | [N1244](N1244-wide-bounds-before-a-long-outage.md) | open | events from just before a long outage get bounds of over 100 ms |
