@@ -233,3 +233,5 @@ From 6000000000 on, seeds take turns at windows, look-ups, zones and crowded lan
 | 6000090000 | `d136128c` | 1,496 | N1323 three times, V23 |
 
 None of the 23 had a false violation or lost an event. Seven pass with their fixes, and 16 belong to bugs that are open. The two of V23 were matched to it by their traces, and not followed through the code.
+
+A further run at `c452e243` was stopped after some 2,600 seeds, since the code was to change. Six had failed, all with the message of N1323.

@@ -13,15 +13,18 @@ Reading found a second way. The desk dates what its own process turned away by c
 
 | Option | |
 |---|---|
-| Start the gap at the node's last saved cluster time | Not built. A node that was down for days would withdraw days of violations |
+| Start the gap at the node's last saved cluster time | Only as the last resort, since a node that was down for days withdraws days of violations on the posted types |
 | Save the cluster time that the process would vote for | Not built alone. After a loss of power, with no emitter to ask, that is the wall clock again |
 | Save all the clocks, and count from both sides | Built |
 
 **Fix.** The file has the stretch on the monotonic clock, and a `ClockSnapshot`. If the machine stayed up and the time was not guessed, the uptime dates it exactly.
-Otherwise the gap covers the counts from both sides that do not rest on the wall clock, or both that do if there is no other. It never starts before the time that the node had saved earlier. Nor does the desk's own count.
+Otherwise the gap covers the counts from both sides that do not rest on the wall clock. If there is none, it covers all the time since the node last had cluster time. It never starts before the time that the node had saved earlier. Nor does the desk's own count.
 
 The leader also drops every vote whose round trip is negative, where [N1022](N1022-a-vote-with-a-negative-trip.md) dropped it only in the election. Such votes could make a leader's pause look like a jump, or pass for prompt when an election was reviewed.
 
 **Tests.** `PostLeasesTest.whateverIsDoneToItsWallClock` (8 of its 9 cases failed before) and `aGuessOfTheTimeDoesNotMoveThatGapToBeforeTheOutage` (both did), `ClockKeeperTest.votesWithNegativeRoundTripsDoNotTurnItsPauseIntoAJump`, and the seed.
 
-**Left.** Nothing shows a wall clock that was wrong only for one boot of the machine, in which the node was never ready and heard no emitter. If the wrong time still lies within the node's absence, the gap is misplaced by that error, and a false violation can stand. That case has no test.
+**The first fix fell short.** It trusted the wall clock where nothing else could date the stretch. A model that reviewed the known issues pointed out that a clock which is wrong for just that boot would still give a false violation.
+`aWallClockThatIsWrongForOnlyThatBootDoesNotMoveTheGap` showed one at 8 s ahead, and the last resort above cured it.
+
+**Left.** A node that has never had cluster time has no time to start from, so its wall clock is believed. That matters if it turns posts away before it is first ready, and its machine then restarts with its clock set differently. The gap is then misplaced, and a false violation can stand. That case has no test.

@@ -12,6 +12,9 @@ const emitter = new Emitter('app', { events: ['hold'], spoolDir: 's', bufferByte
 process.chdir('s');
 emitter.close();
 
+const named = '15e59a35b98a000085944171f73967e80566';
+assert.strictEqual(emitter.tag('2020-01-01T00:00:00Z@foobar'), named);
+assert.strictEqual(emitter.tag(named), named);
 assert(emitter.emit('hold', { hold: 'nested', more: [1n] }));
 const clients = path.join(folder, 's/clients');
 const spool = fs

@@ -200,11 +200,12 @@ class ClientCasesTest {
         each.emit("hold", key + lost);
         expected.add("inconclusive " + key + lost);
       }
-      each.emit("hold", key + "-other");
-      expected.add("violation " + key + "-other");
       each.emit("refund", key + "-refunded", each.emit("hold", key + "-refunded"), "0", "");
       each.emit("hold", key + "-damaged");
       each.emit("refund", key + "-damaged", "0123456789abcdef0000", "12345678901", "");
+      // Its deadline is the last, so a false verdict on the two above would come before it.
+      each.emit("hold", key + "-other");
+      expected.add("violation " + key + "-other");
 
       each.drop("capture", key, farAhead);
       each.drop("refund", key + "-future", "2100-01-01T00:00:00.5+01:00", "0", "");

@@ -195,6 +195,12 @@ class PostLeasesTest extends ClusterScenario {
     assertThat(standing()).containsExactly("earlier", "planted");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {-20, -8, -3, 3, 8, 20})
+  void aWallClockThatIsWrongForOnlyThatBootDoesNotMoveTheGap(int wrongS) {
+    whateverIsDoneToItsWallClock(true, wrongS, 0);
+  }
+
   /** One node turns a post away 30 s into an outage, of which the cluster's guess loses most. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})

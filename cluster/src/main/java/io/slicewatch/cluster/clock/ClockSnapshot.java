@@ -21,8 +21,8 @@ public record ClockSnapshot(
   /**
    * Dates a moment on that process's monotonic clock. Time is counted forwards from before the
    * process, and back from now. Counting back is exact by an uptime that ran on, unless the cluster
-   * has guessed the time since. A count by the wall clock is used only if there is no other, since
-   * that clock may have been set. Of two counts that are equally good, either may be right.
+   * has guessed the time since. Of two counts that are equally good, either may be right. The wall
+   * clock may have been set, so with no other count the moment may lie anywhere since the floor.
    */
   public Dating date(long monotonicNs, Context context, ClusterClock clock) {
     long nowNs = clock.nowNs();
@@ -33,6 +33,9 @@ public record ClockSnapshot(
     Dating back = around(votedNs + nowNs - since.nowNs(), since.errorNs());
     if (uptime.isPresent() && clock.guess().atNs() <= clocks.guessedAtNs()) {
       return back;
+    }
+    if (!isWitnessed && uptime.isEmpty() && floorNs != 0) {
+      return new Dating(floorNs, nowNs);
     }
     Dating one = isWitnessed ? forwards : back;
     Dating other = uptime.isPresent() ? back : forwards;

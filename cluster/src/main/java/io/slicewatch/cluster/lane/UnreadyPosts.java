@@ -23,7 +23,9 @@ public final class UnreadyPosts {
   record OfProcess(long bootId, KeptOut posts, ClockSnapshot clocks) {
     KeptOut inClusterTime(Context context, ClusterClock clock) {
       ClockSnapshot.Dating start = clocks.date(posts.fromNs(), context, clock);
-      return new KeptOut(start.earliestNs(), start.latestNs() + posts.untilNs() - posts.fromNs());
+      long endNs = start.latestNs() + posts.untilNs() - posts.fromNs();
+      // That process has ended, so its stretch cannot reach past now.
+      return new KeptOut(start.earliestNs(), Math.min(endNs, clock.nowNs()));
     }
   }
 
