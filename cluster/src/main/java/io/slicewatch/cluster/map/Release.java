@@ -20,8 +20,11 @@ public final class Release {
   /** The level of a cluster whose map names none. */
   static final int FIRST_LEVEL = 1;
 
-  private static final int LOWEST_LEVEL = 1;
-  private static final int HIGHEST_LEVEL = 1;
+  /** The level that release 0.3.0 added. Its changelog lists what waits for it. */
+  public static final int SECOND_LEVEL = 2;
+
+  private static final int LOWEST_LEVEL = FIRST_LEVEL;
+  private static final int HIGHEST_LEVEL = SECOND_LEVEL;
 
   private static final String NAME = readName();
 
