@@ -12,7 +12,8 @@ secret: slicewatch
 node:
   # How many in all, or in each zone if there are zones.
   replicas: 3
-  # Values of the label topology.kubernetes.io/zone. Give three or more, or none.
+  # Values of the label topology.kubernetes.io/zone. Give three or more, or none. "" keeps the
+  # nodes that were installed with none.
   zones: []
   cores: 2
   memory: 4Gi
@@ -21,8 +22,6 @@ node:
   port: 7400
   # More options, such as --source-wait=60s.
   args: []
-  # How long a restarted node must be ready before a rolling update stops the next.
-  minReadySeconds: 60
   nodeSelector: {}
   tolerations: []
 
@@ -31,6 +30,9 @@ agent:
   # On each host, in memory. Applications mount its folder `spools`.
   hostPath: /run/slicewatch
   memory: 512Mi
+  # So that it is stopped after the applications when a host shuts down. Some clusters admit this
+  # class only in a namespace that has a ResourceQuota for it.
+  priorityClassName: system-node-critical
   tolerations: [{operator: Exists}]
 
 reaper:

@@ -1,9 +1,19 @@
 {{/* The StatefulSets' names, each with its zone. */}}
 {{- define "slicewatch.sets" -}}
 {{- range .Values.node.zones }}
-{{ printf "%s-%s" $.Release.Name (. | lower | replace "." "-" | replace "_" "-") | quote }}: {{ quote . }}
+{{ printf "%s-%s" $.Release.Name (. | lower | replace "." "-" | replace "_" "-") | trimSuffix "-" | quote }}: {{ quote . }}
 {{- else }}
 {{ quote .Release.Name }}: ""
+{{- end }}
+{{- end }}
+
+{{/* Without its nodes, the new ones would find each other empty, and found a second cluster. */}}
+{{- define "slicewatch.keepInstalledSets" -}}
+{{- $wanted := include "slicewatch.sets" . | fromYaml }}
+{{- range (lookup "apps/v1" "StatefulSet" .Release.Namespace "").items }}
+{{- if and (eq .spec.serviceName $.Release.Name) (not (hasKey $wanted .metadata.name)) }}
+{{- fail (printf "this node.zones would delete the StatefulSet %s, and its nodes' data would be lost to the cluster. Keep its zone in the list, or \"\" if it has none, until you have drained its nodes and deleted it. See 'Running the nodes' in docs/kubernetes.md" .metadata.name) }}
+{{- end }}
 {{- end }}
 {{- end }}
 

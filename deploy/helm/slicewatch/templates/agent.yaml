@@ -19,8 +19,7 @@ spec:
       automountServiceAccountToken: false
       enableServiceLinks: false
       imagePullSecrets: {{ toJson .Values.imagePullSecrets }}
-      # So that it is stopped after the applications when a host shuts down.
-      priorityClassName: system-node-critical
+      priorityClassName: {{ quote .Values.agent.priorityClassName }}
       tolerations: {{ toJson .Values.agent.tolerations }}
       containers:
         - name: agent

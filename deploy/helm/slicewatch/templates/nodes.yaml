@@ -1,4 +1,5 @@
 {{- $labels := include "slicewatch.labels" (list . "node") }}
+{{- include "slicewatch.keepInstalledSets" . }}
 apiVersion: v1
 kind: Service
 metadata:
@@ -33,11 +34,8 @@ spec:
   replicas: {{ .Values.node.replicas }}
   # No node is ready until the others run.
   podManagementPolicy: Parallel
-  minReadySeconds: {{ .Values.node.minReadySeconds }}
-  {{- if $zone }}
-  # Each zone would otherwise restart a node at the same moment.
+  # A rolling update heeds no disruption budget, and would stop a node while another is down.
   updateStrategy: {type: OnDelete}
-  {{- end }}
   selector:
     matchLabels:
       {{- $labels | nindent 6 }}
@@ -68,7 +66,7 @@ spec:
             - --data=/data/node
             - --host=$(POD_NAME).{{ include "slicewatch.domain" . }}
             - --port={{ .Values.node.port }}
-            - --bind=$(POD_IP)
+            - --bind=0.0.0.0
             - --machine=$(NODE_NAME)
             - --zone=$(ZONE)
             - --cores={{ .Values.node.cores }}
@@ -80,7 +78,6 @@ spec:
             {{- end }}
           env:
             - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
-            - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
             - {name: NODE_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
             - {name: ZONE, value: {{ quote $zone }}}
           ports: [{name: https, containerPort: {{ .Values.node.port }}}]

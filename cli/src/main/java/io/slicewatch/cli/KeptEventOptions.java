@@ -106,7 +106,12 @@ final class KeptEventOptions {
         throw CommandFailure.unfinished(
             "the nodes that answer have not kept the events of that time; see 'slicewatch retention'");
       }
-      if (since != null && played.getFirst().fromNs() > fromNs) {
+      long dueFromNs = Math.max(fromNs, catalog.dueFromNs());
+      boolean lacksStart =
+          catalog.dueFromNs() > 0 && played.getFirst().fromNs() > dueFromNs + USUAL_LAG_NS;
+      if (lacksStart) {
+        noteSkipped(dueFromNs, played.getFirst().fromNs());
+      } else if (since != null && played.getFirst().fromNs() > fromNs) {
         TraceFileOptions.note(
             "events are kept only from " + VerdictJson.time(played.getFirst().fromNs()));
       }
@@ -114,7 +119,7 @@ final class KeptEventOptions {
           played.getFirst().fromNs(),
           played.getLast().untilNs(),
           playback.events(),
-          noteHoles(played, untilNs));
+          noteHoles(played, untilNs) && !lacksStart);
     }
   }
 
@@ -126,11 +131,7 @@ final class KeptEventOptions {
       boolean isLast = i + 1 == played.size();
       if (!isLast || stretch.untilNs() < untilNs - USUAL_LAG_NS) {
         isWhole = false;
-        TraceFileOptions.note(
-            "skipped the time from %s to %s, since no node that answers has all its events"
-                .formatted(
-                    VerdictJson.time(stretch.untilNs()),
-                    VerdictJson.time(isLast ? untilNs : played.get(i + 1).fromNs())));
+        noteSkipped(stretch.untilNs(), isLast ? untilNs : played.get(i + 1).fromNs());
       }
       if (stretch.allRulesUntilNs() < stretch.untilNs() - USUAL_LAG_NS) {
         TraceFileOptions.note(
@@ -140,5 +141,11 @@ final class KeptEventOptions {
       }
     }
     return isWhole;
+  }
+
+  private static void noteSkipped(long fromNs, long untilNs) {
+    TraceFileOptions.note(
+        "skipped the time from %s to %s, since no node that answers has all its events"
+            .formatted(VerdictJson.time(fromNs), VerdictJson.time(untilNs)));
   }
 }

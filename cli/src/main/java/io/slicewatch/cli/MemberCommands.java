@@ -1,5 +1,9 @@
 package io.slicewatch.cli;
 
+import io.slicewatch.server.Membership;
+import io.slicewatch.server.disk.DataFolder;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -176,6 +180,36 @@ final class MemberCommands {
     @Override
     public void run() {
       cluster.client().order("/v1/nodes/vouch", Map.of("node", node, "restored", restored));
+    }
+  }
+
+  @Command(
+      name = "mark-restored",
+      description = {
+        "Declare that a stopped node's folder was put back from a copy.",
+        "Do so for every such folder, before any node starts. The time since the copy is then a gap, where it would give false violations."
+      })
+  static final class MarkRestored implements Callable<Integer> {
+    @Parameters(paramLabel = "DIR", arity = "1..*", description = "The nodes' data folders.")
+    List<Path> folders;
+
+    @Override
+    public Integer call() throws IOException {
+      for (Path path : folders) {
+        try {
+          if (Membership.read(path) == null) {
+            throw CommandFailure.badInput(
+                path + " holds no node. Name the folder of a node's --data");
+          }
+          try (DataFolder folder = DataFolder.open(path)) {
+            folder.markRestored();
+          }
+        } catch (DataFolder.Unusable e) {
+          throw CommandFailure.badInput(String.valueOf(e.getMessage()));
+        }
+        Terminal.println(path + " is marked as restored.");
+      }
+      return 0;
     }
   }
 

@@ -44,6 +44,7 @@ import tools.jackson.databind.JsonNode;
       MemberCommands.Drain.class,
       MemberCommands.CanStop.class,
       MemberCommands.Vouch.class,
+      MemberCommands.MarkRestored.class,
       MemberCommands.GiveUp.class,
       MemberCommands.OverrideVoters.class
     })

@@ -56,7 +56,7 @@ final class VerdictFeed {
   }
 
   private ClusterClient.VerdictPage next(int waitMs) {
-    ClusterClient.VerdictPage page = pages.at(cursor, waitMs);
+    ClusterClient.VerdictPage page = pageOfAnyCluster(waitMs);
     if (clusterId != null && !clusterId.equals(page.cluster())) {
       System.err.println(
           "slicewatch: another cluster now answers at this address. Reading it from its start.");
@@ -66,5 +66,21 @@ final class VerdictFeed {
     clusterId = page.cluster();
     cursor = page.next();
     return page;
+  }
+
+  /** Another cluster refuses the cursor if its log is shorter, which is no reason to give up. */
+  private ClusterClient.VerdictPage pageOfAnyCluster(int waitMs) {
+    try {
+      return pages.at(cursor, waitMs);
+    } catch (CommandFailure refusal) {
+      if (refusal.exitStatus() != CommandFailure.BAD_INPUT || clusterId == null) {
+        throw refusal;
+      }
+      ClusterClient.VerdictPage end = pages.at(ClusterClient.END, 0);
+      if (end.cluster().equals(clusterId)) {
+        throw refusal;
+      }
+      return end;
+    }
   }
 }

@@ -196,7 +196,7 @@ class KeptEventsTest extends ClusterScenario {
         .forEach(host ->
             files.addAll(((EventKeeper.Holdings) ask(host.id(), new EventKeeper.Query())).files()));
     List<Integer> lanes = cluster.map().lanes().stream().map(LogChain::id).toList();
-    KeptCatalog catalog = new KeptCatalog(nowNs, lanes, files, 0, List.of(), Map.of());
+    KeptCatalog catalog = new KeptCatalog(nowNs, lanes, files, 0, List.of(), Map.of(), 0);
     Playback.Pages pages =
         (file, at) -> ((EventKeeper.Page) ask(file.node(), new EventKeeper.Read(file, at))).bytes();
     return new Playback(catalog, pages, null)

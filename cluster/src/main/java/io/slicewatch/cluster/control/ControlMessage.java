@@ -67,6 +67,7 @@ public sealed interface ControlMessage extends Message {
    * @param foundLossy those of them that were late on several occasions, and not for want of a core
    * @param isSlow whether most members that it has asked keep answering it late
    * @param isStopping whether its process has been told to end
+   * @param holdsKeptEvents whether it has any that a drain must hand on first
    */
   record Health(
       long roomBytes,
@@ -77,7 +78,8 @@ public sealed interface ControlMessage extends Message {
       List<Integer> foundSlow,
       List<Integer> foundLossy,
       boolean isSlow,
-      boolean isStopping) {}
+      boolean isStopping,
+      boolean holdsKeptEvents) {}
 
   /** Between agents, to time a link. The receiver of one that doubts it times its own links too. */
   record Ping(long round, boolean doubts) implements ControlMessage {}

@@ -7,6 +7,7 @@ import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.LogPlacement;
 import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.map.Segment;
 import io.slicewatch.cluster.map.ShardCopy;
 import java.util.ArrayList;
 import java.util.List;
@@ -107,8 +108,9 @@ final class ControllerWaits {
   private static void addLogsWithoutACopy(ClusterMap map, List<Wait> waits) {
     List<Integer> holders =
         map.logs().stream()
-            .map(log -> log.open().holders())
-            .filter(pair -> pair.size() == 2 && pair.stream().noneMatch(map::isUp))
+            .flatMap(log -> log.segments().stream())
+            .map(Segment::holders)
+            .filter(nodes -> nodes.size() >= 2 && nodes.stream().noneMatch(map::isUp))
             .flatMap(List::stream)
             .distinct()
             .sorted()

@@ -176,6 +176,7 @@ final class Leader {
         draft.set(upkeep.tendLogs(fitness.review(draft.map(), nowNs)));
       }
       shunning.record(member.id(), heartbeat.health());
+      upkeep.record(member.id(), heartbeat.health());
       for (CopyCheckpointed report : heartbeat.checkpoints()) {
         draft.set(checkpoints.record(draft.map(), report));
       }

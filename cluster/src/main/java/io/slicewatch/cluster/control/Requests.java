@@ -8,6 +8,7 @@ import io.slicewatch.cluster.control.balance.LoadHistory;
 import io.slicewatch.cluster.control.balance.LostDisks;
 import io.slicewatch.cluster.control.balance.MovePlan;
 import io.slicewatch.cluster.control.balance.Shuffler;
+import io.slicewatch.cluster.kept.EventRetention;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LaneLoad;
@@ -274,7 +275,9 @@ final class Requests {
     return new OperatorReply.Done(
         "whatever waited for a missing node now trusts the disk of node "
             + node
-            + (vouch.restored() ? ", and what that lacks is a gap" : ""));
+            + (vouch.restored()
+                ? ", and what that lacks is a gap. What did not wait has none: for copies of every folder, see 'slicewatch node mark-restored'"
+                : ""));
   }
 
   private OperatorReply giveUp(ClusterMap before, List<Integer> nodes) {
@@ -317,6 +320,7 @@ final class Requests {
       return refuse("nothing was restored: the cluster needs a second node first");
     }
     Map<String, String> values = new TreeMap<>(earlier.values());
+    values.remove(EventRetention.CHANGED_KEY);
     values.putAll(own.values());
     values.put(Settings.RESTORED_FROM, request.backup());
     draft.set(

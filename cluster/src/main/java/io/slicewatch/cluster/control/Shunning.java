@@ -176,7 +176,9 @@ final class Shunning {
             .map(Member::id)
             .filter(node -> hasRoom(reports.get(node)))
             .toList();
-    return new LogPlacement(staying).pairAmong(rest).isPresent();
+    return LogPlacement.without(staying, unfit.stream().map(Member::id).toList())
+        .pairAmong(rest)
+        .isPresent();
   }
 
   private static boolean isShunned(@Nullable Member member) {

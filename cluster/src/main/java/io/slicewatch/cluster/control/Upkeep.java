@@ -6,6 +6,7 @@ import io.slicewatch.cluster.control.balance.LoadHistory;
 import io.slicewatch.cluster.control.balance.MovePlan;
 import io.slicewatch.cluster.control.balance.Repair;
 import io.slicewatch.cluster.control.balance.Sizing;
+import io.slicewatch.cluster.kept.EventKeeper;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.LogPlacement;
@@ -13,6 +14,7 @@ import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.VoterSeat;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -36,6 +38,7 @@ final class Upkeep {
   private final LoadHistory history;
   private final QuotaReview quotas = new QuotaReview();
   private final ArrayDeque<String> notes = new ArrayDeque<>();
+  private final Map<Integer, Boolean> holdsKeptEvents = new HashMap<>();
   private List<Member> tendedFor = List.of();
   private int tendedLogs;
   private int roundsShortOfLanes;
@@ -53,6 +56,10 @@ final class Upkeep {
   /** The members that are not draining. */
   static List<Member> staying(ClusterMap map) {
     return map.members().stream().filter(member -> !member.draining()).toList();
+  }
+
+  void record(int node, ControlMessage.Health health) {
+    holdsKeptEvents.put(node, health.holdsKeptEvents());
   }
 
   ClusterMap run(ClusterMap before) {
@@ -225,11 +232,15 @@ final class Upkeep {
       int node = member.id();
       if (member.draining()
           && node != self
+          && !(member.up()
+              && EventKeeper.handsOn(before)
+              && holdsKeptEvents.getOrDefault(node, true))
           && !before.voters().contains(node)
           && before.shards().stream().noneMatch(copy -> copy.node() == node)
           && before.logs().stream().noneMatch(log -> log.nodes().contains(node))) {
         note("node " + node + " is drained, and has left the cluster");
         map = map.withoutMember(node);
+        holdsKeptEvents.remove(node);
       }
     }
     return map;

@@ -5,8 +5,12 @@ import io.slicewatch.cluster.map.VoterSeat;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 
-/** Chooses the controller's voters: five where there are five machines, and otherwise three. */
+/**
+ * Chooses the controller's voters: five where there are five machines, and otherwise three. It is
+ * also three if only that keeps most of them out of one zone.
+ */
 public final class Voters {
   private static final int MANY = 5;
   private static final int FEW = 3;
@@ -21,7 +25,22 @@ public final class Voters {
    */
   public static List<VoterSeat> choose(List<Member> eligible, List<Integer> present) {
     long machines = eligible.stream().map(Member::machine).distinct().count();
-    int wanted = Math.min(machines >= MANY ? MANY : FEW, eligible.size());
+    List<Member> chosen = spread(eligible, present, machines >= MANY ? MANY : FEW);
+    List<Member> fewer = spread(eligible, present, FEW);
+    return (zoneOfMost(chosen).isPresent() && zoneOfMost(fewer).isEmpty() ? fewer : chosen)
+        .stream().map(node -> new VoterSeat(node.id(), node.bootId())).toList();
+  }
+
+  /** The zone whose loss would leave no majority of these voters, if there is one. */
+  public static Optional<String> zoneOfMost(List<Member> voters) {
+    return voters.stream()
+        .filter(node -> 2 * voters.stream().filter(node::sharesZoneWith).count() >= voters.size())
+        .map(Member::zone)
+        .findFirst();
+  }
+
+  private static List<Member> spread(List<Member> eligible, List<Integer> present, int seats) {
+    int wanted = Math.min(seats, eligible.size());
     List<Member> chosen = new ArrayList<>();
     Comparator<Member> best =
         Comparator.<Member>comparingLong(
@@ -33,6 +52,6 @@ public final class Voters {
     while (chosen.size() < wanted) {
       chosen.add(eligible.stream().filter(n -> !chosen.contains(n)).min(best).orElseThrow());
     }
-    return chosen.stream().map(node -> new VoterSeat(node.id(), node.bootId())).toList();
+    return chosen;
   }
 }

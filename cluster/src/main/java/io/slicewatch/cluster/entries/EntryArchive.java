@@ -11,4 +11,7 @@ public interface EntryArchive {
    * @param head gives the lane's state before the entry
    */
   void add(long offset, byte[] entry, long startNs, Supplier<byte[]> head);
+
+  /** No entry may follow for a long time, so none is held back any longer. */
+  void release();
 }

@@ -1,6 +1,10 @@
 package io.slicewatch.cluster.kept;
 
 import io.slicewatch.cluster.lane.LaneReplay;
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.MapUpdate;
+import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.runtime.Actor;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
@@ -17,7 +21,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 
 /** Serves a node's {@link KeptFile}s, and deletes the oldest to keep within their age and room. */
 public final class EventKeeper implements Actor {
@@ -26,11 +29,20 @@ public final class EventKeeper implements Actor {
   private static final long SERVICE_ID = 118;
   private static final long SWEEP_NS = TimeUnit.SECONDS.toNanos(1);
 
+  private static final Comparator<KeptFile> BY_AGE =
+      Comparator.comparingLong(KeptFile::startNs)
+          .thenComparingLong(KeptFile::firstOffset)
+          .thenComparingInt(KeptFile::tag);
+
   /** Asks for the {@link Holdings}. */
   public record Query() implements Message {}
 
-  /** A node's files, and their size at the last sweep. */
-  public record Holdings(List<KeptFile> files, long bytes) implements Message {}
+  /**
+   * A node's files, and their size at the last sweep.
+   *
+   * @param isFull whether files may have been deleted for room, before their age was up
+   */
+  public record Holdings(List<KeptFile> files, long bytes, boolean isFull) implements Message {}
 
   /** Asks for a {@link Page}. */
   public record Read(KeptFile file, long position) implements Message {}
@@ -38,20 +50,33 @@ public final class EventKeeper implements Actor {
   /** It is shorter than {@link #PAGE_BYTES} only at the file's end, or if that has been deleted. */
   public record Page(byte[] bytes) implements Message {}
 
+  /** From a draining node: a page of its file, to keep. Answered with {@link Inherited}. */
+  public record Inherit(KeptFile file, long position, byte[] bytes) implements Message {}
+
+  /** How much of that file is synced here. The greatest long if it is too old to be kept. */
+  public record Inherited(KeptFile file, long bytes) implements Message {}
+
   private final Context context;
   private final NodeServices services;
-  private final Supplier<EventRetention> retention;
+  private final Keeping keeping;
+  private final KeptHandover handover;
   private final Map<KeptFile, Long> bytesByFile = new HashMap<>();
 
   /** The files that may have grown since they were measured. */
   private Set<KeptFile> newestOfLanes = Set.of();
 
   private long bytes;
+  private ClusterMap map;
 
-  public EventKeeper(Context context, NodeServices services, Supplier<EventRetention> retention) {
+  /** A file that starts at this time has had to go, for its age or for room. */
+  private long deletedStartNs;
+
+  public EventKeeper(Context context, NodeServices services, Keeping keeping, ClusterMap map) {
     this.context = context;
     this.services = services;
-    this.retention = retention;
+    this.keeping = keeping;
+    this.handover = new KeptHandover(context);
+    this.map = map;
   }
 
   public static Address address(int node) {
@@ -67,7 +92,12 @@ public final class EventKeeper implements Actor {
   @Override
   public void start() {
     sweep();
-    context.every(SWEEP_NS, this::sweep);
+    context.every(
+        SWEEP_NS,
+        () -> {
+          sweep();
+          handOn();
+        });
   }
 
   @Override
@@ -75,7 +105,8 @@ public final class EventKeeper implements Actor {
     switch (message) {
       case Query _ -> {
         sweep();
-        context.send(from, new Holdings(List.copyOf(bytesByFile.keySet()), bytes));
+        boolean isFull = bytes >= keeping.retention().allowedBytes(roomBytes()) / 4 * 3;
+        context.send(from, new Holdings(List.copyOf(bytesByFile.keySet()), bytes, isFull));
       }
       case Read read when bytesByFile.containsKey(read.file) -> {
         DiskFile open = context.disk().open(read.file.path());
@@ -83,28 +114,84 @@ public final class EventKeeper implements Actor {
         open.close();
       }
       case Read _ -> context.send(from, new Page(new byte[0]));
+      case Inherit page -> inherit(from, page);
+      case Inherited answer when bytesByFile.containsKey(answer.file) -> {
+        if (isLeaving() && handover.take(from.node(), answer, sizeOf(answer.file))) {
+          delete(answer.file);
+          handOn();
+        }
+      }
+      case MapUpdate update -> map = update.map();
       default -> {}
     }
   }
 
+  /** Whether a drain hands kept events on, and so must wait until the node has none. */
+  public static boolean handsOn(ClusterMap map) {
+    return map.level() >= Release.SECOND_LEVEL && EventRetention.of(map.settings()).isOn();
+  }
+
+  private boolean isLeaving() {
+    Member self = map.member(context.self().node());
+    return self != null && self.draining() && handsOn(map) && !keeping.isWriting();
+  }
+
+  private void handOn() {
+    if (isLeaving()) {
+      bytesByFile.keySet().stream().max(BY_AGE).ifPresent(file -> handover.send(file, map));
+    }
+  }
+
+  private void inherit(Address from, Inherit page) {
+    if (page.file.startNs() <= deletedStartNs) {
+      context.send(from, new Inherited(page.file, Long.MAX_VALUE));
+      return;
+    }
+    DiskFile open = context.disk().open(page.file.path());
+    // What lies beyond the page may be torn by a loss of power, so it is not vouched for.
+    long size = open.size() < page.position ? 0 : page.position + page.bytes.length;
+    if (size > 0) {
+      open.write(page.position, page.bytes, 0, page.bytes.length);
+    }
+    open.sync(() -> context.send(from, new Inherited(page.file, size)));
+    open.close();
+  }
+
+  private long sizeOf(KeptFile file) {
+    DiskFile open = context.disk().open(file.path());
+    long size = open.size();
+    open.close();
+    return size;
+  }
+
+  /** Returns how many bytes that frees. */
+  private long delete(KeptFile file) {
+    long freedBytes = Objects.requireNonNull(bytesByFile.remove(file));
+    context.disk().delete(file.path());
+    bytes -= freedBytes;
+    return freedBytes;
+  }
+
   private void sweep() {
+    boolean wasWriting = keeping.isWriting();
     List<KeptFile> files = new ArrayList<>(KeptFile.on(context.disk(), context.self().node()));
-    files.sort(
-        Comparator.comparingLong(KeptFile::startNs).thenComparingLong(KeptFile::firstOffset));
+    files.sort(BY_AGE);
     measure(files);
-    EventRetention wanted = retention.get();
-    long roomBytes = services.diskBudget().roomForLogs(context.disk().freeBytes());
-    long oldestNs =
-        services.clock().confirmedNs() - wanted.ageNs() - wanted.fileNs() - LaneReplay.REACH_NS;
+    EventRetention wanted = keeping.retention();
+    long roomBytes = roomBytes();
+    long oldestNs = services.clock().confirmedNs() - wanted.ageNs() - LaneReplay.REACH_NS;
     for (KeptFile file : files) {
-      if (file.startNs() >= oldestNs && bytes <= wanted.allowedBytes(roomBytes)) {
+      if (wanted.latestEndNs(file) >= oldestNs && bytes <= wanted.allowedBytes(roomBytes)) {
         break;
       }
-      long freedBytes = Objects.requireNonNull(bytesByFile.remove(file));
-      context.disk().delete(file.path());
-      bytes -= freedBytes;
-      roomBytes += freedBytes;
+      roomBytes += delete(file);
+      deletedStartNs = Math.max(deletedStartNs, file.startNs());
     }
+    keeping.setHasFiles(!bytesByFile.isEmpty() || wasWriting);
+  }
+
+  private long roomBytes() {
+    return services.diskBudget().roomForLogs(context.disk().freeBytes());
   }
 
   /** Of each lane's files, only the one that appeared last can grow. */

@@ -1,6 +1,10 @@
 package io.slicewatch.cluster.kept;
 
+import io.slicewatch.cluster.lane.LaneReplay;
+import java.util.TreeMap;
+import java.util.Map;
 import io.slicewatch.cluster.map.Settings;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -8,12 +12,16 @@ import java.util.concurrent.TimeUnit;
  *
  * @param ageNs 0 if none are kept
  * @param maxBytes the most that they take on one node
+ * @param changedNs when keeping was turned on or its age was last lowered, or 0 if that is not
+ *     known
  */
-public record EventRetention(long ageNs, long maxBytes) {
+public record EventRetention(long ageNs, long maxBytes, long changedNs, long earlierFileNs) {
   /** Keys among the values of the cluster's settings. */
   public static final String AGE_KEY = "events/age-ns";
 
   public static final String SIZE_KEY = "events/max-bytes";
+  public static final String CHANGED_KEY = "events/changed-ns";
+ private static final String EARLIER_FILE_KEY = "events/earlier-file-ns";
   public static final long LEAST_BYTES = 64L << 20;
 
   private static final long DEFAULT_BYTES = 10L << 30;
@@ -25,7 +33,16 @@ public record EventRetention(long ageNs, long maxBytes) {
     String size = settings.values().get(SIZE_KEY);
     return new EventRetention(
         Long.parseLong(settings.values().getOrDefault(AGE_KEY, "0")),
-        size == null ? DEFAULT_BYTES : Long.parseLong(size));
+        size == null ? DEFAULT_BYTES : Long.parseLong(size),
+        Long.parseLong(settings.values().getOrDefault(CHANGED_KEY, "0")),
+ Long.parseLong(settings.values().getOrDefault(EARLIER_FILE_KEY, "0")));
+  }
+
+  /** The settings that must be made before the age or the size is changed. */
+  public Map<String, Long> beforeChangeAt(long nowNs) {
+    boolean hasEarlierFiles = nowNs - changedNs <= ageNs + fileNs() + LaneReplay.REACH_NS;
+    long longestNs = Math.max(fileNs(), hasEarlierFiles ? earlierFileNs : 0);
+    return new TreeMap<>(Map.of(CHANGED_KEY, nowNs, EARLIER_FILE_KEY, longestNs));
   }
 
   public boolean isOn() {
@@ -44,5 +61,19 @@ public record EventRetention(long ageNs, long maxBytes) {
 
   long fileNs() {
     return Math.max(TimeUnit.SECONDS.toNanos(5), ageNs / 32);
+  }
+
+  /** A file from before the last change may be far longer, but its writer ended it then. */
+  long latestEndNs(KeptFile file) {
+    return Math.max(file.startNs() + fileNs(), Math.min(file.startNs() + earlierFileNs, changedNs + fileNs()));
+  }
+
+  /** Since when every lane should have been kept, by age alone, if these are all the files. */
+  public long dueFromNs(List<KeptFile> files, long nowNs) {
+    long onSinceNs =
+        files.stream()
+            .mapToLong(KeptFile::startNs)
+            .reduce(changedNs == 0 ? nowNs : changedNs, Math::min);
+    return Math.max(onSinceNs, nowNs - ageNs);
   }
 }

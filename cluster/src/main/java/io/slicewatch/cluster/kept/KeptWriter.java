@@ -24,7 +24,7 @@ public final class KeptWriter implements EntryArchive {
   private final Context context;
   private final NodeServices services;
   private final int lane;
-  private final Supplier<EventRetention> retention;
+  private final Keeping keeping;
   private final List<byte[]> pieces = new ArrayList<>();
   private @Nullable KeptFile file;
   private long nextOffset;
@@ -32,13 +32,14 @@ public final class KeptWriter implements EntryArchive {
   private long fileBytes;
   private long unwrittenBytes;
   private boolean isPaused;
+  private boolean isInUse;
+  private boolean isBusy;
 
-  public KeptWriter(
-      Context context, NodeServices services, int lane, Supplier<EventRetention> retention) {
+  public KeptWriter(Context context, NodeServices services, int lane, Keeping keeping) {
     this.context = context;
     this.services = services;
     this.lane = lane;
-    this.retention = retention;
+    this.keeping = keeping;
   }
 
   @Override
@@ -46,7 +47,7 @@ public final class KeptWriter implements EntryArchive {
     if (offset < nextOffset) {
       return;
     }
-    EventRetention wanted = retention.get();
+    EventRetention wanted = keeping.retention();
     if (!wanted.isOn() || startNs == 0 || !canWrite(wanted)) {
       endFile();
       return;
@@ -62,9 +63,23 @@ public final class KeptWriter implements EntryArchive {
       append(offset, head.get());
     }
     append(offset, entry);
+    isInUse = true;
+    report();
     nextOffset = offset + 1;
     if (fileBytes - flushedBytes >= FLUSH_BYTES) {
       flush();
+    }
+  }
+
+  @Override
+  public void release() {
+    endFile();
+  }
+
+  private void report() {
+    if (isBusy != (isInUse || unwrittenBytes > 0)) {
+      isBusy = !isBusy;
+      keeping.countWriter(isBusy);
     }
   }
 
@@ -103,7 +118,10 @@ public final class KeptWriter implements EntryArchive {
         flushedBytes += piece.length;
       }
       unwrittenBytes += bytes;
-      open.sync(() -> unwrittenBytes -= bytes);
+      open.sync(() -> {
+        unwrittenBytes -= bytes;
+        report();
+      });
     } else {
       // The keeper has deleted it to make room, and opening has made an empty one.
       context.disk().delete(file.path());
@@ -118,5 +136,7 @@ public final class KeptWriter implements EntryArchive {
     file = null;
     fileBytes = 0;
     flushedBytes = 0;
+    isInUse = false;
+    report();
   }
 }

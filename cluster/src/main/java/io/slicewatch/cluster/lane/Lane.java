@@ -146,6 +146,9 @@ public final class Lane implements LogOwner {
 
   @Override
   public void resign() {
+    if (kept != null) {
+      kept.release();
+    }
     if (backupFeed != null) {
       backupFeed.close();
       backupFeed = null;

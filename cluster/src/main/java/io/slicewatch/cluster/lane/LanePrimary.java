@@ -185,7 +185,7 @@ final class LanePrimary implements ClientListener {
   private void passLoss(long atNs) {
     LaneFrontier old = draft.state().frontier();
     long commonNs = Math.max(old.commonNs(), atNs);
-    marks.newestTypes(map).forEach(type -> draft.note(new Note.TypeUsed(type, old.leastNs() + 1)));
+    Rollback.noteAnyTypeUsed(draft, marks.newestTypes(map), old.leastNs() + 1);
     gaps.openAgain(commonNs + 1);
     draft.state().sources().stream()
         .filter(source -> source.phase == Note.Phase.WATCHED)

@@ -2,9 +2,11 @@ package io.slicewatch.cluster.lane;
 
 import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.PastTypes;
 import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.wire.Protocol;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 
@@ -78,6 +80,13 @@ final class Rollback {
     awaitsShards = true;
     List<String> types = List.copyOf(services.programs().latest(map).latest().events().keySet());
     long untilNs = services.clock().nowNs() + Protocol.MAX_AHEAD_NS;
+    noteAnyTypeUsed(draft, types, termStartNs + 1);
     gaps.stretch(Gap.SEVERAL_SOURCES, types, termStartNs + 1, untilNs, Gap.Reason.VANISHED);
+  }
+
+  /** Lost entries may have held any event, so a rule that is added later has a past too. */
+  static void noteAnyTypeUsed(EntryDraft draft, Collection<String> declared, long fromNs) {
+    declared.forEach(type -> draft.note(new Note.TypeUsed(type, fromNs)));
+    draft.note(new Note.TypeUsed(PastTypes.ANY, fromNs));
   }
 }

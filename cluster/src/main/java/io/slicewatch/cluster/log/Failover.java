@@ -251,7 +251,7 @@ final class Failover {
     Head start = head;
     Loss loss = chain.open().loss();
     if (lostFromOffset != null) {
-      start = new Head(chain.open().firstOffset() + Loss.LEAP, head.state());
+      start = new Head(Loss.offsetAfter(chain.open().firstOffset(), site.nowNs()), head.state());
       loss = new Loss(lostFromOffset, start.offset(), site.nowNs());
     }
     Segment next = new Segment(nextEpoch, start.offset(), pair, List.of(), loss);

@@ -1,6 +1,8 @@
 package io.slicewatch.cluster.log;
 
 import io.slicewatch.cluster.map.Loss;
+import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link LogOwner} can do while it leads. No callback runs after it has resigned. */
@@ -21,6 +23,13 @@ public interface Log extends CommittedLog {
 
   /** The least free space on the two disks. */
   long freeBytes();
+
+  /** One of the two disks that the log is written to. Older entries may lie on others. */
+  record LogDisk(long freeBytes, LongPredicate holdsOffset) {}
+
+  default List<LogDisk> openDisks() {
+    return List.of(new LogDisk(freeBytes(), _ -> true));
+  }
 
   /** Whether the backup still follows this primary, as of half a second ago. */
   boolean isInTouch();

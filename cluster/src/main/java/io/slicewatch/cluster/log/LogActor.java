@@ -225,6 +225,10 @@ public final class LogActor implements Actor {
       if (!leads || failover == null || !failover.prepared(open.epoch())) {
         resign();
       }
+      if (replica instanceof LogBackup backup && site.chain().openFollows(epoch)) {
+        // The primary sealed the segment without saying what it had last committed.
+        backup.commitTo(open.firstOffset());
+      }
       if (epoch > Segment.FOUNDING) {
         site.backoff().changed();
       }

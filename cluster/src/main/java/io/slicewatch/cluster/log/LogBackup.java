@@ -117,7 +117,8 @@ final class LogBackup extends Replica {
     }
   }
 
-  private void commitTo(long end) {
+  /** Applies what the primary is known to have committed. */
+  void commitTo(long end) {
     while (tail.committed() < Math.min(end, tail.end())) {
       long offset = tail.committed();
       byte[] entry = tail.commitNext();

@@ -6,6 +6,7 @@ import io.slicewatch.cluster.log.LogMessage.InSegment;
 import io.slicewatch.cluster.log.LogMessage.Resend;
 import io.slicewatch.cluster.log.LogMessage.SaveHead;
 import io.slicewatch.cluster.log.LogMessage.Synced;
+import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.Loss;
 import java.util.List;
 import java.util.function.Consumer;
@@ -102,6 +103,14 @@ final class LogPrimary extends Replica implements Log {
   @Override
   public long freeBytes() {
     return Math.min(site.roomBytes(), backupFreeBytes);
+  }
+
+  @Override
+  public List<LogDisk> openDisks() {
+    LogChain chain = site.chain();
+    return List.of(
+        new LogDisk(site.roomBytes(), offset -> chain.isHeldBy(site.node(), offset)),
+        new LogDisk(backupFreeBytes, offset -> chain.isHeldBy(site.peer(), offset)));
   }
 
   @Override

@@ -8,7 +8,8 @@ import java.util.HexFormat;
  * disk may be trusted, it stays true of each segment that the disk had then, and goes with those.
  */
 public final class RestoredMarks {
-  private static final String NAME = "restored";
+  /** The file in a segment's folder. */
+  public static final String NAME = "restored";
 
   private RestoredMarks() {}
 
@@ -27,6 +28,11 @@ public final class RestoredMarks {
         }
       }
     }
+  }
+
+  /** Whether a path in the state folder is that of a segment, which can take a mark. */
+  public static boolean isSegment(String path) {
+    return path.matches("log/[^/]+/" + LogFolder.SEGMENT_NAME);
   }
 
   static boolean has(Disk disk, int log, long epoch) {

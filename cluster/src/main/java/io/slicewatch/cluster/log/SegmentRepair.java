@@ -8,6 +8,7 @@ import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.LogCommand;
 import io.slicewatch.cluster.map.Segment;
 import io.slicewatch.cluster.map.Voucher;
+import io.slicewatch.cluster.services.DiskBudget;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -185,6 +186,10 @@ final class SegmentRepair {
       return;
     }
     ranges.put(turn.getKey(), range);
+    if (segment.joining().contains(site.node()) && lacksRoomForVerdicts()) {
+      pause(RETRY_NS);
+      return;
+    }
     long offset = range.next;
     long end = range.end;
     SegmentFiles files = site.folder().segment(segment.epoch());
@@ -206,6 +211,13 @@ final class SegmentRepair {
             files.syncChunkOf(offset, () -> advance(range, offset, entries));
           }
         });
+  }
+
+  /** A node that took on more than its share would have them deleted, on every node. */
+  private boolean lacksRoomForVerdicts() {
+    long heldBytes = site.folder().sizeBytes();
+    return site.chain().id() == LogChain.VERDICTS
+        && heldBytes > DiskBudget.shareOfVerdicts(heldBytes, site.roomBytes());
   }
 
   private void repair(Segment segment, Range range, long offset, List<byte[]> entries) {

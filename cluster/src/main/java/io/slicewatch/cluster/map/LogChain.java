@@ -77,6 +77,16 @@ public record LogChain(
     return index;
   }
 
+  /** Whether the open segment starts where that of this epoch ended, with no loss between. */
+  public boolean openFollows(long epoch) {
+    return segments.size() > 1 && segments.get(segments.size() - 2).epoch() == epoch;
+  }
+
+  /** Whether a node has a whole copy of the segment with this offset. */
+  public boolean isHeldBy(int node, long offset) {
+    return segments.get(Math.max(0, indexOf(offset))).holders().contains(node);
+  }
+
   /** The loss that an offset lies in, if any. */
   public @Nullable Loss lossAt(long offset) {
     int index = indexOf(offset);

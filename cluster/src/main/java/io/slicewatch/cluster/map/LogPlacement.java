@@ -105,7 +105,15 @@ public final class LogPlacement {
             .filter(member -> member.available() && !nodes.contains(member.id()))
             .map(Member::id)
             .toList();
-    return new LogPlacement(members).pairAmong(others).isPresent();
+    return without(members, nodes).pairAmong(others).isPresent();
+  }
+
+  /** The placement once these nodes are down, which may leave a single zone. */
+  public static LogPlacement without(List<Member> members, List<Integer> nodes) {
+    return new LogPlacement(
+        members.stream()
+            .map(each -> nodes.contains(each.id()) ? each.withState(false, each.draining()) : each)
+            .toList());
   }
 
   /** The earliest two of these nodes that can pair. */

@@ -7,6 +7,16 @@ package io.slicewatch.cluster.map;
  * @param atNs every one of those entries was written before this time
  */
 public record Loss(long fromOffset, long endOffset, long atNs) {
-  /** More than any segment holds. After 9,000 of these, an offset is still exact in a double. */
-  public static final long LEAP = 1_000_000_000_000L;
+  /** More than any segment holds. */
+  private static final long LEAP = 1_000_000_000_000L;
+
+  /**
+   * Where a log goes on after it has lost the end of a segment. No log takes an entry in each
+   * microsecond, so the time is past every offset that was used, also after an earlier restore of
+   * the same copy. It stays exact in a double until the year 2255.
+   */
+  public static long offsetAfter(long segmentStart, long nowNs) {
+    long nowMicros = nowNs / 1000;
+    return nowMicros > segmentStart ? nowMicros : segmentStart + LEAP;
+  }
 }

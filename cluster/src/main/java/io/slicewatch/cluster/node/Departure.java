@@ -1,6 +1,7 @@
 package io.slicewatch.cluster.node;
 
 import io.slicewatch.cluster.control.OperatorReply;
+import io.slicewatch.cluster.kept.Keeping;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogPlacement;
 import io.slicewatch.cluster.runtime.Address;
@@ -17,9 +18,11 @@ final class Departure {
   private final Context context;
   private final LeaderLink link;
   private final Supplier<@Nullable ClusterMap> map;
+  private final Keeping keeping;
   private boolean hasBegun;
 
-  Departure(Context context, LeaderLink link, Supplier<@Nullable ClusterMap> map) {
+  Departure(Context context, LeaderLink link, Supplier<@Nullable ClusterMap> map, Keeping keeping) {
+    this.keeping = keeping;
     this.context = context;
     this.link = link;
     this.map = map;
@@ -38,10 +41,12 @@ final class Departure {
   private void poll(Address caller) {
     int self = context.self().node();
     ClusterMap known = map.get();
-    if (known == null
-        || known.logs().stream().noneMatch(log -> log.open().holders().contains(self))) {
+    boolean holdsLogs =
+        known != null && known.logs().stream().anyMatch(log -> log.open().holders().contains(self));
+    if (known == null || (!holdsLogs && !keeping.isWriting())) {
       context.send(caller, new OperatorReply.Done("this node writes to no log any more"));
-    } else if (!link.hasLeader() || !LogPlacement.canDoWithout(known.members(), List.of(self))) {
+    } else if (holdsLogs
+        && (!link.hasLeader() || !LogPlacement.canDoWithout(known.members(), List.of(self)))) {
       context.send(
           caller, new OperatorReply.Refused("no other nodes can take this node's logs", false));
     } else {

@@ -1,6 +1,7 @@
 package io.slicewatch.cluster.node;
 
 import io.slicewatch.cluster.control.ControlMessage.Health;
+import io.slicewatch.cluster.kept.Keeping;
 import io.slicewatch.cluster.log.LogMessage;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
@@ -29,6 +30,7 @@ final class HealthCheck {
   private final Context context;
   private final DiskBudget budget;
   private final LinkTimer links;
+  private final Keeping keeping;
 
   /** The nodes that may be out of reach, with the knocks that each has left unanswered. */
   private final Map<Integer, Integer> knocks = new TreeMap<>();
@@ -40,7 +42,8 @@ final class HealthCheck {
   private int ticksSinceProbe;
   private int ticksWithoutRoom;
 
-  HealthCheck(Context context, DiskBudget budget, LinkTimer links) {
+  HealthCheck(Context context, DiskBudget budget, LinkTimer links, Keeping keeping) {
+    this.keeping = keeping;
     this.context = context;
     this.budget = budget;
     this.links = links;
@@ -98,6 +101,7 @@ final class HealthCheck {
         links.slowNodes(),
         links.lossyNodes(),
         links.isSelfSlow(),
-        isStopping);
+        isStopping,
+        keeping.holdsEvents());
   }
 }

@@ -21,6 +21,7 @@ import io.slicewatch.cluster.control.OperatorReply;
 import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.control.consensus.Consensus;
 import io.slicewatch.cluster.feed.RouteSample;
+import io.slicewatch.cluster.kept.Keeping;
 import io.slicewatch.cluster.lane.Directory;
 import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.cluster.lane.UnreadyPosts;
@@ -125,12 +126,13 @@ public final class NodeAgent implements Actor {
     this.peers = new PeerAddresses(context, config);
     this.link = new LeaderLink(context, peers, this::heartbeat);
     this.forwarded = new ForwardedRequests(context, link);
-    this.supervisor = new Supervisor(context, services);
+    Keeping keeping = new Keeping();
+    this.supervisor = new Supervisor(context, services, keeping);
     this.unreadyPosts = new UnreadyPosts(context, bootId, memory);
     this.rivalController = new RivalController(context);
     this.linkTimer = new LinkTimer(context, supervisor::map, link::hurry);
-    this.health = new HealthCheck(context, services.diskBudget(), linkTimer);
-    this.departure = new Departure(context, link, supervisor::map);
+    this.health = new HealthCheck(context, services.diskBudget(), linkTimer, keeping);
+    this.departure = new Departure(context, link, supervisor::map, keeping);
   }
 
   @Override

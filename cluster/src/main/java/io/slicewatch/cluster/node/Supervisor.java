@@ -2,6 +2,7 @@ package io.slicewatch.cluster.node;
 
 import io.slicewatch.cluster.kept.EventKeeper;
 import io.slicewatch.cluster.kept.EventRetention;
+import io.slicewatch.cluster.kept.Keeping;
 import io.slicewatch.cluster.kept.KeptWriter;
 import io.slicewatch.cluster.lane.Detours;
 import io.slicewatch.cluster.lane.Lane;
@@ -43,20 +44,19 @@ final class Supervisor {
 
   private final Context context;
   private final NodeServices services;
+  private final Keeping keeping;
   private final int self;
   private final Set<Address> running = new LinkedHashSet<>();
   private final Set<Address> followers = new LinkedHashSet<>();
   private @Nullable ClusterMap map;
-
-  /** Lanes read this on their own threads, since a backup's is given no maps. */
-  private volatile EventRetention eventRetention = new EventRetention(0, 0);
 
   private boolean restored;
   private Context.@Nullable Timer sweeper;
   private Set<Address> kept = Set.of();
   private Set<String> unwanted = Set.of();
 
-  Supervisor(Context context, NodeServices services) {
+  Supervisor(Context context, NodeServices services, Keeping keeping) {
+    this.keeping = keeping;
     this.context = context;
     this.services = services;
     this.self = context.self().node();
@@ -96,7 +96,7 @@ final class Supervisor {
 
   void follow(ClusterMap next) {
     map = next;
-    eventRetention = EventRetention.of(next.settings());
+    keeping.follow(next.settings());
     Map<Address, Function<Context, Actor>> wanted = wanted(next);
     keepFilesOf(wanted.keySet());
     MapUpdate update = new MapUpdate(next);
@@ -133,9 +133,8 @@ final class Supervisor {
       wanted.put(Detours.address(self), own -> new Detours(own, next));
       wanted.put(Dispatcher.address(self), own -> new Dispatcher(own, next));
       wanted.put(VerdictRelay.address(self), own -> new VerdictRelay(own, next));
-      if (eventRetention.isOn()) {
-        wanted.put(
-            EventKeeper.address(self), own -> new EventKeeper(own, services, () -> eventRetention));
+      if (EventRetention.of(next.settings()).isOn()) {
+        wanted.put(EventKeeper.address(self), own -> new EventKeeper(own, services, keeping, next));
       }
     }
     for (LogChain log : next.logs()) {
@@ -163,7 +162,7 @@ final class Supervisor {
     }
     ParkedSources parked = new ParkedSources();
     var _ = own.listen(Protocol.standbyFor(log), parked);
-    KeptWriter writer = new KeptWriter(own, services, log, () -> eventRetention);
+    KeptWriter writer = new KeptWriter(own, services, log, keeping);
     return current -> new Lane(own, services, current, log, parked).keepingEventsIn(writer);
   }
 

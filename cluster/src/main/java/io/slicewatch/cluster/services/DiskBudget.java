@@ -11,6 +11,12 @@ import java.util.Set;
  * the log had filled would stay full for ever. Any of the node's threads may call this.
  */
 public final class DiskBudget {
+  /** What verdicts leave free in any case: twice what lanes need to accept events. */
+  public static final long VERDICT_RESERVE_BYTES = 512L << 20;
+
+  /** What verdicts may take of any disk. */
+  public static final long LEAST_VERDICT_BYTES = 32L << 20;
+
   /** Left for frontiers and for the controller, which must be able to record a trim. */
   private static final long LAST_BYTES = 64L << 20;
 
@@ -74,5 +80,11 @@ public final class DiskBudget {
 
   public void setClusterIsLow(boolean low) {
     clusterIsLow = low;
+  }
+
+  /** The most that verdicts may take of a disk: as much as they leave free, after the reserve. */
+  public static long shareOfVerdicts(long verdictBytes, long roomBytes) {
+    return Math.max(
+        LEAST_VERDICT_BYTES, verdictBytes / 2 + (roomBytes - VERDICT_RESERVE_BYTES) / 2);
   }
 }

@@ -51,6 +51,10 @@ public final class Bundles {
     expiredEnds.values().removeIf(end -> end <= offset);
   }
 
+  void removeIf(Predicate<Place> some) {
+    places.removeIf(some);
+  }
+
   void replaceSpans(UnaryOperator<VerdictRun> change) {
     places.replaceAll(place -> new Place(place.entry, change.apply(place.span)));
   }

@@ -1,6 +1,7 @@
 package io.slicewatch.cluster.verdicts;
 
 import io.slicewatch.cluster.map.Settings;
+import io.slicewatch.cluster.services.DiskBudget;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +17,7 @@ public record Retention(long ageNs, long maxBytes) {
   public static final String SIZE_KEY = "verdicts/max-bytes";
 
   /** The log is never trimmed below this for its size. Its files are this large too. */
-  public static final long LEAST_BYTES = 32L << 20;
+  public static final long LEAST_BYTES = DiskBudget.LEAST_VERDICT_BYTES;
 
   public static Retention of(Settings settings) {
     return new Retention(

@@ -78,13 +78,9 @@ final class StoredBatches {
     List<Spared> all = Bundle.of(entry).batches();
     long downtimeNs = place.span().storedNs() - all.getLast().storedNs();
     return all.stream()
-        .filter(each -> each.offset() >= expiredEnd(VerdictBatch.ruleOf(each.batch())))
+        .filter(each -> each.offset() >= runs.expiredEndOf(VerdictBatch.ruleOf(each.batch())))
         .map(each -> new Spared(each.offset(), each.storedNs() + downtimeNs, each.batch()))
         .toList();
-  }
-
-  private long expiredEnd(String rule) {
-    return runs.bundles().expiredEnds().getOrDefault(rule, runs.expiredEnd());
   }
 
   private static Found page(List<Spared> spared, long offset, int maxBytes, long end) {

@@ -1,14 +1,14 @@
 package io.slicewatch.cluster.verdicts;
 
 import io.slicewatch.cluster.log.Log;
+import io.slicewatch.cluster.log.Log.LogDisk;
+import io.slicewatch.cluster.services.DiskBudget;
 
 /**
  * Decides how much of the verdict log to keep. Beyond the operator's {@link Retention}, verdicts
  * take no more room on a disk than they leave free for events, after a reserve.
  */
 final class Trimming {
-  /** Twice what lanes need free to accept events. */
-  private static final long RESERVE_BYTES = 512L << 20;
 
   /** With less free than this, new verdicts wait for the trim, so that lanes never have to. */
   private static final long CROWDED_BYTES = 384L << 20;
@@ -45,17 +45,47 @@ final class Trimming {
 
   /** The most that the fuller of the log's two disks allows. */
   long diskLimitBytes() {
-    long shared = runs.bytes() / 2 + bytesNotYetFreed / 2 + (log.freeBytes() - RESERVE_BYTES) / 2;
-    return Math.max(Retention.LEAST_BYTES, shared);
+    return log.openDisks().stream().mapToLong(this::limitBytesOf).min().orElseThrow();
+  }
+
+  /**
+   * A disk is charged only for what it holds. The log can lose only its start, so a disk can ask
+   * for no more than it holds of that.
+   */
+  private long limitBytesOf(LogDisk disk) {
+    long heldBytes = bytesOn(disk, Long.MAX_VALUE);
+    long sharedBytes = DiskBudget.shareOfVerdicts(heldBytes + bytesNotYetFreed, disk.freeBytes());
+    return runs.bytes() - Math.min(heldBytes - sharedBytes, bytesAtStart(disk));
+  }
+
+  private long bytesAtStart(LogDisk disk) {
+    return bytesOn(
+        disk,
+        runs.places()
+            .mapToLong(Bundles.Place::entry)
+            .filter(disk.holdsOffset().negate())
+            .min()
+            .orElse(Long.MAX_VALUE));
+  }
+
+  private long bytesOn(LogDisk disk, long beforeOffset) {
+    return runs.places()
+        .filter(place -> place.entry() < beforeOffset && disk.holdsOffset().test(place.entry()))
+        .mapToLong(place -> place.span().bytes())
+        .sum();
   }
 
   /** The free room that keeps the log clear of its limit, with a quarter to spare. */
   long wantedFreeBytes() {
-    return RESERVE_BYTES + runs.bytes() * 5 / 4;
+    return DiskBudget.VERDICT_RESERVE_BYTES + runs.bytes() * 5 / 4;
   }
 
   boolean mustWaitForRoom() {
-    return log.freeBytes() < CROWDED_BYTES && runs.bytes() > Retention.LEAST_BYTES * 3 / 2;
+    return log.freeBytes() < CROWDED_BYTES
+        && log.openDisks().stream()
+            .anyMatch(disk ->
+                disk.freeBytes() < CROWDED_BYTES
+                    && bytesAtStart(disk) > Retention.LEAST_BYTES * 3 / 2);
   }
 
   /** Files are deleted a second or two after a trim, and must not be counted as lost till then. */

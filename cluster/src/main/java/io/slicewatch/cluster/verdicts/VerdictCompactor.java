@@ -73,16 +73,16 @@ final class VerdictCompactor {
     return Math.min(runs.wholeFrom(), runs.bundles().firstEntry());
   }
 
-  /** The fewest rules without which the rest fit in some room, or null if no few stand out. */
+  /**
+   * The fewest rules without which the rest fit in some room, or null if too much is from a release
+   * that did not count every rule.
+   */
   private @Nullable Set<String> largestRules(long roomBytes) {
-    Map<String, Long> bytesByRule = new TreeMap<>();
-    for (VerdictRun run : runs.all()) {
-      run.bytesByRule().forEach((rule, bytes) -> bytesByRule.merge(rule, bytes, Long::sum));
-    }
+    Map<String, Long> bytesByRule = runs.sizes().bytesByRule();
     List<Map.Entry<String, Long>> ranking = new ArrayList<>(bytesByRule.entrySet());
     ranking.sort(Collections.reverseOrder(Map.Entry.comparingByValue()));
     Set<String> largest = new HashSet<>();
-    long restBytes = runs.bytes();
+    long restBytes = Math.max(runs.bytes(), ranking.stream().mapToLong(Map.Entry::getValue).sum());
     for (Map.Entry<String, Long> rule : ranking) {
       largest.add(rule.getKey());
       restBytes -= rule.getValue();

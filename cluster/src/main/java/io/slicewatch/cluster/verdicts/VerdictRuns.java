@@ -1,11 +1,13 @@
 package io.slicewatch.cluster.verdicts;
 
+import io.slicewatch.cluster.log.CommittedLog;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The table of contents of the verdict log, oldest first. Retention drops whole runs, and a new
@@ -25,6 +27,7 @@ final class VerdictRuns {
 
   private final List<VerdictRun> runs = new ArrayList<>();
   private final Bundles bundles = new Bundles();
+  private final RuleSizes sizes = new RuleSizes();
   private long wholeFrom;
   private long lastOpenedNs;
   private long verdicts;
@@ -57,6 +60,15 @@ final class VerdictRuns {
     }
   }
 
+  /** Call it once the runs and bundles are restored. Without tallies, it goes by what they name. */
+  void restoreSizes(@Nullable List<RuleSizes.Tally> saved) {
+    if (saved == null) {
+      all().forEach(run -> sizes.open(run.end(), run.bytesByRule()));
+    } else {
+      saved.forEach(tally -> sizes.open(tally.end(), tally.bytesByRule()));
+    }
+  }
+
   /** Adds a batch to the last run, unless that is full or was opened over {@code longestNs} ago. */
   void add(VerdictRun batch, long longestNs) {
     if (runs.isEmpty()
@@ -64,7 +76,9 @@ final class VerdictRuns {
         || batch.storedNs() - lastOpenedNs > longestNs) {
       lastOpenedNs = batch.storedNs();
       open(batch);
+      sizes.open(batch.end(), batch.bytesByRule());
     } else {
+      sizes.add(batch.end(), batch.bytesByRule());
       runs.add(runs.removeLast().plus(batch));
       count(batch, 1);
     }
@@ -78,6 +92,11 @@ final class VerdictRuns {
   /** Forgets the bundles whose verdicts were all stored before a time. */
   void expireBundles(long storedNs) {
     expire(bundles.endOf(place -> place.span().storedNs() < storedNs));
+  }
+
+  /** Forgets the bundles whose entries were lost with their disks, and can never be read. */
+  void forgetLostBundles(CommittedLog log) {
+    bundles.removeIf(place -> log.lossAt(place.entry()) != null);
   }
 
   /** Takes in a bundle that has been committed at an offset. */
@@ -122,8 +141,25 @@ final class VerdictRuns {
     return Stream.concat(bundled(), runs.stream()).toList();
   }
 
+  /** Every run, with the offset of the entry in which it starts. */
+  Stream<Bundles.Place> places() {
+    return Stream.concat(
+        bundles.places().stream(),
+        runs.stream().map(run -> new Bundles.Place(run.firstOffset(), run)));
+  }
+
   private Stream<VerdictRun> bundled() {
     return bundles.places().stream().map(Bundles.Place::span);
+  }
+
+  RuleSizes sizes() {
+    sizes.expire(this::expiredEndOf);
+    return sizes;
+  }
+
+  /** The offset below which a rule has lost all its verdicts. */
+  long expiredEndOf(String rule) {
+    return bundles.expiredEnds().getOrDefault(rule, expiredEnd);
   }
 
   Bundles bundles() {

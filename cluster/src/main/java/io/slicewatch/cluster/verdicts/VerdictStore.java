@@ -57,6 +57,7 @@ public final class VerdictStore implements LogOwner {
    *
    * @param expiredEnd see {@link VerdictMessage.Page#expiredEnd}
    * @param cutByDiskNs see {@link Summary#cutByDiskNs}
+   * @param sizes null from release 0.2.0 and earlier, which can do without them
    */
   public record State(
       int format,
@@ -67,7 +68,8 @@ public final class VerdictStore implements LogOwner {
       long cutByDiskNs,
       long wholeFrom,
       List<Bundles.Place> bundles,
-      Map<String, Long> expiredEnds) {}
+      Map<String, Long> expiredEnds,
+      @Nullable List<RuleSizes.Tally> sizes) {}
 
   private record Reply(long afterEnd, Runnable send) {}
 
@@ -112,6 +114,7 @@ public final class VerdictStore implements LogOwner {
       default ->
           throw new IllegalStateException("unknown format of the verdict log: " + state.format());
     }
+    runs.restoreSizes(state.sizes());
     appliedEnd = state.end();
     cutByDiskNs = state.cutByDiskNs();
     values.all().putAll(state.values());
@@ -156,13 +159,15 @@ public final class VerdictStore implements LogOwner {
             cutByDiskNs,
             runs.wholeFrom(),
             runs.bundles().places(),
-            runs.bundles().expiredEnds()));
+            runs.bundles().expiredEnds(),
+            runs.sizes().tallies()));
   }
 
   @Override
   public void lead(Log log) {
     appliedEnd = log.committedEnd();
     runs.trim(trimOffset);
+    runs.forgetLostBundles(log);
     long memoryBytes = services.memoryBytes();
     Trimming trimming = new Trimming(log, runs);
     term =
@@ -250,6 +255,7 @@ public final class VerdictStore implements LogOwner {
     long bytesBefore = runs.bytes();
     runs.trim(trimOffset);
     term().trimming().trimmed(bytesBefore - runs.bytes());
+    runs.forgetLostBundles(term().log());
     term().appender().trimmed(runs.firstKept());
   }
 

@@ -5,8 +5,11 @@ import io.slicewatch.wire.Reply;
 import io.slicewatch.wire.Request;
 import io.slicewatch.wire.WireException;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +39,10 @@ final class DirectoryWatch {
   private final Platform platform;
   private final List<String> seeds;
   private final List<Query> queries = new ArrayList<>();
+
+  /** For each lane that a source needs and the directory lacks, the nodes that lack it too. */
+  private final Map<Integer, Set<String>> missedLanes = new HashMap<>();
+
   private List<String> addresses;
   private int nextAddress;
   private Reply.@Nullable Directory directory;
@@ -78,6 +85,18 @@ final class DirectoryWatch {
     return "";
   }
 
+  boolean lists(int lane) {
+    return directory != null && directory.lanes().stream().anyMatch(known -> known.id() == lane);
+  }
+
+  /** Polls for a lane that has no primary, or that the cluster may not have at all. */
+  void lookFor(int lane) {
+    if (!lists(lane)) {
+      missedLanes.putIfAbsent(lane, new HashSet<>());
+    }
+    refresh("");
+  }
+
   /** Returns whether the cluster is in touch with a lane's primary. */
   boolean isServed(int lane) {
     return directory != null
@@ -109,6 +128,7 @@ final class DirectoryWatch {
       boolean spent =
           query.answered
               && (!wanted
+                  || !missedLanes.isEmpty()
                   || query.asks >= Math.max(ASKS_OF_ONE_NODE, Math.min(polls, EAGER_POLLS) / 2));
       long limitNs = wanted && query.isTaken() ? GIVE_UP_ON_BUSY_NODE_NS : GIVE_UP_NS;
       if (spent || nowNs - query.askedNs > limitNs) {
@@ -116,6 +136,7 @@ final class DirectoryWatch {
       }
     }
     if (!wanted && queries.isEmpty()) {
+      missedLanes.clear();
       polls = 0;
       return;
     }
@@ -142,22 +163,31 @@ final class DirectoryWatch {
       nextAddress = (nextAddress + 1) % addresses.size();
       String address = addresses.get(nextAddress);
       boolean avoided = address.equals(suspect) && addresses.size() > 1;
-      if (!avoided && queries.stream().noneMatch(query -> query.address.equals(address))) {
-        if (queries.size() == MOST_OPEN_QUERIES) {
-          queries.get(0).close();
-        }
-        Query query = new Query(address);
-        queries.add(query);
-        query.ask();
+      if (!avoided && startQuery(address)) {
         return;
       }
     }
+  }
+
+  /** Returns false if that node is being asked already. */
+  private boolean startQuery(String address) {
+    if (queries.stream().anyMatch(query -> query.address.equals(address))) {
+      return false;
+    }
+    if (queries.size() == MOST_OPEN_QUERIES) {
+      queries.get(0).close();
+    }
+    Query query = new Query(address);
+    queries.add(query);
+    query.ask();
+    return true;
   }
 
   /** Takes a directory from any connection. Only a seed can say that the cluster is a new one. */
   void learn(String from, Reply.Directory heard) {
     boolean same = directory != null && directory.clusterId().equals(heard.clusterId());
     if (!same && !seeds.contains(from)) {
+      startQuery(seeds.get((int) sender.randomBelow(seeds.size())));
       return;
     }
     if (!same && directory != null) {
@@ -176,12 +206,32 @@ final class DirectoryWatch {
       addresses = List.copyOf(known);
       problem = "the cluster is not ready for new sources";
     }
+    countMissedLanes(from, heard);
     sender.directoryChanged(!same);
     if (before != null
         && heard.version() > before.version()
         && !heard.lanes().equals(before.lanes())) {
       sender.lanesMoved();
     }
+  }
+
+  /**
+   * Lanes are never removed, so only a restore loses one. One node may just be cut off with an old
+   * map, and a source that left a live lane would send its events twice. So most must lack it.
+   */
+  private void countMissedLanes(String from, Reply.Directory heard) {
+    heard.lanes().forEach(lane -> missedLanes.remove(lane.id()));
+    if (seeds.contains(from) && !heard.nodes().contains(from)) {
+      return; // It may be another name for a node that has been counted.
+    }
+    Map.copyOf(missedLanes)
+        .forEach((lane, nodes) -> {
+          nodes.add(from);
+          if (2 * nodes.size() > heard.nodes().size()) {
+            missedLanes.remove(lane);
+            sender.leaveLostLane(heard, lane);
+          }
+        });
   }
 
   /**

@@ -331,7 +331,7 @@ final class LaneConnection implements Platform.Listener {
     if ((failedAttempts < EAGER_ATTEMPTS || sender.randomBelow(2) == 0)) {
       if (primary.isEmpty()) {
         disconnect("lane " + lane + " has no primary");
-        sender.directory().refresh("");
+        sender.directory().lookFor(lane);
       } else {
         socket = platform.connect(address, lane, this);
       }
@@ -449,6 +449,10 @@ final class LaneConnection implements Platform.Listener {
       wasSeldom = answersSeldom();
       observe(ack.clock());
     } else if (reply instanceof Reply.Welcome welcome) {
+      if (failedAttempts > 0) {
+        // Another cluster may have taken the address meanwhile.
+        sender.confirmCluster();
+      }
       failedAttempts = 0;
       acknowledgedNs = heardNs;
       sender.observe(welcome.clock());

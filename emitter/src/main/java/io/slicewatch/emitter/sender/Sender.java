@@ -4,6 +4,7 @@ import io.slicewatch.emitter.spool.Ring;
 import io.slicewatch.emitter.spool.Spool;
 import io.slicewatch.emitter.spool.SpoolLayout;
 import io.slicewatch.emitter.spool.SpoolMemory;
+import io.slicewatch.emitter.spool.Visits;
 import io.slicewatch.wire.ClockReading;
 import io.slicewatch.wire.DataFrame;
 import io.slicewatch.wire.Protocol;
@@ -221,20 +222,43 @@ public final class Sender {
     session.settleClock();
     Spool spool = session.spool();
     if (!spool.isBoundTo(known.clusterId())) {
-      List<Reply.LaneAddress> open =
-          known.lanes().stream().filter(l -> l.takesNew() && !l.primary().isEmpty()).toList();
-      if (open.isEmpty()) {
+      // A hello names no cluster, so a new cluster's lane of the same number may have it already.
+      Visits visits =
+          directory.lists(spool.lane()) ? spool.visits() : Visits.first(pickLane(known, session));
+      if (visits.lane() == Spool.NO_LANE) {
         return false;
       }
-      // A lane that turns a source away may be too new for its first events.
-      List<Reply.LaneAddress> older =
-          open.stream().filter(l -> l.id() < session.rejectedBy()).toList();
-      open = older.isEmpty() ? open : older;
-      spool.bind(known.clusterId(), open.get((int) randomBelow(open.size())).id());
+      spool.bind(known.clusterId(), visits);
     }
     session.connect();
     session.progressed();
     return true;
+  }
+
+  /** Returns {@link Spool#NO_LANE} if no lane takes new sources. */
+  private int pickLane(Reply.Directory known, LaneSession session) {
+    List<Reply.LaneAddress> open =
+        known.lanes().stream().filter(l -> l.takesNew() && !l.primary().isEmpty()).toList();
+    // A lane that turns a source away may be too new for its first events.
+    List<Reply.LaneAddress> older =
+        open.stream().filter(l -> l.id() < session.rejectedBy()).toList();
+    open = older.isEmpty() ? open : older;
+    return open.isEmpty() ? Spool.NO_LANE : open.get((int) randomBelow(open.size())).id();
+  }
+
+  /** Takes the sources off a lane that a restored cluster does not have. */
+  void leaveLostLane(Reply.Directory known, int lane) {
+    for (LaneSession session : List.copyOf(sessions)) {
+      Visits before = session.spool().visits();
+      Visits after = before.otherLane() == lane ? before.withoutOther() : before;
+      after = after.lane() == lane ? after.resumedOn(pickLane(known, session)) : after;
+      if (!after.equals(before) && after.lane() != Spool.NO_LANE) {
+        session.spool().setVisits(after);
+        if (session.startOver()) {
+          awaitLane(session);
+        }
+      }
+    }
   }
 
   LaneConnection connectionTo(int lane, boolean shared) {

@@ -191,9 +191,14 @@ public final class Spool {
 
   /** Records the lane, which must happen before anything is sent to it. */
   public void bind(String clusterId, int lane) {
+    bind(clusterId, Visits.first(lane));
+  }
+
+  /** Records which cluster the lanes of these visits belong to. */
+  public void bind(String clusterId, Visits visits) {
     setVisits(Visits.first(NO_LANE));
     AtomicWords.publishLong(buffer, CLUSTER, fingerprint(clusterId));
-    setVisits(Visits.first(lane));
+    setVisits(visits);
   }
 
   private static long fingerprint(String clusterId) {

@@ -14,7 +14,7 @@ public record Visits(int lane, int number, int otherLane, int otherNumber) {
 
   private static final int MASK = 0xFFFF;
 
-  static Visits first(int lane) {
+  public static Visits first(int lane) {
     return new Visits(lane, 0, Spool.NO_LANE, 0);
   }
 
@@ -34,6 +34,11 @@ public record Visits(int lane, int number, int otherLane, int otherNumber) {
   public Visits approaching(int next) {
     int last = (short) (otherNumber - number) > 0 ? otherNumber : number;
     return new Visits(lane, number, next, (last + 1) & MASK);
+  }
+
+  /** The same visit on another lane, since its own is gone. No other lane knows its number. */
+  public Visits resumedOn(int next) {
+    return new Visits(next, number, otherLane, otherNumber);
   }
 
   public Visits swapped() {

@@ -72,17 +72,20 @@ final class KeptEventRoutes {
     List<KeptFile> files = new ArrayList<>();
     List<Integer> silent = new ArrayList<>();
     long bytes = 0;
+    boolean isFull = false;
     for (Map.Entry<Integer, CompletableFuture<Message>> reply : replies.entrySet()) {
       if (ClusterAccess.await(reply.getValue()) instanceof EventKeeper.Holdings held) {
         files.addAll(held.files());
         bytes += held.bytes();
+        isFull |= held.isFull();
       } else {
         silent.add(reply.getKey());
       }
     }
     List<Integer> lanes = map.lanes().stream().map(LogChain::id).toList();
     Program program = services.programs().of(map, map.inForce().number());
-    return new KeptCatalog(nowNs, lanes, files, bytes, silent, declaredSinceNs(program));
+    long dueFromNs = isFull ? 0 : EventRetention.of(map.settings()).dueFromNs(files, nowNs);
+    return new KeptCatalog(nowNs, lanes, files, bytes, silent, declaredSinceNs(program), dueFromNs);
   }
 
   private static Map<String, Long> declaredSinceNs(Program program) {

@@ -15,6 +15,7 @@ import io.slicewatch.server.http.HttpFailure;
 import io.slicewatch.server.http.HttpRoute;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Shows and changes how many verdicts and events are kept. */
@@ -105,6 +106,11 @@ final class RetentionRoutes {
     }
     if (maxBytes != null) {
       set(Retention.SIZE_KEY, maxBytes == 0 ? null : maxBytes.toString());
+    }
+    if (isOfEvents) {
+      cluster.control(new OperatorRequest.CatchUp(), OperatorReply.Done.class);
+      long nowNs = Objects.requireNonNull(cluster.viewWithRules().services()).clock().nowNs();
+      EventRetention.of(cluster.map().settings()).beforeChangeAt(nowNs).forEach((key, value) -> set(key, value.toString()));
     }
     if (eventsMaxBytes != null) {
       set(EventRetention.SIZE_KEY, eventsMaxBytes.toString());

@@ -5,7 +5,9 @@ import io.slicewatch.cluster.lane.LaneStatus;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.LogPlacement;
+import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.ShardCopy;
+import io.slicewatch.cluster.map.VoterSeat;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -32,6 +34,13 @@ record StopCheck(boolean safe, List<String> reasons) {
     List<String> reasons = new ArrayList<>();
     if (!LogPlacement.canDoWithout(map.members(), List.of(node))) {
       reasons.add("no two other nodes could hold the logs");
+    }
+    long otherVoters =
+        map.control().seats().stream()
+            .filter(seat -> seat.node() != node && isTaken(map, seat))
+            .count();
+    if (map.voters().contains(node) && 2 * otherVoters <= map.voters().size()) {
+      reasons.add("the controller would be left without most of its voters");
     }
     Set<Integer> partners = new TreeSet<>(map.voters().contains(node) ? map.voters() : List.of());
     for (LogChain log : map.logs()) {
@@ -64,5 +73,11 @@ record StopCheck(boolean safe, List<String> reasons) {
     } else if (log.primary().node() == node && lane != null && !lane.isReadyToHandOver()) {
       reasons.add("the sources of " + log.name() + " are still connecting to its backup");
     }
+  }
+
+  /** A node that has restarted votes only once its new process has been given the seat. */
+  private static boolean isTaken(ClusterMap map, VoterSeat seat) {
+    Member member = map.member(seat.node());
+    return member != null && member.up() && member.bootId() == seat.bootId();
   }
 }

@@ -2,6 +2,10 @@ package io.slicewatch.server.api;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.map.Segment;
+import io.slicewatch.cluster.verdicts.Retention;
 import io.slicewatch.cluster.verdicts.VerdictBatch;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Page;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Read;
@@ -10,6 +14,7 @@ import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.HttpFailure;
 import io.slicewatch.server.http.HttpRoute;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -102,7 +107,10 @@ final class VerdictRoutes {
       if (page.next() < page.end()) {
         page = read(call, from, inOrder ? null : ahead, compact);
       }
-      hasSkipped |= hasCursor && page.completeFrom(rule) > Math.max(from, completeFrom);
+      hasSkipped |=
+          hasCursor
+              ? page.completeFrom(rule) > Math.max(from, completeFrom)
+              : lacksLostVerdicts(page, filter);
       completeFrom = Math.max(completeFrom, page.completeFrom(rule));
       from = Math.max(from, page.next());
       hasCursor = from > 0;
@@ -124,6 +132,21 @@ final class VerdictRoutes {
         .with("Slicewatch-End", Math.max(end, page.end()))
         .with("Slicewatch-Complete", completeFrom)
         .with("Slicewatch-Skipped", hasSkipped);
+  }
+
+  /** Whether verdicts that were lost with their disks would still be in a list from the start. */
+  private boolean lacksLostVerdicts(Page page, VerdictFilter filter) {
+    if (page.lostEnd() <= page.expiredEnd()) {
+      return false;
+    }
+    ClusterMap map = cluster.mapWithLogs();
+    LogChain chain = map.log(LogChain.VERDICTS);
+    long nowNs = Objects.requireNonNull(cluster.viewWithRules().services()).clock().nowNs();
+    long oldestNs = Math.max(filter.sinceNs(), nowNs - Retention.of(map.settings()).ageNs());
+    return chain.lostEnd() < page.lostEnd()
+        || chain.segments().stream()
+            .map(Segment::loss)
+            .anyMatch(loss -> loss != null && loss.atNs() >= oldestNs);
   }
 
   /** Reads as much as fits in the memory that it reserves, and at least one batch. */

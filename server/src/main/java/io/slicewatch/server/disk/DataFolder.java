@@ -3,19 +3,23 @@ package io.slicewatch.server.disk;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.slicewatch.cluster.log.RestoredMarks;
 import io.slicewatch.server.process.Fatal;
 import io.slicewatch.server.process.Predecessor;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -125,6 +129,19 @@ public final class DataFolder implements AutoCloseable {
     PrivateFolder.close(root);
     FileOperations.syncFolder(root);
     return folder;
+  }
+
+  /** Marks every log as a restored copy, durably. */
+  public void markRestored() throws IOException {
+    Path state = state();
+    try (Stream<Path> paths = Files.walk(state, 3, FileVisitOption.FOLLOW_LINKS)) {
+      List<Path> segments =
+          paths.filter(path -> RestoredMarks.isSegment(state.relativize(path).toString())).toList();
+      for (Path segment : segments) {
+        new FileOperations(root, Fatal::stop)
+            .replace(segment.resolve(RestoredMarks.NAME), new byte[1]);
+      }
+    }
   }
 
   /** The values in a settings file, or null if there is no such file. */
