@@ -34,7 +34,7 @@ record ChartPods(Path folder, Path secrets, Path hostPath, Path hosts) {
   ProcessBuilder process(PodSpec pod, String name, String node, String address) throws IOException {
     Container container = pod.getContainers().getFirst();
     Map<String, String> fields =
-        Map.of("metadata.name", name, "spec.nodeName", node, "status.podIP", address);
+        Map.of("metadata.name", name, "spec.nodeName", node);
     Map<String, String> variables = new HashMap<>();
     for (EnvVar variable : container.getEnv()) {
       variables.put(
@@ -43,7 +43,8 @@ record ChartPods(Path folder, Path secrets, Path hostPath, Path hosts) {
               ? expand(Objects.toString(variable.getValue(), ""), variables)
               : requireNonNull(fields.get(variable.getValueFrom().getFieldRef().getFieldPath())));
     }
-    List<String> words = container.getArgs().stream().map(word -> expand(word, variables)).toList();
+    // The pods share one network here, so each has only its own address to listen on.
+    List<String> words = container.getArgs().stream().map(word -> expand(word, variables).replace("=0.0.0.0", "=" + address)).toList();
     for (VolumeMount mount : container.getVolumeMounts()) {
       Path place = mount(pod, name, mount.getName());
       // A doubled slash keeps the folder from being taken for the path of a later mount.

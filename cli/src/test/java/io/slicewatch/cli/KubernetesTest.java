@@ -115,6 +115,28 @@ class KubernetesTest {
   }
 
   @Test
+  @Order(1)
+  void anUpgradeDropsNoNodesAndRestartsNone() {
+    String values = "image=slicewatch,kubernetesName=test";
+    kubernetes.helm("install", "moved", CHART, "--set", values).outIfOk();
+    assertThat(kubernetes.helm("upgrade", "moved", CHART, "--set", values + ",node.zones={a,b,c}").err())
+        .contains("would delete the StatefulSet moved");
+    kubernetes.helm("upgrade", "moved", CHART, "--set", values + ",node.zones={,a,b,c}").outIfOk();
+    for (String set : List.of("moved", "moved-a")) {
+      var spec = api.apps().statefulSets().withName(set).require().getSpec();
+      assertThat(spec.getUpdateStrategy().getType()).isEqualTo("OnDelete");
+      assertThat(spec.getTemplate().getSpec().getContainers().getFirst().getArgs()).contains("--bind=0.0.0.0");
+    }
+  }
+
+  @Test
+  @Order(1)
+  void theAgentCanDoWithoutACriticalPriority() {
+    String values = "image=i,kubernetesName=test,agent.priorityClassName=";
+    assertThat(kubernetes.helm("template", CHART, "--set", values).outIfOk()).doesNotContain("system-node-critical");
+  }
+
+  @Test
   @Order(2)
   void onlyProofMakesAHostGone() throws IOException {
     String boot = UUID.randomUUID().toString();

@@ -27,6 +27,17 @@ class DirectoryTest {
   }
 
   @Test
+  void aNewClusterIsNoticedThoughItsLaneIsAtTheOnlySeed() {
+    Sender sender = new Sender(host, List.of(host.lane.primary));
+    Holds.source().start(sender);
+    host.run(10_000);
+    host.lane.clusterId = "new";
+    host.resetConnections();
+    host.run(2_000);
+    assertThat(sender.clusterId()).isEqualTo("new");
+  }
+
+  @Test
   void aNodeThatTakesConnectionsAndNeverAnswersIsNoProgress() {
     host.silent.addAll(VirtualHost.NODES);
     host.hostsAccept = true;

@@ -1,5 +1,7 @@
 package io.slicewatch.simulator;
 
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.map.Member;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.OperatorRequest;
@@ -63,6 +65,67 @@ class KeptEventsTest extends ClusterScenario {
 
     assertThat(backtest(0)).hasSize(1);
     assertThat(violated(found)).hasSize(bills / 10).isEqualTo(violated(subscriber.verdicts()));
+  }
+
+  @Test
+  void aRollingRestartLeavesEveryEventOnTwoNodes() {
+    for (Host host : cluster.hosts()) {
+      trade(30);
+      operator.ask(Address.agent(host.id()), new OperatorRequest.HandOver(), _ -> host.losePower());
+      trade(50);
+      cluster.boot(host);
+      trade(100);
+    }
+    run(5000);
+    assertWholeWithoutAnyOneNode();
+  }
+
+  @Test
+  void replacingEveryNodeLeavesEveryEventOnTwoNodes() {
+    trade(100);
+    List<Host> old = List.copyOf(cluster.hosts());
+    old.forEach(_ -> operator.join());
+    trade(100);
+    for (Host host : old) {
+      operator.await(new OperatorRequest.Drain(host.id(), false));
+      assertThat(world.runUntil(() -> cluster.map().member(host.id()) == null, Duration.ofSeconds(30))).isTrue();
+      host.kill();
+      trade(10);
+    }
+    run(5000);
+    assertWholeWithoutAnyOneNode();
+  }
+
+  @Test
+  void aNodeThatIsSlowToStartDeletesNothing() {
+    trade(30);
+    List<String> before = keptPaths();
+    Host host = world.host(cluster.map().log(0).primary().node());
+    host.kill();
+    host.disk().setSyncTime(Duration.ofSeconds(6));
+    cluster.boot(host);
+    run(30_000);
+    assertThat(keptPaths()).containsAll(before);
+  }
+
+  @Test
+  void aLowerAgeKeepsWhatIsYoungerThanThat() {
+    keepFor(Duration.ofDays(2));
+    trade(400);
+    long wantedNs = world.trueTimeNs();
+    keepFor(Duration.ofSeconds(10));
+    run(5000);
+    assertThat(backtest(0).getFirst().fromNs()).isLessThan(wantedNs - Duration.ofSeconds(5).toNanos());
+    run(30_000);
+    assertThat(backtest(0).getFirst().fromNs()).isGreaterThan(wantedNs);
+  }
+
+  private void assertWholeWithoutAnyOneNode() {
+    for (Member away : cluster.map().members()) {
+      found.clear();
+      assertThat(backtest(0, away.id())).as("without node %d", away.id()).hasSize(1);
+      assertThat(violated(found)).hasSize(bills / 10).isEqualTo(violated(subscriber.verdicts()));
+    }
   }
 
   @Test
@@ -189,12 +252,13 @@ class KeptEventsTest extends ClusterScenario {
   }
 
   private List<Playback.Stretch> backtest(long sinceNs) {
+ return backtest(sinceNs, -1);
+}
+
+ private List<Playback.Stretch> backtest(long sinceNs, int withoutNode) {
     List<KeptFile> files = new ArrayList<>();
     long nowNs = world.trueTimeNs();
-    cluster
-        .hosts()
-        .forEach(host ->
-            files.addAll(((EventKeeper.Holdings) ask(host.id(), new EventKeeper.Query())).files()));
+    cluster.map().members().stream().filter(node -> node.id() != withoutNode).forEach(node -> files.addAll(((EventKeeper.Holdings) ask(node.id(), new EventKeeper.Query())).files()));
     List<Integer> lanes = cluster.map().lanes().stream().map(LogChain::id).toList();
     KeptCatalog catalog = new KeptCatalog(nowNs, lanes, files, 0, List.of(), Map.of(), 0);
     Playback.Pages pages =
@@ -216,6 +280,7 @@ class KeptEventsTest extends ClusterScenario {
   }
 
   private void keepFor(Duration age) {
+    EventRetention.of(cluster.map().settings()).beforeChangeAt(world.trueTimeNs()).forEach((key, value) -> operator.await(new OperatorRequest.SetValue(key, value.toString())));
     assertThat(
             operator.await(
                 new OperatorRequest.SetValue(EventRetention.AGE_KEY, Long.toString(age.toNanos()))))

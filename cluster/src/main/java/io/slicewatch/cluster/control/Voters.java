@@ -54,4 +54,16 @@ public final class Voters {
     }
     return chosen;
   }
+
+  /** Whether most of the seats would still vote if this node stopped. */
+  public static boolean canDoWithout(ClusterMap map, int node) {
+    List<VoterSeat> seats = map.control().seats();
+    return 2 * seats.stream().filter(seat -> seat.node() != node && isTaken(map, seat)).count() > seats.size();
+  }
+
+  /** A node that has restarted votes only once its new process has been given the seat. */
+  private static boolean isTaken(ClusterMap map, VoterSeat seat) {
+    Member member = map.member(seat.node());
+    return member != null && member.up() && member.bootId() == seat.bootId();
+  }
 }

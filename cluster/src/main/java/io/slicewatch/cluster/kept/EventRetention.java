@@ -12,8 +12,8 @@ import java.util.concurrent.TimeUnit;
  *
  * @param ageNs 0 if none are kept
  * @param maxBytes the most that they take on one node
- * @param changedNs when keeping was turned on or its age was last lowered, or 0 if that is not
- *     known
+ * @param changedNs when either was last changed, or 0 if that is not known
+ * @param earlierFileNs the longest that a file from before then may last
  */
 public record EventRetention(long ageNs, long maxBytes, long changedNs, long earlierFileNs) {
   /** Keys among the values of the cluster's settings. */

@@ -1,5 +1,6 @@
 package io.slicewatch.server.api;
 
+import io.slicewatch.cluster.control.Voters;
 import io.slicewatch.cluster.control.ControllerStatus;
 import io.slicewatch.cluster.lane.LaneStatus;
 import io.slicewatch.cluster.map.ClusterMap;
@@ -35,11 +36,7 @@ record StopCheck(boolean safe, List<String> reasons) {
     if (!LogPlacement.canDoWithout(map.members(), List.of(node))) {
       reasons.add("no two other nodes could hold the logs");
     }
-    long otherVoters =
-        map.control().seats().stream()
-            .filter(seat -> seat.node() != node && isTaken(map, seat))
-            .count();
-    if (map.voters().contains(node) && 2 * otherVoters <= map.voters().size()) {
+    if (!Voters.canDoWithout(map, node)) {
       reasons.add("the controller would be left without most of its voters");
     }
     Set<Integer> partners = new TreeSet<>(map.voters().contains(node) ? map.voters() : List.of());
@@ -75,9 +72,4 @@ record StopCheck(boolean safe, List<String> reasons) {
     }
   }
 
-  /** A node that has restarted votes only once its new process has been given the seat. */
-  private static boolean isTaken(ClusterMap map, VoterSeat seat) {
-    Member member = map.member(seat.node());
-    return member != null && member.up() && member.bootId() == seat.bootId();
-  }
 }

@@ -1,5 +1,6 @@
 package io.slicewatch.simulator.log;
 
+import io.slicewatch.cluster.map.LogCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.map.LogChain;
@@ -201,6 +202,56 @@ class VerdictLogTest {
     List<Long> kept = list().stream().filter(id -> id == 0 || id >= 1_600_000).toList();
     assertThat(kept)
         .isEqualTo(LongStream.range(3_100_000 - kept.size(), 3_100_000).boxed().toList());
+  }
+
+  @Test
+  void aQuietRuleIsSparedInAFloodOfManyRules() {
+    rig.world.hosts().forEach(host -> host.disk().setCapacity(560L << 20));
+    publish(shard, "quiet", 0, 1);
+    flood(40, 20);
+    assertThat(ask(new Query(), Summary.class).bytes()).isLessThan(34L << 20);
+    assertThat(list()).hasSizeLessThan(2_000_000).startsWith(0L);
+  }
+
+  @Test
+  void aShortDiskThatHoldsNoVerdictsCostsNone() {
+    List<Integer> holders = rig.chain().open().holders();
+    rig.nodes().forEach(node -> rig.world.host(node).disk().setCapacity(holders.contains(node) ? 8L << 30 : 450L << 20));
+    flood(1, 20);
+    Host away = rig.backup();
+    away.losePower();
+    rig.markUp(away.id(), false);
+    rig.run(30_000);
+    publish(shard, "later", 0, 1);
+    awaitPublished();
+    assertThat(list()).hasSize(2_000_001);
+  }
+
+  @Test
+  void aBundleThatWasGivenUpBlocksNoReader() {
+    rig.world.hosts().forEach(host -> host.disk().setCapacity(560L << 20));
+    publish(shard, "quiet", 0, 1);
+    flood(1, 15);
+    long epoch = rig.chain().open().epoch();
+    failOver();
+    rig.change(new LogCommand.GiveUp(LogChain.VERDICTS, epoch, rig.chain().trimOffset(), 1)::applyTo);
+    rig.run(1_000);
+    publish(shard, "quiet", 1, 1);
+    awaitPublished();
+    assertThat(list()).containsExactly(1L);
+  }
+
+  /** Some rules share 100,000 verdicts a round, and the log then gets time to make room. */
+  private void flood(int rules, int rounds) {
+    int each = 100_000 / rules;
+    for (int round = 1; round <= rounds; round++) {
+      for (int rule = 0; rule < rules; rule++) {
+        publish(shard, "flood" + rule, round * 100_000L + (long) rule * each, each);
+      }
+      awaitPublished();
+      rig.run(500);
+    }
+    rig.run(15_000);
   }
 
   private void failOver() {

@@ -1,0 +1,114 @@
+package io.slicewatch.simulator;
+
+import io.slicewatch.simulator.load.Application;
+import io.slicewatch.simulator.cluster.Operator;
+import java.util.stream.IntStream;
+import java.util.TreeMap;
+import java.util.Map;
+import java.util.List;
+import java.time.Duration;
+import io.slicewatch.simulator.world.Host;
+import io.slicewatch.simulator.world.FakeDisk;
+import io.slicewatch.simulator.cluster.Shape;
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.log.RestoredMarks;
+import io.slicewatch.cluster.control.OperatorRequest;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+/** Every node's folder is put back from a copy, and marked, while the applications run on. */
+class RestoredFoldersTest extends ClusterScenario {
+  private static final String RULES =
+      """
+      event hold(case: key) event capture(case: key) event bad(case: key)
+      rule settled per case { expect hold followed by capture within 40s }
+      rule good per case { state start { on bad fail "bad" } }
+      """;
+
+  private final Operator operator = new Operator(cluster);
+  private final Application source;
+
+  RestoredFoldersTest() {
+    super(Shape.PLAIN, RULES);
+    run(10_000);
+    source = connect("source", "hold", "capture", "bad");
+  }
+
+  @Test
+  void deadlinesThatWereMetSinceTheCopyAreOnlySuspects() {
+    source.emit("hold", Map.of("case", "met"));
+    run(1_000);
+    operator.await(Address.agent(3), new OperatorRequest.HandOver(), Duration.ofSeconds(5));
+    List<FakeDisk.Image> copies = copy();
+    source.emit("capture", Map.of("case", "met"));
+    run(5_000);
+    putBack(copies);
+    source.emit("hold", Map.of("case", "missed"));
+    run(45_000);
+    assertThat(violated()).containsExactly("missed");
+    assertThat(subscriber.verdicts()).anyMatch(v -> v.suspect() && v.binding().containsValue("met"));
+  }
+
+  @Test
+  void sourcesOfLanesThatTheCopyLacksAreHeardAgain() {
+    List<FakeDisk.Image> copies = copy();
+    for (int lane = 0; lane < 4; lane++) {
+      operator.await(new OperatorRequest.Shuffle(OperatorRequest.Shuffle.Move.ADD_LANE, 0));
+      run(3_000);
+    }
+    List<Application> later = IntStream.range(0, 8).mapToObj(i -> connect("later" + i, "bad")).toList();
+    putBack(copies);
+    later.forEach(each -> each.emit("bad", Map.of("case", each.name())));
+    run(5_000);
+    assertThat(violated()).containsExactlyInAnyOrderElementsOf(later.stream().map(Application::name).toList());
+  }
+
+  @Test
+  void aRuleOfNewTypesHasAPast() {
+    putBack(copy());
+    String orders = "event paid(id: key) event sent(id: key) rule order per id { expect sent only after paid within 1d }";
+    operator.await(new OperatorRequest.ApplyRules(Map.of("orders", orders), false, false));
+    run(2_000);
+    assertThat(cluster.map().inForce().typesBefore()).contains("paid");
+  }
+
+  @Test
+  void aReaderMissesNothingAfterOneCopyIsPutBackTwice() {
+    List<FakeDisk.Image> copies = copy();
+    for (String round : List.of("first", "second")) {
+      putBack(copies);
+      source.emit("bad", Map.of("case", round));
+      for (int i = 0; i < 50; i++) {
+        run(300);
+        source.emit("bad", Map.of("case", round + i));
+      }
+      run(5_000);
+    }
+    assertThat(violated()).hasSize(102);
+  }
+
+  private List<FakeDisk.Image> copy() {
+    cluster.hosts().forEach(Host::losePower);
+    List<FakeDisk.Image> copies = cluster.hosts().stream().map(host -> host.disk().image()).toList();
+    cluster.hosts().forEach(cluster::boot);
+    run(10_000);
+    return copies;
+  }
+
+  private void putBack(List<FakeDisk.Image> copies) {
+    cluster.hosts().forEach(Host::losePower);
+    for (Host host : cluster.hosts()) {
+      Map<String, byte[]> files = new TreeMap<>(copies.get(host.id()).files());
+      List.copyOf(files.keySet()).stream()
+          .map(path -> path.replaceFirst("/[^/]+$", ""))
+          .filter(RestoredMarks::isSegment)
+          .forEach(segment -> files.put(segment + "/" + RestoredMarks.NAME, new byte[1]));
+      host.disk().restore(new FakeDisk.Image(files));
+      cluster.boot(host);
+    }
+    run(20_000);
+  }
+
+  private List<String> violated() {
+    return subscriber.violations().stream().flatMap(v -> v.binding().values().stream()).toList();
+  }
+}
