@@ -33,8 +33,7 @@ record ChartPods(Path folder, Path secrets, Path hostPath, Path hosts) {
 
   ProcessBuilder process(PodSpec pod, String name, String node, String address) throws IOException {
     Container container = pod.getContainers().getFirst();
-    Map<String, String> fields =
-        Map.of("metadata.name", name, "spec.nodeName", node);
+    Map<String, String> fields = Map.of("metadata.name", name, "spec.nodeName", node);
     Map<String, String> variables = new HashMap<>();
     for (EnvVar variable : container.getEnv()) {
       variables.put(
@@ -44,7 +43,10 @@ record ChartPods(Path folder, Path secrets, Path hostPath, Path hosts) {
               : requireNonNull(fields.get(variable.getValueFrom().getFieldRef().getFieldPath())));
     }
     // The pods share one network here, so each has only its own address to listen on.
-    List<String> words = container.getArgs().stream().map(word -> expand(word, variables).replace("=0.0.0.0", "=" + address)).toList();
+    List<String> words =
+        container.getArgs().stream()
+            .map(word -> expand(word, variables).replace("=0.0.0.0", "=" + address))
+            .toList();
     for (VolumeMount mount : container.getVolumeMounts()) {
       Path place = mount(pod, name, mount.getName());
       // A doubled slash keeps the folder from being taken for the path of a later mount.

@@ -119,13 +119,17 @@ class KubernetesTest {
   void anUpgradeDropsNoNodesAndRestartsNone() {
     String values = "image=slicewatch,kubernetesName=test";
     kubernetes.helm("install", "moved", CHART, "--set", values).outIfOk();
-    assertThat(kubernetes.helm("upgrade", "moved", CHART, "--set", values + ",node.zones={a,b,c}").err())
+    assertThat(
+            kubernetes
+                .helm("upgrade", "moved", CHART, "--set", values + ",node.zones={a,b,c}")
+                .err())
         .contains("would delete the StatefulSet moved");
     kubernetes.helm("upgrade", "moved", CHART, "--set", values + ",node.zones={,a,b,c}").outIfOk();
     for (String set : List.of("moved", "moved-a")) {
       var spec = api.apps().statefulSets().withName(set).require().getSpec();
       assertThat(spec.getUpdateStrategy().getType()).isEqualTo("OnDelete");
-      assertThat(spec.getTemplate().getSpec().getContainers().getFirst().getArgs()).contains("--bind=0.0.0.0");
+      assertThat(spec.getTemplate().getSpec().getContainers().getFirst().getArgs())
+          .contains("--bind=0.0.0.0");
     }
   }
 
@@ -133,7 +137,8 @@ class KubernetesTest {
   @Order(1)
   void theAgentCanDoWithoutACriticalPriority() {
     String values = "image=i,kubernetesName=test,agent.priorityClassName=";
-    assertThat(kubernetes.helm("template", CHART, "--set", values).outIfOk()).doesNotContain("system-node-critical");
+    assertThat(kubernetes.helm("template", CHART, "--set", values).outIfOk())
+        .doesNotContain("system-node-critical");
   }
 
   @Test

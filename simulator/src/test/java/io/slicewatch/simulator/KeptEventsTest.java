@@ -1,7 +1,5 @@
 package io.slicewatch.simulator;
 
-import io.slicewatch.cluster.runtime.Address;
-import io.slicewatch.cluster.map.Member;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.OperatorRequest;
@@ -13,6 +11,8 @@ import io.slicewatch.cluster.kept.KeptFile;
 import io.slicewatch.cluster.kept.Playback;
 import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.rules.RuleSet;
@@ -88,7 +88,9 @@ class KeptEventsTest extends ClusterScenario {
     trade(100);
     for (Host host : old) {
       operator.await(new OperatorRequest.Drain(host.id(), false));
-      assertThat(world.runUntil(() -> cluster.map().member(host.id()) == null, Duration.ofSeconds(30))).isTrue();
+      assertThat(
+              world.runUntil(() -> cluster.map().member(host.id()) == null, Duration.ofSeconds(30)))
+          .isTrue();
       host.kill();
       trade(10);
     }
@@ -115,7 +117,8 @@ class KeptEventsTest extends ClusterScenario {
     long wantedNs = world.trueTimeNs();
     keepFor(Duration.ofSeconds(10));
     run(5000);
-    assertThat(backtest(0).getFirst().fromNs()).isLessThan(wantedNs - Duration.ofSeconds(5).toNanos());
+    assertThat(backtest(0).getFirst().fromNs())
+        .isLessThan(wantedNs - Duration.ofSeconds(5).toNanos());
     run(30_000);
     assertThat(backtest(0).getFirst().fromNs()).isGreaterThan(wantedNs);
   }
@@ -252,13 +255,16 @@ class KeptEventsTest extends ClusterScenario {
   }
 
   private List<Playback.Stretch> backtest(long sinceNs) {
- return backtest(sinceNs, -1);
-}
+    return backtest(sinceNs, -1);
+  }
 
- private List<Playback.Stretch> backtest(long sinceNs, int withoutNode) {
+  private List<Playback.Stretch> backtest(long sinceNs, int withoutNode) {
     List<KeptFile> files = new ArrayList<>();
     long nowNs = world.trueTimeNs();
-    cluster.map().members().stream().filter(node -> node.id() != withoutNode).forEach(node -> files.addAll(((EventKeeper.Holdings) ask(node.id(), new EventKeeper.Query())).files()));
+    cluster.map().members().stream()
+        .filter(node -> node.id() != withoutNode)
+        .forEach(node ->
+            files.addAll(((EventKeeper.Holdings) ask(node.id(), new EventKeeper.Query())).files()));
     List<Integer> lanes = cluster.map().lanes().stream().map(LogChain::id).toList();
     KeptCatalog catalog = new KeptCatalog(nowNs, lanes, files, 0, List.of(), Map.of(), 0);
     Playback.Pages pages =
@@ -280,7 +286,10 @@ class KeptEventsTest extends ClusterScenario {
   }
 
   private void keepFor(Duration age) {
-    EventRetention.of(cluster.map().settings()).beforeChangeAt(world.trueTimeNs()).forEach((key, value) -> operator.await(new OperatorRequest.SetValue(key, value.toString())));
+    EventRetention.of(cluster.map().settings())
+        .beforeChangeAt(world.trueTimeNs())
+        .forEach(
+            (key, value) -> operator.await(new OperatorRequest.SetValue(key, value.toString())));
     assertThat(
             operator.await(
                 new OperatorRequest.SetValue(EventRetention.AGE_KEY, Long.toString(age.toNanos()))))

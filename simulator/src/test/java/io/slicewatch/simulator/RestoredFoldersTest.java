@@ -1,20 +1,22 @@
 package io.slicewatch.simulator;
 
-import io.slicewatch.simulator.load.Application;
-import io.slicewatch.simulator.cluster.Operator;
-import java.util.stream.IntStream;
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.List;
-import java.time.Duration;
-import io.slicewatch.simulator.world.Host;
-import io.slicewatch.simulator.world.FakeDisk;
-import io.slicewatch.simulator.cluster.Shape;
-import io.slicewatch.cluster.runtime.Address;
-import io.slicewatch.cluster.log.RestoredMarks;
-import io.slicewatch.cluster.control.OperatorRequest;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.cluster.control.OperatorRequest;
+import io.slicewatch.cluster.log.RestoredMarks;
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.simulator.cluster.Operator;
+import io.slicewatch.simulator.cluster.Shape;
+import io.slicewatch.simulator.load.Application;
+import io.slicewatch.simulator.world.FakeDisk;
+import io.slicewatch.simulator.world.Host;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
 /** Every node's folder is put back from a copy, and marked, while the applications run on. */
 class RestoredFoldersTest extends ClusterScenario {
   private static final String RULES =
@@ -45,7 +47,8 @@ class RestoredFoldersTest extends ClusterScenario {
     source.emit("hold", Map.of("case", "missed"));
     run(45_000);
     assertThat(violated()).containsExactly("missed");
-    assertThat(subscriber.verdicts()).anyMatch(v -> v.suspect() && v.binding().containsValue("met"));
+    assertThat(subscriber.verdicts())
+        .anyMatch(v -> v.suspect() && v.binding().containsValue("met"));
   }
 
   @Test
@@ -55,17 +58,20 @@ class RestoredFoldersTest extends ClusterScenario {
       operator.await(new OperatorRequest.Shuffle(OperatorRequest.Shuffle.Move.ADD_LANE, 0));
       run(3_000);
     }
-    List<Application> later = IntStream.range(0, 8).mapToObj(i -> connect("later" + i, "bad")).toList();
+    List<Application> later =
+        IntStream.range(0, 8).mapToObj(i -> connect("later" + i, "bad")).toList();
     putBack(copies);
     later.forEach(each -> each.emit("bad", Map.of("case", each.name())));
     run(5_000);
-    assertThat(violated()).containsExactlyInAnyOrderElementsOf(later.stream().map(Application::name).toList());
+    assertThat(violated())
+        .containsExactlyInAnyOrderElementsOf(later.stream().map(Application::name).toList());
   }
 
   @Test
   void aRuleOfNewTypesHasAPast() {
     putBack(copy());
-    String orders = "event paid(id: key) event sent(id: key) rule order per id { expect sent only after paid within 1d }";
+    String orders =
+        "event paid(id: key) event sent(id: key) rule order per id { expect sent only after paid within 1d }";
     operator.await(new OperatorRequest.ApplyRules(Map.of("orders", orders), false, false));
     run(2_000);
     assertThat(cluster.map().inForce().typesBefore()).contains("paid");
@@ -88,7 +94,8 @@ class RestoredFoldersTest extends ClusterScenario {
 
   private List<FakeDisk.Image> copy() {
     cluster.hosts().forEach(Host::losePower);
-    List<FakeDisk.Image> copies = cluster.hosts().stream().map(host -> host.disk().image()).toList();
+    List<FakeDisk.Image> copies =
+        cluster.hosts().stream().map(host -> host.disk().image()).toList();
     cluster.hosts().forEach(cluster::boot);
     run(10_000);
     return copies;
@@ -105,6 +112,7 @@ class RestoredFoldersTest extends ClusterScenario {
       host.disk().restore(new FakeDisk.Image(files));
       cluster.boot(host);
     }
+    cluster.believeOlderMaps();
     run(20_000);
   }
 

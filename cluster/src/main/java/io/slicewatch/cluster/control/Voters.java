@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.control;
 
+import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.VoterSeat;
 import java.util.ArrayList;
@@ -58,7 +59,8 @@ public final class Voters {
   /** Whether most of the seats would still vote if this node stopped. */
   public static boolean canDoWithout(ClusterMap map, int node) {
     List<VoterSeat> seats = map.control().seats();
-    return 2 * seats.stream().filter(seat -> seat.node() != node && isTaken(map, seat)).count() > seats.size();
+    return 2 * seats.stream().filter(seat -> seat.node() != node && isTaken(map, seat)).count()
+        > seats.size();
   }
 
   /** A node that has restarted votes only once its new process has been given the seat. */

@@ -1,10 +1,10 @@
 package io.slicewatch.cluster.kept;
 
 import io.slicewatch.cluster.lane.LaneReplay;
-import java.util.TreeMap;
-import java.util.Map;
 import io.slicewatch.cluster.map.Settings;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -21,7 +21,7 @@ public record EventRetention(long ageNs, long maxBytes, long changedNs, long ear
 
   public static final String SIZE_KEY = "events/max-bytes";
   public static final String CHANGED_KEY = "events/changed-ns";
- private static final String EARLIER_FILE_KEY = "events/earlier-file-ns";
+  private static final String EARLIER_FILE_KEY = "events/earlier-file-ns";
   public static final long LEAST_BYTES = 64L << 20;
 
   private static final long DEFAULT_BYTES = 10L << 30;
@@ -35,7 +35,7 @@ public record EventRetention(long ageNs, long maxBytes, long changedNs, long ear
         Long.parseLong(settings.values().getOrDefault(AGE_KEY, "0")),
         size == null ? DEFAULT_BYTES : Long.parseLong(size),
         Long.parseLong(settings.values().getOrDefault(CHANGED_KEY, "0")),
- Long.parseLong(settings.values().getOrDefault(EARLIER_FILE_KEY, "0")));
+        Long.parseLong(settings.values().getOrDefault(EARLIER_FILE_KEY, "0")));
   }
 
   /** The settings that must be made before the age or the size is changed. */
@@ -65,7 +65,8 @@ public record EventRetention(long ageNs, long maxBytes, long changedNs, long ear
 
   /** A file from before the last change may be far longer, but its writer ended it then. */
   long latestEndNs(KeptFile file) {
-    return Math.max(file.startNs() + fileNs(), Math.min(file.startNs() + earlierFileNs, changedNs + fileNs()));
+    return Math.max(
+        file.startNs() + fileNs(), Math.min(file.startNs() + earlierFileNs, changedNs + fileNs()));
   }
 
   /** Since when every lane should have been kept, by age alone, if these are all the files. */

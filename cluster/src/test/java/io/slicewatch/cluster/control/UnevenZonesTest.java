@@ -1,16 +1,18 @@
 package io.slicewatch.cluster.control;
 
-import java.util.stream.IntStream;
-import java.util.List;
-import io.slicewatch.cluster.map.VoterSeat;
-import io.slicewatch.cluster.map.Settings;
-import io.slicewatch.cluster.map.LogPlacement;
-import io.slicewatch.cluster.map.ClusterMap;
-import io.slicewatch.cluster.map.Member;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.LogPlacement;
+import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.map.Settings;
+import io.slicewatch.cluster.map.VoterSeat;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 /** Zones of different sizes must not let one fault stop the cluster. */
 class UnevenZonesTest {
   @ParameterizedTest
@@ -35,12 +37,17 @@ class UnevenZonesTest {
     List<VoterSeat> seats = Voters.choose(members, List.of());
     assertThat(Voters.canDoWithout(map.withSeats(seats), 0)).isTrue();
     assertThat(Voters.canDoWithout(map.withSeats(seats.subList(0, 2)), 0)).isFalse();
-    assertThat(Voters.canDoWithout(map.withSeats(seats).with(members.get(1).withBoot(9)), 0)).isFalse();
+    assertThat(Voters.canDoWithout(map.withSeats(seats).with(members.get(1).withBoot(9)), 0))
+        .isFalse();
   }
 
   private static List<Member> members(String zones) {
     return IntStream.range(0, zones.length())
-        .mapToObj(id -> Member.of(id, "h" + id + ":1", "m" + id, 1, 1).withZone(zones.substring(id, id + 1)).withBoot(1).withState(true, false))
+        .mapToObj(id ->
+            Member.of(id, "h" + id + ":1", "m" + id, 1, 1)
+                .withZone(zones.substring(id, id + 1))
+                .withBoot(1)
+                .withState(true, false))
         .toList();
   }
 }

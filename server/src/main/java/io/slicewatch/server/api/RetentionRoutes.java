@@ -110,7 +110,9 @@ final class RetentionRoutes {
     if (isOfEvents) {
       cluster.control(new OperatorRequest.CatchUp(), OperatorReply.Done.class);
       long nowNs = Objects.requireNonNull(cluster.viewWithRules().services()).clock().nowNs();
-      EventRetention.of(cluster.map().settings()).beforeChangeAt(nowNs).forEach((key, value) -> set(key, value.toString()));
+      EventRetention.of(cluster.map().settings())
+          .beforeChangeAt(nowNs)
+          .forEach((key, value) -> set(key, value.toString()));
     }
     if (eventsMaxBytes != null) {
       set(EventRetention.SIZE_KEY, eventsMaxBytes.toString());

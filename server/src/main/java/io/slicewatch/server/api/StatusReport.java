@@ -141,7 +141,7 @@ record StatusReport(
         StatusWaits.of(survey, sources, ruleViews),
         Stream.of(
                 VerdictWarnings.of(survey),
- ZoneWarnings.of(map),
+                ZoneWarnings.of(map),
                 TeamRoutes.warnings(survey.map(), ruleViews),
                 StatusWaits.warnings(survey, rules, ruleViews))
             .flatMap(List::stream)

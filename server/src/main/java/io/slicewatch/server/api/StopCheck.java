@@ -1,14 +1,12 @@
 package io.slicewatch.server.api;
 
-import io.slicewatch.cluster.control.Voters;
 import io.slicewatch.cluster.control.ControllerStatus;
+import io.slicewatch.cluster.control.Voters;
 import io.slicewatch.cluster.lane.LaneStatus;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.LogPlacement;
-import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.ShardCopy;
-import io.slicewatch.cluster.map.VoterSeat;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -71,5 +69,4 @@ record StopCheck(boolean safe, List<String> reasons) {
       reasons.add("the sources of " + log.name() + " are still connecting to its backup");
     }
   }
-
 }

@@ -168,6 +168,11 @@ public final class SimulatedCluster {
     openPort(world.host(node));
   }
 
+  /** After every disk was put back from a copy, the maps that follow may be older. */
+  public void believeOlderMaps() {
+    map = map.withVersion(0);
+  }
+
   private void observe(Address from, Address to, Message message) {
     if (message instanceof MapUpdate update && update.map().version() > map.version()) {
       map = update.map();

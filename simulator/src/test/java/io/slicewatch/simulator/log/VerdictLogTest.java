@@ -1,9 +1,9 @@
 package io.slicewatch.simulator.log;
 
-import io.slicewatch.cluster.map.LogCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.map.LogCommand;
 import io.slicewatch.cluster.map.Settings;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
@@ -216,7 +216,12 @@ class VerdictLogTest {
   @Test
   void aShortDiskThatHoldsNoVerdictsCostsNone() {
     List<Integer> holders = rig.chain().open().holders();
-    rig.nodes().forEach(node -> rig.world.host(node).disk().setCapacity(holders.contains(node) ? 8L << 30 : 450L << 20));
+    rig.nodes()
+        .forEach(node ->
+            rig.world
+                .host(node)
+                .disk()
+                .setCapacity(holders.contains(node) ? 8L << 30 : 450L << 20));
     flood(1, 20);
     Host away = rig.backup();
     away.losePower();
@@ -234,7 +239,8 @@ class VerdictLogTest {
     flood(1, 15);
     long epoch = rig.chain().open().epoch();
     failOver();
-    rig.change(new LogCommand.GiveUp(LogChain.VERDICTS, epoch, rig.chain().trimOffset(), 1)::applyTo);
+    rig.change(
+        new LogCommand.GiveUp(LogChain.VERDICTS, epoch, rig.chain().trimOffset(), 1)::applyTo);
     rig.run(1_000);
     publish(shard, "quiet", 1, 1);
     awaitPublished();
