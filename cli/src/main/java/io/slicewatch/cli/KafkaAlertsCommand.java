@@ -65,7 +65,7 @@ final class KafkaAlertsCommand implements Callable<Integer> {
     Optional.ofNullable(team).ifPresent(name -> filter.put("team", name));
     Map<String, String> settings = kafka.settings();
     ClusterClient client = cluster.client();
-    String clusterId = client.clusterId();
+    String clusterId = RelayCalls.awaitClusterId(client);
     StringBuilder usualGroup = new StringBuilder("slicewatch-alerts-" + clusterId);
     filter.forEach((kind, name) -> usualGroup.append('-').append(kind).append('-').append(name));
     try (VerdictTopic target =

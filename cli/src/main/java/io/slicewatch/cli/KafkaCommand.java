@@ -31,7 +31,7 @@ import picocli.CommandLine.Parameters;
       "It runs until it is stopped. Several with one --group share the partitions."
     })
 final class KafkaCommand implements Callable<Integer> {
-  private static final String DEFAULT_GROUP = "slicewatch";
+
   private static final long LEAVE_SECONDS = 5;
 
   /** What shows up to what time a partition is complete. */
@@ -210,8 +210,8 @@ final class KafkaCommand implements Callable<Integer> {
     KafkaSettings settings =
         new KafkaSettings(
             topics,
-            Objects.requireNonNullElse(group, DEFAULT_GROUP),
-            this::groupId,
+            group,
+            () -> RelayCalls.awaitClusterId(cluster.client()),
             kafka.settings(),
             layout,
             types,
@@ -239,11 +239,6 @@ final class KafkaCommand implements Callable<Integer> {
     } finally {
       left.complete(null);
     }
-  }
-
-  /** Two clusters in one group would each get half of a topic. */
-  private String groupId() {
-    return group != null ? group : DEFAULT_GROUP + "-" + cluster.client().clusterId();
   }
 
   /** No default is safe: a producer that is down looks like one with nothing to say. */

@@ -1,12 +1,15 @@
 package io.slicewatch.cli;
 
 import io.slicewatch.feeds.Nodes;
+import io.slicewatch.feeds.RareWarning;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.traces.relay.RelayBatch;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import tools.jackson.core.JacksonException;
 
 /** Makes a relay's calls over HTTP. */
@@ -50,6 +53,22 @@ final class RelayCalls implements Nodes {
     // Every log keeps a connection, and Java would close all but five after each call.
     System.setProperty("http.maxConnections", "10000");
     return new RelayCalls(cluster.client());
+  }
+
+  /** Waits for as long as no node answers. */
+  static String awaitClusterId(ClusterClient client) {
+    RareWarning down = new RareWarning(LoggerFactory.getLogger(RelayCalls.class));
+    while (true) {
+      try {
+        return client.clusterId();
+      } catch (CommandFailure failure) {
+        if (failure.exitStatus() != CommandFailure.UNFINISHED) {
+          throw failure;
+        }
+        down.warn("waiting for the cluster: " + failure.getMessage());
+        LockSupport.parkNanos(LEAST_MOMENT_NS);
+      }
+    }
   }
 
   @Override

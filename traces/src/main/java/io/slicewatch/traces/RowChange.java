@@ -98,9 +98,14 @@ public final class RowChange {
         : Instant.ofEpochMilli(source.path("ts_ms").asLong());
   }
 
+  /** Whether this row was only read. Its time is then the connector's clock. */
+  public boolean isSnapshot() {
+    return operation.equals("r");
+  }
+
   /** Whether a connector read this row in place of the changes that led to it. */
   public boolean replacesMissedChanges() {
-    return operation.equals("r") && !source.path("snapshot").asString("").equals("incremental");
+    return isSnapshot() && !source.path("snapshot").asString("").equals("incremental");
   }
 
   /** What is the same each time that a connector sends this change: its place and its rows. */

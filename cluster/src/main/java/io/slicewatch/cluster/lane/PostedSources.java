@@ -207,6 +207,11 @@ final class PostedSources {
     }
   }
 
+  /** A log whose backlog is being worked off is not silent, though its promise stands still. */
+  void catchesUp(Source log) {
+    watch.heard(log);
+  }
+
   /** Takes the promise of a part with its own times, or closes or pauses its source. */
   void finish(Post.Part part, Source source, long nowNs) {
     Post.OwnTimes own = requireNonNull(part.ownTimes());

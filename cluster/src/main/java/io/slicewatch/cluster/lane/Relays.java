@@ -99,6 +99,9 @@ final class Relays {
     if (!Objects.equals(relay.bookmark(), source.bookmark)) {
       draft.note(new Note.Bookmarked(source.ref(), relay.bookmark()));
     }
+    if (post.parts().size() > 1 && post.parts().getLast().lines().isEmpty()) {
+      sources.catchesUp(source);
+    }
     sources.finish(log, source, nowNs);
     return new Post.Taken(0, false, writer.refused(), Tag.NONE, 0);
   }

@@ -253,12 +253,14 @@ final class Brokers implements AutoCloseable {
    * Asks where partitions end. Each has its own answer.
    *
    * <p>The end that Kafka tells stands still while a follower is missing. But the leader then
-   * declines to name its record with the greatest timestamp, as it otherwise does only when empty.
+   * declines to name its record with the greatest timestamp, as it otherwise does only when it has
+   * none, or has moved them all to tiered storage.
    */
   Map<TopicPartition, CompletableFuture<End>> ends(
       Collection<TopicPartition> partitions, Collection<TopicPartition> replicated) {
     ListOffsetsResult newest = list(replicated, OffsetSpec.maxTimestamp());
     ListOffsetsResult starts = list(replicated, OffsetSpec.earliest());
+    ListOffsetsResult localStarts = list(replicated, OffsetSpec.earliestLocal());
     ListOffsetsResult ends = list(partitions, OffsetSpec.latest());
     Map<TopicPartition, CompletableFuture<End>> answers = new HashMap<>();
     for (TopicPartition id : partitions) {
@@ -271,14 +273,21 @@ final class Brokers implements AutoCloseable {
       CompletableFuture<Long> shown =
           of(newest.partitionResult(id))
               .thenApply(ListOffsetsResultInfo::offset)
-              .exceptionallyCompose(Brokers::shownIfUnsupported);
+              .exceptionallyCompose(Brokers::zeroIfUnsupported);
+      CompletableFuture<Long> localStart =
+          of(localStarts.partitionResult(id))
+              .thenApply(ListOffsetsResultInfo::offset)
+              .exceptionallyCompose(Brokers::zeroIfUnsupported)
+              .thenCombine(
+                  of(starts.partitionResult(id)),
+                  (local, start) -> Math.max(local, start.offset()));
       answers.computeIfPresent(
           id,
           (_, asked) ->
               asked
                   .thenCombine(
-                      of(starts.partitionResult(id)),
-                      (end, start) -> new End(end.offset, end.offset <= start.offset(), end.epoch))
+                      localStart,
+                      (end, start) -> new End(end.offset, end.offset <= start, end.epoch))
                   .thenCombine(
                       shown,
                       (end, offset) ->
@@ -290,8 +299,8 @@ final class Brokers implements AutoCloseable {
     return answers;
   }
 
-  /** Brokers before version 3.0 cannot be asked. */
-  private static CompletableFuture<Long> shownIfUnsupported(Throwable failure) {
+  /** Older brokers cannot be asked for every kind of offset. */
+  private static CompletableFuture<Long> zeroIfUnsupported(Throwable failure) {
     return failure.getCause() instanceof UnsupportedVersionException
         ? CompletableFuture.completedFuture(0L)
         : CompletableFuture.failedFuture(failure);

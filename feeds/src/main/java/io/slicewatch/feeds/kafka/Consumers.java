@@ -1,10 +1,17 @@
 package io.slicewatch.feeds.kafka;
 
+import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.CooperativeStickyAssignor;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
 /** Makes Kafka's consumers, with the settings that a relay needs. */
@@ -53,6 +60,27 @@ final class Consumers {
     settings.keySet().removeAll(Set.of("group.id", "group.instance.id", "client.id"));
     settings.put("auto.offset.reset", reset);
     return with(settings);
+  }
+
+  /** Polls every partition that the topics have by now, with a consumer that is in no group. */
+  static ConsumerRecords<byte[], byte[]> pollAll(
+      Consumer<byte[], byte[]> consumer, List<String> topics, Duration patience) {
+    Set<TopicPartition> all = new HashSet<>(consumer.assignment());
+    for (String topic : topics) {
+      try {
+        consumer
+            .partitionsFor(topic, patience)
+            .forEach(each -> all.add(new TopicPartition(topic, each.partition())));
+      } catch (TimeoutException _) {
+        // The next poll asks again.
+      }
+    }
+    if (all.isEmpty()) {
+      return ConsumerRecords.empty();
+    } else if (!all.equals(consumer.assignment())) {
+      consumer.assign(all);
+    }
+    return consumer.poll(patience);
   }
 
   private static KafkaConsumer<byte[], byte[]> with(Map<String, Object> settings) {

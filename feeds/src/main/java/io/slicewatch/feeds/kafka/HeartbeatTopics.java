@@ -1,21 +1,18 @@
 package io.slicewatch.feeds.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.slicewatch.feeds.RareWarning;
-import io.slicewatch.traces.Declarations;
 import io.slicewatch.traces.Events;
-import io.slicewatch.traces.RecordDecoder;
 import io.slicewatch.wire.Protocol;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,14 +34,14 @@ final class HeartbeatTopics implements AutoCloseable {
 
   private final Map<String, Producer> producers = new HashMap<>();
   private final RecordReader reader;
-  private final Declarations layout;
+
   private final long delayNs;
   private final RareWarning untimed = new RareWarning(LOG);
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
 
   HeartbeatTopics(KafkaSettings settings, RecordReader reader) {
     this.reader = reader;
-    this.layout = new Declarations(List.of(), settings.layout());
+
     this.delayNs = settings.maxDelay().toNanos();
     settings.heartbeats().forEach(name -> producers.put(name, new Producer(delayNs)));
   }
@@ -54,33 +51,33 @@ final class HeartbeatTopics implements AutoCloseable {
     return producers.keySet().stream().map(name -> name.split(":", 2)[0]).distinct().toList();
   }
 
-  /** Takes over a consumer that starts at the partitions' ends. */
-  void start(Consumer<byte[], byte[]> consumer, List<TopicPartition> partitions) {
+  /** Takes over a consumer that starts at the partitions' ends, and takes the cluster's clock. */
+  void start(Consumer<byte[], byte[]> consumer, LongSupplier clock) {
     Thread.ofPlatform()
         .daemon()
         .name("heartbeats")
         .uncaughtExceptionHandler((_, failure) -> ended.completeExceptionally(failure))
         .start(() -> {
           try (consumer) {
-            consumer.assign(partitions);
+
             while (!ended.isDone()) {
-              consumer.poll(POLL).forEach(this::take);
+              Consumers.pollAll(consumer, topics(), POLL)
+                  .forEach(record -> take(record, clock.getAsLong()));
               producers.forEach(this::warnIfStopped);
             }
           }
         });
   }
 
-  private void take(ConsumerRecord<byte[], byte[]> record) {
+  void take(ConsumerRecord<byte[], byte[]> record, long nowNs) {
     String key = record.key() == null ? "" : new String(record.key(), UTF_8);
     for (String name : List.of(record.topic(), record.topic() + ":" + key)) {
       Producer producer = producers.get(name);
       if (producer == null || record.value() == null) {
         continue;
       }
-      long timeNs = RecordDecoder.timeOf(layout, reader.readOrWait(record).json());
-      if (timeNs == Events.ABSENT
-          || timeNs > MILLISECONDS.toNanos(record.timestamp()) + Protocol.MAX_AHEAD_NS) {
+      long timeNs = reader.timeOf(reader.readOrWait(record).json());
+      if (timeNs == Events.ABSENT || timeNs > nowNs + Protocol.MAX_AHEAD_NS) {
         untimed.warn(
             ("the heartbeat at offset %d of %s-%d does not count: it must be laid out like the"
                     + " events, with a time that is not in the future")
@@ -116,6 +113,11 @@ final class HeartbeatTopics implements AutoCloseable {
         .mapToLong(producer -> producer.progress.writtenUntilNs())
         .min()
         .orElse(Long.MAX_VALUE);
+  }
+
+  /** How far every producer's heartbeats have got, with those that do not count yet, or 0. */
+  long comingNs() {
+    return producers.values().stream().mapToLong(each -> each.progress.comingNs()).min().orElse(0);
   }
 
   @Override

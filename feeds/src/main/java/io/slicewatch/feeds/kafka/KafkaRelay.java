@@ -47,6 +47,7 @@ public final class KafkaRelay {
   private record Look(
       long askedNs,
       long writtenUntilNs,
+      long comingNs,
       Partition.Place fetched,
       CompletableFuture<Brokers.End> end,
       CompletableFuture<Brokers.Topic> topic,
@@ -113,25 +114,31 @@ public final class KafkaRelay {
     RecordReader reader =
         new RecordReader(
             format,
+            settings.layout(),
             format.registries().isEmpty()
                 ? null
                 : new SchemaRegistry(format.registries(), settings.client()));
     try (Brokers brokers = new Brokers(settings.client());
-        HeartbeatTopics heartbeats = new HeartbeatTopics(settings, reader)) {
+        HeartbeatTopics heartbeats = new HeartbeatTopics(settings, reader);
+        NewestRecords newest = new NewestRecords(settings.topics(), consumers, reader)) {
       settings.topics().forEach(brokers::require);
-      List<TopicPartition> beating =
-          heartbeats.topics().stream()
-              .flatMap(topic -> brokers.require(topic).all().stream())
-              .toList();
-      if (!beating.isEmpty()) {
-        heartbeats.start(consumers.alone("latest"), beating);
-      }
+      heartbeats.topics().forEach(brokers::require);
       ClusterTimes times = ClusterTimes.start(nodes, null);
-      try (KafkaConsumer<byte[], byte[]> consumer = consumers.inGroup(settings.groupId().get())) {
-        StartOffsets starts = new StartOffsets(settings, nodes, brokers, times, consumers, reader);
-        starts.begin(settings.topics().stream().map(brokers::require).toList());
-        new KafkaRelay(nodes, out, brokers, consumer, times, starts, heartbeats)
-            .run(settings.topics(), stop);
+      if (!heartbeats.topics().isEmpty()) {
+        heartbeats.start(
+            consumers.alone("latest"), () -> times.readings().earliestAt(System.nanoTime()));
+      }
+      for (boolean isFresh = settings.fresh(); !stop.isDone(); isFresh = false) {
+        StartOffsets starts =
+            new StartOffsets(settings, nodes, brokers, times, consumers, reader, newest);
+        try (KafkaConsumer<byte[], byte[]> consumer = consumers.inGroup(starts.groupId())) {
+          starts.begin(settings.topics().stream().map(brokers::require).toList(), isFresh);
+          new KafkaRelay(nodes, out, brokers, consumer, times, starts, heartbeats)
+              .run(settings.topics(), stop);
+        } catch (StartOffsets.Forgotten _) {
+          LOG.warn(
+              "the cluster has lost its positions in the topics, so this command starts again");
+        }
       }
     } catch (KafkaException | CompletionException e) {
       throw KafkaProblem.explain(e);
@@ -148,6 +155,7 @@ public final class KafkaRelay {
         }
         Thread.sleep(POLL);
       } else if (consumer.subscription().isEmpty()) {
+        starts.requireSameCluster();
         consumer.subscribe(topics, new Rebalances());
       } else {
         step();
@@ -242,7 +250,7 @@ public final class KafkaRelay {
         if (look.policy != null) {
           partition.follow(look.policy.join(), nowNs());
         }
-        partition.producersReached(look.writtenUntilNs);
+        partition.producersReached(look.writtenUntilNs, look.comingNs);
         partition.looked(look.end.join(), copies, look.fetched, look.askedNs, nowNs());
       } catch (CompletionException e) {
         trouble.warn("cannot find the end of " + id + ": " + e.getMessage());
@@ -270,6 +278,9 @@ public final class KafkaRelay {
   }
 
   private void retryOrThrow(TopicPartition id, CompletionException failure) {
+    if (failure.getCause() instanceof StartOffsets.Forgotten forgotten) {
+      throw forgotten;
+    }
     if (!(failure.getCause() instanceof RetriableException cause)) {
       throw failure;
     }
@@ -305,7 +316,14 @@ public final class KafkaRelay {
                   ? policies.computeIfAbsent(id.topic(), this::policyOf)
                   : null;
           entryOf(id).look =
-              new Look(askedNs, writtenUntilNs, opened(id).fetchedUntil(), checked, topic, policy);
+              new Look(
+                  askedNs,
+                  writtenUntilNs,
+                  heartbeats.comingNs(),
+                  opened(id).fetchedUntil(),
+                  checked,
+                  topic,
+                  policy);
         });
   }
 

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What to read from Kafka, and how.
  *
- * @param group names the positions that the cluster keeps
- * @param groupId gives the name of Kafka's consumer group, once the cluster answers
+ * @param group the consumer group that the operator has named, or null
+ * @param clusterId gives the cluster's ID, once that answers
  * @param client settings of Kafka's client, such as its servers and their TLS
  * @param types the event types whose rules wait for the topics, or null for all
  * @param timeError how wrong the events' times may be, either way
@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record KafkaSettings(
     List<String> topics,
-    String group,
-    Supplier<String> groupId,
+    @Nullable String group,
+    Supplier<String> clusterId,
     Map<String, String> client,
     TraceOptions layout,
     @Nullable List<String> types,

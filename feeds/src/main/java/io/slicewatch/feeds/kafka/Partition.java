@@ -6,8 +6,10 @@ import com.dynatrace.hash4j.hashing.HashValue128;
 import io.slicewatch.feeds.Nodes;
 import io.slicewatch.feeds.RareWarning;
 import io.slicewatch.feeds.Relay;
+import io.slicewatch.traces.Events;
 import io.slicewatch.traces.relay.RelayBatch;
 import io.slicewatch.traces.relay.RelayedLog;
+import io.slicewatch.wire.Protocol;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -44,10 +46,11 @@ final class Partition {
    * How the partition's records are read.
    *
    * @param producers how many producers' heartbeats are followed
+   * @param standstill used if those or the records are
    */
-  record Reading(RecordReader reader, RecentIds ids, int producers) {}
+  record Reading(RecordReader reader, RecentIds ids, int producers, Standstill standstill) {}
 
-  private record Fetched(Place place, RelayBatch.Entry entry) {}
+  private record Fetched(Place place, RelayBatch.Entry entry, boolean isSnapshot) {}
 
   /** A batch that the cluster has not answered yet, with the position that it will answer. */
   private record Sent(
@@ -82,7 +85,14 @@ final class Partition {
   private @Nullable Sent sent;
   private long sentAtNs = System.nanoTime() - Relay.PROMISE_EVERY.toNanos();
   private boolean watched;
-  private boolean takesWrites = true;
+  private boolean lacksReplicas;
+
+  /** Whether the look that is being taken has read the topic's settings. */
+  private boolean isPolicyFresh;
+
+  // How far heartbeats or the records show the producers to have got, and will soon show.
+  private long provedNs;
+  private long comingNs;
 
   /** When the last look that was answered had been asked for. */
   private long lookedNs;
@@ -189,7 +199,11 @@ final class Partition {
     byte[] json = content.json();
     RelayBatch.Entry entry =
         new RelayBatch.Entry(timeNs, json.length > MAX_VALUE_BYTES ? new byte[0] : json);
-    fetched.add(new Fetched(new Place(record.offset(), record.leaderEpoch().orElse(-1)), entry));
+    fetched.add(
+        new Fetched(
+            new Place(record.offset(), record.leaderEpoch().orElse(-1)),
+            entry,
+            content.isSnapshot()));
     fetchedBytes += RelayBatch.sizeOf(entry);
   }
 
@@ -213,10 +227,10 @@ final class Partition {
 
   /**
    * Whether the next look must read the topic's settings again. An operator may have turned
-   * compaction on, or lowered the number of replicas that producers need.
+   * compaction on, or changed the number of replicas that producers need.
    */
   boolean needsPolicy() {
-    return hasUncheckedHoles() || !takesWrites;
+    return hasUncheckedHoles() || lacksReplicas;
   }
 
   private boolean hasUncheckedHoles() {
@@ -229,11 +243,14 @@ final class Partition {
       loseUntil(nowNs);
     }
     policy = newer;
+    isPolicyFresh = true;
   }
 
   /** Takes how far the heartbeats had got before a look was asked for, before that look itself. */
-  void producersReached(long writtenUntilNs) {
+  void producersReached(long writtenUntilNs, long beatingUntilNs) {
     if (reading.producers > 0) {
+      provedNs = writtenUntilNs;
+      comingNs = beatingUntilNs;
       progress.limitTo(writtenUntilNs + log.delayNs());
     }
   }
@@ -248,7 +265,9 @@ final class Partition {
       Brokers.End end, Brokers.Copies copies, Place fetchedBefore, long askedNs, long nowNs) {
     checkedUntil = fetchedBefore;
     lookedNs = askedNs;
-    takesWrites = policy.takesWrites(copies);
+    lacksReplicas = !Brokers.Policy.UNKNOWN.takesWrites(copies);
+    boolean takesWrites = !lacksReplicas || (isPolicyFresh && policy.takesWrites(copies));
+    isPolicyFresh = false;
     if (takesWrites) {
       progress.ended(end, askedNs, nowNs);
     }
@@ -299,13 +318,23 @@ final class Partition {
           refused.records.size() > 1
               ? record.entry
               : new RelayBatch.Entry(record.entry.timeNs(), new byte[0]);
-      fetched.addFirst(new Fetched(record.place, entry));
+      fetched.addFirst(new Fetched(record.place, entry, record.isSnapshot));
       bytes += RelayBatch.sizeOf(entry);
     }
     fetchedBytes += bytes;
     batchBytes = refused.records.size() > 1 ? bytes / 2 : batchBytes;
     losses.addAll(refused.header.losses());
     progress.unread(refused.reachedBeforeNs);
+  }
+
+  /** The time of the last of these records that shows how far their writer has got, or 0. */
+  private long lastTimeIn(List<Fetched> records) {
+    return records.reversed().stream()
+        .filter(record -> !record.isSnapshot)
+        .mapToLong(record -> reading.reader.timeOf(record.entry.value()))
+        .filter(timeNs -> timeNs != Events.ABSENT && timeNs <= lookedNs + Protocol.MAX_AHEAD_NS)
+        .findFirst()
+        .orElse(0);
   }
 
   private void send() {
@@ -326,9 +355,21 @@ final class Partition {
             : checkedUntil;
     long readUntilNs = progress.readUntilNs(next.offset);
     boolean followsRecords = Boolean.TRUE.equals(log.followsRecords()) && reading.producers == 0;
-    // One producer's records say nothing of how far another has got.
-    long vouchedNs =
-        followsRecords ? lookedNs : reading.producers > 1 ? 0 : progress.writableNs(next.offset);
+    long vouchedNs = 0;
+    if (followsRecords) {
+      vouchedNs = Math.min(lookedNs, lastTimeIn(taken));
+      provedNs = Math.max(provedNs, vouchedNs);
+    } else if (reading.producers == 0) {
+      // Heartbeats ask for no order among the records, so with them a record vouches for nothing.
+      vouchedNs = progress.writableNs(next.offset);
+    }
+    boolean isCatchingUp =
+        (Boolean.TRUE.equals(log.followsRecords())
+                && lookedNs > 0
+                && reading.standstill.isCatchingUp(provedNs, comingNs, lookedNs))
+            || (next.offset > position
+                && progress.hasBacklog(next.offset)
+                && progress.isBehind(lookedNs));
     RelayBatch.Header header =
         new RelayBatch.Header(
             log,
@@ -339,7 +380,8 @@ final class Partition {
             Math.max(0, vouchedNs - log.delayNs()),
             List.copyOf(losses),
             false,
-            progress.bookmark(next.epoch).pack());
+            progress.bookmark(next.epoch).pack(),
+            isCatchingUp);
     losses.clear();
     RelayBatch batch = new RelayBatch(header, taken.stream().map(Fetched::entry).toList());
     sentAtNs = System.nanoTime();

@@ -95,7 +95,8 @@ final class PartitionProgress {
     // The cluster gives up on a promise that stands still. A look takes far longer than this 1 ns.
     latestNs = Math.max(askedNs - heldForNs(askedNs), latestNs + 1);
     watchedFrom = Math.min(watchedFrom, end.offset());
-    if (isWhole) {
+    // What heartbeats cover has been replicated, so it is not among the records that are hidden.
+    if (isWhole || mostNs != Long.MAX_VALUE) {
       if (unreached.size() == MOST_LOOKS) {
         unreached.removeLast();
       }
@@ -129,6 +130,14 @@ final class PartitionProgress {
       reachedNs = unreached.removeFirst().timeNs;
     }
     return reachedNs;
+  }
+
+  /** Whether only records that are still to be read, from an offset on, keep the promise back. */
+  boolean hasBacklog(long offset) {
+    return offset < lastEnd
+        && (offset < watchedFrom
+            || (unreached.isEmpty() ? Math.min(latestNs, mostNs) : unreached.getLast().timeNs)
+                > reachedNs);
   }
 
   /** Goes back to an earlier answer of {@link #readUntilNs}, since a batch was not taken. */

@@ -19,6 +19,7 @@ final class ProducerProgress {
   private final Deque<Beat> waiting = new ArrayDeque<>();
   private Beat last = new Beat(Long.MAX_VALUE, 0);
   private volatile long writtenUntilNs;
+  private volatile long comingNs;
 
   ProducerProgress(long delayNs) {
     this.delayNs = delayNs;
@@ -29,6 +30,8 @@ final class ProducerProgress {
     // A producer that goes back in time has restarted.
     if (timeNs < last.timeNs || arrivedNs - last.arrivedNs > delayNs) {
       waiting.clear();
+    } else {
+      comingNs = timeNs;
     }
     last = new Beat(timeNs, arrivedNs);
     if (waiting.isEmpty() || arrivedNs - waiting.getLast().arrivedNs > delayNs / MOST_WAITING) {
@@ -42,5 +45,10 @@ final class ProducerProgress {
   /** The time up to which all its records are in their partitions, or 0. For any thread. */
   long writtenUntilNs() {
     return writtenUntilNs;
+  }
+
+  /** The time of the last heartbeat that followed another without a break, or 0. For any thread. */
+  long comingNs() {
+    return comingNs;
   }
 }

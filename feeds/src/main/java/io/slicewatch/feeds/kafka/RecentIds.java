@@ -55,6 +55,7 @@ final class RecentIds {
   /**
    * Reads the window before an offset, with a consumer that resets to the earliest. It blocks.
    *
+   * @param moved is run each time that it has got further
    * @throws CancellationException once the partition has been given up
    */
   void recall(
@@ -62,7 +63,8 @@ final class RecentIds {
       TopicPartition id,
       long until,
       Function<ConsumerRecord<byte[], byte[]>, @Nullable HashValue128> idOf,
-      BooleanSupplier isGivenUp) {
+      BooleanSupplier isGivenUp,
+      Runnable moved) {
     consumer.assign(Set.of(id));
     long end = Math.min(until, consumer.endOffsets(Set.of(id), PATIENCE).getOrDefault(id, 0L));
     long at = Math.max(0, until - window);
@@ -74,7 +76,10 @@ final class RecentIds {
       ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL);
       CompletableFuture.runAsync(() -> note(records, until, idOf), DECODERS).join();
       long next = consumer.position(id, PATIENCE);
-      movedNs = next > at ? System.nanoTime() : movedNs;
+      if (next > at) {
+        moved.run();
+        movedNs = System.nanoTime();
+      }
       at = next;
       if (System.nanoTime() - movedNs > PATIENCE.toNanos()) {
         throw new TimeoutException("its latest IDs cannot be read");

@@ -4,11 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.slicewatch.traces.Declarations;
+import io.slicewatch.traces.Events;
 import io.slicewatch.traces.ExactJson;
+import io.slicewatch.traces.RecordDecoder;
 import io.slicewatch.traces.RowChange;
+import io.slicewatch.traces.TraceException;
+import io.slicewatch.traces.TraceOptions;
+import io.slicewatch.traces.Unwrapper;
 import io.slicewatch.wire.Utf8;
 import java.io.IOException;
 import java.util.Base64;
+import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
@@ -27,18 +34,27 @@ final class RecordReader {
    * @param problem why it cannot, or null
    * @param id a hash of what its repeats share, or null
    * @param followsLoss whether its producer says that it has missed events before this
+   * @param isSnapshot whether it is dated when its producer read it, which may be far behind
    */
   record Content(
-      byte[] json, @Nullable String problem, @Nullable HashValue128 id, boolean followsLoss) {
+      byte[] json,
+      @Nullable String problem,
+      @Nullable HashValue128 id,
+      boolean followsLoss,
+      boolean isSnapshot) {
     static Content unreadable(@Nullable String problem) {
-      return new Content(new byte[0], String.valueOf(problem), null, false);
+      return new Content(new byte[0], String.valueOf(problem), null, false, false);
     }
   }
 
   private final TopicFormat format;
+  private final TraceOptions layout;
+  private final Declarations noTypes;
   private final @Nullable SchemaRegistry registry;
 
-  RecordReader(TopicFormat format, @Nullable SchemaRegistry registry) {
+  RecordReader(TopicFormat format, TraceOptions layout, @Nullable SchemaRegistry registry) {
+    this.layout = layout;
+    this.noTypes = new Declarations(List.of(), layout);
     this.format = format;
     this.registry = registry;
   }
@@ -51,7 +67,7 @@ final class RecordReader {
   Content read(ConsumerRecord<byte[], byte[]> record) throws SchemaRegistry.Awaited {
     boolean isRewritten = format.isDebezium() || format.addsMetadata();
     if (!isRewritten && !format.dropsRepeats() && !SchemaRegistry.namesSchema(record.value())) {
-      return new Content(record.value(), null, null, false);
+      return new Content(record.value(), null, null, false, false);
     }
     try {
       JsonNode value = parse(record.value());
@@ -71,7 +87,8 @@ final class RecordReader {
           ExactJson.MAPPER.writeValueAsBytes(event),
           null,
           hash(id),
-          change != null && change.replacesMissedChanges());
+          change != null && change.replacesMissedChanges(),
+          change != null && change.isSnapshot());
     } catch (JacksonException e) {
       return Content.unreadable("it is not JSON: " + e.getOriginalMessage());
     } catch (IOException | IllegalArgumentException e) {
@@ -87,6 +104,20 @@ final class RecordReader {
       } catch (SchemaRegistry.Awaited awaited) {
         awaited.answer.join();
       }
+    }
+  }
+
+  /** The earliest time that the events in a {@link Content#json} give, or {@link Events#ABSENT}. */
+  long timeOf(byte[] json) {
+    try {
+      return (layout.wrapsEvents() ? Unwrapper.eventsOf(json, layout) : List.of(json))
+          .stream()
+              .mapToLong(event -> RecordDecoder.timeOf(noTypes, event))
+              .filter(timeNs -> timeNs != Events.ABSENT)
+              .min()
+              .orElse(Events.ABSENT);
+    } catch (TraceException notWrapped) {
+      return RecordDecoder.timeOf(noTypes, json);
     }
   }
 

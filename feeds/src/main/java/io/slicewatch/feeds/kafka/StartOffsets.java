@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -46,7 +47,21 @@ final class StartOffsets {
   /** A topic whose time to start at is more recent is being started by several commands at once. */
   private static final long STARTING_MS = Duration.ofMinutes(1).toMillis();
 
+  /** The positions of a cluster's default group are kept under this name. */
+  private static final String DEFAULT_GROUP = "slicewatch";
+
+  /** The cluster lacks a position that it had, since it was restored or has given up a lane. */
+  static final class Forgotten extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
   private final KafkaSettings settings;
+  private final String clusterId;
+  private final NewestRecords newest;
+
+  /** By topic, the name under which its positions are kept. */
+  private final Map<String, String> keptUnder = new ConcurrentHashMap<>();
+
   private final Nodes nodes;
   private final Brokers brokers;
   private final ClusterTimes times;
@@ -55,6 +70,7 @@ final class StartOffsets {
   private final long errorNs;
   private final Map<String, Brokers.Topic> registered = new ConcurrentHashMap<>();
   private final Set<Uuid> deleted = new HashSet<>();
+  private volatile boolean isFresh;
 
   StartOffsets(
       KafkaSettings settings,
@@ -62,7 +78,10 @@ final class StartOffsets {
       Brokers brokers,
       ClusterTimes times,
       Consumers consumers,
-      RecordReader reader) {
+      RecordReader reader,
+      NewestRecords newest) {
+    this.newest = newest;
+    this.clusterId = settings.clusterId().get();
     this.consumers = consumers;
     this.reader = reader;
     this.settings = settings;
@@ -72,9 +91,42 @@ final class StartOffsets {
     this.errorNs = settings.timeError().toNanos();
   }
 
-  /** Registers the topics when the command starts. The records so far are too old to judge. */
-  synchronized void begin(List<Brokers.Topic> topics) {
+  /** Kafka's consumer group. Two clusters in one would each get half of a topic. */
+  String groupId() {
+    return Objects.requireNonNullElse(settings.group(), DEFAULT_GROUP + "-" + clusterId);
+  }
+
+  /** Waits for the cluster, and throws {@link Forgotten} if another has taken its place. */
+  void requireSameCluster() {
+    if (!settings.clusterId().get().equals(clusterId)) {
+      throw new Forgotten();
+    }
+  }
+
+  /**
+   * One group has one set of positions, however it is named. Release 0.2.0 kept those of the
+   * default group under its full name, if the operator gave that.
+   */
+  private String findPositions(Brokers.Topic topic, Relay relay) {
+    Predicate<String> exist =
+        name ->
+            relay.ask(logOf(name, topic, topic.name() + "-0")).position() != RelayBatch.NO_POSITION;
+    boolean isDefault = groupId().equals(DEFAULT_GROUP + "-" + clusterId);
+    return isDefault
+            && (!exist.test(groupId()) || (settings.group() == null && exist.test(DEFAULT_GROUP)))
+        ? DEFAULT_GROUP
+        : groupId();
+  }
+
+  /**
+   * Registers the topics when the command starts. The records so far are too old to judge.
+   *
+   * @param isFresh whether they make no gap
+   */
+  synchronized void begin(List<Brokers.Topic> topics, boolean isFresh) {
+    this.isFresh = isFresh;
     Relay relay = new Relay(nodes.forLog(0));
+    topics.forEach(topic -> keptUnder.put(topic.name(), findPositions(topic, relay)));
     long nowMs = NANOSECONDS.toMillis(nowNs());
     long proposedMs = nowMs;
     Map<Brokers.Topic, Long> startsMs = new LinkedHashMap<>();
@@ -177,7 +229,7 @@ final class StartOffsets {
     long start = startNs == FROM_THE_START ? first : brokers.firstFrom(id, startNs);
     Brokers.Oldest oldest = brokers.oldest(id);
     List<RelayBatch.Loss> losses = new ArrayList<>();
-    if (oldest.offset() >= 0 && oldest.offset() < start && !settings.fresh()) {
+    if (oldest.offset() >= 0 && oldest.offset() < start && !isFresh) {
       // A writer whose records are followed may have been any time behind.
       long fromNs = followsProducers() ? 1 : Math.max(1, oldest.timeNs() - log.delayNs() - errorNs);
       losses.add(new RelayBatch.Loss(RelayBatch.Cause.LATE, fromNs, startNs + errorNs));
@@ -200,19 +252,34 @@ final class StartOffsets {
     RelayedLog log = logOf(topic, id);
     RelayBatch.Receipt kept = relay.ask(log);
     if (kept.position() == RelayBatch.NO_POSITION) {
-      throw new UnknownTopicOrPartitionException("its topic has no such partition");
+      throw id.partition() < topic.partitions() && isRegistered(topic)
+          ? new Forgotten()
+          : new UnknownTopicOrPartitionException("its topic has no such partition");
     }
     LOG.info("{} goes on from offset {}", id, kept.position());
     brokers.connectTo(topic.copiesOf(id));
     RecentIds ids = new RecentIds(settings.format().idWindow());
     if (settings.format().dropsRepeats() && kept.position() > 0) {
+      RelayBatch.Header catchingUp =
+          new RelayBatch.Header(
+              log,
+              kept.position(),
+              kept.position(),
+              errorNs,
+              0,
+              0,
+              List.of(),
+              false,
+              kept.bookmark(),
+              true);
       try (KafkaConsumer<byte[], byte[]> consumer = consumers.alone("earliest")) {
         ids.recall(
             consumer,
             id,
             kept.position(),
             record -> reader.readOrWait(record).id(),
-            relay::isStopped);
+            relay::isStopped,
+            () -> relay.send(new RelayBatch(catchingUp, List.of()), _ -> ""));
       }
     }
     return new Partition(
@@ -223,7 +290,11 @@ final class StartOffsets {
         relay,
         kept.position(),
         Bookmark.unpack(kept.bookmark()),
-        new Partition.Reading(reader, ids, settings.heartbeats().size()));
+        new Partition.Reading(
+            reader,
+            ids,
+            settings.heartbeats().size(),
+            new Standstill(log.delayNs(), newest::oldestNs)));
   }
 
   /**
@@ -277,11 +348,15 @@ final class StartOffsets {
     return logOf(topic, id.topic() + "-" + id.partition());
   }
 
-  /** The cluster keeps a position under this name and hash, so neither may ever change. */
   private RelayedLog logOf(Brokers.Topic topic, String name) {
+    return logOf(Objects.requireNonNull(keptUnder.get(topic.name())), topic, name);
+  }
+
+  /** The cluster keeps a position under this name and hash, so neither may ever change. */
+  private RelayedLog logOf(String group, Brokers.Topic topic, String name) {
     return new RelayedLog(
         name,
-        Hashing.komihash5_0().hashCharsToLong(settings.group() + "/" + topic.id()),
+        Hashing.komihash5_0().hashCharsToLong(group + "/" + topic.id()),
         settings.types(),
         settings.layout(),
         settings.maxDelay().toNanos(),

@@ -100,14 +100,42 @@ class PartitionTest implements Nodes {
   @Test
   void withHeartbeatsItPromisesOnlyAsFarAsTheyHadGot() throws InterruptedException {
     for (long writtenUntilNs : new long[] {0, NOW_NS / 2, 2 * NOW_NS}) {
-      Partition partition = open(true, 2);
-      partition.producersReached(writtenUntilNs);
+      Partition partition = open(true, 1);
+      partition.producersReached(writtenUntilNs, 0);
       look(partition);
       advanceUntil(partition, partition::isWatched);
 
       assertThat(taken.getLast().header().promiseNs()).isEqualTo(Math.min(writtenUntilNs, NOW_NS));
       assertThat(taken.getLast().header().mostImpliedNs()).isZero();
     }
+  }
+
+  @Test
+  void aBacklogIsCatchingUpOnlyWhileItMoves() throws InterruptedException {
+    Partition partition = open(false);
+    fetch(partition, 1, 10);
+    partition.looked(
+        new Brokers.End(1000, true, 7), ALONE, partition.fetchedUntil(), NOW_NS, NOW_NS);
+    advanceUntil(partition, () -> taken.size() >= 2);
+
+    assertThat(taken).extracting(batch -> batch.header().isCatchingUp()).startsWith(true, false);
+  }
+
+  @Test
+  void aReplicaThatFallsOutOfSyncHasTheSettingsReadAgain() throws InterruptedException {
+    Partition partition = open(false);
+    Brokers.Copies twoOfThree = new Brokers.Copies(3, List.of(1), List.of(0, 1));
+    Runnable look =
+        () ->
+            partition.looked(
+                new Brokers.End(0, true, 7), twoOfThree, partition.fetchedUntil(), NOW_NS, NOW_NS);
+    look.run();
+    assertThat(partition.needsPolicy()).isTrue();
+    partition.follow(new Brokers.Policy(false, 3), NOW_NS);
+    look.run();
+    advanceUntil(partition, partition::isWatched);
+
+    assertThat(taken.getLast().header().promiseNs()).isZero();
   }
 
   private List<RelayBatch.Loss> lossesAfterHoles(Partition partition) throws InterruptedException {
@@ -131,8 +159,12 @@ class PartitionTest implements Nodes {
     RelayedLog log =
         new RelayedLog(
             "pay-0", 1, null, TraceOptions.DEFAULT, 0, null, null, null, followsRecords, null);
-    RecordReader reader = new RecordReader(new TopicFormat(List.of(), false, false, null, 0), null);
-    Partition.Reading reading = new Partition.Reading(reader, new RecentIds(0), producers);
+    RecordReader reader =
+        new RecordReader(
+            new TopicFormat(List.of(), false, false, null, 0), TraceOptions.DEFAULT, null);
+    Partition.Reading reading =
+        new Partition.Reading(
+            reader, new RecentIds(0), producers, new Standstill(0, () -> Long.MAX_VALUE));
     return new Partition(topic, policy, log, 0, new Relay(this), 0, Bookmark.NONE, reading);
   }
 

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 class RecentIdsTest {
   private static final TopicPartition PARTITION = new TopicPartition("pay", 0);
 
+  private int moves;
   private final RecentIds ids = new RecentIds(10);
   private final List<Thread> decoders = new ArrayList<>();
 
@@ -29,6 +30,12 @@ class RecentIdsTest {
     assertThat(decoders).hasSize(3).noneMatch(Thread::isVirtual);
     assertThat(ids.isRepeat(new HashValue128(0, 1), 3)).isTrue();
     assertThat(ids.isRepeat(new HashValue128(0, 4), 4)).isFalse();
+  }
+
+  @Test
+  void theClusterIsToldOfEachStep() {
+    recall(() -> false);
+    assertThat(moves).isEqualTo(3);
   }
 
   @Test
@@ -47,7 +54,7 @@ class RecentIdsTest {
             new ConsumerRecord<>("pay", 0, offset, new byte[0], new byte[0]);
         consumer.schedulePollTask(() -> consumer.addRecord(record));
       }
-      ids.recall(consumer, PARTITION, 3, this::idOf, isGivenUp);
+      ids.recall(consumer, PARTITION, 3, this::idOf, isGivenUp, () -> moves++);
     }
   }
 

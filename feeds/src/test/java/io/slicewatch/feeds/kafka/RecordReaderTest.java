@@ -12,6 +12,7 @@ import com.sun.net.httpserver.HttpServer;
 import io.opentelemetry.proto.common.v1.KeyValue;
 import io.opentelemetry.proto.trace.v1.Span;
 import io.slicewatch.traces.ExactJson;
+import io.slicewatch.traces.TraceOptions;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -140,7 +141,8 @@ class RecordReaderTest {
         .hasCauseInstanceOf(KafkaProblem.class)
         .hasMessageContaining("basic.auth.user.info");
     RecordReader without =
-        new RecordReader(new TopicFormat(List.of(), false, false, null, 0), null);
+        new RecordReader(
+            new TopicFormat(List.of(), false, false, null, 0), TraceOptions.DEFAULT, null);
     assertThat(without.readOrWait(record).problem()).contains("--schema-registry");
   }
 
@@ -212,6 +214,7 @@ class RecordReaderTest {
     List<URI> urls = List.of(URI.create("http://127.0.0.1:" + server.getAddress().getPort() + "/"));
     return new RecordReader(
         new TopicFormat(urls, false, addsMetadata, id, 10),
+        TraceOptions.DEFAULT,
         new SchemaRegistry(urls, Map.of("basic.auth.user.info", userInfo)));
   }
 

@@ -32,6 +32,8 @@ public record RelayBatch(Header header, List<Entry> records) {
    * @param mostImpliedNs up to this time, its last records promise their own times less the delay
    * @param closes whether the log ends here
    * @param bookmark what the cluster is to keep with the next position, or null
+   * @param isCatchingUp true if a backlog is being worked off that keeps the promise from rising.
+   *     The log is then not silent
    */
   public record Header(
       RelayedLog log,
@@ -42,7 +44,21 @@ public record RelayBatch(Header header, List<Entry> records) {
       long mostImpliedNs,
       List<Loss> losses,
       boolean closes,
-      @Nullable Long bookmark) {
+      @Nullable Long bookmark,
+      @Nullable Boolean isCatchingUp) {
+    public Header(
+        RelayedLog log,
+        long from,
+        long next,
+        long errorNs,
+        long promiseNs,
+        long mostImpliedNs,
+        List<Loss> losses,
+        boolean closes,
+        @Nullable Long bookmark) {
+      this(log, from, next, errorNs, promiseNs, mostImpliedNs, losses, closes, bookmark, null);
+    }
+
     public Header(
         RelayedLog log,
         long from,
