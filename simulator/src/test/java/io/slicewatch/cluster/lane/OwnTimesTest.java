@@ -77,20 +77,7 @@ class OwnTimesTest {
     assertThat(rig.notices).singleElement().isInstanceOf(GapNotice.Opened.class);
   }
 
-  @Test
-  void butNotWhileItsBacklogIsBeingWorkedOff() {
-    long stoppedNs = rig.nowNs();
-    Post same = relayed(new Posted(RULES), 0, stoppedNs, false);
-    Post.Part empty = same.parts().getFirst();
-    for (int ms = 0; ms < PAST_THE_SOURCE_WAIT_MS; ms += 200) {
-      send(new Post(same.schemas(), List.of(empty, empty), same.values(), null, same.relay()));
-    }
-    Posted last = new Posted(RULES).line("", "tick", "a", stoppedNs + 10 * MS, Post.ABSENT, false);
-    send(relayed(last, 0, rig.nowNs(), false));
-
-    assertThat(rig.notices).isEmpty();
-    assertThat(rig.transcript).containsExactly("a");
-  }
+  
 
   /** It starts with no promise, or goes on from one that was made with less delay. */
   @ParameterizedTest
@@ -593,7 +580,7 @@ class OwnTimesTest {
   }
 
   /** A batch of a log, whose events either all have a source or all have none. */
-  private static Post relayed(Posted events, long position, long promiseNs, boolean closes) {
+  static Post relayed(Posted events, long position, long promiseNs, boolean closes) {
     Post.OwnTimes times = new Post.OwnTimes(MS, promiseNs, closes);
     Post post = events.as(Post.Numbering.CLIENT, 1, position, times);
     List<Post.Part> parts = new ArrayList<>(post.parts());
