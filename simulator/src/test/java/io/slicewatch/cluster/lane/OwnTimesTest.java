@@ -77,8 +77,6 @@ class OwnTimesTest {
     assertThat(rig.notices).singleElement().isInstanceOf(GapNotice.Opened.class);
   }
 
-  
-
   /** It starts with no promise, or goes on from one that was made with less delay. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

@@ -3,24 +3,10 @@ package io.slicewatch.cluster.lane;
 import static io.slicewatch.cluster.lane.LaneRig.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.cluster.entries.RefusedEvent;
-import io.slicewatch.cluster.map.Change;
-import io.slicewatch.engine.Sources;
-import io.slicewatch.engine.gaps.Gap;
-import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.Posted;
-import io.slicewatch.testing.KnownBug;
-import io.slicewatch.wire.DropReason;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a relay can say of its log, beyond its position and its promise. */
 class RelayedLogsTest {
