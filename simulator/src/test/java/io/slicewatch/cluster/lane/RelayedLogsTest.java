@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 class RelayedLogsTest {
   private static final RuleSet RULES = RuleSet.compile("event tick(id: key) event login(id: key)");
   private static final int PAST_THE_SOURCE_WAIT_MS = 35_000;
-  private static final long HOUR_NS = 3_600_000 * MS;
 
   private final LaneRig rig = new LaneRig();
 
