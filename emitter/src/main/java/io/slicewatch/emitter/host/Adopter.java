@@ -1,5 +1,6 @@
 package io.slicewatch.emitter.host;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -95,10 +96,10 @@ public final class Adopter {
     for (Path folder : folders()) {
       if (ProcessIdentity.ofFolder(String.valueOf(folder.getFileName())).isPresent()
           && (HELD.contains(folder) || !passedOver.containsKey(folder))) {
-        attempt(folder, () -> files.addAll(SpoolFiles.list(folder)));
+        attempt(folder, () -> files.addAll(SpoolFiles.spoolsIn(folder)));
       }
     }
-    return files.stream().anyMatch(file -> file.toString().endsWith(SpoolFile.SUFFIX));
+    return !files.isEmpty();
   }
 
   private Set<Path> folders() {
@@ -107,7 +108,7 @@ public final class Adopter {
       attempt(root, () -> folders.addAll(SpoolFiles.list(root)));
     }
     // In a root that several users share, the others' folders are for the host's agent.
-    folders.removeIf(folder -> !Files.isReadable(folder));
+    folders.removeIf(folder -> !Files.isDirectory(folder, NOFOLLOW_LINKS) || !Files.isReadable(folder));
     return folders;
   }
 
@@ -152,7 +153,9 @@ public final class Adopter {
   }
 
   private void adoptIfUnlocked(Path folder, ProcessIdentity owner) throws IOException {
-    FileChannel lock = FileChannel.open(folder.resolve(SpoolFiles.LOCK), CREATE, WRITE);
+    UntrustedFolder left = new UntrustedFolder(folder);
+    left.create(SpoolFiles.LOCK);
+    FileChannel lock = left.open(SpoolFiles.LOCK);
     List<CompletableFuture<?>> closing = new ArrayList<>();
     try {
       if (lock.tryLock() == null || SpoolFiles.removeIfEmpty(folder)) {
@@ -161,10 +164,8 @@ public final class Adopter {
       if (!sender.confirmCluster()) {
         return;
       }
-      for (Path file : SpoolFiles.list(folder)) {
-        if (file.toString().endsWith(SpoolFile.SUFFIX)) {
-          attempt(file, () -> adopt(file, owner, closing));
-        }
+      for (Path file : SpoolFiles.spoolsIn(folder)) {
+        attempt(file, () -> adopt(file, owner, closing));
       }
       passedOver.put(folder, sender.clusterId());
     } finally {
@@ -216,15 +217,17 @@ public final class Adopter {
   }
 
   private @Nullable Spool openIfOurs(Path file) throws IOException {
-    try (InputStream in = Files.newInputStream(file)) {
-      if (Spool.isOfAnotherCluster(in.readNBytes(PEEK_BYTES), sender.clusterId())) {
+    UntrustedFolder folder = SpoolFile.folderOf(file);
+    String name = String.valueOf(file.getFileName());
+    try {
+      if (Spool.isOfAnotherCluster(folder.read(name, PEEK_BYTES), sender.clusterId())) {
         return null;
       }
-      Spool spool = Spool.open(SpoolFile.map(file, 0));
+      Spool spool = Spool.open(SpoolFile.mapLeft(file));
       return sender.recognizes(spool, passedOver::clear) ? spool : null;
     } catch (WireException e) {
       WarningLog.warn("deleting " + file + ": " + e.getMessage(), null);
-      Files.delete(file);
+      folder.delete(name);
       return null;
     } catch (UnsupportedOperationException anotherVersion) {
       return null;

@@ -16,8 +16,16 @@ final class LeftSpools {
     return spools.rootsToScan().stream()
         .flatMap(LeftSpools::list)
         .filter(LeftSpools::isLeft)
-        .flatMap(LeftSpools::list)
-        .anyMatch(file -> file.toString().endsWith(SpoolFile.SUFFIX) && matches(file, condition));
+        .flatMap(LeftSpools::spoolsIn)
+        .anyMatch(file -> matches(file, condition));
+  }
+
+  private static Stream<Path> spoolsIn(Path folder) {
+    try {
+      return SpoolFiles.spoolsIn(folder).stream();
+    } catch (IOException unreadable) {
+      return Stream.empty();
+    }
   }
 
   private static boolean isLeft(Path folder) {
@@ -36,7 +44,7 @@ final class LeftSpools {
 
   private static boolean matches(Path file, Predicate<Spool> condition) {
     try {
-      return condition.test(Spool.open(SpoolFile.peek(file)));
+      return condition.test(Spool.open(SpoolFile.mapLeft(file)));
     } catch (IOException | WireException | UnsupportedOperationException unreadable) {
       return false;
     }

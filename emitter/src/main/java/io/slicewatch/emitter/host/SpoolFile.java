@@ -15,7 +15,7 @@ record SpoolFile(Path folder, Path path, ByteBuffer buffer) implements SpoolMemo
 
   private static final byte[] ZEROS = new byte[8 << 10];
 
-  /** Maps a file, first growing it to a size if it is smaller. */
+  /** Maps a file of this process's own, first growing it to a size if it is smaller. */
   static SpoolFile map(Path path, int leastBytes) throws IOException {
     try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
       if (file.length() < leastBytes) {
@@ -29,13 +29,17 @@ record SpoolFile(Path folder, Path path, ByteBuffer buffer) implements SpoolMemo
     }
   }
 
-  /** Maps a file only to read it, so one that an adopter has just deleted is not made again. */
-  static SpoolFile peek(Path path) throws IOException {
-    try (FileChannel file = FileChannel.open(path)) {
+  /** Maps a file that another process has left. */
+  static SpoolFile mapLeft(Path path) throws IOException {
+    UntrustedFolder folder = folderOf(path);
+    try (FileChannel file = folder.open(String.valueOf(path.getFileName()))) {
       long bytes = Math.min(file.size(), Integer.MAX_VALUE);
-      Path folder = Objects.requireNonNull(path.getParent());
-      return new SpoolFile(folder, path, file.map(FileChannel.MapMode.READ_ONLY, 0, bytes));
+      return new SpoolFile(folder.path(), path, file.map(FileChannel.MapMode.READ_WRITE, 0, bytes));
     }
+  }
+
+  static UntrustedFolder folderOf(Path path) {
+    return new UntrustedFolder(Objects.requireNonNull(path.getParent()));
   }
 
   @Override
@@ -64,7 +68,7 @@ record SpoolFile(Path folder, Path path, ByteBuffer buffer) implements SpoolMemo
   @Override
   public void delete() {
     try {
-      Files.deleteIfExists(path);
+      folderOf(path).delete(String.valueOf(path.getFileName()));
     } catch (IOException e) {
       WarningLog.warn("could not delete " + path, e);
     }

@@ -210,16 +210,18 @@ final class SpoolFiles {
     }
   }
 
+  /** Returns the spools in a process's folder. */
+  static List<Path> spoolsIn(Path folder) throws IOException {
+    List<String> names = new UntrustedFolder(folder).list();
+    return names.stream().filter(name -> name.endsWith(SpoolFile.SUFFIX)).map(folder::resolve).toList();
+  }
+
   /** Removes a process's folder if no spool is left, and returns whether it did. */
   static boolean removeIfEmpty(Path folder) throws IOException {
-    List<Path> entries = list(folder);
-    if (entries.stream().anyMatch(entry -> entry.toString().endsWith(SpoolFile.SUFFIX))) {
+    if (!spoolsIn(folder).isEmpty()) {
       return false;
     }
-    for (Path entry : entries) {
-      Files.deleteIfExists(entry);
-    }
-    Files.deleteIfExists(folder);
+    new UntrustedFolder(folder).deleteAll();
     return true;
   }
 

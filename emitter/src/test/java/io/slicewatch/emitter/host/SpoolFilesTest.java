@@ -1,5 +1,8 @@
 package io.slicewatch.emitter.host;
 
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import java.nio.file.Files;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -15,5 +18,18 @@ class SpoolFilesTest {
     } finally {
       System.setProperty("java.io.tmpdir", usual);
     }
+  }
+
+  @Test
+  void anAdopterFollowsNoLink(@TempDir Path root, @TempDir Path elsewhere) throws IOException {
+    Path secret = Files.writeString(elsewhere.resolve("secret"), "text");
+    Path folder = Files.createSymbolicLink(root.resolve("1-1-1-a-a"), elsewhere);
+    Path spool = Files.createSymbolicLink(root.resolve("0.spool"), secret);
+
+    assertThatIOException().isThrownBy(() -> SpoolFiles.removeIfEmpty(folder));
+    assertThatIOException().isThrownBy(() -> SpoolFile.mapLeft(spool));
+    assertThatIOException().isThrownBy(() -> SpoolFile.mapLeft(folder.resolve("secret")));
+
+    assertThat(secret).hasContent("text");
   }
 }

@@ -1,5 +1,6 @@
 package io.slicewatch.feeds.clients;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -20,7 +21,7 @@ final class AgentLock {
   AgentLock(Path file) {
     this.file = file;
     try {
-      held = FileChannel.open(file, CREATE, READ, WRITE);
+      held = FileChannel.open(file, CREATE, READ, WRITE, NOFOLLOW_LINKS);
       var _ = held.lock(0, Long.MAX_VALUE, true);
     } catch (IOException noLock) {
       // An agent that is stopping then runs on beside this one, until its time is up.
@@ -33,7 +34,7 @@ final class AgentLock {
       if (held != null) {
         held.close();
       }
-      try (FileChannel probe = FileChannel.open(file, READ, WRITE)) {
+      try (FileChannel probe = FileChannel.open(file, READ, WRITE, NOFOLLOW_LINKS)) {
         // A lock that cannot be shared is only the probe of another agent that is stopping.
         return probe.tryLock() == null && probe.tryLock(0, Long.MAX_VALUE, true) != null;
       }

@@ -58,7 +58,7 @@ public final class ClientAgent {
       throws IOException {
     this.nodes = nodes;
     this.out = out;
-    Object user = Files.getAttribute(Path.of("/proc/self"), "unix:uid");
+    Object user = ownUser();
     Path root = spoolDirectory != null ? spoolDirectory : Path.of("/dev/shm/slicewatch-" + user);
     this.folder = root.resolve(CLIENTS);
     this.clock = new ClockFiles(root.resolve("reading"), folder.resolve("clock"));
@@ -72,9 +72,18 @@ public final class ClientAgent {
 
   /** Lets every user make spools in a folder, and remove only their own, as in {@code /tmp}. */
   public static void openToAllUsers(Path spoolDirectory) throws IOException {
-    for (Path each : List.of(spoolDirectory, spoolDirectory.resolve(CLIENTS))) {
-      Files.setAttribute(Files.createDirectories(each), "unix:mode", SHARED_MODE, NOFOLLOW_LINKS);
+    Path clients = Files.createDirectories(spoolDirectory.resolve(CLIENTS));
+    for (Path each : List.of(spoolDirectory, clients)) {
+      // A folder's owner could replace what is in it.
+      if (!ownUser().equals(Files.getAttribute(each, "unix:uid", NOFOLLOW_LINKS))) {
+        throw new IOException(each + " belongs to another user. With --all-users it must be the agent's: run chown on it");
+      }
+      Files.setAttribute(each, "unix:mode", SHARED_MODE, NOFOLLOW_LINKS);
     }
+  }
+
+  static Object ownUser() throws IOException {
+    return Files.getAttribute(Path.of("/proc/self"), "unix:uid");
   }
 
   private void createFolder() throws IOException {
@@ -109,7 +118,8 @@ public final class ClientAgent {
 
   private Set<Path> clients() throws IOException {
     return ClientFolder.list(folder).stream()
-        .filter(client -> Files.exists(client.resolve(ClientFolder.HEADER)))
+        .filter(client -> Files.isDirectory(client, NOFOLLOW_LINKS))
+        .filter(client -> Files.exists(client.resolve(ClientFolder.HEADER), NOFOLLOW_LINKS))
         .collect(Collectors.toSet());
   }
 

@@ -1,5 +1,7 @@
 package io.slicewatch.feeds.clients;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import io.slicewatch.emitter.host.UntrustedFolder;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -25,6 +27,8 @@ final class ClientFolder {
   static final int VERSION = 2;
   private static final String SEGMENT = ".log";
   private static final String DROPS = "drops";
+  private static final int MOST_HEADER_BYTES = 4 << 20;
+  private static final int DROPS_BYTES = 32;
   private static final int LOSS_AT = 16;
   private static final int TOLD_LOSS_AT = 24;
   private static final String WATCHED = "watched";
@@ -62,9 +66,11 @@ final class ClientFolder {
   record Lines(List<Line> lines, long next, boolean isEnd) {}
 
   private final Path path;
+  private final UntrustedFolder files;
 
   ClientFolder(Path path) {
     this.path = path;
+    this.files = new UntrustedFolder(path);
   }
 
   Path path() {
@@ -72,7 +78,7 @@ final class ClientFolder {
   }
 
   Header header() throws IOException {
-    return JsonMapper.shared().readValue(Files.readAllBytes(path.resolve(HEADER)), Header.class);
+    return JsonMapper.shared().readValue(files.read(HEADER, MOST_HEADER_BYTES), Header.class);
   }
 
   long firstPosition() throws IOException {
@@ -81,7 +87,7 @@ final class ClientFolder {
 
   /** The drops since the last line, which the log itself may have had no room to tell of. */
   Drops latestDrops() throws IOException {
-    ByteBuffer moments = ByteBuffer.wrap(Files.readAllBytes(path.resolve(DROPS)));
+    ByteBuffer moments = ByteBuffer.wrap(files.read(DROPS, DROPS_BYTES));
     return new Drops(0, moments.getLong(), moments.getLong());
   }
 
@@ -91,7 +97,7 @@ final class ClientFolder {
   }
 
   void unmark(Drops loss) throws IOException {
-    Files.deleteIfExists(path.resolve(LOST + loss.firstNs()));
+    files.delete(LOST + loss.firstNs());
   }
 
   /**
@@ -99,7 +105,7 @@ final class ClientFolder {
    * gives that number, or 0 if the cluster has been told of it.
    */
   long unmarkedLoss() throws IOException {
-    ByteBuffer words = ByteBuffer.wrap(Files.readAllBytes(path.resolve(DROPS)));
+    ByteBuffer words = ByteBuffer.wrap(files.read(DROPS, DROPS_BYTES));
     boolean isNew =
         words.limit() > TOLD_LOSS_AT && words.getLong(LOSS_AT) != words.getLong(TOLD_LOSS_AT);
     return isNew ? words.getLong(LOSS_AT) : 0;
@@ -107,7 +113,7 @@ final class ClientFolder {
 
   /** It writes in place, which needs no room. */
   void noteTold(long unmarkedLoss) throws IOException {
-    try (FileChannel file = FileChannel.open(path.resolve(DROPS), WRITE)) {
+    try (FileChannel file = files.open(DROPS)) {
       file.write(ByteBuffer.allocate(Long.BYTES).putLong(0, unmarkedLoss), TOLD_LOSS_AT);
     }
   }
@@ -125,10 +131,10 @@ final class ClientFolder {
   /** A mark is an empty file, which can be made on a full file system. */
   void markTold(long momentNs) throws IOException {
     List<Long> earlier = moments(TOLD);
-    Files.write(path.resolve(TOLD + momentNs), new byte[0]);
+    files.create(TOLD + momentNs);
     for (long ns : earlier) {
       if (ns < momentNs) {
-        Files.deleteIfExists(path.resolve(TOLD + ns));
+        files.delete(TOLD + ns);
       }
     }
   }
@@ -138,8 +144,7 @@ final class ClientFolder {
   }
 
   private Stream<String> marks(String prefix) throws IOException {
-    return list(path).stream()
-        .map(file -> file.getFileName().toString())
+    return files.list().stream()
         .filter(name -> name.startsWith(prefix))
         .map(name -> name.substring(prefix.length()));
   }
@@ -148,7 +153,7 @@ final class ClientFolder {
    * When its emitter started, by its host's wall clock or by its first event if that is earlier.
    */
   long startedNs() throws IOException {
-    long createdNs = Files.getLastModifiedTime(path.resolve(HEADER)).to(TimeUnit.NANOSECONDS);
+    long createdNs = Files.getLastModifiedTime(path.resolve(HEADER), NOFOLLOW_LINKS).to(TimeUnit.NANOSECONDS);
     List<Line> lines = read(firstPosition(), 1).lines();
     // An offset from the boot before its own makes an event's time far too early.
     return !lines.isEmpty()
@@ -167,7 +172,7 @@ final class ClientFolder {
     long later = segments().stream().filter(each -> each > segment).findFirst().orElse(-1L);
     List<Line> lines = new ArrayList<>();
     long next = position;
-    try (FileChannel file = FileChannel.open(fileOf(segment))) {
+    try (FileChannel file = files.open(segment + SEGMENT)) {
       long leftBytes = Math.max(0, file.size() - (int) position);
       ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(leftBytes, mostBytes));
       while (buffer.hasRemaining()
@@ -223,36 +228,28 @@ final class ClientFolder {
   void trim(long position) throws IOException {
     for (long segment : segments()) {
       if (segment < position >>> Integer.SIZE) {
-        Files.deleteIfExists(fileOf(segment));
+        files.delete(segment + SEGMENT);
       }
     }
   }
 
   /** Tells the emitter that the cluster waits for it. */
   void markWatched() throws IOException {
-    Files.write(path.resolve(WATCHED), new byte[0]);
+    files.create(WATCHED);
   }
 
   boolean isWatched() {
-    return Files.exists(path.resolve(WATCHED));
+    return Files.exists(path.resolve(WATCHED), NOFOLLOW_LINKS);
   }
 
   /** The header goes first, since a folder without one is left alone. */
   void delete() throws IOException {
-    Files.deleteIfExists(path.resolve(HEADER));
-    for (Path file : list(path)) {
-      Files.deleteIfExists(file);
-    }
-    Files.deleteIfExists(path);
-  }
-
-  private Path fileOf(long segment) {
-    return path.resolve(segment + SEGMENT);
+    files.delete(HEADER);
+    files.deleteAll();
   }
 
   private List<Long> segments() throws IOException {
-    return list(path).stream()
-        .map(file -> file.getFileName().toString())
+    return files.list().stream()
         .filter(name -> name.endsWith(SEGMENT))
         .map(name -> Long.valueOf(name.substring(0, name.length() - SEGMENT.length())))
         .sorted()

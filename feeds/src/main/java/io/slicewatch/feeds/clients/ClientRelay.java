@@ -98,7 +98,7 @@ final class ClientRelay {
   }
 
   private void relayToTheEnd() throws IOException, InterruptedException {
-    try (LivenessSocket liveness = new LivenessSocket(folder.path().resolve("alive"))) {
+    try (LivenessSocket liveness = new LivenessSocket(folder.path())) {
       for (Next next = Next.SEND_MORE; next != Next.END; ) {
         long startNs = System.nanoTime();
         next = sendBatch(liveness.hasEnded());

@@ -1,5 +1,7 @@
 package io.slicewatch.feeds.clients;
 
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import io.slicewatch.emitter.sender.ClockReadings;
@@ -17,8 +19,6 @@ import org.jspecify.annotations.Nullable;
 final class ClockFiles {
   private static final long READING_EVERY_NS = 400_000_000;
 
-  /** Agents in two containers may have the same process ID. */
-  private static final String DRAFT_SUFFIX = "." + UUID.randomUUID();
 
   private final Path readingFile;
   private final Path offsetFile;
@@ -38,6 +38,9 @@ final class ClockFiles {
   /** The reading that an agent has saved since this boot, if any has. */
   ClockReadings.@Nullable Summary lastReading() {
     try {
+      if (!ClientAgent.ownUser().equals(Files.getAttribute(readingFile, "unix:uid", NOFOLLOW_LINKS))) {
+        return null;
+      }
       String[] words = Files.readString(readingFile).split(" ", -1);
       if (words.length != 4 || !words[0].equals(boot())) {
         return null;
@@ -69,8 +72,13 @@ final class ClockFiles {
     }
   }
 
+  /** Other users may write to the folder, so a draft has a name that they cannot foresee. */
   private static void replace(Path file, String text) throws IOException {
-    Path draft = file.resolveSibling(file.getFileName() + DRAFT_SUFFIX);
-    Files.move(Files.writeString(draft, text), file, ATOMIC_MOVE);
+    Path draft = file.resolveSibling(file.getFileName() + "." + UUID.randomUUID());
+    try {
+      Files.move(Files.writeString(draft, text, CREATE_NEW), file, ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(draft);
+    }
   }
 }

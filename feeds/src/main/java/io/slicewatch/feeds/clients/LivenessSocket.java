@@ -1,5 +1,7 @@
 package io.slicewatch.feeds.clients;
 
+import java.nio.file.NoSuchFileException;
+import io.slicewatch.emitter.host.UntrustedFolder;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -16,11 +18,15 @@ import org.jspecify.annotations.Nullable;
  * works across containers, and unlike a file lock Node has it.
  */
 final class LivenessSocket implements Closeable {
+  private static final String NAME = "alive";
+
+  private final UntrustedFolder folder;
   private final Path socket;
   private @Nullable SocketChannel connection;
 
-  LivenessSocket(Path socket) {
-    this.socket = socket;
+  LivenessSocket(Path folder) {
+    this.folder = new UntrustedFolder(folder);
+    this.socket = folder.resolve(NAME);
   }
 
   /** Returns true only on proof that the emitter will write no more. */
@@ -29,6 +35,13 @@ final class LivenessSocket implements Closeable {
       return false;
     }
     close();
+    try {
+      if (!folder.isOwners(NAME)) {
+        throw new IOException(socket + " is not a socket of its folder's owner");
+      }
+    } catch (NoSuchFileException removed) {
+      return true;
+    }
     SocketChannel attempt = SocketChannel.open(StandardProtocolFamily.UNIX);
     try {
       attempt.configureBlocking(false);
