@@ -1,15 +1,12 @@
 package io.slicewatch.emitter.host;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.slicewatch.emitter.sender.LaneSession;
 import io.slicewatch.emitter.sender.Sender;
 import io.slicewatch.emitter.spool.Spool;
 import io.slicewatch.wire.WireException;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -108,7 +105,8 @@ public final class Adopter {
       attempt(root, () -> folders.addAll(SpoolFiles.list(root)));
     }
     // In a root that several users share, the others' folders are for the host's agent.
-    folders.removeIf(folder -> !Files.isDirectory(folder, NOFOLLOW_LINKS) || !Files.isReadable(folder));
+    folders.removeIf(
+        folder -> !Files.isDirectory(folder, NOFOLLOW_LINKS) || !Files.isReadable(folder));
     return folders;
   }
 

@@ -213,7 +213,10 @@ final class SpoolFiles {
   /** Returns the spools in a process's folder. */
   static List<Path> spoolsIn(Path folder) throws IOException {
     List<String> names = new UntrustedFolder(folder).list();
-    return names.stream().filter(name -> name.endsWith(SpoolFile.SUFFIX)).map(folder::resolve).toList();
+    return names.stream()
+        .filter(name -> name.endsWith(SpoolFile.SUFFIX))
+        .map(folder::resolve)
+        .toList();
   }
 
   /** Removes a process's folder if no spool is left, and returns whether it did. */

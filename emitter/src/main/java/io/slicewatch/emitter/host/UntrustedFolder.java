@@ -1,6 +1,5 @@
 package io.slicewatch.emitter.host;
 
-import java.nio.file.NoSuchFileException;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
@@ -13,6 +12,7 @@ import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
@@ -44,7 +44,8 @@ public record UntrustedFolder(Path path) {
   /** Opens a plain file. It is opened for writing too, since then not even a pipe can block. */
   public FileChannel open(String name) throws IOException {
     Path file = path.resolve(name);
-    BasicFileAttributes found = Files.readAttributes(file, BasicFileAttributes.class, NOFOLLOW_LINKS);
+    BasicFileAttributes found =
+        Files.readAttributes(file, BasicFileAttributes.class, NOFOLLOW_LINKS);
     // Another user's file is there by a hard link, unless it is an empty one from create().
     if (!found.isRegularFile() || (found.size() > 0 && !isOwners(name))) {
       throw new IOException(file + " is not a plain file of its folder's owner");
@@ -109,10 +110,13 @@ public record UntrustedFolder(Path path) {
     }
   }
 
-  /** Opens the folder, and makes sure that it is the one that has the name, and no link's target. */
+  /**
+   * Opens the folder, and makes sure that it is the one that has the name, and no link's target.
+   */
   @SuppressWarnings("StreamResourceLeak") // The callers close it.
   private DirectoryStream<Path> enter() throws IOException {
-    BasicFileAttributes named = Files.readAttributes(path, BasicFileAttributes.class, NOFOLLOW_LINKS);
+    BasicFileAttributes named =
+        Files.readAttributes(path, BasicFileAttributes.class, NOFOLLOW_LINKS);
     if (!named.isDirectory()) {
       throw new NotDirectoryException(path.toString());
     }

@@ -76,7 +76,9 @@ public final class ClientAgent {
     for (Path each : List.of(spoolDirectory, clients)) {
       // A folder's owner could replace what is in it.
       if (!ownUser().equals(Files.getAttribute(each, "unix:uid", NOFOLLOW_LINKS))) {
-        throw new IOException(each + " belongs to another user. With --all-users it must be the agent's: run chown on it");
+        throw new IOException(
+            each
+                + " belongs to another user. With --all-users it must be the agent's: run chown on it");
       }
       Files.setAttribute(each, "unix:mode", SHARED_MODE, NOFOLLOW_LINKS);
     }

@@ -1,10 +1,9 @@
 package io.slicewatch.feeds.clients;
 
-import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
-import io.slicewatch.emitter.host.UntrustedFolder;
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.nio.file.StandardOpenOption.WRITE;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
+import io.slicewatch.emitter.host.UntrustedFolder;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -153,7 +152,8 @@ final class ClientFolder {
    * When its emitter started, by its host's wall clock or by its first event if that is earlier.
    */
   long startedNs() throws IOException {
-    long createdNs = Files.getLastModifiedTime(path.resolve(HEADER), NOFOLLOW_LINKS).to(TimeUnit.NANOSECONDS);
+    long createdNs =
+        Files.getLastModifiedTime(path.resolve(HEADER), NOFOLLOW_LINKS).to(TimeUnit.NANOSECONDS);
     List<Line> lines = read(firstPosition(), 1).lines();
     // An offset from the boot before its own makes an event's time far too early.
     return !lines.isEmpty()

@@ -1,8 +1,8 @@
 package io.slicewatch.feeds.clients;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
 
 import io.slicewatch.emitter.sender.ClockReadings;
 import java.io.IOException;
@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClockFiles {
   private static final long READING_EVERY_NS = 400_000_000;
-
 
   private final Path readingFile;
   private final Path offsetFile;
@@ -38,7 +37,8 @@ final class ClockFiles {
   /** The reading that an agent has saved since this boot, if any has. */
   ClockReadings.@Nullable Summary lastReading() {
     try {
-      if (!ClientAgent.ownUser().equals(Files.getAttribute(readingFile, "unix:uid", NOFOLLOW_LINKS))) {
+      if (!ClientAgent.ownUser()
+          .equals(Files.getAttribute(readingFile, "unix:uid", NOFOLLOW_LINKS))) {
         return null;
       }
       String[] words = Files.readString(readingFile).split(" ", -1);

@@ -1,6 +1,5 @@
 package io.slicewatch.feeds.clients;
 
-import java.nio.file.NoSuchFileException;
 import io.slicewatch.emitter.host.UntrustedFolder;
 import java.io.Closeable;
 import java.io.IOException;
@@ -10,6 +9,7 @@ import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
