@@ -8,6 +8,6 @@ State: fixed
 
 **Cause.** A partition with too few replicas in sync promises nothing, and the number that it needs was read only once.
 
-**Fix.** It is read again for as long as there are too few. A number that is raised is still seen only when the partition is opened again, which is part of what is left of V9.
+**Fix.** It is read again for as long as there are too few. A number that was raised went unseen, so it is now read at each look while any replica is out of sync (`PartitionTest`).
 
 **Test.** `KafkaFaultsTest.butNotOnceTheTopicNeedsFewer`. **Cost.** One more request to a broker for each look, in that time.
