@@ -32,7 +32,12 @@ public record RuleSet(
    * @throws RuleException with every error found
    */
   public static RuleSet compile(List<RuleFile> files) {
-    RuleCompiler.Compiled compiled = RuleCompiler.compile(files);
+    return compile(files, Long.MAX_VALUE);
+  }
+
+  /** Does the same, but stops with an error past this many {@linkplain Rule#tableCells cells}. */
+  public static RuleSet compile(List<RuleFile> files, long cellsInMemory) {
+    RuleCompiler.Compiled compiled = RuleCompiler.compile(files, cellsInMemory);
     return new RuleSet(
         List.copyOf(files), compiled.events(), compiled.declarations(), compiled.rules());
   }

@@ -1,5 +1,8 @@
 package io.slicewatch.engine.gaps;
 
+import java.util.Objects;
+import java.util.HashMap;
+import java.util.Map;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.Timer;
@@ -150,16 +153,25 @@ final class Deviations {
         && (states.all & States.FROZEN) == 0;
   }
 
+  /** A state's steps cost as much as the whole machine, so they are taken only for a new set. */
   private void search() {
+    Map<Integer, Long> stepped = new HashMap<>();
     long[] before = {};
     for (int count = 0; count != reached.cardinality() || !Arrays.equals(before, during); ) {
       before = during.clone();
       count = reached.cardinality();
       for (int next = reached.nextSetBit(0); next >= 0; next = reached.nextSetBit(next + 1)) {
         int state = next - 1;
-        during[next] |= drifted(at(state), state) | strayed(state);
         during[0] &= ~States.ABSENT;
-        takeSteps(state);
+        if (!Objects.equals(stepped.get(state), at(state))) {
+          for (long known = ~at(state); known != at(state); ) {
+            known = at(state);
+            during[next] |= drifted(known, state) | strayed(state);
+            during[0] &= ~States.ABSENT;
+          }
+          stepped.put(state, at(state));
+          takeSteps(state);
+        }
       }
     }
   }

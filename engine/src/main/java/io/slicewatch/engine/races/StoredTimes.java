@@ -189,10 +189,12 @@ final class StoredTimes {
             .flatMap(line -> line.assignments().stream())
             .toList();
     Set<Expr> times = new HashSet<>(Set.of(new Expr.Time()));
-    sets.forEach(_ ->
-        sets.stream()
-            .filter(set -> Formulas.reads(set.value(), times::contains))
-            .forEach(set -> times.add(set.variable())));
+    for (int known = 0; known < times.size(); ) {
+      known = times.size();
+      sets.stream()
+          .filter(set -> Formulas.reads(set.value(), times::contains))
+          .forEach(set -> times.add(set.variable()));
+    }
     Predicate<Expr> isStored = part -> part instanceof Expr.VariableRef && times.contains(part);
     Predicate<Expr> isData =
         part ->

@@ -108,6 +108,18 @@ public record Rule(
     return bits;
   }
 
+  /** The size of its machine, with which its memory and the work of analysing it grow. */
+  public long tableCells() {
+    long[] cells = {(long) states.size() * triggers.size()};
+    for (State state : states) {
+      for (Transition line : state.on()) {
+        cells[0] += line.triggers().size();
+        line.forEachExpr(_ -> cells[0] += line.triggers().size());
+      }
+    }
+    return cells[0];
+  }
+
   /** Whether a step can depend on earlier events other than through its instance. */
   public boolean hasWindowsOrLookups() {
     return !windows.isEmpty() || !lookups.isEmpty();

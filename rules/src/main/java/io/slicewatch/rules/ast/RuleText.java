@@ -135,6 +135,10 @@ public final class RuleText {
 
   /** A duration in the largest unit that divides it. */
   public static String duration(long durationNs) {
+    if (durationNs == Long.MAX_VALUE) {
+      // Every duration past 292 years is read as this one, and not every place takes nanoseconds.
+      return Math.ceilDiv(durationNs, UNIT_NS[0]) + UNITS[0];
+    }
     int unit = 0;
     while (durationNs % UNIT_NS[unit] != 0) {
       unit++;
@@ -214,7 +218,12 @@ public final class RuleText {
       }
       case Expr.InForce edit -> "(time >= " + edit.fromNs() + ")";
       case Expr.During during -> expr(during.part(), outer);
-      case Expr.Negate negate -> "-" + expr(negate.operand(), NEGATE_PRECEDENCE);
+      case Expr.Negate negate -> {
+        // A sign just before a number would be read as part of that number.
+        boolean isNumber = negate.operand() instanceof Expr.DecimalLiteral
+            || (negate.operand() instanceof Expr.IntLiteral whole && !whole.isDuration());
+        yield "-" + bracket(expr(negate.operand(), NEGATE_PRECEDENCE), isNumber);
+      }
       case Expr.Not not ->
           bracket("not " + expr(not.operand(), NOT_PRECEDENCE), NOT_PRECEDENCE < outer);
       case Expr.Binary sum when Window.isExcess(sum.right()) -> expr(sum.left(), outer);

@@ -76,7 +76,7 @@ final class Parser {
   private void declaration() {
     skipped = false;
     if (tokens.accept("event")) {
-      event();
+      event(tokens.previous());
     } else if (tokens.accept("rule")) {
       rule(tokens.previous());
     } else {
@@ -89,7 +89,7 @@ final class Parser {
     }
   }
 
-  private void event() {
+  private void event(Token start) {
     Token name = tokens.name("an event's name");
     Token spelling = name;
     List<FieldDecl> fields = new ArrayList<>();
@@ -111,7 +111,8 @@ final class Parser {
     } catch (Abandon e) {
       recover(DECLARATIONS);
     }
-    events.add(new EventDecl(name, spelling, fields, condition, lookups, skipped));
+    String text = start.file().text().substring(start.start(), tokens.previous().end());
+    events.add(new EventDecl(name, spelling, fields, condition, lookups, text, skipped));
   }
 
   private Syntax.LookupDecl lookup() {

@@ -40,9 +40,12 @@ public final class RuleCompiler {
   private final Set<String> brokenEvents = new HashSet<>();
   private final Map<String, Token> ruleNames = new HashMap<>();
   private final List<Rule> rules = new ArrayList<>();
+  private final long cellsInMemory;
   private long tableCells;
 
-  private RuleCompiler() {}
+  private RuleCompiler(long cellsInMemory) {
+    this.cellsInMemory = cellsInMemory;
+  }
 
   /** The event types by name, their whole declarations, and the rules, in the order written. */
   public record Compiled(
@@ -53,10 +56,11 @@ public final class RuleCompiler {
   /**
    * Compiles files as one scope.
    *
+   * @param cellsInMemory the most {@linkplain Rule#tableCells table cells} that there is room for
    * @throws RuleException with every error found
    */
-  public static Compiled compile(List<RuleFile> files) {
-    RuleCompiler compiler = new RuleCompiler();
+  public static Compiled compile(List<RuleFile> files, long cellsInMemory) {
+    RuleCompiler compiler = new RuleCompiler(cellsInMemory);
     List<RuleDecl> declared = new ArrayList<>();
     long size = 0;
     for (RuleFile file : files) {
@@ -99,6 +103,13 @@ public final class RuleCompiler {
   public static List<String> eventsIn(RuleFile file) {
     return new Parser(file, new Errors())
         .events.stream().map(event -> event.name().text()).toList();
+  }
+
+  /** The declarations of a file's events as they are written, by name. */
+  public static Map<String, String> textsOfEvents(RuleFile file) {
+    Map<String, String> texts = new HashMap<>();
+    new Parser(file, new Errors()).events.forEach(event -> texts.put(event.name().text(), event.text()));
+    return texts;
   }
 
   /** The text of a rule, if this file has it. */
@@ -196,8 +207,9 @@ public final class RuleCompiler {
           name,
           "a rule",
           Rule.MAX_LOOKUPS + " look-ups");
-      countCells(rule);
+      tableCells += rule.tableCells();
       refuseIf(tableCells > MAX_TABLE_CELLS, name, "a rule set", MAX_TABLE_CELLS + " table cells");
+      refuseIf(tableCells > cellsInMemory, name, "with the nodes' --memory, a rule set", cellsInMemory + " table cells");
     }
   }
 
@@ -231,16 +243,6 @@ public final class RuleCompiler {
       }
     }
     return true;
-  }
-
-  private void countCells(Rule rule) {
-    for (State state : rule.states()) {
-      tableCells += rule.triggers().size();
-      for (Transition line : state.on()) {
-        tableCells += line.triggers().size();
-        line.forEachExpr(_ -> tableCells += line.triggers().size());
-      }
-    }
   }
 
   /** Stops at once: checking something far too large could itself take long. */
