@@ -1,5 +1,6 @@
 package io.slicewatch.rules;
 
+import java.util.HashMap;
 import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.syntax.RuleCompiler;
@@ -60,6 +61,27 @@ public record RuleSet(
   /** The same events with other rules. */
   public RuleSet withRules(List<Rule> others) {
     return new RuleSet(files, events, declarations, others);
+  }
+
+  /**
+   * The same rules, with another set's objects for those that it has too. So a history of changes
+   * holds each rule once. Their line numbers are then those of the other set.
+   */
+  public RuleSet sharingRulesWith(RuleSet other) {
+    Map<String, Rule> byName = new HashMap<>();
+    other.rules.forEach(rule -> byName.put(rule.name(), rule));
+    return withRules(
+        rules.stream()
+            .map(rule -> {
+              Rule theirs = byName.getOrDefault(rule.name(), rule);
+              boolean isSame =
+                  theirs.text().equals(rule.text())
+                      && theirs.place().file().equals(rule.place().file())
+                      && rule.eventNames().stream()
+                          .allMatch(event -> declaration(event).equals(other.declarations.get(event)));
+              return isSame ? theirs : rule;
+            })
+            .toList());
   }
 
   /** The rule of this name. */

@@ -1,5 +1,14 @@
 package io.slicewatch.server;
 
+import java.util.Objects;
+import io.slicewatch.rules.syntax.TeamNames;
+import java.util.stream.Collectors;
+import java.util.TreeSet;
+import java.util.Set;
+import io.slicewatch.cluster.map.Author;
+import io.slicewatch.cluster.kept.EventRetention;
+import io.slicewatch.cluster.map.Change;
+import io.slicewatch.cluster.verdicts.Retention;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.cluster.control.OperatorReply;
@@ -34,6 +43,7 @@ final class BackupRoutes {
    * A backup, as its file has it.
    *
    * @param values the settings' values, with the destinations' secrets
+   * @param suspended by name, why each suspended rule is. Releases before 0.3.0 saved none
    */
   record Contents(
       int slicewatchBackup,
@@ -41,7 +51,8 @@ final class BackupRoutes {
       long sourceWaitNs,
       long verdictRetentionNs,
       @Nullable Map<String, String> ruleFiles,
-      @Nullable Map<String, String> values) {}
+      @Nullable Map<String, String> values,
+ @Nullable Map<String, String> suspended) {}
 
   private static final int FORMAT = 1;
   private static final int MAX_BYTES = 2 * RuleFile.MAX_BYTES + (16 << 20);
@@ -74,7 +85,8 @@ final class BackupRoutes {
             settings.sourceWaitNs(),
             settings.verdictRetentionNs(),
             new TreeMap<>(map.inForce().ruleFiles()),
-            settings.values()));
+            settings.values(),
+ map.inForce().suspended().isEmpty() ? null : map.inForce().suspended()));
   }
 
   /** It can be repeated, should it fail halfway. */
@@ -82,9 +94,14 @@ final class BackupRoutes {
     Settings settings = settingsOf(backup);
     Map<String, String> files = new TreeMap<>(Call.required(backup.ruleFiles(), "rule_files"));
     files.forEach((name, text) -> Call.required(text, name));
+    Map<String, String> suspended = Objects.requireNonNullElse(backup.suspended(), Map.of());
+    Set<String> unknown = new TreeSet<>(suspended.keySet());
     if (!files.isEmpty()) {
-      cluster.control(
-          new OperatorRequest.ApplyRules(files, false, true), OperatorReply.Applied.class);
+      cluster.control(new OperatorRequest.ApplyRules(files, false, true), OperatorReply.Applied.class)
+          .rules().forEach(outcome -> unknown.remove(outcome.rule()));
+    }
+    if (!unknown.isEmpty()) {
+      throw HttpFailure.badRequest("the backup suspends rules that its files lack: " + unknown);
     }
     String name = UUID.nameUUIDFromBytes(backup.toString().getBytes(UTF_8)).toString();
     cluster.control(new OperatorRequest.Succeed(name, settings, files), OperatorReply.Done.class);
@@ -92,8 +109,18 @@ final class BackupRoutes {
       cluster.control(
           new OperatorRequest.ApplyRules(files, false, false), OperatorReply.Applied.class);
     }
+    suspendAgain(suspended);
     String restored = "Restored the settings and " + files.size() + " rule files.";
     return Answer.json(Map.of("message", restored + " All time until now is a gap."));
+  }
+
+  /** What an operator suspended is suspended by one again. The rest its team may resume. */
+  private void suspendAgain(Map<String, String> suspended) {
+    suspended.keySet().stream()
+        .collect(Collectors.groupingBy(rule ->
+            Change.SUSPENDED_BY_OPERATOR.equals(suspended.get(rule)) ? TeamNames.NONE : TeamNames.teamOf(rule)))
+        .forEach((team, rules) ->
+            cluster.control(new OperatorRequest.SuspendRules(rules, false, new Author(team, "")), OperatorReply.Done.class));
   }
 
   private static Settings settingsOf(Contents backup) {
@@ -118,9 +145,15 @@ final class BackupRoutes {
               backup.sourceWaitNs(),
               backup.verdictRetentionNs(),
               values);
+      for (String key : List.of(Retention.AGE_KEY, Retention.SIZE_KEY, EventRetention.AGE_KEY, EventRetention.SIZE_KEY)) {
+        if (values.containsKey(key) && settings.number(key, -1) < 0) {
+          throw HttpFailure.badRequest("the backup's " + key + " must be a whole number, and not '" + values.get(key) + "'");
+        }
+      }
+      Destination.requireWhole(settings);
       Mute.allIn(settings)
           .forEach(mute -> {
-            Call.required(mute.rule(), "a mute's rule");
+            Call.required(Call.required(mute, "a mute").rule(), "a mute's rule");
             Call.required(mute.key(), "a mute's key");
           });
       return Destination.withCursorsReset(settings);

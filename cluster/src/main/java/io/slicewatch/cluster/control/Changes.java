@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.control;
 
+import java.util.regex.Pattern;
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.control.balance.Loads;
 import io.slicewatch.cluster.control.balance.MovePlan;
 import io.slicewatch.cluster.map.Change;
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Changes {
   private static final long WHOLE_HISTORY_CHARS = 256 << 10;
+  private static final Pattern NEGATED_NUMBER = Pattern.compile("-\\s*+\\([\\s(]*+\\d[\\d._]*+\\s*+\\)");
 
   private final Map<Integer, LaneMarked> marks = new TreeMap<>();
   private final Map<Integer, LanePast> pasts = new TreeMap<>();
@@ -69,6 +72,12 @@ final class Changes {
         request.revision());
   }
 
+  /** Whether a rule has been suspended or resumed after a change. */
+  static boolean suspendsSince(ClusterMap map, int number) {
+    Change earlier = map.change(number);
+    return earlier != null && !earlier.suspended().equals(map.inForce().suspended());
+  }
+
   /** Says who asked for the change that has just been started. */
   static ClusterMap withRevision(ClusterMap map, Revision revision) {
     return map.with(map.changes().getLast().with(revision));
@@ -101,6 +110,8 @@ final class Changes {
     Map<String, String> suspended = new TreeMap<>(map.inForce().suspended());
     if (reason == null) {
       rules.forEach(suspended::remove);
+    } else if (reason.equals(Change.SUSPENDED_BY_OPERATOR)) {
+      rules.forEach(rule -> suspended.put(rule, reason));
     } else {
       rules.forEach(rule -> suspended.putIfAbsent(rule, reason));
     }
@@ -163,12 +174,22 @@ final class Changes {
     for (Change change : before.changes().reversed()) {
       if (newerChars > WHOLE_HISTORY_CHARS
           && change.edit() != null
-          && !change.ruleFiles().isEmpty()) {
+          && !change.ruleFiles().isEmpty()
+          && !mayBeMisprinted(change, before)) {
         map = map.with(change.withFiles(Map.of()));
       }
       newerChars += Change.chars(change.ruleFiles());
     }
     return map;
+  }
+
+  /**
+   * Releases before 0.3.0 stored a declaration's {@code -(5)} in an edit as {@code -5}, which gives
+   * its rules other keys. So in a cluster that they ran, files with that spelling stay whole.
+   */
+  private static boolean mayBeMisprinted(Change change, ClusterMap map) {
+    return map.changes().getFirst().level() < Release.SECOND_LEVEL
+        && change.ruleFiles().values().stream().anyMatch(NEGATED_NUMBER.asPredicate());
   }
 
   ClusterMap record(ClusterMap map, LaneMarked mark) {

@@ -83,7 +83,7 @@ public sealed interface OperatorRequest extends Message {
    *
    * @param ruleFiles all that the cluster is to have
    * @param edit the difference from the rules of change {@code after}, or null if it is large
-   * @param edited the rules that are new, changed or gone, and so are suspended no longer
+   * @param edited the rules that are edited or gone, and are to be suspended no longer
    * @param after the change on whose files these are based
    */
   record ChangeRules(

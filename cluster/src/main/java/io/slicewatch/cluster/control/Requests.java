@@ -158,7 +158,7 @@ final class Requests {
     if (change.ruleFiles().equals(rules.ruleFiles())) {
       Set<String> past = change.fresh() ? Set.of() : change.typesBefore();
       return new OperatorReply.InForce(change.number(), change.effectiveNs(), past);
-    } else if (change.number() > rules.after()) {
+    } else if (change.number() > rules.after() || Changes.suspendsSince(map, rules.after())) {
       return new OperatorReply.Overtaken();
     }
     draft.set(Changes.changeRules(map, rules, history.drainedEverywhere(map)));
@@ -166,9 +166,14 @@ final class Requests {
   }
 
   private @Nullable OperatorReply suspend(ClusterMap map, OperatorRequest.SuspendRules request) {
-    String asker = request.author().team().isEmpty() ? "an operator" : "its team";
-    ClusterMap next =
-        Changes.suspend(map, request.rules(), request.resume() ? null : asker + " asked for it");
+    boolean isOperator = request.author().team().isEmpty();
+    for (String rule : request.rules()) {
+      if (request.resume() && !isOperator && Change.SUSPENDED_BY_OPERATOR.equals(map.inForce().suspended().get(rule))) {
+        return refuse("nothing was resumed: an operator suspended " + rule + ", so one must resume it");
+      }
+    }
+    String reason = isOperator ? Change.SUSPENDED_BY_OPERATOR : "its team asked for it";
+    ClusterMap next = Changes.suspend(map, request.rules(), request.resume() ? null : reason);
     if (next.changes().size() > map.changes().size()) {
       String summary =
           Revision.summaryOf(request.resume() ? "resumed" : "suspended", request.rules());

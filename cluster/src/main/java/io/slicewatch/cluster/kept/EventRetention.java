@@ -22,10 +22,7 @@ public record EventRetention(long ageNs, long maxBytes) {
   private static final long RESERVE_BYTES = 1L << 30;
 
   public static EventRetention of(Settings settings) {
-    String size = settings.values().get(SIZE_KEY);
-    return new EventRetention(
-        Long.parseLong(settings.values().getOrDefault(AGE_KEY, "0")),
-        size == null ? DEFAULT_BYTES : Long.parseLong(size));
+    return new EventRetention(settings.number(AGE_KEY, 0), settings.number(SIZE_KEY, DEFAULT_BYTES));
   }
 
   public boolean isOn() {

@@ -46,6 +46,9 @@ public record Change(
     boolean placesByOwnKey,
     @Nullable Revision revision,
     int level) {
+  /** Why a rule is suspended that only an operator may resume. */
+  public static final String SUSPENDED_BY_OPERATOR = "an operator asked for it";
+
   /** The effective time while markers are still missing. */
   public static final long UNDECIDED = Long.MAX_VALUE;
 

@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.map;
 
+import io.slicewatch.rules.syntax.RuleCompiler;
+import io.slicewatch.rules.syntax.RuleException;
 import io.slicewatch.rules.RuleChange;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.EventDeclaration;
@@ -43,10 +45,14 @@ public record RuleEdit(String text, List<String> removed) {
             need(name, after, needed);
           }
         });
+    Map<String, String> written = new HashMap<>();
+    if (!needed.isEmpty()) {
+      after.files().forEach(file -> written.putAll(RuleCompiler.textsOfEvents(file)));
+    }
     StringBuilder text = new StringBuilder();
     for (EventDeclaration event : after.declarations().values()) {
       if (needed.contains(event.name())) {
-        text.append("event ").append(event).append('\n');
+        text.append(written.get(event.name())).append('\n');
       }
     }
     List<String> removed =
@@ -67,5 +73,17 @@ public record RuleEdit(String text, List<String> removed) {
   /** The text as rule files. */
   public Map<String, String> files() {
     return text.isEmpty() ? Map.of() : Map.of("edit", text);
+  }
+
+  /** Whether its text compiles by itself to the declarations and rules that the whole files have. */
+  public boolean standsFor(RuleSet whole) {
+    try {
+      RuleSet own = RuleSet.compile(text);
+      return whole.declarations().entrySet().containsAll(own.declarations().entrySet())
+          && RuleChange.between(whole, own).subList(0, own.rules().size()).stream()
+              .allMatch(change -> change.kind() == RuleChange.Kind.UNCHANGED);
+    } catch (RuleException _) {
+      return false;
+    }
   }
 }

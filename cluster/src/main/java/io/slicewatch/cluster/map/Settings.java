@@ -33,6 +33,16 @@ public record Settings(
     return value.matches("\\d{1,6}") ? Integer.parseInt(value) : 200;
   }
 
+  /** One of the values as a number. One that is missing or is no number stops no node. */
+  public long number(String key, long otherwise) {
+    try {
+      String value = values.get(key);
+      return value == null ? otherwise : Long.parseLong(value);
+    } catch (NumberFormatException _) {
+      return otherwise;
+    }
+  }
+
   public Settings withValues(Map<String, String> newValues) {
     Map<String, String> sorted = Collections.unmodifiableMap(new TreeMap<>(newValues));
     return new Settings(clusterId, sourceWaitNs, verdictRetentionNs, sorted);

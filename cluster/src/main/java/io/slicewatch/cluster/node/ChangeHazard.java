@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.node;
 
+import io.slicewatch.rules.program.RuleVersion;
+import java.util.stream.Stream;
 import io.slicewatch.rules.LostKeys;
 import io.slicewatch.rules.RepeatingTimers;
 import io.slicewatch.rules.RuleChange;
@@ -23,9 +25,10 @@ record ChangeHazard(List<String> rules, String harm, String remedy) {
           + " the rule and then with it: its instances are forgotten, and its past is a gap.";
 
   /** See {@link RuleFileMerge#displacedRules}. */
-  static ChangeHazard ofDisplacing(Map<String, List<String>> rulesByFile) {
+  static ChangeHazard ofDisplacing(Program present, Map<String, List<String>> rulesByFile) {
     return new ChangeHazard(
-        rulesByFile.values().stream().flatMap(List::stream).toList(),
+        rulesByFile.values().stream().flatMap(List::stream)
+            .filter(rule -> runningTexts(present, rule).anyMatch(ChangeHazard::remembers)).toList(),
         "the cluster already has %s, with none of the rules that you gave. Replacing that would remove"
             .formatted(String.join(" and ", rulesByFile.keySet())),
         ("If those rules are someone else's, rename your file. To remove them, first run"
@@ -58,13 +61,25 @@ record ChangeHazard(List<String> rules, String harm, String remedy) {
     for (int i = 0; i < after.rules().size(); i++) {
       Rule next = after.rules().get(i);
       if (changes.get(i).kind() == RuleChange.Kind.CHANGED
-          && present.rulesNamed(next.name()).stream()
-              .filter(old -> old.untilNs() == Long.MAX_VALUE)
-              .anyMatch(old -> isHarmful.test(old.latestText(), next))) {
+          && runningTexts(present, next.name()).anyMatch(old -> isHarmful.test(old, next))) {
         rules.add(next.name());
       }
     }
     return rules;
+  }
+
+  /** The texts of a rule's versions that still run. A suspended rule has none. */
+  static Stream<Rule> runningTexts(Program present, String rule) {
+    return present.rulesNamed(rule).stream()
+        .filter(version -> version.untilNs() == Long.MAX_VALUE)
+        .map(RuleVersion::latestText);
+  }
+
+  /** Whether an event can leave anything behind in a rule. */
+  private static boolean remembers(Rule text) {
+    return text.hasWindowsOrLookups()
+        || text.states().getFirst().transitions().stream()
+            .anyMatch(line -> line.target() >= 0 || !line.assignments().isEmpty());
   }
 
   String refusal(InstanceCheck.Finding finding) {
@@ -74,9 +89,12 @@ record ChangeHazard(List<String> rules, String harm, String remedy) {
             harm,
             String.join(", ", rules.subList(0, named)),
             named < rules.size() ? " and " + (rules.size() - named) + " more" : "",
-            finding == InstanceCheck.Finding.SOME
-                ? "there are live instances"
-                : "there may be live instances, since a shard has not judged the latest events",
+            switch (finding) {
+              case SOME -> "there are live instances";
+              case COMING -> "events that may start live instances are still coming";
+              case UNCOUNTED -> "windows or look-ups may hold earlier events";
+              default -> "there may be live instances, since a shard has not judged the latest events";
+            },
             remedy);
   }
 }

@@ -1,5 +1,11 @@
 package io.slicewatch.cluster.node;
 
+import java.util.Map;
+import io.slicewatch.cluster.lane.LaneStatus;
+import java.util.stream.Collectors;
+import io.slicewatch.rules.ast.Rule;
+import java.util.HashMap;
+import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.ShardCopy;
@@ -16,6 +22,8 @@ import java.util.function.Consumer;
 /**
  * Asks the shards whether some rules have live instances. An event that has just been accepted may
  * yet start one, so an answer counts only once its copy has judged up to the time of the question.
+ * That takes as long as the rules lag. So the lanes count the rules' events before and after, and
+ * any that came meanwhile spoil the answer.
  */
 final class InstanceCheck {
   private static final long ASK_EVERY_NS = Duration.ofMillis(250).toNanos();
@@ -25,6 +33,10 @@ final class InstanceCheck {
   enum Finding {
     NONE,
     SOME,
+    /** Lanes have accepted events of the rules since the question. */
+    COMING,
+    /** A rule has windows or look-ups, which shards do not count among its instances. */
+    UNCOUNTED,
     /** Some shard did not answer in time, or has not judged the latest events. */
     UNKNOWN
   }
@@ -33,36 +45,66 @@ final class InstanceCheck {
   private final ClusterMap map;
   private final Set<String> rules;
   private final Consumer<Finding> done;
-  private final long askedNs;
+  private final List<Rule> texts;
+  private final Map<Integer, Long> eventsBeforeByLane = new HashMap<>();
+  private final Map<Integer, Long> eventsAfterByLane = new HashMap<>();
   private final long startedNs;
   private final List<ShardCopy> awaited;
   private final Context.Timer timer;
   private boolean hasSeenAny;
+  private long askedNs = Long.MAX_VALUE;
 
   /** Calls {@code done} once, after which it must be given no more answers. */
   InstanceCheck(
       Context context,
       ClusterClock clock,
       ClusterMap map,
-      Set<String> rules,
-      Consumer<Finding> done) {
+      List<Rule> texts, Consumer<Finding> done) {
     this.context = context;
     this.map = map;
-    this.rules = rules;
+    this.texts = texts;
+    this.rules = texts.stream().map(Rule::name).collect(Collectors.toSet());
     this.done = done;
-    this.askedNs = clock.nowNs();
     this.startedNs = context.monotonicNs();
     this.awaited = new ArrayList<>(map.shards());
     this.timer = context.every(ASK_EVERY_NS, this::ask);
+    askLanes();
+  }
+
+  private void askLanes() {
+    map.lanes().forEach(lane -> context.send(lane.primary(), new LaneMessage.Query(false)));
+  }
+
+  private boolean haveShardsAnswered() {
+    return awaited.stream().allMatch(ShardCopy::leaving);
   }
 
   private void ask() {
     if (context.monotonicNs() - startedNs > PATIENCE_NS) {
       finish(hasSeenAny ? Finding.SOME : Finding.UNKNOWN);
       return;
+    } else if (askedNs == Long.MAX_VALUE || haveShardsAnswered()) {
+      askLanes();
     }
     for (ShardCopy copy : awaited) {
       context.send(Address.shard(copy.node(), copy.id()), new ShardStatus.Query());
+    }
+  }
+
+  void take(LaneStatus lane) {
+    long events =
+        texts.stream()
+            .flatMap(text -> text.eventNames().stream())
+            .mapToLong(type -> lane.acceptedByType().getOrDefault(type, 0L))
+            .sum();
+    if (askedNs == Long.MAX_VALUE) {
+      eventsBeforeByLane.put(lane.lane(), events);
+      askedNs = eventsBeforeByLane.size() < map.lanes().size() ? askedNs : clock.nowNs();
+    } else if (haveShardsAnswered()) {
+      eventsAfterByLane.put(lane.lane(), events);
+      if (eventsAfterByLane.size() == eventsBeforeByLane.size()) {
+        finish(eventsAfterByLane.equals(eventsBeforeByLane) ? Finding.NONE : Finding.COMING);
+      }
     }
   }
 
@@ -81,8 +123,12 @@ final class InstanceCheck {
       return;
     }
     awaited.removeIf(other -> covers(copy, other));
-    if (hasAny || awaited.stream().allMatch(ShardCopy::leaving)) {
-      finish(hasAny ? Finding.SOME : Finding.NONE);
+    if (hasAny) {
+      finish(Finding.SOME);
+    } else if (haveShardsAnswered() && texts.stream().anyMatch(Rule::hasWindowsOrLookups)) {
+      finish(Finding.UNCOUNTED);
+    } else if (haveShardsAnswered()) {
+      askLanes();
     }
   }
 

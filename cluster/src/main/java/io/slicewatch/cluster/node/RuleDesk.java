@@ -1,5 +1,11 @@
 package io.slicewatch.cluster.node;
 
+import io.slicewatch.cluster.lane.LaneStatus;
+import io.slicewatch.rules.program.RuleVersion;
+import io.slicewatch.rules.program.Timer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.cluster.control.OperatorReply;
 import io.slicewatch.cluster.control.OperatorReply.RuleOutcome;
@@ -48,6 +54,7 @@ import org.jspecify.annotations.Nullable;
  * earlier has live instances. A request never overwrites a file that has changed since it arrived.
  */
 public final class RuleDesk implements Actor {
+  private static final Logger LOG = LoggerFactory.getLogger(RuleDesk.class);
   private static final long SERVICE_ID = 1;
   private static final int MOST_QUEUED = 16;
 
@@ -70,7 +77,19 @@ public final class RuleDesk implements Actor {
       RuleSet before,
       RuleSet rules,
       Map<String, Long> firstUseNs,
-      Set<Integer> lanesAwaited) {}
+      Set<Integer> lanesAwaited) {
+    /** Why a rule is suspended, or null if it is not. */
+    @Nullable String suspension(RuleChange change) {
+      return base.changes().getLast().suspended().get(change.rule());
+    }
+
+    /** An edit starts a suspended rule again, but a team's does not overrule an operator. */
+    boolean resumes(RuleChange change) {
+      return suspension(change) != null
+          && (change.kind() == RuleChange.Kind.CHANGED || change.kind() == RuleChange.Kind.ADJUSTED)
+          && (apply.request.author().team().isEmpty() || !Change.SUSPENDED_BY_OPERATOR.equals(suspension(change)));
+    }
+  }
 
   private final Context context;
   private final Programs programs;
@@ -117,6 +136,7 @@ public final class RuleDesk implements Actor {
         }
       }
       case ShardStatus status when instanceCheck != null -> instanceCheck.take(status);
+      case LaneStatus status when instanceCheck != null -> instanceCheck.take(status);
       case OperatorReply.InForce done when job != null ->
           finish(job, applied(job, done.change(), done.effectiveNs(), done.typesBefore()));
       case OperatorReply.Overtaken _ when job != null -> {
@@ -144,6 +164,10 @@ public final class RuleDesk implements Actor {
         job = null;
         context.send(
             apply.caller, new OperatorReply.Refused(String.valueOf(bad.getMessage()), false));
+      } catch (RuntimeException | StackOverflowError failure) {
+        LOG.error("Refused a change of rules that could not be built", failure);
+        job = null;
+        context.send(apply.caller, new OperatorReply.Refused("nothing was changed: building these rules failed with " + failure, false));
       }
     }
   }
@@ -172,15 +196,19 @@ public final class RuleDesk implements Actor {
     }
     RuleSet before = programs.compile(map, map.changes().getLast().ruleFiles());
     TeamBounds bounds = new TeamBounds(map.changes().getLast().ruleFiles(), merge);
-    Job started =
-        new Job(apply, map, merge, before, compile(map, merge), new HashMap<>(), new HashSet<>());
-    bounds.check(apply.request.author().team(), map.settings(), before, started.rules);
+    RuleMemory memory = new RuleMemory(map, before);
+    RuleSet after = compile(map, merge, memory.mostCells());
+    Job started = new Job(apply, map, merge, before, after, new HashMap<>(), new HashSet<>());
+    String team = apply.request.author().team();
+    bounds.check(team, map.settings(), programs.latest(map), before, after);
+    memory.check(team, programs.latest(map), after, changes(started));
     replaced.checkRoom(programs.latest(map), changes(started));
+    link(programs.latest(map), after);
     OperatorRequest change = changeFor(started);
     job = started;
     List<ChangeHazard> hazards = new ArrayList<>();
     if (!apply.request.prune()) {
-      hazards.add(ChangeHazard.ofDisplacing(merge.displacedRules(before, started.rules)));
+      hazards.add(ChangeHazard.ofDisplacing(programs.latest(map), merge.displacedRules(before, after)));
     }
     if (!apply.request.fresh()) {
       hazards.add(ChangeHazard.ofLosingKeys(programs.latest(map), before, started.rules));
@@ -188,6 +216,16 @@ public final class RuleDesk implements Actor {
     }
     hazards.removeIf(hazard -> hazard.rules().isEmpty() || map.shards().isEmpty());
     ruleOut(hazards, started, change);
+  }
+
+  /** Builds what every node is about to, so that a failure refuses a request and stops no node. */
+  private static void link(Program present, RuleSet next) {
+    for (RuleVersion version : present.followedBy(next).rules()) {
+      if (version.fromNs() == AppliedRules.PENDING || version.lastEditNs() == AppliedRules.PENDING) {
+        // Its lines are made when they are first asked for.
+        var _ = version.stateCount();
+      }
+    }
   }
 
   /** Proceeds if the shards have no instance of any hazard's rules, and otherwise refuses. */
@@ -208,7 +246,7 @@ public final class RuleDesk implements Actor {
           }
         };
     instanceCheck =
-        new InstanceCheck(context, clock, started.base, Set.copyOf(hazard.rules()), decide);
+        new InstanceCheck(context, clock, started.base, hazard.rules().stream().flatMap(rule -> ChangeHazard.runningTexts(programs.latest(started.base), rule)).toList(), decide);
   }
 
   /** Asks the leader for the change, or in a dry run the lanes for their past. */
@@ -224,13 +262,13 @@ public final class RuleDesk implements Actor {
     laneTimeout = context.schedule(awaited.isEmpty() ? 0 : LANE_PATIENCE_NS, this::finishDryRun);
   }
 
-  private RuleSet compile(ClusterMap map, RuleFileMerge merge) {
+  private RuleSet compile(ClusterMap map, RuleFileMerge merge, long mostCells) {
     if (Change.chars(merge.files()) > MOST_RULE_CHARS) {
       throw new RuleFileMerge.BadRequest(
           "a cluster's rule files may hold " + MOST_RULE_CHARS + " characters in all");
     }
     try {
-      return programs.compile(map, merge.files());
+      return programs.compile(map, merge.files(), mostCells);
     } catch (RuleException bad) {
       String errors = "the rules do not compile\n" + bad.getMessage();
       Set<String> teams =
@@ -258,19 +296,24 @@ public final class RuleDesk implements Actor {
     Change last = started.base.changes().getLast();
     Map<String, String> files = started.merge.files();
     RuleEdit edit = RuleEdit.between(started.before, started.rules);
-    boolean small = 2L * edit.text().length() < Change.chars(files);
-    if (small) {
-      // Every node must be able to compile it for ever, so it is tried before it is kept.
-      programs.compile(started.base, edit.files());
-    }
+    // Nodes will one day have only the edit, so it is kept only once it is proved.
+    boolean small =
+        2L * edit.text().length() < Change.chars(files) && edit.standsFor(started.rules);
     List<RuleChange> changes = changes(started);
     Revision revision =
         Revision.between(started.apply.request.author(), last.ruleFiles(), files, changes);
     List<String> edited =
         changes.stream()
-            .filter(each -> each.kind() != RuleChange.Kind.UNCHANGED)
+            .filter(each -> each.kind() == RuleChange.Kind.REMOVED || started.resumes(each))
             .map(RuleChange::rule)
             .toList();
+    for (RuleChange each : changes) {
+      if (started.apply.request.fresh() && started.resumes(each) && each.kind() == RuleChange.Kind.ADJUSTED) {
+        throw new RuleFileMerge.BadRequest(
+            ("nothing was changed: this edit would resume %s, which has forgotten its past, and"
+                    + " --fresh would hide that. Resume it first, or leave out --fresh").formatted(each.rule()));
+      }
+    }
     return new OperatorRequest.ChangeRules(
         files, started.apply.request.fresh(), small ? edit : null, edited, last.number(), revision);
   }
@@ -309,8 +352,9 @@ public final class RuleDesk implements Actor {
     for (Rule rule : done.rules.rules()) {
       hasPast.put(rule.name(), rule.eventNames().stream().anyMatch(typesBefore::contains));
     }
-    List<RuleOutcome> outcomes =
-        changes(done).stream()
+    List<RuleChange> changes = changes(done);
+    List<RuleOutcome> outcomes = changes.stream()
+            .map(each -> done.resumes(each) ? new RuleChange(each.rule(), RuleChange.Kind.CHANGED) : each)
             .map(each -> outcome(each, hasPast.getOrDefault(each.rule(), false)))
             .toList();
     List<String> warnings =
@@ -318,11 +362,12 @@ public final class RuleDesk implements Actor {
             .filter(rule -> done.merge.given().contains(rule.place().file()))
             .flatMap(rule -> RuleWarnings.of(rule).stream())
             .collect(Collectors.toCollection(ArrayList::new));
-    outcomes.stream()
-        .filter(each -> each.kind() == RuleOutcome.Kind.UNCHANGED)
-        .map(RuleOutcome::rule)
-        .filter(done.base.inForce().suspended()::containsKey)
-        .forEach(rule -> warnings.add("warning: " + rule + ": it stays suspended"));
+    for (RuleChange each : changes) {
+      if (done.suspension(each) != null && each.kind() != RuleChange.Kind.REMOVED) {
+        String fate = done.resumes(each) ? "it was suspended, and starts again with no instances" : "it stays suspended";
+        warnings.add("warning: " + each.rule() + ": " + fate);
+      }
+    }
     warnings.addAll(SieveWarnings.of(present, done.rules));
     return new OperatorReply.Applied(
         change,

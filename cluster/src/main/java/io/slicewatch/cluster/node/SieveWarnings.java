@@ -19,10 +19,7 @@ final class SieveWarnings {
 
   /** Returns the warnings about the versions that some rules would start. */
   static List<String> of(Program present, RuleSet next) {
-    List<AppliedRules> history = new ArrayList<>(present.history());
-    history.add(
-        new AppliedRules(next, AppliedRules.PENDING, Set.of()).placingByOwnKey(true).lengthening());
-    List<RuleVersion> versions = Program.of(history, present.seed()).rules();
+    List<RuleVersion> versions = present.followedBy(next).rules();
     List<String> warnings = new ArrayList<>();
     for (RuleVersion rule : versions.subList(present.rules().size(), versions.size())) {
       String obstacle = SieveObstacles.ofRule(rule.written());

@@ -1,5 +1,8 @@
 package io.slicewatch.cluster.node;
 
+import io.slicewatch.rules.program.RuleVersion;
+import io.slicewatch.rules.syntax.TeamNames;
+import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.cluster.feed.Conversion;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.EventDeclaration;
@@ -29,12 +32,28 @@ final class SourceNotes {
     if (affected.isEmpty()) {
       return List.of();
     }
-    List<AppliedRules> history = new ArrayList<>(present.history());
-    history.add(new AppliedRules(next, AppliedRules.PENDING, Set.of()).lengthening());
-    Program planned = Program.of(history, present.seed());
+    Program planned = present.followedBy(next);
     List<String> notes = new ArrayList<>();
     affected.forEach(before -> compare(before, planned.latestType(before.name()), notes));
-    return notes;
+    for (RuleVersion version : planned.rules()) {
+      if (version.fromNs() == AppliedRules.PENDING) {
+        noteOwnFields(version.written(), planned, notes);
+      }
+    }
+    return notes.stream().distinct().toList();
+  }
+
+  /** Names the fields that a team's rule reads, and that sources may leave out. */
+  private static void noteOwnFields(Rule rule, Program planned, List<String> notes) {
+    for (String event : rule.eventNames()) {
+      rule.fieldsUsed(event).stream()
+          .filter(planned.latestType(event).dispensableFields()::contains)
+          .filter(field -> !planned.latestType(event).schema().isOptional(planned.latestType(event).schema().indexOf(field)))
+          .sorted()
+          .forEach(field -> notes.add(
+              "Sources may leave the field %s out of %s. Such an event is a gap for team %s's rules."
+                  .formatted(field, event, TeamNames.teamOf(rule.name()))));
+    }
   }
 
   private static void compare(RoutedType before, RoutedType after, List<String> notes) {

@@ -1,5 +1,9 @@
 package io.slicewatch.cluster.node;
 
+import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.program.RuleVersion;
+import java.util.stream.Stream;
+import io.slicewatch.wire.Protocol;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.cluster.map.Change;
@@ -22,6 +26,9 @@ import java.util.TreeMap;
 
 /** Refuses a change of rules that takes what is another team's, or more than a quota allows. */
 final class TeamBounds {
+  /** The most event types on which a source that names none can be awaited. */
+  private static final int MOST_UNLISTED_TYPES = Protocol.MAX_EVENT_TYPES / 2;
+
   private final Map<String, String> present;
   private final RuleFileMerge merge;
   private final Map<String, String> fileByType = new TreeMap<>();
@@ -58,7 +65,7 @@ final class TeamBounds {
    *
    * @param team whose request it is
    */
-  void check(String team, Settings settings, RuleSet before, RuleSet after) {
+  void check(String team, Settings settings, Program running, RuleSet before, RuleSet after) {
     for (Rule rule : after.rules()) {
       if (!TeamNames.teamOf(rule.name()).equals(TeamNames.teamOfFile(rule.place().file()))) {
         throw new BadRequest(
@@ -69,6 +76,12 @@ final class TeamBounds {
     checkSpellings(after);
     if (!team.isEmpty()) {
       checkOthersRules(team, before, after);
+      checkOthersEvents(team, running, after);
+      if (before.events().size() <= MOST_UNLISTED_TYPES && after.events().size() > MOST_UNLISTED_TYPES) {
+        throw new BadRequest(
+            ("the cluster would have over %d event types, and would then refuse every source that does"
+                + " not name its own. Only an operator may apply that").formatted(MOST_UNLISTED_TYPES));
+      }
       TeamSettings asking = TeamSettings.find(settings, team);
       if (asking != null) {
         checkQuota(asking, Quota.RULES, rulesOf(team, before), rulesOf(team, after));
@@ -105,6 +118,43 @@ final class TeamBounds {
           "this edit of an event would change rules of others: %s. Declare a new event for them to move to"
               .formatted(String.join(", ", changed)));
     }
+  }
+
+  /** A rule's key leaves out parts of a declaration that decide what its events mean. */
+  private static void checkOthersEvents(String team, Program running, RuleSet after) {
+    Stream<Rule> texts =
+        running.rules().stream()
+            .filter(version -> version.untilNs() == Long.MAX_VALUE)
+            .map(RuleVersion::latestText);
+    // The files also have the rules that are suspended.
+    for (Rule rule : Stream.concat(texts, running.latest().rules().stream()).toList()) {
+      for (String event : rule.eventNames()) {
+        EventDeclaration next = after.declarations().get(event);
+        if (next != null
+            && !TeamNames.teamOf(rule.name()).equals(team)
+            && !keepsMeaning(running.latestType(event).declaration(), next)) {
+          throw new BadRequest(
+              ("%s uses the event '%s', so you may only add, remove or reorder fields that it does not"
+                      + " read, make them optional, or drop a 'new'. Declare a new event for it to move"
+                      + " to, or have an operator apply this without --team")
+                  .formatted(rule.name(), event));
+        }
+      }
+    }
+  }
+
+  /** Whether the event, and each field that both declarations have, is read as it was. */
+  private static boolean keepsMeaning(EventDeclaration old, EventDeclaration next) {
+    return !next.respells(old)
+        && next.schema().declaredFields().stream()
+            .allMatch(field -> {
+              int was = old.schema().indexOf(field.name());
+              int is = next.schema().indexOf(field.name());
+              return was < 0
+                  || (old.isSum(was) == next.isSum(is)
+                      && (old.isNewKey(was) || !next.isNewKey(is))
+                      && (next.schema().isOptional(is) || !old.schema().isOptional(was)));
+            });
   }
 
   /** A team whose quota has been lowered may still mend what it has. */

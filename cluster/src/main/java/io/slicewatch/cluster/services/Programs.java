@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.services;
 
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.RuleEdit;
@@ -23,13 +24,13 @@ import java.util.stream.Collectors;
  * so that a large rule file stalls no lane.
  */
 public final class Programs {
-  private static final int COMPILES_BETWEEN_SWEEPS = 4;
+  
 
   private record Key(int change, long fromNs) {}
 
   private final Map<Key, Program> programs = new ConcurrentHashMap<>();
   private final Map<Map<String, String>, RuleSet> ruleSets = new HashMap<>();
-  private int compiled;
+  
 
   /**
    * The program for the history up to and including a change. It is the same object for every
@@ -50,28 +51,47 @@ public final class Programs {
     return of(map, map.changes().getLast().number());
   }
 
+  /** Compiles rule files that a map has. */
+  public RuleSet compile(ClusterMap map, Map<String, String> files) {
+    return compile(map, files, Long.MAX_VALUE);
+  }
+
   /**
-   * Compiles rule files that may become the cluster's.
+   * Compiles rule files that may become the cluster's, and forgets any that have not.
    *
+   * @param cellsInMemory see {@link RuleSet#compile(List, long)}
    * @throws io.slicewatch.rules.syntax.RuleException with every error found
    */
-  public synchronized RuleSet compile(ClusterMap map, Map<String, String> files) {
-    if (!ruleSets.containsKey(files) && ++compiled % COMPILES_BETWEEN_SWEEPS == 0) {
-      ruleSets
-          .keySet()
-          .retainAll(map.changes().stream().map(Programs::textOf).collect(Collectors.toSet()));
+  public synchronized RuleSet compile(ClusterMap map, Map<String, String> files, long cellsInMemory) {
+    if (!ruleSets.containsKey(files)) {
+      forgetAllBut(map);
     }
-    return ruleSets.computeIfAbsent(files, Programs::parse);
+    return ruleSets.computeIfAbsent(files, _ -> parse(files, cellsInMemory));
+  }
+
+  private void forgetAllBut(ClusterMap map) {
+    ruleSets
+        .keySet()
+        .retainAll(map.changes().stream().map(Programs::textOf).collect(Collectors.toSet()));
   }
 
   private synchronized Program build(ClusterMap map, Key key) {
     Program program = programs.get(key);
     if (program == null) {
       List<AppliedRules> history = new ArrayList<>();
-      for (Change change : map.changes().subList(0, key.change + 1)) {
-        history.add(applied(map, change));
+      forgetAllBut(map);
+      RuleSet later = RuleSet.EMPTY;
+      for (Change change : map.changes().subList(0, key.change + 1).reversed()) {
+        Map<String, String> text = textOf(change);
+        RuleSet rules = ruleSets.computeIfAbsent(text, _ -> parse(text, Long.MAX_VALUE));
+        if (!change.ruleFiles().isEmpty()) {
+          rules = rules.sharingRulesWith(later);
+          ruleSets.put(text, rules);
+          later = rules;
+        }
+        history.add(applied(change, rules));
       }
-      program = Program.of(history, map.settings().clusterId());
+      program = Program.of(history.reversed(), map.settings().clusterId());
       // Each has every version of every rule. An actor that is further behind keeps its own.
       int newest = programs.keySet().stream().mapToInt(Key::change).reduce(key.change, Math::max);
       boolean isInForce = key.fromNs != AppliedRules.PENDING;
@@ -84,11 +104,11 @@ public final class Programs {
     return program;
   }
 
-  private AppliedRules applied(ClusterMap map, Change change) {
+  private static AppliedRules applied(Change change, RuleSet rules) {
     Set<String> past = change.fresh() ? Set.of() : change.typesBefore();
     RuleEdit edit = change.ruleFiles().isEmpty() ? change.edit() : null;
     return new AppliedRules(
-        compile(map, textOf(change)),
+        rules,
         fromNs(change),
         past,
         change.retired(),
@@ -97,7 +117,8 @@ public final class Programs {
         edit == null ? null : edit.removed(),
         change.adjusts(),
         change.placesByOwnKey(),
-        change.lengthens());
+        change.lengthens(),
+        change.level() >= Release.SECOND_LEVEL);
   }
 
   private static Map<String, String> textOf(Change change) {
@@ -112,9 +133,9 @@ public final class Programs {
     return change.inForce() ? change.effectiveNs() : AppliedRules.PENDING;
   }
 
-  private static RuleSet parse(Map<String, String> files) {
+  private static RuleSet parse(Map<String, String> files, long cellsInMemory) {
     List<RuleFile> sorted = new ArrayList<>();
     new TreeMap<>(files).forEach((name, text) -> sorted.add(new RuleFile(name, text)));
-    return sorted.isEmpty() ? RuleSet.EMPTY : RuleSet.compile(sorted);
+    return sorted.isEmpty() ? RuleSet.EMPTY : RuleSet.compile(sorted, cellsInMemory);
   }
 }

@@ -20,11 +20,6 @@ public record Retention(long ageNs, long maxBytes) {
 
   public static Retention of(Settings settings) {
     return new Retention(
-        number(settings.values().get(AGE_KEY), settings.verdictRetentionNs()),
-        number(settings.values().get(SIZE_KEY), Long.MAX_VALUE));
-  }
-
-  private static long number(@Nullable String text, long ifAbsent) {
-    return text == null ? ifAbsent : Long.parseLong(text);
+        settings.number(AGE_KEY, settings.verdictRetentionNs()), settings.number(SIZE_KEY, Long.MAX_VALUE));
   }
 }

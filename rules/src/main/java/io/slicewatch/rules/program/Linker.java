@@ -1,5 +1,8 @@
 package io.slicewatch.rules.program;
 
+import io.slicewatch.rules.syntax.TeamNames;
+import java.util.Comparator;
+import java.util.function.Function;
 import io.slicewatch.rules.Lengthening;
 import io.slicewatch.rules.RuleChange;
 import io.slicewatch.rules.RuleKey;
@@ -29,12 +32,17 @@ import java.util.stream.Stream;
  *
  * <p>Running sources may follow any declaration that an event has had. So a field that one of these
  * lacks is {@linkplain RoutedType#isDispensable dispensable} for as long as no rule uses it.
+ * A team whose rules use it gets the event through a type of its own, so that an event without the
+ * field is a gap for that team alone.
  */
 final class Linker {
+  /** The rules that get an event through one type, and so need the same fields of it. */
+  private record Users(String event, String team) {}
+
   final List<RoutedType> types = new ArrayList<>();
   final Map<String, List<RoutedType>> typesByName = new HashMap<>();
 
-  /** By event, the type through which it reaches the rules that were applied last. */
+  /** By event, the type through which it reaches the latest rules that have no team. */
   final Map<String, RoutedType> inForce = new HashMap<>();
 
   private final List<VersionHistory> versions = new ArrayList<>();
@@ -48,10 +56,12 @@ final class Linker {
   private final Map<String, Set<EventSchema.Field>> commonFields = new HashMap<>();
 
   private boolean isPastFirstRelease;
+  private boolean needsFieldsByTeam;
 
   void apply(AppliedRules change) {
     long timeNs = change.fromNs();
     int firstNew = versions.size();
+    needsFieldsByTeam = change.needsFieldsByTeam();
     if (change.adjusts() && !isPastFirstRelease) {
       isPastFirstRelease = true;
       versions.forEach(version -> version.firstReleaseUntilNs = timeNs);
@@ -170,16 +180,25 @@ final class Linker {
   }
 
   private void connect(long timeNs) {
-    Map<String, List<VersionHistory>> users = new HashMap<>();
+    Map<Users, List<VersionHistory>> users = new HashMap<>();
     for (VersionHistory version : current.values()) {
       for (String event : version.latest.eventNames()) {
-        users.computeIfAbsent(event, _ -> new ArrayList<>()).add(version);
+        users.computeIfAbsent(usersOf(event, version), _ -> new ArrayList<>()).add(version);
       }
     }
-    declared.forEach(
-        (name, event) -> inForce.put(name, typeFor(event, users.getOrDefault(name, List.of()))));
+    Map<Users, RoutedType> typeByUsers = new HashMap<>();
+    Function<Users, RoutedType> typeOf =
+        some -> typeFor(Objects.requireNonNull(declared.get(some.event)), users.getOrDefault(some, List.of()));
+    for (String event : declared.keySet()) {
+      inForce.put(event, typeByUsers.computeIfAbsent(new Users(event, TeamNames.NONE), typeOf));
+    }
+    // The indexes of types must not depend on the order of a hash map.
+    users.keySet().stream()
+        .sorted(Comparator.comparing(Users::event).thenComparing(Users::team))
+        .forEach(some -> typeByUsers.computeIfAbsent(some, typeOf));
     for (VersionHistory version : current.values()) {
-      version.connect(event -> Objects.requireNonNull(inForce.get(event)), this::joined, timeNs);
+      version.connect(
+          event -> Objects.requireNonNull(typeByUsers.get(usersOf(event, version))), this::joined, timeNs);
     }
     for (VersionHistory version : draining) {
       Map<String, RoutedType> present = version.presentTypes();
@@ -189,6 +208,10 @@ final class Linker {
           this::joined,
           timeNs);
     }
+  }
+
+  private Users usersOf(String event, VersionHistory version) {
+    return new Users(event, needsFieldsByTeam ? TeamNames.teamOf(version.latest.name()) : TeamNames.NONE);
   }
 
   /** Adds a type that no source sends, and that is not found by its name. */
@@ -208,7 +231,7 @@ final class Linker {
       }
     }
     if (!dispensable.isEmpty()) {
-      users.forEach(version -> dispensable.removeAll(version.fieldsUsed(event.name())));
+      users.forEach(version -> dispensable.removeAll(version.fieldsUsed(event.name(), needsFieldsByTeam)));
     }
     List<RoutedType> named = typesByName.computeIfAbsent(event.name(), _ -> new ArrayList<>());
     for (RoutedType type : named) {

@@ -1,5 +1,6 @@
 package io.slicewatch.rules.program;
 
+import java.util.Set;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.rules.RuleChange;
@@ -59,6 +60,15 @@ public final class Program {
   /** The program for rules that have always been in force, with seed 0. */
   public static Program of(RuleSet rules) {
     return of(List.of(AppliedRules.always(rules)), 0);
+  }
+
+  /** The program that this release would make of a pending change to other rules. */
+  public Program followedBy(RuleSet next) {
+    List<AppliedRules> longer = new ArrayList<>(history);
+    longer.add(
+        new AppliedRules(next, AppliedRules.PENDING, Set.of(), Set.of(), Map.of(), Map.of(), null, true, true, true,
+            !history.isEmpty() && history.getLast().needsFieldsByTeam()));
+    return of(longer, seed);
   }
 
   public long seed() {

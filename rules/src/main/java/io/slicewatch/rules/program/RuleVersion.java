@@ -129,6 +129,11 @@ public final class RuleVersion {
     return handover != null && handover.getValue().lingers(state, event);
   }
 
+  /** The time of the last adjustment or successor, or the least time if there is none. */
+  public long lastEditNs() {
+    return lastEditNs;
+  }
+
   /** The time of the first edit that {@link #asOf} has left out, if any. */
   public long nextEditNs() {
     return nextEditNs;

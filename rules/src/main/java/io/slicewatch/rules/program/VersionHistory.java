@@ -184,8 +184,13 @@ final class VersionHistory {
     untilNs = Math.min(untilNs, timeNs);
   }
 
-  /** The names of an event's fields that the newest text binds or reads. */
-  Set<String> fieldsUsed(String event) {
-    return texts.lastEntry().getValue().fieldsUsed(event);
+  /**
+   * The names of an event's fields that the newest text binds or reads.
+   *
+   * @param withOriginsCondition whether the {@code if} of an event that is only looked up counts
+   */
+  Set<String> fieldsUsed(String event, boolean withOriginsCondition) {
+    Rule text = texts.lastEntry().getValue();
+    return (withOriginsCondition ? text : text.withLookups(text.lookups(), Map.of())).fieldsUsed(event);
   }
 }

@@ -1,5 +1,7 @@
 package io.slicewatch.server.api;
 
+import io.slicewatch.server.security.AccessToken;
+import io.slicewatch.cluster.map.Author;
 import io.slicewatch.cluster.control.OperatorReply;
 import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.map.Change;
@@ -105,9 +107,10 @@ final class RuleRoutes {
         throw HttpFailure.badRequest("the cluster has no rule named " + name);
       }
     }
-    return Answer.json(
-        cluster.control(
-            new OperatorRequest.SuspendRules(names, resume, scope.author()),
+    // An operator who names a team is an operator all the same.
+    AccessToken token = call.token();
+    Author author = token == null ? scope.author() : new Author(token.team(), token.holder());
+    return Answer.json(cluster.control(new OperatorRequest.SuspendRules(names, resume, author),
             OperatorReply.Done.class));
   }
 

@@ -1,5 +1,9 @@
 package io.slicewatch.server.delivery;
 
+import java.util.Objects;
+import io.slicewatch.server.http.HttpFailure;
+import java.util.stream.Stream;
+import io.slicewatch.server.http.Call;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.slicewatch.cluster.map.Settings;
 import io.slicewatch.engine.Verdict;
@@ -100,6 +104,22 @@ public record Destination(
       values.put(key(one.name), Answer.JSON.writeValueAsString(reset));
     }
     return settings.withValues(values);
+  }
+
+  /** Refuses settings that have a destination to which no node could deliver. */
+  public static void requireWhole(Settings settings) {
+    settings.values().forEach((key, value) -> {
+      if (key.startsWith(PREFIX)) {
+        Destination one = Call.required(parse(value), key);
+        if (Stream.of(one.kind, one.topic, one.urls, one.owners, one.severities).anyMatch(Objects::isNull)
+            || !key.equals(key(one.name))
+            || one.urls.isEmpty()
+            || (one.kind == Kind.WEBHOOK && one.secret == null)) {
+          throw HttpFailure.badRequest(key + " is damaged");
+        }
+        one.urls.forEach(url -> DestinationRoutes.parse(String.valueOf(url)));
+      }
+    });
   }
 
   static Destination parse(String stored) {

@@ -188,7 +188,7 @@ public final class DestinationRoutes {
     return Objects.requireNonNullElse(names, List.of());
   }
 
-  private static URI parse(String text) {
+  static URI parse(String text) {
     try {
       URI given = new URI(String.valueOf(text));
       URI url = UnderscoredHosts.withHyphens(given);

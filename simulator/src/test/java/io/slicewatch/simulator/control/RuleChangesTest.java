@@ -1,5 +1,7 @@
 package io.slicewatch.simulator.control;
 
+import io.slicewatch.cluster.verdicts.Retention;
+import io.slicewatch.cluster.kept.EventRetention;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.ControlMessage;
@@ -214,6 +216,36 @@ class RuleChangesTest {
       }
       assertThat(slim.changes()).filteredOn(c -> !c.ruleFiles().isEmpty()).hasSizeLessThan(6);
       assertThat(describe(slim)).isEqualTo(describe(whole)).hasSizeGreaterThan(20);
+    }
+  }
+
+  @Test
+  void anEditKeepsItsDeclarationsAsTheyWereWrittenAndEachRuleIsHeldOnce() {
+    String padding = "# a comment that stands for many more rules\n".repeat(2_000);
+    String added = "event c(k: key, n: int) if n > -(5) # a note\n" + rule("r", "c", 1);
+    try (ControlRig rig = ControlRig.started(1, 3, 3)) {
+      apply(rig, padding + EVENTS, false);
+      int change = ((OperatorReply.Applied) apply(rig, padding + EVENTS + added, false)).change();
+      RuleVersion first = new Programs().latest(rig.map(1)).rule(0);
+      for (int edit = 0; edit < 6; edit++) {
+        apply(rig, padding + EVENTS + "\n".repeat(edit + 1) + added, false);
+      }
+
+      Program program = new Programs().latest(rig.map(1));
+      assertThat(rig.map(1).changes().get(change).ruleFiles()).isEmpty();
+      assertThat(program.rules()).extracting(RuleVersion::key).containsExactly(first.key());
+      assertThat(program.history().reversed().get(1).rules().rules().getFirst())
+          .isSameAs(program.latest().rules().getFirst());
+    }
+  }
+
+  @Test
+  void aSettingThatIsNoNumberStopsNoNode() {
+    try (ControlRig rig = ControlRig.started(1, 3, 3)) {
+      rig.ask(1, new OperatorRequest.SetValue(EventRetention.AGE_KEY, "7d"));
+      rig.ask(1, new OperatorRequest.SetValue(Retention.SIZE_KEY, "1g"));
+
+      assertThat(apply(rig, EVENTS, false)).isInstanceOf(OperatorReply.Applied.class);
     }
   }
 

@@ -1,5 +1,7 @@
 package io.slicewatch.simulator.shard;
 
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.OperatorReply;
@@ -145,6 +147,83 @@ class TeamRulesTest {
     assertThat(rig.violated("cards.once", "id")).containsExactly("twice");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {
+    "event pay from \"paid\"(id: key, n: int, note: optional text)",
+    "event pay(id: key, n: int from \"cents\", note: optional text)",
+    "event pay(id: new key, n: int, note: optional text)",
+    "event pay(id: key, n: int, note: text)"
+  })
+  void norCanItChangeWhatAnEventMeansToThem(String edited) {
+    applied("ledger", "event pay(id: key, n: int, note: optional text)");
+    applied("cards", "rule large per id { state s { on pay if n > 9 fail \"large\" } }");
+
+    assertThat(refusal("ledger", edited)).contains("cards.large uses the event 'pay'");
+    applied("cards", "event own(id: key)");
+    applied("ledger", edited);
+  }
+
+  @Test
+  void anEventThatLacksANewFieldIsAGapOnlyForTheTeamThatReadsIt() {
+    String ledger = "event pay(id: key, n: int%s) rule large per id { state s { on pay if n > 9 fail \"x\" } }";
+    applied("ledger", ledger.formatted(""));
+    applied("ledger", ledger.formatted(", way: text"));
+    assertThat(applied("cards", "rule web per id { state s { on pay if way != \"web\" fail \"x\" } }").sourceNotes())
+        .singleElement().asString().contains("way", "team cards");
+    rig.run(2);
+
+    rig.source("till", List.of(RuleSet.compile(ledger.formatted("")).event("pay")))
+        .emit("pay", Map.of("id", "p", "n", 10L));
+    rig.run(15);
+
+    assertThat(rig.violated("ledger.large", "id")).containsExactly("p");
+    assertThat(rig.violated("cards.web", "id")).isEmpty();
+    assertThat(rig.inconclusive()).extracting(gap -> gap.rule().name()).containsOnly("cards.web");
+  }
+
+  @Test
+  void aTeamCannotTakeAllTheMemoryForRulesOrAllTheEventTypes() {
+    String event = "event pay(id: key, shop: key)\n";
+    String rule = "rule r%d per id { expect pay at most 100 distinct shop in any 1h }\n";
+
+    assertThat(refusal("cards", event + repeated(rule, 400))).contains("--memory");
+    assertThat(refusal("cards", event + repeated(rule, 2))).contains("half of what the others leave");
+    applied("cards", event + repeated(rule, 1));
+    assertThat(refusal("ledger", repeated("event e%d(id: key)\n", 2100))).contains("event types");
+  }
+
+  @Test
+  void aTeamCannotUndoAnOperatorsSuspension() {
+    List<String> rule = List.of("cards.settled");
+    Author cards = new Author("cards", "");
+    applied("cards", SETTLED.formatted("1h"));
+    rig.operator.await(new OperatorRequest.SuspendRules(rule, false, cards));
+    rig.operator.await(new OperatorRequest.SuspendRules(rule, false));
+
+    assertThat(rig.operator.await(new OperatorRequest.SuspendRules(rule, true, cards)))
+        .containsInstanceOf(OperatorReply.Refused.class);
+    assertThat(applied("cards", SETTLED.formatted("1m")).warnings()).contains("warning: cards.settled: it stays suspended");
+    assertThat(rig.cluster.map().inForce().suspended()).containsOnlyKeys(rule);
+    assertThat(rig.operator.await(new OperatorRequest.SuspendRules(rule, true)))
+        .containsInstanceOf(OperatorReply.Done.class);
+  }
+
+  @Test
+  void aSuspendedRuleThatAnAdjustmentResumesHasAPast() {
+    applied("cards", SETTLED.formatted("1h"));
+    rig.source("shop", "hold").emit("hold", Map.of("id", "h"));
+    rig.run(2);
+    rig.operator.await(new OperatorRequest.SuspendRules(List.of("cards.settled"), false, new Author("cards", "")));
+
+    assertThat(refusal("cards", SETTLED.formatted("2h"))).contains("leave out --fresh");
+    assertThat(((OperatorReply.Applied) apply("cards", SETTLED.formatted("2h"), false)).rules())
+        .contains(new OperatorReply.RuleOutcome("cards.settled", OperatorReply.RuleOutcome.Kind.CHANGED, true));
+  }
+
+  private static String repeated(String pattern, int count) {
+    return IntStream.range(0, count).mapToObj(pattern::formatted).collect(Collectors.joining());
+  }
+
   private OperatorReply.Applied applied(String team, String text) {
     Message reply = apply(team, text);
     assertThat(reply).isInstanceOf(OperatorReply.Applied.class);
@@ -167,4 +246,6 @@ class TeamRulesTest {
                 files, List.of(), true, isFresh, false, null, new Author(team, "")))
         .orElseThrow();
   }
+
+
 }
