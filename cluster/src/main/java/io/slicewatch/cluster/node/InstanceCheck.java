@@ -42,6 +42,7 @@ final class InstanceCheck {
   }
 
   private final Context context;
+  private final ClusterClock clock;
   private final ClusterMap map;
   private final Set<String> rules;
   private final Consumer<Finding> done;
@@ -61,6 +62,7 @@ final class InstanceCheck {
       ClusterMap map,
       List<Rule> texts, Consumer<Finding> done) {
     this.context = context;
+    this.clock = clock;
     this.map = map;
     this.texts = texts;
     this.rules = texts.stream().map(Rule::name).collect(Collectors.toSet());
