@@ -1,0 +1,18 @@
+# N2702: an old change was compiled from a misprint, and every node stopped
+
+State: partly fixed
+
+**Found by** a tester, which is a model, with `finds/teams/old_change_recompiled_stops_all_nodes.py`.
+
+**How it showed.** A declaration had `-(5)`. After other edits, all nodes halted and refused their checkpoints.
+
+**Cause.** `RuleEdit` stored a print of the declaration, with `-5`. That gave the rule another key once the whole files were dropped.
+
+**Fix.** Edits hold declarations as written, and are kept only if they compile to the same declarations and keys. The desk links the new program before it commits, and any failure is a refusal.
+The printer keeps those brackets, and prints a duration past 292 years in days. In a cluster that an earlier release ran, files with a negated number in brackets stay whole.
+
+**Test.** `RuleChangesTest.anEditKeepsItsDeclarationsAsTheyWereWrittenAndEachRuleIsHeldOnce`, `ProgramTest.aPrintedDeclarationCompilesToTheSame`. Keeping an older cluster's files whole has no test.
+
+**Cost.** Each `apply` links one more program.
+
+**Left.** A cluster whose checkpoints are already refused is not repaired.
