@@ -1,11 +1,11 @@
 package io.slicewatch.rules;
 
-import java.util.HashMap;
 import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.syntax.RuleCompiler;
 import io.slicewatch.rules.syntax.RuleFile;
 import io.slicewatch.wire.EventSchema;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -78,7 +78,8 @@ public record RuleSet(
                   theirs.text().equals(rule.text())
                       && theirs.place().file().equals(rule.place().file())
                       && rule.eventNames().stream()
-                          .allMatch(event -> declaration(event).equals(other.declarations.get(event)));
+                          .allMatch(
+                              event -> declaration(event).equals(other.declarations.get(event)));
               return isSame ? theirs : rule;
             })
             .toList());

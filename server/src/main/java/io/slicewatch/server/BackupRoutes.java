@@ -1,21 +1,17 @@
 package io.slicewatch.server;
 
-import java.util.Objects;
-import io.slicewatch.rules.syntax.TeamNames;
-import java.util.stream.Collectors;
-import java.util.TreeSet;
-import java.util.Set;
-import io.slicewatch.cluster.map.Author;
-import io.slicewatch.cluster.kept.EventRetention;
-import io.slicewatch.cluster.map.Change;
-import io.slicewatch.cluster.verdicts.Retention;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.cluster.control.OperatorReply;
 import io.slicewatch.cluster.control.OperatorRequest;
+import io.slicewatch.cluster.kept.EventRetention;
+import io.slicewatch.cluster.map.Author;
+import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Settings;
+import io.slicewatch.cluster.verdicts.Retention;
 import io.slicewatch.rules.syntax.RuleFile;
+import io.slicewatch.rules.syntax.TeamNames;
 import io.slicewatch.server.api.ClusterAccess;
 import io.slicewatch.server.api.Mute;
 import io.slicewatch.server.delivery.Destination;
@@ -27,8 +23,12 @@ import io.slicewatch.server.security.Role;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
@@ -52,7 +52,7 @@ final class BackupRoutes {
       long verdictRetentionNs,
       @Nullable Map<String, String> ruleFiles,
       @Nullable Map<String, String> values,
- @Nullable Map<String, String> suspended) {}
+      @Nullable Map<String, String> suspended) {}
 
   private static final int FORMAT = 1;
   private static final int MAX_BYTES = 2 * RuleFile.MAX_BYTES + (16 << 20);
@@ -86,7 +86,7 @@ final class BackupRoutes {
             settings.verdictRetentionNs(),
             new TreeMap<>(map.inForce().ruleFiles()),
             settings.values(),
- map.inForce().suspended().isEmpty() ? null : map.inForce().suspended()));
+            map.inForce().suspended().isEmpty() ? null : map.inForce().suspended()));
   }
 
   /** It can be repeated, should it fail halfway. */
@@ -97,8 +97,10 @@ final class BackupRoutes {
     Map<String, String> suspended = Objects.requireNonNullElse(backup.suspended(), Map.of());
     Set<String> unknown = new TreeSet<>(suspended.keySet());
     if (!files.isEmpty()) {
-      cluster.control(new OperatorRequest.ApplyRules(files, false, true), OperatorReply.Applied.class)
-          .rules().forEach(outcome -> unknown.remove(outcome.rule()));
+      cluster
+          .control(new OperatorRequest.ApplyRules(files, false, true), OperatorReply.Applied.class)
+          .rules()
+          .forEach(outcome -> unknown.remove(outcome.rule()));
     }
     if (!unknown.isEmpty()) {
       throw HttpFailure.badRequest("the backup suspends rules that its files lack: " + unknown);
@@ -117,10 +119,15 @@ final class BackupRoutes {
   /** What an operator suspended is suspended by one again. The rest its team may resume. */
   private void suspendAgain(Map<String, String> suspended) {
     suspended.keySet().stream()
-        .collect(Collectors.groupingBy(rule ->
-            Change.SUSPENDED_BY_OPERATOR.equals(suspended.get(rule)) ? TeamNames.NONE : TeamNames.teamOf(rule)))
+        .collect(
+            Collectors.groupingBy(rule ->
+                Change.SUSPENDED_BY_OPERATOR.equals(suspended.get(rule))
+                    ? TeamNames.NONE
+                    : TeamNames.teamOf(rule)))
         .forEach((team, rules) ->
-            cluster.control(new OperatorRequest.SuspendRules(rules, false, new Author(team, "")), OperatorReply.Done.class));
+            cluster.control(
+                new OperatorRequest.SuspendRules(rules, false, new Author(team, "")),
+                OperatorReply.Done.class));
   }
 
   private static Settings settingsOf(Contents backup) {
@@ -145,9 +152,15 @@ final class BackupRoutes {
               backup.sourceWaitNs(),
               backup.verdictRetentionNs(),
               values);
-      for (String key : List.of(Retention.AGE_KEY, Retention.SIZE_KEY, EventRetention.AGE_KEY, EventRetention.SIZE_KEY)) {
+      for (String key :
+          List.of(
+              Retention.AGE_KEY,
+              Retention.SIZE_KEY,
+              EventRetention.AGE_KEY,
+              EventRetention.SIZE_KEY)) {
         if (values.containsKey(key) && settings.number(key, -1) < 0) {
-          throw HttpFailure.badRequest("the backup's " + key + " must be a whole number, and not '" + values.get(key) + "'");
+          throw HttpFailure.badRequest(
+              "the backup's " + key + " must be a whole number, and not '" + values.get(key) + "'");
         }
       }
       Destination.requireWhole(settings);

@@ -1,7 +1,5 @@
 package io.slicewatch.cluster.control;
 
-import java.util.regex.Pattern;
-import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.control.balance.Loads;
 import io.slicewatch.cluster.control.balance.MovePlan;
 import io.slicewatch.cluster.map.Change;
@@ -10,6 +8,7 @@ import io.slicewatch.cluster.map.Command.LaneMarked;
 import io.slicewatch.cluster.map.Command.LanePast;
 import io.slicewatch.cluster.map.FileHistory;
 import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.map.Revision;
 import io.slicewatch.cluster.map.RuleEdit;
 import java.util.Collection;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Changes {
   private static final long WHOLE_HISTORY_CHARS = 256 << 10;
-  private static final Pattern NEGATED_NUMBER = Pattern.compile("-\\s*+\\([\\s(]*+\\d[\\d._]*+\\s*+\\)");
+  private static final Pattern NEGATED_NUMBER =
+      Pattern.compile("-\\s*+\\([\\s(]*+\\d[\\d._]*+\\s*+\\)");
 
   private final Map<Integer, LaneMarked> marks = new TreeMap<>();
   private final Map<Integer, LanePast> pasts = new TreeMap<>();

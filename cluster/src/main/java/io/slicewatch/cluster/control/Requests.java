@@ -168,8 +168,11 @@ final class Requests {
   private @Nullable OperatorReply suspend(ClusterMap map, OperatorRequest.SuspendRules request) {
     boolean isOperator = request.author().team().isEmpty();
     for (String rule : request.rules()) {
-      if (request.resume() && !isOperator && Change.SUSPENDED_BY_OPERATOR.equals(map.inForce().suspended().get(rule))) {
-        return refuse("nothing was resumed: an operator suspended " + rule + ", so one must resume it");
+      if (request.resume()
+          && !isOperator
+          && Change.SUSPENDED_BY_OPERATOR.equals(map.inForce().suspended().get(rule))) {
+        return refuse(
+            "nothing was resumed: an operator suspended " + rule + ", so one must resume it");
       }
     }
     String reason = isOperator ? Change.SUSPENDED_BY_OPERATOR : "its team asked for it";

@@ -22,7 +22,8 @@ public record EventRetention(long ageNs, long maxBytes) {
   private static final long RESERVE_BYTES = 1L << 30;
 
   public static EventRetention of(Settings settings) {
-    return new EventRetention(settings.number(AGE_KEY, 0), settings.number(SIZE_KEY, DEFAULT_BYTES));
+    return new EventRetention(
+        settings.number(AGE_KEY, 0), settings.number(SIZE_KEY, DEFAULT_BYTES));
   }
 
   public boolean isOn() {

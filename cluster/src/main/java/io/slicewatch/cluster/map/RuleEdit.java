@@ -1,11 +1,11 @@
 package io.slicewatch.cluster.map;
 
-import io.slicewatch.rules.syntax.RuleCompiler;
-import io.slicewatch.rules.syntax.RuleException;
 import io.slicewatch.rules.RuleChange;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.syntax.RuleCompiler;
+import io.slicewatch.rules.syntax.RuleException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -75,7 +75,9 @@ public record RuleEdit(String text, List<String> removed) {
     return text.isEmpty() ? Map.of() : Map.of("edit", text);
   }
 
-  /** Whether its text compiles by itself to the declarations and rules that the whole files have. */
+  /**
+   * Whether its text compiles by itself to the declarations and rules that the whole files have.
+   */
   public boolean standsFor(RuleSet whole) {
     try {
       RuleSet own = RuleSet.compile(text);

@@ -1,17 +1,17 @@
 package io.slicewatch.cluster.node;
 
-import io.slicewatch.rules.program.RuleVersion;
-import java.util.stream.Stream;
 import io.slicewatch.rules.LostKeys;
 import io.slicewatch.rules.RepeatingTimers;
 import io.slicewatch.rules.RuleChange;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.program.RuleVersion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 
 /**
  * A reason to refuse a change of rules for as long as some rules have live instances.
@@ -27,8 +27,10 @@ record ChangeHazard(List<String> rules, String harm, String remedy) {
   /** See {@link RuleFileMerge#displacedRules}. */
   static ChangeHazard ofDisplacing(Program present, Map<String, List<String>> rulesByFile) {
     return new ChangeHazard(
-        rulesByFile.values().stream().flatMap(List::stream)
-            .filter(rule -> runningTexts(present, rule).anyMatch(ChangeHazard::remembers)).toList(),
+        rulesByFile.values().stream()
+            .flatMap(List::stream)
+            .filter(rule -> runningTexts(present, rule).anyMatch(ChangeHazard::remembers))
+            .toList(),
         "the cluster already has %s, with none of the rules that you gave. Replacing that would remove"
             .formatted(String.join(" and ", rulesByFile.keySet())),
         ("If those rules are someone else's, rename your file. To remove them, first run"
@@ -93,7 +95,8 @@ record ChangeHazard(List<String> rules, String harm, String remedy) {
               case SOME -> "there are live instances";
               case COMING -> "events that may start live instances are still coming";
               case UNCOUNTED -> "windows or look-ups may hold earlier events";
-              default -> "there may be live instances, since a shard has not judged the latest events";
+              default ->
+                  "there may be live instances, since a shard has not judged the latest events";
             },
             remedy);
   }

@@ -1,23 +1,23 @@
 package io.slicewatch.cluster.node;
 
-import java.util.Map;
-import io.slicewatch.cluster.lane.LaneStatus;
-import java.util.stream.Collectors;
-import io.slicewatch.rules.ast.Rule;
-import java.util.HashMap;
-import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.clock.ClusterClock;
+import io.slicewatch.cluster.lane.LaneMessage;
+import io.slicewatch.cluster.lane.LaneStatus;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.shard.ShardStatus;
 import io.slicewatch.cluster.shard.ShardStatus.RuleStatus;
+import io.slicewatch.rules.ast.Rule;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * Asks the shards whether some rules have live instances. An event that has just been accepted may
@@ -60,7 +60,8 @@ final class InstanceCheck {
       Context context,
       ClusterClock clock,
       ClusterMap map,
-      List<Rule> texts, Consumer<Finding> done) {
+      List<Rule> texts,
+      Consumer<Finding> done) {
     this.context = context;
     this.clock = clock;
     this.map = map;

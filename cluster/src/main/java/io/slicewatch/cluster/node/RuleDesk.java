@@ -1,16 +1,11 @@
 package io.slicewatch.cluster.node;
 
-import io.slicewatch.cluster.lane.LaneStatus;
-import io.slicewatch.rules.program.RuleVersion;
-import io.slicewatch.rules.program.Timer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.cluster.control.OperatorReply;
 import io.slicewatch.cluster.control.OperatorReply.RuleOutcome;
 import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.lane.LaneMessage;
+import io.slicewatch.cluster.lane.LaneStatus;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.PastTypes;
@@ -26,7 +21,9 @@ import io.slicewatch.cluster.shard.ShardStatus;
 import io.slicewatch.rules.RuleChange;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.rules.program.RuleWarnings;
 import io.slicewatch.rules.syntax.RuleException;
 import io.slicewatch.rules.syntax.TeamNames;
@@ -42,6 +39,8 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Does the agent's work on rules, on a thread of its own, since thousands of rules take long enough
@@ -87,7 +86,8 @@ public final class RuleDesk implements Actor {
     boolean resumes(RuleChange change) {
       return suspension(change) != null
           && (change.kind() == RuleChange.Kind.CHANGED || change.kind() == RuleChange.Kind.ADJUSTED)
-          && (apply.request.author().team().isEmpty() || !Change.SUSPENDED_BY_OPERATOR.equals(suspension(change)));
+          && (apply.request.author().team().isEmpty()
+              || !Change.SUSPENDED_BY_OPERATOR.equals(suspension(change)));
     }
   }
 
@@ -167,7 +167,10 @@ public final class RuleDesk implements Actor {
       } catch (RuntimeException | StackOverflowError failure) {
         LOG.error("Refused a change of rules that could not be built", failure);
         job = null;
-        context.send(apply.caller, new OperatorReply.Refused("nothing was changed: building these rules failed with " + failure, false));
+        context.send(
+            apply.caller,
+            new OperatorReply.Refused(
+                "nothing was changed: building these rules failed with " + failure, false));
       }
     }
   }
@@ -208,7 +211,8 @@ public final class RuleDesk implements Actor {
     job = started;
     List<ChangeHazard> hazards = new ArrayList<>();
     if (!apply.request.prune()) {
-      hazards.add(ChangeHazard.ofDisplacing(programs.latest(map), merge.displacedRules(before, after)));
+      hazards.add(
+          ChangeHazard.ofDisplacing(programs.latest(map), merge.displacedRules(before, after)));
     }
     if (!apply.request.fresh()) {
       hazards.add(ChangeHazard.ofLosingKeys(programs.latest(map), before, started.rules));
@@ -221,7 +225,8 @@ public final class RuleDesk implements Actor {
   /** Builds what every node is about to, so that a failure refuses a request and stops no node. */
   private static void link(Program present, RuleSet next) {
     for (RuleVersion version : present.followedBy(next).rules()) {
-      if (version.fromNs() == AppliedRules.PENDING || version.lastEditNs() == AppliedRules.PENDING) {
+      if (version.fromNs() == AppliedRules.PENDING
+          || version.lastEditNs() == AppliedRules.PENDING) {
         // Its lines are made when they are first asked for.
         var _ = version.stateCount();
       }
@@ -246,7 +251,14 @@ public final class RuleDesk implements Actor {
           }
         };
     instanceCheck =
-        new InstanceCheck(context, clock, started.base, hazard.rules().stream().flatMap(rule -> ChangeHazard.runningTexts(programs.latest(started.base), rule)).toList(), decide);
+        new InstanceCheck(
+            context,
+            clock,
+            started.base,
+            hazard.rules().stream()
+                .flatMap(rule -> ChangeHazard.runningTexts(programs.latest(started.base), rule))
+                .toList(),
+            decide);
   }
 
   /** Asks the leader for the change, or in a dry run the lanes for their past. */
@@ -308,10 +320,13 @@ public final class RuleDesk implements Actor {
             .map(RuleChange::rule)
             .toList();
     for (RuleChange each : changes) {
-      if (started.apply.request.fresh() && started.resumes(each) && each.kind() == RuleChange.Kind.ADJUSTED) {
+      if (started.apply.request.fresh()
+          && started.resumes(each)
+          && each.kind() == RuleChange.Kind.ADJUSTED) {
         throw new RuleFileMerge.BadRequest(
             ("nothing was changed: this edit would resume %s, which has forgotten its past, and"
-                    + " --fresh would hide that. Resume it first, or leave out --fresh").formatted(each.rule()));
+                    + " --fresh would hide that. Resume it first, or leave out --fresh")
+                .formatted(each.rule()));
       }
     }
     return new OperatorRequest.ChangeRules(
@@ -353,8 +368,10 @@ public final class RuleDesk implements Actor {
       hasPast.put(rule.name(), rule.eventNames().stream().anyMatch(typesBefore::contains));
     }
     List<RuleChange> changes = changes(done);
-    List<RuleOutcome> outcomes = changes.stream()
-            .map(each -> done.resumes(each) ? new RuleChange(each.rule(), RuleChange.Kind.CHANGED) : each)
+    List<RuleOutcome> outcomes =
+        changes.stream()
+            .map(each ->
+                done.resumes(each) ? new RuleChange(each.rule(), RuleChange.Kind.CHANGED) : each)
             .map(each -> outcome(each, hasPast.getOrDefault(each.rule(), false)))
             .toList();
     List<String> warnings =
@@ -364,7 +381,10 @@ public final class RuleDesk implements Actor {
             .collect(Collectors.toCollection(ArrayList::new));
     for (RuleChange each : changes) {
       if (done.suspension(each) != null && each.kind() != RuleChange.Kind.REMOVED) {
-        String fate = done.resumes(each) ? "it was suspended, and starts again with no instances" : "it stays suspended";
+        String fate =
+            done.resumes(each)
+                ? "it was suspended, and starts again with no instances"
+                : "it stays suspended";
         warnings.add("warning: " + each.rule() + ": " + fate);
       }
     }

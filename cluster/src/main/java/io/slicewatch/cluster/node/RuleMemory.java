@@ -1,18 +1,19 @@
 package io.slicewatch.cluster.node;
 
-import io.slicewatch.rules.program.Program;
-import java.util.List;
-import io.slicewatch.rules.syntax.TeamNames;
-import java.util.Set;
-import io.slicewatch.rules.ast.Rule;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
 import io.slicewatch.cluster.map.ClusterMap;
-import io.slicewatch.rules.RuleSet;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.rules.RuleChange;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.syntax.TeamNames;
 import java.util.Collections;
 import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
 /**
  * Keeps compiled rules inside the heap of the cluster's smallest node. A line of 70 characters can
  * compile to 3 MB, so a limit on the text is not enough.
@@ -71,7 +72,8 @@ final class RuleMemory {
   }
 
   private static long cellsOf(String team, RuleSet rules) {
-    return cellsOf(rules.rules().stream().filter(rule -> TeamNames.teamOf(rule.name()).equals(team)));
+    return cellsOf(
+        rules.rules().stream().filter(rule -> TeamNames.teamOf(rule.name()).equals(team)));
   }
 
   private static long cellsOf(Stream<Rule> rules) {

@@ -2,13 +2,11 @@ package io.slicewatch.cluster.node;
 
 import io.slicewatch.engine.paths.SieveObstacles;
 import io.slicewatch.rules.RuleSet;
-import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 
 /**
  * Warns whoever changes rules of those that will cost more: a rule whose steps the sieve cannot

@@ -1,19 +1,18 @@
 package io.slicewatch.cluster.node;
 
-import io.slicewatch.rules.program.RuleVersion;
-import io.slicewatch.rules.syntax.TeamNames;
-import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.cluster.feed.Conversion;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.EventDeclaration;
+import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.RuleText;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.RoutedType;
+import io.slicewatch.rules.program.RuleVersion;
+import io.slicewatch.rules.syntax.TeamNames;
 import io.slicewatch.wire.EventSchema;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 
 /** Words the notes that tell whoever changes rules what sources must now send differently. */
 final class SourceNotes {
@@ -48,11 +47,16 @@ final class SourceNotes {
     for (String event : rule.eventNames()) {
       rule.fieldsUsed(event).stream()
           .filter(planned.latestType(event).dispensableFields()::contains)
-          .filter(field -> !planned.latestType(event).schema().isOptional(planned.latestType(event).schema().indexOf(field)))
+          .filter(field ->
+              !planned
+                  .latestType(event)
+                  .schema()
+                  .isOptional(planned.latestType(event).schema().indexOf(field)))
           .sorted()
-          .forEach(field -> notes.add(
-              "Sources may leave the field %s out of %s. Such an event is a gap for team %s's rules."
-                  .formatted(field, event, TeamNames.teamOf(rule.name()))));
+          .forEach(field ->
+              notes.add(
+                  "Sources may leave the field %s out of %s. Such an event is a gap for team %s's rules."
+                      .formatted(field, event, TeamNames.teamOf(rule.name()))));
     }
   }
 

@@ -1,9 +1,5 @@
 package io.slicewatch.cluster.node;
 
-import io.slicewatch.rules.program.Program;
-import io.slicewatch.rules.program.RuleVersion;
-import java.util.stream.Stream;
-import io.slicewatch.wire.Protocol;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.cluster.map.Change;
@@ -16,13 +12,17 @@ import io.slicewatch.rules.RuleChange;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.rules.syntax.RuleCompiler;
 import io.slicewatch.rules.syntax.RuleFile;
 import io.slicewatch.rules.syntax.TeamNames;
+import io.slicewatch.wire.Protocol;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Refuses a change of rules that takes what is another team's, or more than a quota allows. */
 final class TeamBounds {
@@ -77,10 +77,12 @@ final class TeamBounds {
     if (!team.isEmpty()) {
       checkOthersRules(team, before, after);
       checkOthersEvents(team, running, after);
-      if (before.events().size() <= MOST_UNLISTED_TYPES && after.events().size() > MOST_UNLISTED_TYPES) {
+      if (before.events().size() <= MOST_UNLISTED_TYPES
+          && after.events().size() > MOST_UNLISTED_TYPES) {
         throw new BadRequest(
             ("the cluster would have over %d event types, and would then refuse every source that does"
-                + " not name its own. Only an operator may apply that").formatted(MOST_UNLISTED_TYPES));
+                    + " not name its own. Only an operator may apply that")
+                .formatted(MOST_UNLISTED_TYPES));
       }
       TeamSettings asking = TeamSettings.find(settings, team);
       if (asking != null) {

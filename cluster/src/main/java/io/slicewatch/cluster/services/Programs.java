@@ -1,8 +1,8 @@
 package io.slicewatch.cluster.services;
 
-import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.map.RuleEdit;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;
@@ -24,13 +24,11 @@ import java.util.stream.Collectors;
  * so that a large rule file stalls no lane.
  */
 public final class Programs {
-  
 
   private record Key(int change, long fromNs) {}
 
   private final Map<Key, Program> programs = new ConcurrentHashMap<>();
   private final Map<Map<String, String>, RuleSet> ruleSets = new HashMap<>();
-  
 
   /**
    * The program for the history up to and including a change. It is the same object for every
@@ -62,7 +60,8 @@ public final class Programs {
    * @param cellsInMemory see {@link RuleSet#compile(List, long)}
    * @throws io.slicewatch.rules.syntax.RuleException with every error found
    */
-  public synchronized RuleSet compile(ClusterMap map, Map<String, String> files, long cellsInMemory) {
+  public synchronized RuleSet compile(
+      ClusterMap map, Map<String, String> files, long cellsInMemory) {
     if (!ruleSets.containsKey(files)) {
       forgetAllBut(map);
     }

@@ -1,7 +1,6 @@
 package io.slicewatch.cluster.verdicts;
 
 import io.slicewatch.cluster.map.Settings;
-import org.jspecify.annotations.Nullable;
 
 /**
  * How much of the verdict log an operator wants kept. Whatever this says, the log also gives way
@@ -20,6 +19,7 @@ public record Retention(long ageNs, long maxBytes) {
 
   public static Retention of(Settings settings) {
     return new Retention(
-        settings.number(AGE_KEY, settings.verdictRetentionNs()), settings.number(SIZE_KEY, Long.MAX_VALUE));
+        settings.number(AGE_KEY, settings.verdictRetentionNs()),
+        settings.number(SIZE_KEY, Long.MAX_VALUE));
   }
 }

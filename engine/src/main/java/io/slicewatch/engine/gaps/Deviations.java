@@ -1,13 +1,13 @@
 package io.slicewatch.engine.gaps;
 
-import java.util.Objects;
-import java.util.HashMap;
-import java.util.Map;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.Timer;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**

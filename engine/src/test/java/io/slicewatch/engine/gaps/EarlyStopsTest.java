@@ -49,7 +49,8 @@ class EarlyStopsTest {
             null,
             true,
             false,
-            true, true));
+            true,
+            true));
     Program stopped = Program.of(history, given.program.seed());
     RandomGaps gaps = new RandomGaps(given);
     gaps.add(RandomGaps.Fate.values()[seed % RandomGaps.Fate.values().length]);

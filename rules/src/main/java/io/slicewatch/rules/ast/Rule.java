@@ -200,11 +200,13 @@ public record Rule(
     for (Lookup lookup : lookups) {
       if (lookup.origin().equals(event)) {
         lookup.taken().forEach(taken -> used.add(taken.from()));
-        conditions.getOrDefault(event, new Expr.BoolLiteral(true)).forEach(part -> {
-          if (part instanceof Expr.FieldRef field) {
-            used.add(field.name());
-          }
-        });
+        conditions
+            .getOrDefault(event, new Expr.BoolLiteral(true))
+            .forEach(part -> {
+              if (part instanceof Expr.FieldRef field) {
+                used.add(field.name());
+              }
+            });
       }
       if (lookup.origin().equals(event) || lookup.event().equals(event)) {
         used.addAll(lookup.by());

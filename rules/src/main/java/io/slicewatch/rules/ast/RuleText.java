@@ -220,8 +220,9 @@ public final class RuleText {
       case Expr.During during -> expr(during.part(), outer);
       case Expr.Negate negate -> {
         // A sign just before a number would be read as part of that number.
-        boolean isNumber = negate.operand() instanceof Expr.DecimalLiteral
-            || (negate.operand() instanceof Expr.IntLiteral whole && !whole.isDuration());
+        boolean isNumber =
+            negate.operand() instanceof Expr.DecimalLiteral
+                || (negate.operand() instanceof Expr.IntLiteral whole && !whole.isDuration());
         yield "-" + bracket(expr(negate.operand(), NEGATE_PRECEDENCE), isNumber);
       }
       case Expr.Not not ->

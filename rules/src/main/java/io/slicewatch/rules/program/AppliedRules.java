@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  *     own key}. No version ever changes its places
  * @param lengthens whether lengthening a timer that fails applies in place too. It is false for a
  *     change that a release before 0.2.0 made
- * @param needsFieldsByTeam whether a new field that a team's rules read, if only in the {@code if} of
- *     an event that they look up, is needed by that team alone. It is false below level 2
+ * @param needsFieldsByTeam whether a new field that a team's rules read, if only in the {@code if}
+ *     of an event that they look up, is needed by that team alone. It is false below level 2
  */
 public record AppliedRules(
     RuleSet rules,
@@ -38,7 +38,8 @@ public record AppliedRules(
     @Nullable List<String> removed,
     boolean adjusts,
     boolean placesByOwnKey,
-    boolean lengthens, boolean needsFieldsByTeam) {
+    boolean lengthens,
+    boolean needsFieldsByTeam) {
   /** The time of a change that lanes already route for, but whose time is not yet fixed. */
   public static final long PENDING = Long.MAX_VALUE;
 
@@ -50,7 +51,18 @@ public record AppliedRules(
       Set<Integer> retired,
       @Nullable List<String> removed,
       boolean adjusts) {
-    this(rules, fromNs, acceptedTypes, retired, Map.of(), Map.of(), removed, adjusts, false, false, true);
+    this(
+        rules,
+        fromNs,
+        acceptedTypes,
+        retired,
+        Map.of(),
+        Map.of(),
+        removed,
+        adjusts,
+        false,
+        false,
+        true);
   }
 
   /** A whole set of rules. */
@@ -69,7 +81,9 @@ public record AppliedRules(
         suspended,
         removed,
         adjusts,
-        isOn, lengthens, needsFieldsByTeam);
+        isOn,
+        lengthens,
+        needsFieldsByTeam);
   }
 
   /** Returns this change with {@link #lengthens} set. */
@@ -83,7 +97,9 @@ public record AppliedRules(
         suspended,
         removed,
         adjusts,
-        placesByOwnKey, true, needsFieldsByTeam);
+        placesByOwnKey,
+        true,
+        needsFieldsByTeam);
   }
 
   /** The history of rules that start at a time, before which any of their events may be unseen. */

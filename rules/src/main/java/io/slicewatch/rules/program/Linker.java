@@ -1,16 +1,15 @@
 package io.slicewatch.rules.program;
 
-import io.slicewatch.rules.syntax.TeamNames;
-import java.util.Comparator;
-import java.util.function.Function;
 import io.slicewatch.rules.Lengthening;
 import io.slicewatch.rules.RuleChange;
 import io.slicewatch.rules.RuleKey;
 import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.syntax.TeamNames;
 import io.slicewatch.wire.EventSchema;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -20,6 +19,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -31,9 +31,9 @@ import java.util.stream.Stream;
  * that it had when it was replaced.
  *
  * <p>Running sources may follow any declaration that an event has had. So a field that one of these
- * lacks is {@linkplain RoutedType#isDispensable dispensable} for as long as no rule uses it.
- * A team whose rules use it gets the event through a type of its own, so that an event without the
- * field is a gap for that team alone.
+ * lacks is {@linkplain RoutedType#isDispensable dispensable} for as long as no rule uses it. A team
+ * whose rules use it gets the event through a type of its own, so that an event without the field
+ * is a gap for that team alone.
  */
 final class Linker {
   /** The rules that get an event through one type, and so need the same fields of it. */
@@ -188,7 +188,10 @@ final class Linker {
     }
     Map<Users, RoutedType> typeByUsers = new HashMap<>();
     Function<Users, RoutedType> typeOf =
-        some -> typeFor(Objects.requireNonNull(declared.get(some.event)), users.getOrDefault(some, List.of()));
+        some ->
+            typeFor(
+                Objects.requireNonNull(declared.get(some.event)),
+                users.getOrDefault(some, List.of()));
     for (String event : declared.keySet()) {
       inForce.put(event, typeByUsers.computeIfAbsent(new Users(event, TeamNames.NONE), typeOf));
     }
@@ -198,7 +201,9 @@ final class Linker {
         .forEach(some -> typeByUsers.computeIfAbsent(some, typeOf));
     for (VersionHistory version : current.values()) {
       version.connect(
-          event -> Objects.requireNonNull(typeByUsers.get(usersOf(event, version))), this::joined, timeNs);
+          event -> Objects.requireNonNull(typeByUsers.get(usersOf(event, version))),
+          this::joined,
+          timeNs);
     }
     for (VersionHistory version : draining) {
       Map<String, RoutedType> present = version.presentTypes();
@@ -211,7 +216,8 @@ final class Linker {
   }
 
   private Users usersOf(String event, VersionHistory version) {
-    return new Users(event, needsFieldsByTeam ? TeamNames.teamOf(version.latest.name()) : TeamNames.NONE);
+    return new Users(
+        event, needsFieldsByTeam ? TeamNames.teamOf(version.latest.name()) : TeamNames.NONE);
   }
 
   /** Adds a type that no source sends, and that is not found by its name. */
@@ -231,7 +237,8 @@ final class Linker {
       }
     }
     if (!dispensable.isEmpty()) {
-      users.forEach(version -> dispensable.removeAll(version.fieldsUsed(event.name(), needsFieldsByTeam)));
+      users.forEach(
+          version -> dispensable.removeAll(version.fieldsUsed(event.name(), needsFieldsByTeam)));
     }
     List<RoutedType> named = typesByName.computeIfAbsent(event.name(), _ -> new ArrayList<>());
     for (RoutedType type : named) {

@@ -1,6 +1,5 @@
 package io.slicewatch.rules.program;
 
-import java.util.Set;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.rules.RuleChange;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -66,7 +66,17 @@ public final class Program {
   public Program followedBy(RuleSet next) {
     List<AppliedRules> longer = new ArrayList<>(history);
     longer.add(
-        new AppliedRules(next, AppliedRules.PENDING, Set.of(), Set.of(), Map.of(), Map.of(), null, true, true, true,
+        new AppliedRules(
+            next,
+            AppliedRules.PENDING,
+            Set.of(),
+            Set.of(),
+            Map.of(),
+            Map.of(),
+            null,
+            true,
+            true,
+            true,
             !history.isEmpty() && history.getLast().needsFieldsByTeam()));
     return of(longer, seed);
   }

@@ -191,6 +191,7 @@ final class VersionHistory {
    */
   Set<String> fieldsUsed(String event, boolean withOriginsCondition) {
     Rule text = texts.lastEntry().getValue();
-    return (withOriginsCondition ? text : text.withLookups(text.lookups(), Map.of())).fieldsUsed(event);
+    return (withOriginsCondition ? text : text.withLookups(text.lookups(), Map.of()))
+        .fieldsUsed(event);
   }
 }

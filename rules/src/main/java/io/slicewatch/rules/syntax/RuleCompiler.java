@@ -2,8 +2,6 @@ package io.slicewatch.rules.syntax;
 
 import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.ast.Rule;
-import io.slicewatch.rules.ast.State;
-import io.slicewatch.rules.ast.Transition;
 import io.slicewatch.rules.syntax.Syntax.EventDecl;
 import io.slicewatch.rules.syntax.Syntax.RuleDecl;
 import io.slicewatch.wire.EventSchema;
@@ -108,7 +106,8 @@ public final class RuleCompiler {
   /** The declarations of a file's events as they are written, by name. */
   public static Map<String, String> textsOfEvents(RuleFile file) {
     Map<String, String> texts = new HashMap<>();
-    new Parser(file, new Errors()).events.forEach(event -> texts.put(event.name().text(), event.text()));
+    new Parser(file, new Errors())
+        .events.forEach(event -> texts.put(event.name().text(), event.text()));
     return texts;
   }
 
@@ -209,7 +208,11 @@ public final class RuleCompiler {
           Rule.MAX_LOOKUPS + " look-ups");
       tableCells += rule.tableCells();
       refuseIf(tableCells > MAX_TABLE_CELLS, name, "a rule set", MAX_TABLE_CELLS + " table cells");
-      refuseIf(tableCells > cellsInMemory, name, "with the nodes' --memory, a rule set", cellsInMemory + " table cells");
+      refuseIf(
+          tableCells > cellsInMemory,
+          name,
+          "with the nodes' --memory, a rule set",
+          cellsInMemory + " table cells");
     }
   }
 

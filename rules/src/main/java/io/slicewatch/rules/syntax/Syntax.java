@@ -20,7 +20,9 @@ final class Syntax {
       Token spelling,
       List<FieldDecl> fields,
       @Nullable Term condition,
-      List<LookupDecl> lookups, String text, boolean broken) {}
+      List<LookupDecl> lookups,
+      String text,
+      boolean broken) {}
 
   record LookupDecl(List<Taken> taken, Token origin, List<Token> by, long durationNs) {
     /** A value that is equal for two that say the same. */

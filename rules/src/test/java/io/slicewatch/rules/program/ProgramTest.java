@@ -114,24 +114,29 @@ class ProgramTest {
 
   @Test
   void aFieldThatOnlyALookedUpEventsConditionReadsIsNeeded() {
-    String text = """
+    String text =
+        """
         event packed(parcel: key, order: key%s
         event sent(parcel: key) with order from last packed by parcel within 1h
         rule r per order { expect sent at most once in any 1h }
         """;
     Program before = Program.of(RuleSet.compile(text.formatted(")")));
 
-    Program after = before.followedBy(RuleSet.compile(text.formatted(", kind: text, note: text) if kind == \"out\"")));
+    Program after =
+        before.followedBy(
+            RuleSet.compile(text.formatted(", kind: text, note: text) if kind == \"out\"")));
 
     assertThat(after.latestType("packed").dispensableFields()).containsExactly("note");
   }
 
   @Test
   void aPrintedDeclarationCompilesToTheSame() {
-    RuleSet rules = RuleSet.compile("""
-        event a(k: key, n: int) if n > -(5) or n < -(1.5) or n == -(-3)
-        event b(k: key) with n from last a by k within 999999d
-        """);
+    RuleSet rules =
+        RuleSet.compile(
+            """
+            event a(k: key, n: int) if n > -(5) or n < -(1.5) or n == -(-3)
+            event b(k: key) with n from last a by k within 999999d
+            """);
 
     String printed = "event " + rules.declaration("a") + " event " + rules.declaration("b");
 

@@ -1,9 +1,8 @@
 package io.slicewatch.server.api;
 
-import io.slicewatch.server.security.AccessToken;
-import io.slicewatch.cluster.map.Author;
 import io.slicewatch.cluster.control.OperatorReply;
 import io.slicewatch.cluster.control.OperatorRequest;
+import io.slicewatch.cluster.map.Author;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.FileHistory;
@@ -14,6 +13,7 @@ import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.HttpFailure;
 import io.slicewatch.server.http.HttpRoute;
+import io.slicewatch.server.security.AccessToken;
 import io.slicewatch.server.security.Role;
 import java.util.List;
 import java.util.Map;
@@ -110,8 +110,9 @@ final class RuleRoutes {
     // An operator who names a team is an operator all the same.
     AccessToken token = call.token();
     Author author = token == null ? scope.author() : new Author(token.team(), token.holder());
-    return Answer.json(cluster.control(new OperatorRequest.SuspendRules(names, resume, author),
-            OperatorReply.Done.class));
+    return Answer.json(
+        cluster.control(
+            new OperatorRequest.SuspendRules(names, resume, author), OperatorReply.Done.class));
   }
 
   private OperatorRequest.ApplyRules requestFor(Apply apply, TeamScope scope) {

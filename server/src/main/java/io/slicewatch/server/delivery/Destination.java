@@ -1,9 +1,5 @@
 package io.slicewatch.server.delivery;
 
-import java.util.Objects;
-import io.slicewatch.server.http.HttpFailure;
-import java.util.stream.Stream;
-import io.slicewatch.server.http.Call;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.slicewatch.cluster.map.Settings;
 import io.slicewatch.engine.Verdict;
@@ -11,12 +7,16 @@ import io.slicewatch.rules.syntax.TeamNames;
 import io.slicewatch.server.api.DeliveryProgress;
 import io.slicewatch.server.api.VerdictLog;
 import io.slicewatch.server.http.Answer;
+import io.slicewatch.server.http.Call;
+import io.slicewatch.server.http.HttpFailure;
 import java.net.URI;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -108,18 +108,21 @@ public record Destination(
 
   /** Refuses settings that have a destination to which no node could deliver. */
   public static void requireWhole(Settings settings) {
-    settings.values().forEach((key, value) -> {
-      if (key.startsWith(PREFIX)) {
-        Destination one = Call.required(parse(value), key);
-        if (Stream.of(one.kind, one.topic, one.urls, one.owners, one.severities).anyMatch(Objects::isNull)
-            || !key.equals(key(one.name))
-            || one.urls.isEmpty()
-            || (one.kind == Kind.WEBHOOK && one.secret == null)) {
-          throw HttpFailure.badRequest(key + " is damaged");
-        }
-        one.urls.forEach(url -> DestinationRoutes.parse(String.valueOf(url)));
-      }
-    });
+    settings
+        .values()
+        .forEach((key, value) -> {
+          if (key.startsWith(PREFIX)) {
+            Destination one = Call.required(parse(value), key);
+            if (Stream.of(one.kind, one.topic, one.urls, one.owners, one.severities)
+                    .anyMatch(Objects::isNull)
+                || !key.equals(key(one.name))
+                || one.urls.isEmpty()
+                || (one.kind == Kind.WEBHOOK && one.secret == null)) {
+              throw HttpFailure.badRequest(key + " is damaged");
+            }
+            one.urls.forEach(url -> DestinationRoutes.parse(String.valueOf(url)));
+          }
+        });
   }
 
   static Destination parse(String stored) {

@@ -1,17 +1,17 @@
 package io.slicewatch.simulator.control;
 
-import io.slicewatch.cluster.verdicts.Retention;
-import io.slicewatch.cluster.kept.EventRetention;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.ControlMessage;
 import io.slicewatch.cluster.control.OperatorReply;
 import io.slicewatch.cluster.control.OperatorReply.RuleOutcome;
 import io.slicewatch.cluster.control.OperatorRequest;
+import io.slicewatch.cluster.kept.EventRetention;
 import io.slicewatch.cluster.map.Author;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.services.Programs;
+import io.slicewatch.cluster.verdicts.Retention;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.ArrayList;

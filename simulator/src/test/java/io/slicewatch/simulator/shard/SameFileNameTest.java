@@ -90,14 +90,17 @@ class SameFileNameTest {
     boolean[] hasEmitted = {false};
     long[] emittedNs = {0};
     // The shards' answers are held up until an event that they do not count has been accepted.
-    rig.world.network().setFilter((_, _, message) -> {
-      if (message instanceof ShardStatus && !hasEmitted[0]) {
-        hasEmitted[0] = true;
-        emittedNs[0] = rig.world.trueTimeNs();
-        slow.emit("capture", Map.of("id", "h"));
-      }
-      return message instanceof ShardStatus && rig.world.trueTimeNs() < emittedNs[0] + 2_000_000_000L;
-    });
+    rig.world
+        .network()
+        .setFilter((_, _, message) -> {
+          if (message instanceof ShardStatus && !hasEmitted[0]) {
+            hasEmitted[0] = true;
+            emittedNs[0] = rig.world.trueTimeNs();
+            slow.emit("capture", Map.of("id", "h"));
+          }
+          return message instanceof ShardStatus
+              && rig.world.trueTimeNs() < emittedNs[0] + 2_000_000_000L;
+        });
 
     assertRefused(apply(Map.of("all", SECOND)), "are still coming");
   }

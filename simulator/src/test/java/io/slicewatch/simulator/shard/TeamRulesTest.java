@@ -1,7 +1,5 @@
 package io.slicewatch.simulator.shard;
 
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.OperatorReply;
@@ -20,6 +18,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -148,12 +148,13 @@ class TeamRulesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {
-    "event pay from \"paid\"(id: key, n: int, note: optional text)",
-    "event pay(id: key, n: int from \"cents\", note: optional text)",
-    "event pay(id: new key, n: int, note: optional text)",
-    "event pay(id: key, n: int, note: text)"
-  })
+  @ValueSource(
+      strings = {
+        "event pay from \"paid\"(id: key, n: int, note: optional text)",
+        "event pay(id: key, n: int from \"cents\", note: optional text)",
+        "event pay(id: new key, n: int, note: optional text)",
+        "event pay(id: key, n: int, note: text)"
+      })
   void norCanItChangeWhatAnEventMeansToThem(String edited) {
     applied("ledger", "event pay(id: key, n: int, note: optional text)");
     applied("cards", "rule large per id { state s { on pay if n > 9 fail \"large\" } }");
@@ -165,11 +166,16 @@ class TeamRulesTest {
 
   @Test
   void anEventThatLacksANewFieldIsAGapOnlyForTheTeamThatReadsIt() {
-    String ledger = "event pay(id: key, n: int%s) rule large per id { state s { on pay if n > 9 fail \"x\" } }";
+    String ledger =
+        "event pay(id: key, n: int%s) rule large per id { state s { on pay if n > 9 fail \"x\" } }";
     applied("ledger", ledger.formatted(""));
     applied("ledger", ledger.formatted(", way: text"));
-    assertThat(applied("cards", "rule web per id { state s { on pay if way != \"web\" fail \"x\" } }").sourceNotes())
-        .singleElement().asString().contains("way", "team cards");
+    assertThat(
+            applied("cards", "rule web per id { state s { on pay if way != \"web\" fail \"x\" } }")
+                .sourceNotes())
+        .singleElement()
+        .asString()
+        .contains("way", "team cards");
     rig.run(2);
 
     rig.source("till", List.of(RuleSet.compile(ledger.formatted("")).event("pay")))
@@ -187,7 +193,8 @@ class TeamRulesTest {
     String rule = "rule r%d per id { expect pay at most 100 distinct shop in any 1h }\n";
 
     assertThat(refusal("cards", event + repeated(rule, 400))).contains("--memory");
-    assertThat(refusal("cards", event + repeated(rule, 2))).contains("half of what the others leave");
+    assertThat(refusal("cards", event + repeated(rule, 2)))
+        .contains("half of what the others leave");
     applied("cards", event + repeated(rule, 1));
     assertThat(refusal("ledger", repeated("event e%d(id: key)\n", 2100))).contains("event types");
   }
@@ -202,7 +209,8 @@ class TeamRulesTest {
 
     assertThat(rig.operator.await(new OperatorRequest.SuspendRules(rule, true, cards)))
         .containsInstanceOf(OperatorReply.Refused.class);
-    assertThat(applied("cards", SETTLED.formatted("1m")).warnings()).contains("warning: cards.settled: it stays suspended");
+    assertThat(applied("cards", SETTLED.formatted("1m")).warnings())
+        .contains("warning: cards.settled: it stays suspended");
     assertThat(rig.cluster.map().inForce().suspended()).containsOnlyKeys(rule);
     assertThat(rig.operator.await(new OperatorRequest.SuspendRules(rule, true)))
         .containsInstanceOf(OperatorReply.Done.class);
@@ -213,11 +221,14 @@ class TeamRulesTest {
     applied("cards", SETTLED.formatted("1h"));
     rig.source("shop", "hold").emit("hold", Map.of("id", "h"));
     rig.run(2);
-    rig.operator.await(new OperatorRequest.SuspendRules(List.of("cards.settled"), false, new Author("cards", "")));
+    rig.operator.await(
+        new OperatorRequest.SuspendRules(List.of("cards.settled"), false, new Author("cards", "")));
 
     assertThat(refusal("cards", SETTLED.formatted("2h"))).contains("leave out --fresh");
     assertThat(((OperatorReply.Applied) apply("cards", SETTLED.formatted("2h"), false)).rules())
-        .contains(new OperatorReply.RuleOutcome("cards.settled", OperatorReply.RuleOutcome.Kind.CHANGED, true));
+        .contains(
+            new OperatorReply.RuleOutcome(
+                "cards.settled", OperatorReply.RuleOutcome.Kind.CHANGED, true));
   }
 
   private static String repeated(String pattern, int count) {
@@ -246,6 +257,4 @@ class TeamRulesTest {
                 files, List.of(), true, isFresh, false, null, new Author(team, "")))
         .orElseThrow();
   }
-
-
 }
