@@ -30,12 +30,11 @@ public record EventRetention(long ageNs, long maxBytes, long changedNs, long ear
   private static final long RESERVE_BYTES = 1L << 30;
 
   public static EventRetention of(Settings settings) {
-    String size = settings.values().get(SIZE_KEY);
     return new EventRetention(
-        Long.parseLong(settings.values().getOrDefault(AGE_KEY, "0")),
-        size == null ? DEFAULT_BYTES : Long.parseLong(size),
-        Long.parseLong(settings.values().getOrDefault(CHANGED_KEY, "0")),
-        Long.parseLong(settings.values().getOrDefault(EARLIER_FILE_KEY, "0")));
+        settings.number(AGE_KEY, 0),
+        settings.number(SIZE_KEY, DEFAULT_BYTES),
+        settings.number(CHANGED_KEY, 0),
+        settings.number(EARLIER_FILE_KEY, 0));
   }
 
   /** The settings that must be made before the age or the size is changed. */

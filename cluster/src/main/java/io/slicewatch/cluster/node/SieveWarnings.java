@@ -2,13 +2,11 @@ package io.slicewatch.cluster.node;
 
 import io.slicewatch.engine.paths.SieveObstacles;
 import io.slicewatch.rules.RuleSet;
-import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 
 /**
  * Warns whoever changes rules of those that will cost more: a rule whose steps the sieve cannot
@@ -19,10 +17,7 @@ final class SieveWarnings {
 
   /** Returns the warnings about the versions that some rules would start. */
   static List<String> of(Program present, RuleSet next) {
-    List<AppliedRules> history = new ArrayList<>(present.history());
-    history.add(
-        new AppliedRules(next, AppliedRules.PENDING, Set.of()).placingByOwnKey(true).lengthening());
-    List<RuleVersion> versions = Program.of(history, present.seed()).rules();
+    List<RuleVersion> versions = present.followedBy(next).rules();
     List<String> warnings = new ArrayList<>();
     for (RuleVersion rule : versions.subList(present.rules().size(), versions.size())) {
       String obstacle = SieveObstacles.ofRule(rule.written());
