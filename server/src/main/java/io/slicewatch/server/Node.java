@@ -1,5 +1,8 @@
 package io.slicewatch.server;
 
+import io.slicewatch.server.api.LimitedTokens;
+import io.slicewatch.cluster.services.Programs;
+import java.util.concurrent.atomic.AtomicReference;
 import io.slicewatch.cluster.control.OperatorReply;
 import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.lane.PostDesk;
@@ -142,8 +145,10 @@ public final class Node {
     NodeConfig config =
         new NodeConfig(
             membership.clusterId(), self, membership.seeds(), contacts, entry.founding());
-    runtime.spawn(Address.agent(self.id()), context -> new NodeAgent(context, config));
-    ClusterAccess cluster = new ClusterAccess(runtime, () -> map);
+    AtomicReference<@Nullable Programs> programs = new AtomicReference<>();
+runtime.spawn(Address.agent(self.id()), context -> { NodeAgent agent = new NodeAgent(context, config); programs.set(agent.services().programs()); return agent; });
+ClusterAccess cluster = new ClusterAccess(runtime, () -> map);
+runtime.listeners().setGate((token, lane, hello) -> LimitedTokens.objectionTo(cluster, programs.get(), token, lane, hello));
     Couriers couriers =
         new Couriers(cluster, (guard == null ? "http://" : "https://") + self.endpoint());
     couriers.resume(membership.clusterId(), membership.toldOfTroubles().values());

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.rules.program.Renames;
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.map.Change;
@@ -67,7 +68,9 @@ final class ChangeMarks {
     return programs.latest(map).latest().events().keySet();
   }
 
-  /** Adds the marker of the newest change to a frontier that lacks it. */
+  Renames renames(ClusterMap map) { return programs.latest(map).renames(); }
+
+/** Adds the marker of the newest change to a frontier that lacks it. */
   LaneFrontier mark(ClusterMap map, LaneFrontier next, long greatestNs) {
     if (!isDue(map, next)) {
       return next;

@@ -127,7 +127,8 @@ final class LanePrimary implements ClientListener {
         new SourceWatch(
             context, services, draft.state(), gaps, majority, map.settings().crowd(), newLane);
     bridges = new Bridges(draft, gaps, () -> marks.newestTypes(this.map));
-    registry = new SourceRegistry(draft, watch, gaps, bridges);
+    StandIns standIns = new StandIns(draft, gaps, watch, bridges, clock, () -> marks.renames(this.map));
+ registry = new SourceRegistry(draft, watch, gaps, bridges, standIns);
     ruleFrontiers = new RuleFrontiers(services.programs(), map);
     intake = new FrameIntake(draft, watch, gaps, ruleFrontiers);
     newSourceWait = new NewSourceWait(context, services, draft, watch, map, newLane);
@@ -137,7 +138,7 @@ final class LanePrimary implements ClientListener {
     postedTypes = new PostedTypes(clock, draft);
     senderDelays =
         new SenderDelays(
-            clock, draft, postedTypes, () -> services.programs().latest(this.map).latest());
+            clock, draft, postedTypes, () -> services.programs().latest(this.map));
     postTrouble = new PostTrouble(clock, draft, gaps, postedTypes);
     postWatermark = new PostWatermark(context, clock, draft, postedTypes, postTrouble);
     if (watch.isInOutage() && (newSourceWait.areAwaited() || !postedTypes.all().isEmpty())) {
@@ -222,7 +223,8 @@ final class LanePrimary implements ClientListener {
         afterCommit(() -> context.send(from, new LaneMessage.Dismissed()));
       }
       case Detours.TurnedAway _ -> watch.sourceWasKeptOut();
-      case LaneMessage.AskPast _ ->
+      case KeptOutSource kept -> registry.standIns().keptOut(kept);
+ case LaneMessage.AskPast _ ->
           context.send(from, new LaneMessage.Past(lane, Map.copyOf(draft.state().firstUseNs())));
       case LaneMessage.AskGaps ask -> tellOpenGaps(from, ask.fromOffset());
       case LaneMessage.Shed shed -> shedder.plan(shed);
@@ -474,8 +476,9 @@ final class LanePrimary implements ClientListener {
     boolean due =
         (stale && inFlight <= mostInFlight) || (draft.waitingReplies() > 0 && inFlight == 0);
     if (due || draft.hasRecords() || ChangeMarks.isDue(map, draft.state().frontier())) {
-      if (ChangeMarks.isDue(map, draft.state().frontier())) {
-        postedSources.declareToAll(marks.newestTypes(map));
+      boolean isChanging = ChangeMarks.isDue(map, draft.state().frontier());
+ registry.standIns().review(isChanging);
+ if (isChanging) { postedSources.declareToAll(marks.newestTypes(map), marks.renames(map));
         bridges.rulesChanged();
         senderDelays.rulesChanged();
       }

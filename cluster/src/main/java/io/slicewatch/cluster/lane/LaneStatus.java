@@ -96,7 +96,10 @@ public record LaneStatus(
       long records,
       long refused,
       long gapId) {
-    private SourceStatus with(List<String> others) {
+    /** Whether it is an emitter, whose events are not read by their spellings in JSON. */
+ public boolean goesByNames() { return !host.equals(PostIntake.HOST); }
+
+ private SourceStatus with(List<String> others) {
       return new SourceStatus(
           name,
           incarnation,

@@ -3,6 +3,7 @@ package io.slicewatch.cluster.lane;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.slicewatch.rules.program.Renames;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Request;
@@ -121,9 +122,7 @@ final class PostedSources {
       bridges.succeed(source);
     }
     watch.promised(source, Math.min(hello.earliestNs(), nowNs) - 1, nowNs);
-    gaps.noteArrears(source);
-    return source;
-  }
+    gaps.noteArrears(source); registry.standIns().review(source); return source; }
 
   /** Opens a relayed log, whose batch has events from this time on. */
   Source openLog(Post post, Post.Part log, long earliestNs, long nowNs) {
@@ -168,13 +167,13 @@ final class PostedSources {
     }
   }
 
-  /** Gives the types that a change declares to the open sources that have all types. */
-  void declareToAll(Collection<String> declared) {
+  /** Gives the open sources their types' heirs, and those that have all types the declared ones. */
+ void declareToAll(Collection<String> declared, Renames renames) {
     for (Source source : draft.state().sources()) {
-      if (!source.ended() && source.listing == ALL_TYPES) {
+      boolean hasAll = source.listing == ALL_TYPES;
+ if (!source.ended() && (hasAll || (!source.isEmitter() && !renames.isEmpty()))) {
         Set<String> types = new HashSet<>(source.declarations.names);
-        if (types.addAll(declared)) {
-          declare(source, types, ALL_TYPES);
+        if (types.addAll(hasAll ? declared : renames.heirsOf(types))) { declare(source, types, source.listing);
           gaps.widen(source);
         }
       }
@@ -275,7 +274,10 @@ final class PostedSources {
   }
 
   private static String hostOf(Post post) {
-    String host = post.relay() == null ? null : post.relay().host();
+    return hostOr(post.relay() == null ? null : post.relay().host()); }
+
+ /** A host, or what stands for one that is not known. */
+ static String hostOr(@Nullable String host) {
     return host == null || host.isEmpty() || host.getBytes(UTF_8).length > Protocol.MAX_NAME_BYTES
         ? PostIntake.HOST
         : host;

@@ -207,9 +207,13 @@ final class Relays {
     }
   }
 
-  private static long incarnationOf(Post.Part log, Post.Part part, int role) {
+  static long incarnationOfLog(String name, long incarnation) { return incarnationOf(name, incarnation, name, LOG_ITSELF); }
+
+private static long incarnationOf(Post.Part log, Post.Part part, int role) { return incarnationOf(log.source(), log.incarnation(), part.source(), role); }
+
+private static long incarnationOf(String log, long incarnation, String part, int role) {
     return Hashing.komihash5_0()
         .hashLongLongLongToLong(
-            log.incarnation(), Post.hash(log.source() + "\n" + part.source()), role);
+            incarnation, Post.hash(log + "\n" + part), role);
   }
 }

@@ -3,7 +3,7 @@ package io.slicewatch.cluster.lane;
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.map.PastTypes;
-import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.ast.EventDeclaration;
 import java.time.Duration;
 import java.util.HashMap;
@@ -26,13 +26,13 @@ final class SenderDelays {
   private final ClusterClock clock;
   private final EntryDraft draft;
   private final PostedTypes types;
-  private final Supplier<RuleSet> rules;
+  private final Supplier<Program> program;
 
-  SenderDelays(ClusterClock clock, EntryDraft draft, PostedTypes types, Supplier<RuleSet> rules) {
+  SenderDelays(ClusterClock clock, EntryDraft draft, PostedTypes types, Supplier<Program> program) {
     this.clock = clock;
     this.draft = draft;
     this.types = types;
-    this.rules = rules;
+    this.program = program;
   }
 
   /** Takes a post's {@link Post#delayNsByType}. */
@@ -46,15 +46,24 @@ final class SenderDelays {
     });
   }
 
-  /** Gives each newly declared type the delay that posts had stated under its name in JSON. */
-  void rulesChanged() {
+  /** Gives each newly declared type the wait that posts had under its former name or its spelling. */
+void rulesChanged() {
+ List<String> posted = types.all();
+ for (String type : posted) {
+   for (String heir : program.get().renames().heirsOf(type)) {
+     if (!posted.contains(heir)) { types.add(List.of(heir)); }
+     Note.SenderDelay old = draft.state().senderDelays().get(type);
+     Note.SenderDelay own = draft.state().senderDelays().get(heir);
+     if (old != null && (own == null || own.atNs() < old.atNs())) { stated(Map.of(heir, old.delayNs())); }
+   }
+ }
     if (draft.state().senderDelays().isEmpty()) {
       return;
     }
-    for (EventDeclaration event : rules.get().declarations().values()) {
+    for (EventDeclaration event : program.get().latest().declarations().values()) {
       String spelling = event.spelling();
       long delayNs = Math.max(types.delayNs(spelling), types.delayNs(PastTypes.hashed(spelling)));
-      if (delayNs > 0 && !draft.state().postedNs().containsKey(event.name())) {
+      if (delayNs > 0 && !posted.contains(event.name())) {
         stated(Map.of(event.name(), delayNs));
       }
     }
@@ -64,7 +73,7 @@ final class SenderDelays {
     Map<String, Long> postedNs = draft.state().postedNs();
     return postedNs.size() < PostIntake.MAX_AWAITED_NAMES
         || postedNs.containsKey(type)
-        || rules.get().events().containsKey(type);
+        || program.get().latest().events().containsKey(type);
   }
 
   private boolean replaces(long delayNs, Note.SenderDelay last) {

@@ -215,7 +215,10 @@ final class Source {
     return ref < 0 ? !info.host().equals(PostIntake.HOST) : !info.ownTimes();
   }
 
-  boolean ended() {
+  /** Whether its events go by their names, and not by their spellings in JSON. */
+ boolean isEmitter() { return !info.host().equals(PostIntake.HOST) || ref >= 0; }
+
+ boolean ended() {
     return phase == Note.Phase.CLOSED || phase == Note.Phase.RETIRED;
   }
 

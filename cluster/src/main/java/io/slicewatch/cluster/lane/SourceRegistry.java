@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Lets sources into a lane, and out of it. */
 final class SourceRegistry {
-  private static final int MAX_OPEN_SOURCES = 50_000;
+  static final int MAX_OPEN_SOURCES = 50_000;
 
   /** The most fields, and types, in all the different declarations of a lane's sources. */
   private static final int MAX_DECLARED_FIELDS = 400_000;
@@ -26,9 +26,11 @@ final class SourceRegistry {
   private final SourceWatch watch;
   private final SourceGaps gaps;
   private final Bridges bridges;
-  private final long termStartNs;
+  private final StandIns standIns;
+ private final long termStartNs;
 
-  SourceRegistry(EntryDraft draft, SourceWatch watch, SourceGaps gaps, Bridges bridges) {
+  SourceRegistry(EntryDraft draft, SourceWatch watch, SourceGaps gaps, Bridges bridges, StandIns standIns) {
+ this.standIns = standIns;
     this.draft = draft;
     this.watch = watch;
     this.gaps = gaps;
@@ -36,7 +38,9 @@ final class SourceRegistry {
     this.termStartNs = draft.state().frontier().leastNs();
   }
 
-  /** Why this hello cannot be taken, or null. */
+  StandIns standIns() { return standIns; }
+
+/** Why this hello cannot be taken, or null. */
   Reply.@Nullable Rejected objectionTo(Request.Hello hello) {
     LaneState state = draft.state();
     List<EventSchema> schemas = hello.source().schemas();
@@ -105,9 +109,9 @@ final class SourceRegistry {
     }
     if (source.missingFromNs == 0) {
       watch.promised(source, earliestNs(hello, nowNs) - 1, nowNs);
-      gaps.noteArrears(source);
-    }
-    return source;
+      gaps.noteArrears(source); }
+ standIns.review(source);
+ return source;
   }
 
   /**
@@ -176,8 +180,8 @@ final class SourceRegistry {
       return source;
     }
     watch.heard(source);
-    return source;
-  }
+ standIns.letIn(source);
+ return source; }
 
   /**
    * Takes the earliest time of a source's events, which are a gap if it may have misdated them in

@@ -100,6 +100,7 @@ public final class RuleDesk implements Actor {
   private @Nullable ClusterMap prepared;
   private Context.@Nullable Timer laneTimeout;
   private @Nullable InstanceCheck instanceCheck;
+ private @Nullable EmitterCheck emitterCheck;
 
   RuleDesk(Context context, NodeServices services) {
     this.context = context;
@@ -137,7 +138,8 @@ public final class RuleDesk implements Actor {
       }
       case ShardStatus status when instanceCheck != null -> instanceCheck.take(status);
       case LaneStatus status when instanceCheck != null -> instanceCheck.take(status);
-      case OperatorReply.InForce done when job != null ->
+      case LaneStatus status when emitterCheck != null -> emitterCheck.take(status);
+ case OperatorReply.InForce done when job != null ->
           finish(job, applied(job, done.change(), done.effectiveNs(), done.typesBefore()));
       case OperatorReply.Overtaken _ when job != null -> {
         queue.addFirst(job.apply);
@@ -206,7 +208,7 @@ public final class RuleDesk implements Actor {
     bounds.check(team, map.settings(), programs.latest(map), before, after);
     memory.check(team, programs.latest(map), after, changes(started));
     replaced.checkRoom(programs.latest(map), changes(started));
-    link(programs.latest(map), after);
+    Program next = link(programs.latest(map), after);
     OperatorRequest change = changeFor(started);
     job = started;
     List<ChangeHazard> hazards = new ArrayList<>();
@@ -219,18 +221,22 @@ public final class RuleDesk implements Actor {
       hazards.add(ChangeHazard.ofRepeatingTimers(programs.latest(map), before, started.rules));
     }
     hazards.removeIf(hazard -> hazard.rules().isEmpty() || map.shards().isEmpty());
-    ruleOut(hazards, started, change);
-  }
+    boolean renames = !before.events().keySet().equals(after.events().keySet());
+if (!renames || next.renames().isEmpty() || map.lanes().isEmpty()) { ruleOut(hazards, started, change); return; }
+emitterCheck = new EmitterCheck(context, map, programs.latest(map).renames(), next.renames(), refusal -> {
+ emitterCheck = null;
+ if (refusal == null) { ruleOut(hazards, started, change); } else { finish(started, new OperatorReply.Refused(refusal, false)); startNext(); }
+});
+}
 
-  /** Builds what every node is about to, so that a failure refuses a request and stops no node. */
-  private static void link(Program present, RuleSet next) {
-    for (RuleVersion version : present.followedBy(next).rules()) {
+/** Builds what every node is about to, so that a failure refuses a request and stops no node. */
+  private static Program link(Program present, RuleSet next) { Program linked = present.followedBy(next);
+ for (RuleVersion version : linked.rules()) {
       if (version.fromNs() == AppliedRules.PENDING
           || version.lastEditNs() == AppliedRules.PENDING) {
         // Its lines are made when they are first asked for.
-        var _ = version.stateCount();
-      }
-    }
+        var _ = version.stateCount(); } }
+ return linked;
   }
 
   /** Proceeds if the shards have no instance of any hazard's rules, and otherwise refuses. */

@@ -31,6 +31,7 @@ public final class Program {
   private final Map<String, List<RoutedType>> typesByName;
   private final Map<String, RoutedType> latestTypes;
   private final Map<String, List<RuleVersion>> rulesByName;
+ private final Renames renames;
 
   private Program(List<AppliedRules> history, long seed) {
     this.seed = seed;
@@ -45,6 +46,7 @@ public final class Program {
     this.typesByName = linker.typesByName;
     this.latestTypes = linker.inForce;
     this.rulesByName = rules.stream().collect(Collectors.groupingBy(RuleVersion::name));
+ this.renames = new Renames(this.history, latest());
   }
 
   /**
@@ -94,7 +96,9 @@ public final class Program {
     return history.isEmpty() ? RuleSet.EMPTY : history.getLast().rules();
   }
 
-  /** Every rule version, by index. */
+  public Renames renames() { return renames; }
+
+/** Every rule version, by index. */
   public List<RuleVersion> rules() {
     return rules;
   }

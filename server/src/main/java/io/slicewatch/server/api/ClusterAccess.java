@@ -164,7 +164,9 @@ public final class ClusterAccess {
     return map;
   }
 
-  /** A map with all that the controller had decided when this was called. */
+  @Nullable ClusterMap mapIfAny() { return maps.get(); }
+
+/** A map with all that the controller had decided when this was called. */
   public ClusterMap newestMap() {
     control(new OperatorRequest.CatchUp(), OperatorReply.Done.class);
     return Objects.requireNonNullElseGet(view().map(), this::map);
@@ -203,7 +205,9 @@ public final class ClusterAccess {
     };
   }
 
-  public CompletableFuture<Message> ask(Address to, Message message, Duration patience) {
+  void tell(Address to, Message message) { runtime.tell(to, message); }
+
+ public CompletableFuture<Message> ask(Address to, Message message, Duration patience) {
     return runtime.ask(to, message, patience);
   }
 

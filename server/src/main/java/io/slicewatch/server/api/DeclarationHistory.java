@@ -16,7 +16,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
+
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
@@ -29,8 +29,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Works out how JSON must be read so that every rule version that can get an event finds its
- * fields.
+ * Works out how one {@link SpellingFamily}'s JSON must be read so that every rule version that can
+ * get an event finds its fields.
  *
  * <p>The files in force are not enough. A replaced version keeps its declarations until its last
  * instance ends, a pending change gets events before it is in force, and a backlog is judged by the
@@ -39,14 +39,10 @@ import java.util.stream.Stream;
  * files of that time require.
  */
 final class DeclarationHistory {
-  /** Events from before this many changes are read as the oldest of these would. */
-  private static final int CHANGES_KEPT = 32;
+  
 
   /**
-   * The time between two changes.
-   *
-   * @param declared each event's last declaration so far, the most recently listed last
-   * @param listed the events that the files have
+   * The time from one {@link SpellingFamily.Step} to the next.
    */
   private record Stretch(
       long fromNs,
@@ -73,10 +69,10 @@ final class DeclarationHistory {
    * @param spelt gives a declaration the spellings that the input has
    */
   DeclarationHistory(
-      Program program, long pendingNs, boolean isRecent, UnaryOperator<EventDeclaration> spelt) {
+      Program program, SpellingFamily family, long pendingNs, boolean isRecent, UnaryOperator<EventDeclaration> spelt) {
     this.program = program;
     this.spelt = spelt;
-    findStretches(pendingNs, isRecent);
+    findStretches(family, pendingNs, isRecent);
     for (Stretch stretch : stretches.reversed()) {
       Choices next = choose(stretch);
       if (!choices.isEmpty()) {
@@ -103,11 +99,13 @@ final class DeclarationHistory {
    * logged under one name, so for these it can only be a gap. Those of one spelling are in
    * different lists.
    */
-  List<List<TypeReading>> outspelt() {
-    int most = choices.stream().mapToInt(each -> each.outspelt.size()).max().orElse(0);
-    return IntStream.range(0, most)
-        .mapToObj(i -> join(each -> i < each.outspelt.size() ? each.outspelt.get(i) : Map.of()))
-        .toList();
+  static List<List<TypeReading>> outspelt(List<DeclarationHistory> histories) {
+    int most = histories.stream().flatMap(history -> history.choices.stream()).mapToInt(each -> each.outspelt.size()).max().orElse(0);
+    return IntStream.range(0, most).mapToObj(rank -> histories.stream().flatMap(history -> history.outspelt(rank).stream()).toList()).toList();
+  }
+
+  private List<TypeReading> outspelt(int rank) {
+    return join(each -> rank < each.outspelt.size() ? each.outspelt.get(rank) : Map.of());
   }
 
   /**
@@ -140,28 +138,22 @@ final class DeclarationHistory {
                 || event.respells(before.declared.getOrDefault(event.name(), event)));
   }
 
-  private void findStretches(long pendingNs, boolean isRecent) {
+  private void findStretches(SpellingFamily family, long pendingNs, boolean isRecent) {
     List<AppliedRules> history = program.history();
-    SequencedMap<String, EventDeclaration> declared = new LinkedHashMap<>();
-    Set<String> listed = new LinkedHashSet<>();
-    for (int i = 0; i < history.size(); i++) {
+    List<SpellingFamily.Step> steps = family.steps();
+    for (int step = 0; step < steps.size(); step++) {
+      int i = steps.get(step).change();
       AppliedRules change = history.get(i);
-      if (change.removed() == null) {
-        listed.clear();
-      }
-      change.rules().declarations().forEach(declared::putLast);
-      listed.addAll(change.rules().declarations().keySet());
-      if (i < history.size() - CHANGES_KEPT) {
-        continue;
-      }
-      Predicate<Route> runs = route -> route.appliesAt(change.fromNs());
+      long untilNs = step + 1 < steps.size() ? history.get(steps.get(step + 1).change()).fromNs() : Long.MAX_VALUE;
+      Predicate<Route> runs =
+          route -> route.appliesAt(change.fromNs()) || (route.fromNs() > change.fromNs() && route.fromNs() < untilNs);
       if (isRecent && i >= history.size() - 2) {
         long beforeNs = history.get(Math.max(0, history.size() - 2)).fromNs();
         runs = route -> route.appliesAt(beforeNs) || route.mayApplyAt(history.getLast().fromNs());
       }
       long fromNs = change.fromNs() == AppliedRules.PENDING ? pendingNs : change.fromNs();
       fromNs = stretches.isEmpty() ? Long.MIN_VALUE : Math.max(fromNs, stretches.getLast().fromNs);
-      stretches.add(new Stretch(fromNs, new LinkedHashMap<>(declared), Set.copyOf(listed), runs));
+      stretches.add(new Stretch(fromNs, steps.get(step).declared(), steps.get(step).listed(), runs));
     }
   }
 

@@ -2,6 +2,7 @@ package io.slicewatch.server.api;
 
 import static java.util.Objects.requireNonNull;
 
+import io.slicewatch.cluster.lane.KeptOutSource;
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.cluster.control.OperatorReply;
 import io.slicewatch.cluster.lane.Post;
@@ -149,17 +150,19 @@ final class EventRoutes {
     Declarations declared = rules.posted.untimedAt(untimedNs(call, options, rules));
     PostedEvents events = new PostedEvents(call.body(), declared, options);
     if (options.ownTimes() != null || options.types() != null) {
-      call.requireMayEmit(options.types());
+      if (options.ownTimes() != null) { String name = requireNonNull(options.source());
+ LimitedTokens.awaitIfKeptOut(cluster, call.token(), options.types(), rules.renames(), name, allowed -> KeptOutSource.ofPostingBridge(name, allowed)); }
+call.requireMayEmit(options.types(), rules.renames());
       declareTypes(events, options.types(), rules);
     }
-    call.requireMayEmit(rules.knownAmong(events.schemas()));
+    call.requireMayEmit(rules.knownAmong(events.schemas()), rules.renames());
     return events;
   }
 
   private RefusedBody refusedBody(Call call, PostOptions options, Readings rules) {
     Declarations declared = rules.posted.untimedAt(untimedNs(call, options, rules));
-    RefusedBody body = new RefusedBody(declared, options.source(), call::mayEmit);
-    List<String> types = options.types();
+    RefusedBody body = new RefusedBody(declared, options.source(), type -> call.mayEmit(type, rules.renames()));
+ List<String> types = options.types();
     String encoding = call.headers().get("Content-Encoding", "identity");
     return call.hasBody()
             && BodyLimit.POST.allows(call.body(), cluster.map())
@@ -167,7 +170,7 @@ final class EventRoutes {
         ? body.read(call.body())
         : body.unread(
             rules.present.values().stream()
-                .filter(schema -> types == null || types.contains(schema.name()))
+                .filter(schema -> types == null || rules.renames().covers(types, schema.name()))
                 .toList());
   }
 
@@ -178,7 +181,7 @@ final class EventRoutes {
         .map(others -> Declarations.of(others, TraceOptions.DEFAULT))
         .map(declared -> declared.untimedAt(untimedNs(call, options, rules)))
         .map(declared ->
-            new RefusedBody(declared, options.source(), call::mayEmit).read(call.body()))
+            new RefusedBody(declared, options.source(), type -> call.mayEmit(type, rules.renames())).read(call.body()))
         .filter(body -> !body.linesBySource().isEmpty())
         .map(body -> submit(submission(call, options, body, Integer.MAX_VALUE, null)))
         .toList();
@@ -295,7 +298,7 @@ final class EventRoutes {
       throw HttpFailure.badRequest(
           "the rules declare many event types, so name this source's with the parameter types");
     }
-    for (String type : types != null ? types : rules.present.keySet()) {
+    for (String type : types != null ? rules.widen(types) : rules.present.keySet()) {
       EventSchema schema = rules.schemaOf(type);
       if (schema == null) {
         throw HttpFailure.badRequest("types names '" + type + "', which no rule file declares");

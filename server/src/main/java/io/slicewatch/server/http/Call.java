@@ -2,6 +2,7 @@ package io.slicewatch.server.http;
 
 import static java.util.Objects.requireNonNull;
 
+import io.slicewatch.rules.program.Renames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.slicewatch.server.security.AccessToken;
 import java.util.Collection;
@@ -47,13 +48,12 @@ public final class Call {
     return token;
   }
 
-  public boolean mayEmit(String type) {
-    return token == null || token.mayEmit(type);
+  public boolean mayEmit(String type, Renames renames) { return token == null || token.mayEmit(type, renames);
   }
 
   /** Refuses a source of these types, or with null of any type, unless the token allows it. */
-  public void requireMayEmit(@Nullable Collection<String> types) {
-    String objection = token == null ? null : token.objectionTo(types);
+  public void requireMayEmit(@Nullable Collection<String> types, Renames renames) {
+    String objection = token == null ? null : token.objectionTo(types, renames);
     if (objection != null) {
       throw new HttpFailure(403, objection);
     }

@@ -83,7 +83,7 @@ abstract class EmitterConnection extends FrameSplitter implements ClientListener
    */
   private boolean rejectsTypes(byte[] bytes, int offset, int length) {
     try {
-      Reply.Rejected objection = objection(token, bytes, offset, length);
+      Reply.Rejected objection = objection(listening, token, bytes, offset, length);
       if (objection != null) {
         send(objection.encode());
       }
@@ -95,16 +95,14 @@ abstract class EmitterConnection extends FrameSplitter implements ClientListener
   }
 
   /** Gives null unless a frame is a hello with types that the token does not allow. */
-  static Reply.@Nullable Rejected objection(
-      @Nullable AccessToken token, byte[] bytes, int offset, int length) {
+  static Reply.@Nullable Rejected objection(Listening listening, @Nullable AccessToken token, byte[] bytes, int offset, int length) {
     if (token == null
         || token.types().isEmpty()
         || DataFrame.isData(bytes, offset, length)
         || !(Request.decode(bytes, offset, length) instanceof Request.Hello hello)) {
       return null;
     }
-    List<String> types = hello.source().schemas().stream().map(EventSchema::name).toList();
-    String why = token.objectionTo(hello.kind() == SourceKind.BRIDGE_OF_ANY_TYPE ? null : types);
+    String why = listening.gate.apply(token, hello);
     return why == null ? null : new Reply.Rejected(hello.handle(), Reply.Rejection.BUSY, why);
   }
 

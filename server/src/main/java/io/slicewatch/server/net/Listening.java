@@ -1,5 +1,8 @@
 package io.slicewatch.server.net;
 
+import org.jspecify.annotations.Nullable;
+import io.slicewatch.wire.Request;
+import java.util.function.BiFunction;
 import io.slicewatch.cluster.runtime.ClientListener;
 import io.slicewatch.server.security.AccessToken;
 import java.util.HashSet;
@@ -12,11 +15,15 @@ import java.util.function.Predicate;
 public final class Listening {
   final ClientListener listener;
   final IoLoop loop;
+
+ /** See {@link Listeners.TypeGate}. */
+ final BiFunction<AccessToken, Request.Hello, @Nullable String> gate;
   private final Set<EmitterConnection> connections = new HashSet<>();
   private final Consumer<Listening> withdraw;
   private boolean stopped;
 
-  Listening(ClientListener listener, IoLoop loop, Consumer<Listening> withdraw) {
+  Listening(ClientListener listener, IoLoop loop, BiFunction<AccessToken, Request.Hello, @Nullable String> gate, Consumer<Listening> withdraw) {
+ this.gate = gate;
     this.listener = listener;
     this.loop = loop;
     this.withdraw = withdraw;

@@ -42,7 +42,7 @@ final class RefusedEmitter extends SimpleChannelInboundHandler<ByteBuf> {
   protected void channelRead0(ChannelHandlerContext context, ByteBuf message) {
     byte[] frame = ByteBufUtil.getBytes(message);
     if (context.channel().isOpen()
-        && EmitterConnection.objection(token, frame, 0, frame.length) == null) {
+        && EmitterConnection.objection(listening, token, frame, 0, frame.length) == null) {
       listening.tell(listener -> listener.turnedAway(frame));
     }
     Sockets.abort(context.channel());

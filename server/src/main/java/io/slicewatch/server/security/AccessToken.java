@@ -1,5 +1,6 @@
 package io.slicewatch.server.security;
 
+import io.slicewatch.rules.program.Renames;
 import io.slicewatch.rules.syntax.TeamNames;
 import java.util.Collection;
 import java.util.List;
@@ -65,8 +66,7 @@ public record AccessToken(Role role, String id, String team, String name, List<S
     }
   }
 
-  public boolean mayEmit(String type) {
-    return types.isEmpty() || types.contains(type);
+  public boolean mayEmit(String type, Renames renames) { return types.isEmpty() || renames.covers(types, type);
   }
 
   /**
@@ -75,8 +75,7 @@ public record AccessToken(Role role, String id, String team, String name, List<S
    *
    * @param declared its types, or null if it stands for any
    */
-  public @Nullable String objectionTo(@Nullable Collection<String> declared) {
-    if (types.isEmpty() || (declared != null && types.containsAll(declared))) {
+  public @Nullable String objectionTo(@Nullable Collection<String> declared, Renames renames) { if (types.isEmpty() || (declared != null && declared.stream().allMatch(type -> mayEmit(type, renames)))) {
       return null;
     }
     String limit = "this token may emit only " + String.join(", ", types);
@@ -84,7 +83,7 @@ public record AccessToken(Role role, String id, String team, String name, List<S
         ? limit + ", so the source must name its types"
         : limit
             + ", and not "
-            + declared.stream().filter(type -> !mayEmit(type)).findFirst().orElseThrow();
+            + declared.stream().filter(type -> !mayEmit(type, renames)).findFirst().orElseThrow();
   }
 
   /** How a record of who did something names it. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.Predicate;
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.PastTypes;
@@ -149,7 +150,35 @@ class RelayedEventsTest {
     assertThat(relayOf(read(List.of(passed), List.of())).undeclared()).contains(PastTypes.ANY);
   }
 
-  private static Post read(List<RelayBatch.Loss> losses, List<RelayBatch.Entry> records) {
+  @Test
+void aListedTypeIsReadUnderItsNewName() {
+  Post post = readOnly("former", "event former from \"New\"(id: key)", _ -> true);
+
+  assertThat(post.parts().getFirst().lines()).extracting(line -> post.schemas().get(line.schema()).name()).containsExactly("paid");
+  assertThat(relayOf(post).losses()).isEmpty();
+}
+
+@Test
+void aDeclaredTypeThatIsNotListedIsAGapIfTheTokenAllowsIt() {
+  String before = "event other(id: key)";
+
+  assertThat(relayOf(readOnly("other", before, _ -> true)).losses()).isNotEmpty().allMatch(loss -> loss.types().equals(List.of("paid")));
+  assertThat(relayOf(readOnly("other", before, "other"::equals)).losses()).isEmpty();
+}
+
+/** Reads a record of `paid` from a log that has only one type. */
+private static Post readOnly(String type, String rulesBefore, Predicate<String> mayEmit) {
+  RelayedLog log = new RelayedLog("otlp", 1, List.of(type), TraceOptions.DEFAULT, 0, null, null, null, null, true);
+  RelayBatch.Header header = new RelayBatch.Header(log, 0, 1, 0, 0, at(100), List.of(), false);
+  return new RelayedEvents(new RelayBatch(header, List.of(record("New", 1))), readings(rulesBefore), 0, mayEmit).toPost();
+}
+
+private static Readings readings(String rulesBefore) {
+  Program program = Program.of(List.of(AppliedRules.always(RuleSet.compile(rulesBefore)), new AppliedRules(RuleSet.compile(RULES.formatted("New")), CHANGE_NS, Set.of())), 0);
+  return new Readings(program, new Change(1, Map.of(), false, CHANGE_NS, Set.of(), true), at(100));
+}
+
+private static Post read(List<RelayBatch.Loss> losses, List<RelayBatch.Entry> records) {
     return read(losses, records, 0, 0);
   }
 
@@ -165,17 +194,11 @@ class RelayedEventsTest {
       List<RelayBatch.Entry> records,
       long errorNs,
       long skewNs) {
-    Program program =
-        Program.of(
-            List.of(
-                AppliedRules.always(RuleSet.compile(RULES.formatted("Old"))),
-                new AppliedRules(RuleSet.compile(RULES.formatted("New")), CHANGE_NS, Set.of())),
-            0);
-    Change change = new Change(1, Map.of(), false, CHANGE_NS, Set.of(), true);
+    
     RelayBatch.Header header =
         new RelayBatch.Header(log, 0, records.size(), errorNs, 0, at(100), losses, false);
-    Readings readings = new Readings(program, change, at(100));
-    return new RelayedEvents(new RelayBatch(header, records), readings, skewNs).toPost();
+    Readings readings = readings(RULES.formatted("Old"));
+    return new RelayedEvents(new RelayBatch(header, records), readings, skewNs, _ -> true).toPost();
   }
 
   private static Post.Relay relayOf(Post post) {

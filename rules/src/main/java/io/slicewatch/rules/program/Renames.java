@@ -1,0 +1,137 @@
+package io.slicewatch.rules.program;
+
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.ast.EventDeclaration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Tells which events have taken over from a name, by the history of spellings.
+ *
+ * <p>Tokens and sources list their events by name, but JSON is read by its spelling. So an event
+ * that a change gives another's spelling is that one's <em>heir</em>: it gets the same records.
+ * That is so when an event is renamed and keeps its {@code from}, or is split with {@code if}.
+ */
+public final class Renames {
+  public static final Renames NONE = new Renames(List.of(), RuleSet.EMPTY);
+  /**
+   * The changes for which a name had a spelling. Leaving the files does not end that, since a
+   * history does not say when an event did.
+   */
+  private static final class Tenure {
+    final String name;
+    final String spelling;
+    final int from;
+    int until = Integer.MAX_VALUE;
+
+    Tenure(EventDeclaration event, int from) {
+      this.name = event.name();
+      this.spelling = event.spelling();
+      this.from = from;
+    }
+
+    boolean passesTo(Tenure other) {
+      return from < other.from && other.from <= until;
+    }
+  }
+
+  private final Map<String, EventDeclaration> declared;
+  private final Map<String, List<Tenure>> byName = new HashMap<>();
+  private final Map<String, List<Tenure>> bySpelling = new HashMap<>();
+  private final Map<String, Set<String>> heirsByName = new ConcurrentHashMap<>();
+  private final boolean isEmpty;
+
+  Renames(List<AppliedRules> history, RuleSet latest) { declared = latest.declarations();
+    for (int change = 0; change < history.size(); change++) {
+      for (EventDeclaration event : history.get(change).rules().declarations().values()) {
+        note(event, change);
+      }
+    }
+    isEmpty = bySpelling.values().stream().allMatch(all -> all.getFirst().from == all.getLast().from);
+  }
+
+  private void note(EventDeclaration event, int change) {
+    List<Tenure> own = byName.computeIfAbsent(event.name(), _ -> new ArrayList<>());
+    if (!own.isEmpty()) {
+      if (own.getLast().spelling.equals(event.spelling())) {
+        return;
+      }
+      own.getLast().until = change;
+    }
+    own.add(new Tenure(event, change));
+    bySpelling.computeIfAbsent(event.spelling(), _ -> new ArrayList<>()).add(own.getLast());
+  }
+
+  /** If this is true, no name has an heir. */
+  public boolean isEmpty() {
+    return isEmpty;
+  }
+
+  /** The events of the newest files that have taken over from this name, at any remove. */
+  public Set<String> heirsOf(String name) {
+    return isEmpty || !byName.containsKey(name)
+        ? Set.of()
+        : heirsByName.computeIfAbsent(name, this::findHeirs);
+  }
+
+  private Set<String> findHeirs(String name) {
+    Set<String> found = new HashSet<>(Set.of(name));
+    Deque<String> due = new ArrayDeque<>(found);
+    while (!due.isEmpty()) {
+      for (Tenure own : byName.getOrDefault(due.remove(), List.of())) {
+        for (Tenure other : bySpelling.getOrDefault(own.spelling, List.of())) {
+          if ((own.passesTo(other) || isTakenBack(own, other)) && found.add(other.name)) {
+            due.add(other.name);
+          }
+        }
+      }
+    }
+    found.remove(name);
+    found.removeIf(heir -> !declared.containsKey(heir));
+    return Set.copyOf(found);
+  }
+
+  /** Whether a rename has been undone, so that the older name is the heir. */
+  private boolean isTakenBack(Tenure own, Tenure older) {
+    return older.passesTo(own)
+        && older.until == Integer.MAX_VALUE
+        && !declared.containsKey(own.name);
+  }
+
+  /** The heirs of any of these names. */
+  public Set<String> heirsOf(Collection<String> names) {
+    Set<String> heirs = new TreeSet<>();
+    names.forEach(name -> heirs.addAll(heirsOf(name)));
+    return heirs;
+  }
+
+  /**
+   * Whether a sender of JSON that lists these names has this type. It has their heirs, and the
+   * former names under which its backlog is read and old texts get its events.
+   */
+  public boolean covers(Collection<String> names, String type) {
+    return names.contains(type)
+        || (!isEmpty && names.stream().anyMatch(name -> heirsOf(name).contains(type)))
+        || (!declared.containsKey(type) && heirsOf(type).stream().anyMatch(names::contains));
+  }
+
+  /**
+   * The events that an emitter of these types sends under a name which the files no longer have.
+   * Its events go by their names, so none of them reaches the heir.
+   */
+  public Set<String> missedBy(Collection<String> emitted) {
+    Set<String> missed =
+        heirsOf(emitted.stream().filter(name -> !declared.containsKey(name)).toList());
+    missed.removeIf(emitted::contains);
+    return missed;
+  }
+}

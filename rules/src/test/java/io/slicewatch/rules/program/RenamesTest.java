@@ -1,0 +1,57 @@
+package io.slicewatch.rules.program;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.rules.RuleSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RenamesTest {
+  private static final String A = "event a from \"S\"(id: key)";
+  private static final String B = "event b from \"S\"(id: key)";
+
+  @Test
+  void aNamePassesOnAtAnyRemove() {
+    Renames renames = of(A, "", B, B.replace("S", "T"), "event c from \"T\"(id: key)");
+
+    assertThat(renames.heirsOf("a")).containsExactly("c");
+    assertThat(renames.covers(List.of("a"), "c")).isTrue();
+    assertThat(renames.covers(List.of("c"), "b")).isTrue();
+    assertThat(renames.missedBy(List.of("a"))).containsExactly("c");
+    assertThat(renames.missedBy(List.of("a", "c"))).isEmpty();
+  }
+
+  @Test
+  void andBackWhenThatIsUndone() {
+    assertThat(of(A, B, A).heirsOf("b")).containsExactly("a");
+    assertThat(of(A, B, A).heirsOf("a")).isEmpty();
+  }
+
+  @Test
+  void aSplitHasHeirsButEventsThatWereAlwaysApartHaveNone() {
+    String both = A + " if id == \"x\" " + B + " if id != \"x\"";
+
+    assertThat(of(A, both).heirsOf("a")).containsExactly("b");
+    assertThat(of(A, both).covers(List.of("b"), "a")).isFalse();
+    assertThat(of(A, both).missedBy(List.of("a"))).isEmpty();
+    assertThat(of(both, both).isEmpty()).isTrue();
+  }
+
+  @Test
+  void aSpellingThatWasGivenUpEarlierPassesNothingOn() {
+    String respelt = A.replace("S", "T");
+
+    assertThat(of(A, respelt, respelt + B).heirsOf("a")).isEmpty();
+  }
+
+  private static Renames of(String... texts) {
+    return Program.of(
+            IntStream.range(0, texts.length)
+                .mapToObj(i -> new AppliedRules(texts[i].isEmpty() ? RuleSet.EMPTY : RuleSet.compile(texts[i]), i, Set.of()))
+                .toList(),
+            0)
+        .renames();
+  }
+}
