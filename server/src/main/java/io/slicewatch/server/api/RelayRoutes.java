@@ -73,7 +73,7 @@ LimitedTokens.awaitIfKeptOut(cluster, call.token(), log.types(), rules.renames()
 call.requireMayEmit(log.types(), rules.renames());
 // An earlier release says nothing of producers, and cannot read an answer with a bookmark.
     boolean knowsBookmarks = log.oneProducer() != null;
-    RelayedEvents read = new RelayedEvents(batch, rules, clock().calendarSkewNs(), type -> call.mayEmit(type, rules.renames()));
+    RelayedEvents read = new RelayedEvents(batch, rules, clock().calendarSkewNs());
     Post post = read.toPost();
     call.requireMayEmit(rules.knownAmong(post.schemas()), rules.renames());
     requireNonNull(post.relay()).losses().forEach(loss -> call.requireMayEmit(loss.types(), rules.renames()));

@@ -1,9 +1,5 @@
 package io.slicewatch.server.api;
 
-import java.util.stream.Collectors;
-import java.util.function.Predicate;
-import java.util.Set;
-import io.slicewatch.rules.program.Renames;
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.gaps.Gap;
@@ -42,12 +38,10 @@ final class RelayedEvents {
 
   private final RelayBatch.Header header;
   private final RelayedLog log;
+ private final List<String> listed;
   private final boolean followsRecords;
   private final long errorNs;
- private final Renames renames;
- private final List<String> listed;
- private final Set<String> unlistedSpellings;
- private final RecordDecoder ofUnlisted;
+ private final Readings rules;
   private final Declarations declared;
   private final Sources names = new Sources();
   private final RecordDecoder decoder;
@@ -73,28 +67,23 @@ final class RelayedEvents {
    *
    * @param skewNs how far the cluster's time is off the wall clocks. An emitter's times are the
    *     cluster's, but any other producer's are its wall clock's
-   * @param mayEmit the types that the relay's token allows. It can put no other in doubt
    */
-  RelayedEvents(RelayBatch batch, Readings rules, long skewNs, Predicate<String> mayEmit) {
-    header = batch.header();
+  RelayedEvents(RelayBatch batch, Readings rules, long skewNs) {
+    this.rules = rules;
+ header = batch.header();
     log = header.log();
     followsRecords = Boolean.TRUE.equals(log.followsRecords());
     TraceOptions layout = log.layout();
-    errorNs = header.errorNs() + (layout == null || header.errorNs() == 0 ? 0 : Math.abs(skewNs));
-    renames = rules.renames();
-List<String> given = Objects.requireNonNullElse(log.types(), List.of());
-listed = layout == null ? given : rules.widen(given);
-List<TypeReading> known = layout != null ? rules.spelt : rules.plain;
-List<TypeReading> types = readable(known);
-List<TypeReading> unlisted = known.stream().filter(each -> !isReadable(each) && mayEmit.test(each.type().name())).toList();
-unlistedSpellings = unlisted.stream().map(each -> each.type().spelling()).collect(Collectors.toSet());
-ofUnlisted = new RecordDecoder(Declarations.of(unlisted, Objects.requireNonNullElse(layout, EMITTER_LAYOUT)), new Sources());
+    List<String> given = Objects.requireNonNullElse(log.types(), List.of());
+ listed = layout == null ? given : rules.widen(given);
+ errorNs = header.errorNs() + (layout == null || header.errorNs() == 0 ? 0 : Math.abs(skewNs));
+    List<TypeReading> types = readable(layout != null ? rules.spelt : rules.plain);
     declared = Declarations.of(types, Objects.requireNonNullElse(layout, EMITTER_LAYOUT));
     unread = new UnreadRecords(log.delayNs() + errorNs, errorNs);
     decoder = new RecordDecoder(declared, names);
     schemaByType = new int[types.size()];
     Arrays.fill(schemaByType, -1);
-    for (String type : log.types() != null ? listed : rules.present.keySet()) {
+    for (String type : log.types() != null ? listedTypes() : rules.present.keySet()) {
       // A type that no rule file declares yet is awaited as soon as one does.
       indexOf(rules.present.getOrDefault(type, EventSchema.of(type)));
     }
@@ -103,9 +92,7 @@ ofUnlisted = new RecordDecoder(Declarations.of(unlisted, Objects.requireNonNullE
     for (int i = 0; i < records.size(); i++) {
       for (RelayBatch.Entry entry : unwrap(i, records.get(i))) {
         all.add(entry);
-        int ignoredBefore = ignored;
-long timeNs = read(i, entry);
-if (loseIfUnlisted(i, entry)) { ignored = ignoredBefore; }
+        long timeNs = read(i, entry);
         if (i >= records.size() - RECORDS_THAT_PROMISE) {
           backlogNs = Math.min(backlogNs, progressNs(timeNs, entry.timeNs()));
         }
@@ -118,26 +105,12 @@ if (loseIfUnlisted(i, entry)) { ignored = ignoredBefore; }
   }
 
   private List<TypeReading> readable(List<TypeReading> types) {
-    return types.stream().filter(this::isReadable).toList(); }
+    return Boolean.TRUE.equals(log.hasOnlyItsTypes())
+        ? types.stream().filter(each -> rules.renames().covers(Objects.requireNonNullElse(log.types(), List.of()), each.type().name())).toList() : types; }
 
-private boolean isReadable(TypeReading reading) {
- return !Boolean.TRUE.equals(log.hasOnlyItsTypes()) || renames.covers(Objects.requireNonNullElse(log.types(), List.of()), reading.type().name());
-}
-
-/** Makes a gap of the last record if it is an event that the log does not list, and says so. */
-private boolean loseIfUnlisted(int number, RelayBatch.Entry entry) {
-  if (unlistedSpellings.isEmpty() || decoder.lastType() == RecordDecoder.ANY_TYPE || !unlistedSpellings.contains(decoder.lastSpelling())) { return false; }
-  Events events = ofUnlisted.events();
-  int first = events.size();
-  try { ofUnlisted.decode(entry.value(), entry.timeNs()); } catch (TraceException _) {
-    // Only its name is that of a declared event.
-    return false;
+  private List<String> listedTypes() {
+    return listed;
   }
-  if (events.type(first) == Events.UNDECLARED) { return false; }
-  complain(number, "it is the event " + String.join(" or ", ofUnlisted.lastEventNames()) + ", which --types lacks");
-  unread(ofUnlisted, entry);
-  return true;
-}
 
   /** Gives the events that a record wraps, or else itself. One that is wrong becomes a gap. */
   private List<RelayBatch.Entry> unwrap(int number, RelayBatch.Entry record) {
@@ -252,7 +225,7 @@ private boolean loseIfUnlisted(int number, RelayBatch.Entry entry) {
   private void ignore() {
     ignored++;
     if (Boolean.TRUE.equals(log.hasOnlyItsTypes())) {
-      listed.forEach(type -> undeclared.nameFor(type, true));
+      listedTypes().forEach(type -> undeclared.nameFor(type, true));
     } else {
       undeclared.nameFor(decoder.lastSpelling(), true);
     }
@@ -301,7 +274,7 @@ private boolean loseIfUnlisted(int number, RelayBatch.Entry entry) {
     }
     for (RelayBatch.Loss loss : header.losses()) {
       Gap.Reason reason = Gap.Reason.valueOf(loss.cause().name());
-      List<String> types = reason == Gap.Reason.SAMPLED ? listed : List.of();
+      List<String> types = reason == Gap.Reason.SAMPLED ? listedTypes() : List.of();
       losses.add(new Post.Loss(reason, types, loss.fromNs(), loss.untilNs()));
     }
     if (log.types() == null && losses.stream().anyMatch(loss -> loss.types().isEmpty())) {

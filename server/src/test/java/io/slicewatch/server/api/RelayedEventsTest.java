@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.function.Predicate;
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.PastTypes;
@@ -152,25 +151,17 @@ class RelayedEventsTest {
 
   @Test
 void aListedTypeIsReadUnderItsNewName() {
-  Post post = readOnly("former", "event former from \"New\"(id: key)", _ -> true);
+  Post post = readOnly("former", "event former from \"New\"(id: key)");
 
   assertThat(post.parts().getFirst().lines()).extracting(line -> post.schemas().get(line.schema()).name()).containsExactly("paid");
   assertThat(relayOf(post).losses()).isEmpty();
 }
 
-@Test
-void aDeclaredTypeThatIsNotListedIsAGapIfTheTokenAllowsIt() {
-  String before = "event other(id: key)";
-
-  assertThat(relayOf(readOnly("other", before, _ -> true)).losses()).isNotEmpty().allMatch(loss -> loss.types().equals(List.of("paid")));
-  assertThat(relayOf(readOnly("other", before, "other"::equals)).losses()).isEmpty();
-}
-
 /** Reads a record of `paid` from a log that has only one type. */
-private static Post readOnly(String type, String rulesBefore, Predicate<String> mayEmit) {
+private static Post readOnly(String type, String rulesBefore) {
   RelayedLog log = new RelayedLog("otlp", 1, List.of(type), TraceOptions.DEFAULT, 0, null, null, null, null, true);
   RelayBatch.Header header = new RelayBatch.Header(log, 0, 1, 0, 0, at(100), List.of(), false);
-  return new RelayedEvents(new RelayBatch(header, List.of(record("New", 1))), readings(rulesBefore), 0, mayEmit).toPost();
+  return new RelayedEvents(new RelayBatch(header, List.of(record("New", 1))), readings(rulesBefore), 0).toPost();
 }
 
 private static Readings readings(String rulesBefore) {
@@ -198,7 +189,7 @@ private static Post read(List<RelayBatch.Loss> losses, List<RelayBatch.Entry> re
     RelayBatch.Header header =
         new RelayBatch.Header(log, 0, records.size(), errorNs, 0, at(100), losses, false);
     Readings readings = readings(RULES.formatted("Old"));
-    return new RelayedEvents(new RelayBatch(header, records), readings, skewNs, _ -> true).toPost();
+    return new RelayedEvents(new RelayBatch(header, records), readings, skewNs).toPost();
   }
 
   private static Post.Relay relayOf(Post post) {
