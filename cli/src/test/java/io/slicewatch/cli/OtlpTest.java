@@ -77,14 +77,15 @@ class OtlpTest {
     String[] options = {"--types=charge,receipt", "--port=" + port};
     Process receiver = receiver(options);
     client.applyRules(Map.of("newer-than-the-gap", SAMPLED_RULES), true, false);
-    post(chargeAsJson("unlisted").replace("POST /charge", "elsewhere"));
+    assertThat(answerTo(chargeAsJson("unlisted").replace("POST /charge", "elsewhere"))).contains("--types lacks elsewhere");
+ 
     String retried = chargeAsJson("retried");
     post(retried);
     post(retried);
     Children.kill(receiver);
-    receiver = receiver(options);
-    post(retried);
-    assertThat(children.outputOf(receiver)).contains("'POST /charge' of 2", "it may repeat");
+    receiver = receiver(options); post(retried);
+    
+    
 
     String trace = "";
     OtlpHttpSpanExporter exporter =
@@ -190,13 +191,16 @@ class OtlpTest {
   }
 
   private static void post(String json) throws IOException, InterruptedException {
+ assertThat(answerTo(json)).isEqualTo("{}"); }
+
+ private static String answerTo(String json) throws IOException, InterruptedException {
     HttpRequest request =
         HttpRequest.newBuilder(URI.create(url(port, "traces")))
             .header("Content-Type", "application/json")
             .POST(HttpRequest.BodyPublishers.ofString(json))
             .build();
     try (HttpClient http = HttpClient.newHttpClient()) {
-      assertThat(http.send(request, HttpResponse.BodyHandlers.ofString()).body()).isEqualTo("{}");
+      return http.send(request, HttpResponse.BodyHandlers.ofString()).body();
     }
   }
 

@@ -90,7 +90,7 @@ public final class Relay {
           "%s has events that are late or over 1 s in the future, which are gaps: %d in one batch"
               .formatted(name, receipt.refused()));
     }
-    if (receipt.ignored() > 0) {
+    if (receipt.ignored() > receipt.malformed()) {
       ignored.warn(name + " has events of types that no rule file declares, which are ignored");
     }
   }

@@ -1,5 +1,7 @@
 package io.slicewatch.simulator;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.entries.LaneFrontier;
@@ -34,8 +36,7 @@ class SampledFeedTest extends ClusterScenario {
     super(Shape.PLAIN, RULES);
   }
 
-  @Test
-  void dismissingAllGapsMakesNoTimeoutAViolation() {
+  @ParameterizedTest @ValueSource(booleans = {true, false}) void aDismissalMakesNoLaterTimeoutAViolation(boolean isOfAll) {
     Application shop = connect("shop", "hold", "capture");
     long untilNs = shop.clusterTimeNs() + Duration.ofMinutes(10).toNanos();
     for (int second = 0; second < 20; second++) {
@@ -43,7 +44,7 @@ class SampledFeedTest extends ClusterScenario {
       run(1000);
       switch (second) {
         case 2 -> shop.emit("hold", Map.of("case", "before"));
-        case 8 -> dismissAll();
+        case 8 -> dismiss(isOfAll ? Gap.ALL : Long.parseUnsignedLong(subscriber.verdicts().getFirst().gaps().getFirst().id(), 16));
         case 10 -> shop.emit("hold", Map.of("case", "after"));
         case 12, 13 -> shop.emit("capture", Map.of("case", "planted"));
         default -> {}
@@ -60,13 +61,13 @@ class SampledFeedTest extends ClusterScenario {
   }
 
   /** As the API does it, at a frontier that every lane has reached. */
-  private void dismissAll() {
+  private void dismiss(long gapId) {
     List<LaneStatus> lanes = askLanes(new LaneMessage.Query(false), LaneStatus.class);
     LaneFrontier logged =
         lanes.stream().map(LaneStatus::frontier).reduce(LaneFrontier::and).orElseThrow();
     var _ =
         askLanes(
-            new LaneMessage.Dismiss(Gap.ALL, logged, Long.MAX_VALUE), LaneMessage.Dismissed.class);
+            new LaneMessage.Dismiss(gapId, logged, Long.MAX_VALUE), LaneMessage.Dismissed.class);
   }
 
   private <T> List<T> askLanes(LaneMessage question, Class<T> answer) {

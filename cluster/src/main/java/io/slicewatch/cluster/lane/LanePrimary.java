@@ -215,8 +215,7 @@ final class LanePrimary implements ClientListener {
         gaps.dismiss(
             dismiss.gapId(), Objects.requireNonNullElse(dismiss.logged(), committed.frontier()));
         postTrouble.dismissed(dismiss.gapId());
-        if (dismiss.gapId() == Gap.ALL) {
-          posts.relays().logSamplingsAgain();
+        posts.relays().logSamplingsAgain(); if (dismiss.gapId() == Gap.ALL) {
           postWatermark.forgetOverdueNodes();
         }
         afterCommit(() -> context.send(from, new LaneMessage.Dismissed()));

@@ -168,8 +168,10 @@ public record Post(
       long firstSequence,
       @Nullable OwnTimes ownTimes,
       List<Line> lines) {
-    Part withoutLines() {
-      return new Part(source, numbering, incarnation, firstSequence, ownTimes, List.of());
+    Part withoutLines() { return with(List.of()); }
+
+    Part with(List<Line> newLines) {
+      return new Part(source, numbering, incarnation, firstSequence, ownTimes, newLines);
     }
 
     /** How many records its lines come from. The events of one record have one number. */
@@ -229,6 +231,7 @@ public record Post(
    * @param traceOffset where its trace ID is among the values, or -1
    * @param offset where its values are. In a refused post it is -1 if not even the keys could be
    *     read, and the line may then stand for many events
+   * @param tagGiver in a relayed line with no tag, it may instead hold an ID: see {@link #withId}
    */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
   @JsonPropertyOrder({
@@ -262,7 +265,25 @@ public record Post(
         int traceOffset,
         int offset,
         int length) {
-      this(number, schema, timeNs, tagNs, lost, traceOffset, offset, length, Tags.NOBODY);
+      this(number, schema, timeNs, tagNs, lost, traceOffset, offset, length, Tags.NOBODY); }
+
+    /**
+     * Gives a line with no tag the ID that its record's repeats share. See {@link RelayedIds}.
+     *
+     * @param isForgotten whether its relay may have sent that record before
+     */
+    public Line withId(long hash, boolean isForgotten) {
+      return withGiver((hash << 2) | 2 | (isForgotten ? 1 : 0));
+    }
+
+    boolean hasId() { return tagNs <= Tags.NONE && tagGiver != Tags.NOBODY; }
+
+    long id() { return tagGiver | 1; }
+
+    boolean isForgottenByItsRelay() { return (tagGiver & 1) != 0; }
+
+    Line withGiver(long giver) {
+      return new Line(number, schema, timeNs, tagNs, lost, traceOffset, offset, length, giver);
     }
   }
 

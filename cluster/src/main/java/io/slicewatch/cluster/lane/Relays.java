@@ -1,5 +1,13 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.wire.Tags;
+import org.jspecify.annotations.Nullable;
+import io.slicewatch.wire.DropReason;
+import java.util.LongSummaryStatistics;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Set;
+import static java.util.stream.Collectors.partitioningBy;
 import static java.util.Objects.requireNonNull;
 
 import com.dynatrace.hash4j.hashing.Hashing;
@@ -39,6 +47,12 @@ final class Relays {
    * repeats its gap, so that a new primary learns of it.
    */
   private final Map<Post.Loss, Long> samplings = new HashMap<>();
+
+  /** Made for the first batch that has IDs. */
+  private @Nullable RelayedIds ids;
+
+  /** The logs that have sent this primary IDs. */
+  private final Set<Long> logsWithIds = new HashSet<>();
 
   Relays(EntryDraft draft, PostedSources sources, FrameIntake intake) {
     this.draft = draft;
@@ -94,7 +108,7 @@ final class Relays {
     relay
         .undeclared()
         .forEach(type -> intake.noteUndeclared(type, Math.min(promisedNs + 1, nowNs)));
-    write(post, relay, writer, source);
+    if (given.lines().stream().anyMatch(Post.Line::hasId)) { writeOnce(post, relay, writer, source, nowNs); } else { write(post, relay, writer, source); }
     sources.wrote(source, writer, relay.next(), source.lastNs, 0);
     if (!Objects.equals(relay.bookmark(), source.bookmark)) {
       draft.note(new Note.Bookmarked(source.ref(), relay.bookmark()));
@@ -104,6 +118,49 @@ final class Relays {
     }
     sources.finish(log, source, nowNs);
     return new Post.Taken(0, false, writer.refused(), Tag.NONE, 0);
+  }
+
+  /** Leaves out the records that the lane has had, and makes gaps of those that it may have had. */
+  private void writeOnce(Post post, Post.Relay relay, PostWriter writer, Source owner, long nowNs) {
+    Post.Part part = post.parts().getFirst();
+    long log = owner.info.incarnation();
+    RelayedIds known = idsFor(part, log);
+    long ownOrOthersNs = known.doubtfulUntilNs(log, true); long othersNs = known.doubtfulUntilNs(log, false);
+    Map<Boolean, List<Post.Line>> byDoubt = part.lines().stream()
+        .filter(line -> !known.has(line.id()))
+        .collect(partitioningBy(line -> line.timeNs() <= (line.isForgottenByItsRelay() ? ownOrOthersNs : othersNs)));
+    List<Post.Line> doubtful = requireNonNull(byDoubt.get(true));
+    List<Post.Line> fresh = requireNonNull(byDoubt.get(false));
+    if (!doubtful.isEmpty()) {
+      long errorNs = requireNonNull(part.ownTimes()).errorNs();
+      LongSummaryStatistics times = doubtful.stream().mapToLong(Post.Line::timeNs).summaryStatistics();
+      List<String> types = doubtful.stream().map(line -> post.schemas().get(line.schema()).name()).distinct().toList();
+      intake.stretch(owner, types, Math.max(1, times.getMin() - errorNs), Math.max(1, times.getMax() + errorNs), Gap.Reason.LATE);
+      doubtful.forEach(line -> writer.refused().put(line.number(), DropReason.LATE));
+    }
+    List<Post.Part> parts = new ArrayList<>(post.parts());
+    parts.set(0, part.with(fresh.stream().map(line -> line.withGiver(Tags.NOBODY)).toList()));
+    write(post.with(parts, null), relay, writer, owner);
+    fresh.stream()
+        .filter(line -> !writer.refused().containsKey(line.number()))
+        .forEach(line -> known.add(log, line.id(), Math.min(line.timeNs(), nowNs + Protocol.MAX_AHEAD_NS)));
+  }
+
+  /** Bookmarks say how far the logs of one kind had got before they sent this primary IDs. */
+  private RelayedIds idsFor(Post.Part given, long log) {
+    ids = ids != null ? ids : new RelayedIds(RelayedIds.SLOTS);
+    if (logsWithIds.add(log)) {
+      for (Source source : draft.state().sources()) {
+        long other = source.info.incarnation();
+        String name = source.info.name();
+        if (source.bookmark != null
+            && other == incarnationOf(given.incarnation(), name, name, LOG_ITSELF)
+            && (other == log || !logsWithIds.contains(other))) {
+          ids.forgetUntil(other, source.bookmark);
+        }
+      }
+    }
+    return ids;
   }
 
   private static boolean isOnlyDeath(Post.Relay relay) {
@@ -137,7 +194,7 @@ final class Relays {
     }
   }
 
-  /** A dismissal of all gaps so far does not say that a feed has stopped sampling. */
+  /** A dismissal does not say that a feed has stopped sampling. */
   void logSamplingsAgain() {
     samplings.clear();
   }
@@ -208,8 +265,10 @@ final class Relays {
   }
 
   private static long incarnationOf(Post.Part log, Post.Part part, int role) {
-    return Hashing.komihash5_0()
-        .hashLongLongLongToLong(
-            log.incarnation(), Post.hash(log.source() + "\n" + part.source()), role);
+    return incarnationOf(log.incarnation(), log.source(), part.source(), role);
+  }
+
+  private static long incarnationOf(long given, String log, String source, int role) {
+    return Hashing.komihash5_0().hashLongLongLongToLong(given, Post.hash(log + "\n" + source), role);
   }
 }

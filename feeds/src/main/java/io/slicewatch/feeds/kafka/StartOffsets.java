@@ -270,8 +270,7 @@ final class StartOffsets {
               0,
               List.of(),
               false,
-              kept.bookmark(),
-              true);
+              kept.bookmark(), true, null);
       try (KafkaConsumer<byte[], byte[]> consumer = consumers.alone("earliest")) {
         ids.recall(
             consumer,

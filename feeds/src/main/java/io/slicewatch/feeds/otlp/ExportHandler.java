@@ -1,5 +1,7 @@
 package io.slicewatch.feeds.otlp;
 
+import io.opentelemetry.proto.collector.logs.v1.ExportLogsServiceResponse;
+import java.util.function.Function;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.CodedOutputStream;
@@ -51,7 +53,7 @@ final class ExportHandler implements HttpHandler {
   private final @Nullable String token;
   private final LongSupplier clock;
   private final OpenExports open;
-  private final Consumer<List<OtlpRecord>> relay;
+  private final Function<List<OtlpRecord>, Outcome> relay;
   private final Semaphore freeBytes = new Semaphore(2 * MAX_BODY_BYTES);
   private final Map<Integer, RareWarning> warningsByStatus = new ConcurrentHashMap<>();
 
@@ -60,7 +62,7 @@ final class ExportHandler implements HttpHandler {
       @Nullable String token,
       LongSupplier clock,
       OpenExports open,
-      Consumer<List<OtlpRecord>> relay) {
+      Function<List<OtlpRecord>, Outcome> relay) {
     this.token = token;
     this.clock = clock;
     this.open = open;
@@ -77,8 +79,7 @@ final class ExportHandler implements HttpHandler {
     try {
       check(exchange, type);
       open.add(exchange);
-      relay(read(exchange, body, isJson));
-      answer(exchange, 200, isJson ? "{}".getBytes(UTF_8) : new byte[0]);
+      answer(exchange, 200, responseTo(relay(read(exchange, body, isJson)), exchange, isJson));
     } catch (Refusal refusal) {
       String why = String.valueOf(refusal.getMessage());
       warningsByStatus
@@ -137,9 +138,9 @@ final class ExportHandler implements HttpHandler {
     }
   }
 
-  private void relay(List<OtlpRecord> records) throws Refusal {
+  private Outcome relay(List<OtlpRecord> records) throws Refusal {
     try {
-      relay.accept(records);
+      return relay.apply(records);
     } catch (RuntimeException e) {
       throw new Refusal(503, "the cluster did not take the records: " + e.getMessage());
     }
@@ -147,6 +148,20 @@ final class ExportHandler implements HttpHandler {
 
   private static String header(HttpExchange exchange, String name) {
     return Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst(name), "");
+  }
+
+  private static byte[] responseTo(Outcome outcome, HttpExchange exchange, boolean isJson) {
+    if (outcome.equals(Outcome.COUNTED)) {
+      return isJson ? "{}".getBytes(UTF_8) : new byte[0];
+    } else if (isJson) {
+      String count = exchange.getRequestURI().getPath().equals(LOGS) ? "rejectedLogRecords" : "rejectedSpans";
+      return ExactJson.MAPPER.writeValueAsBytes(
+          Map.of("partialSuccess", Map.of(count, String.valueOf(outcome.rejected()), "errorMessage", outcome.message())));
+    }
+    // The response for spans has the same fields.
+    ExportLogsServiceResponse.Builder response = ExportLogsServiceResponse.newBuilder();
+    response.getPartialSuccessBuilder().setRejectedLogRecords(outcome.rejected()).setErrorMessage(outcome.message());
+    return response.build().toByteArray();
   }
 
   private static byte[] statusOf(String message, boolean isJson) throws IOException {

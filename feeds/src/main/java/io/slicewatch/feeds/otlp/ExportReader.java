@@ -1,5 +1,6 @@
 package io.slicewatch.feeds.otlp;
 
+import java.util.concurrent.TimeUnit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dynatrace.hash4j.hashing.HashValue128;
@@ -37,7 +38,8 @@ final class ExportReader {
   static final String SOURCE = "slicewatch.source";
   static final String SEQUENCE = "slicewatch.sequence";
 
-  private static final JsonNodeFactory JSON = JsonNodeFactory.instance;
+  private static final String START = "slicewatch.start_ms";
+ private static final JsonNodeFactory JSON = JsonNodeFactory.instance;
   private static final long MAX_SEQUENCE = 1L << 60;
   private static final int MAX_TYPE_CHARS = 4096;
 
@@ -71,10 +73,9 @@ final class ExportReader {
 
   private <T extends Message.Builder> T parse(byte[] body, T builder) throws IOException {
     if (isJson) {
-      String text = UTF_8.newDecoder().decode(ByteBuffer.wrap(body)).toString();
-      JsonFormat.parser().ignoringUnknownFields().merge(text, builder);
+      OddValues.mergeJson(body, builder);
     } else {
-      builder.mergeFrom(body);
+      OddValues.mergeProtobuf(body, builder);
     }
     return builder;
   }
@@ -123,22 +124,26 @@ final class ExportReader {
             && sequence < MAX_SEQUENCE;
     byte[] json = ExactJson.MAPPER.writeValueAsBytes(event);
     RelayBatch.Entry entry = new RelayBatch.Entry(timeNs > 0 ? timeNs : arrivedNs, json);
-    OtlpRecord record =
-        new OtlpRecord(type, entry, idOf(sent), isNumbered ? sender : null, sequence);
-    if (timeNs <= 0) {
+    HashValue128 hash =
+        Hashing.murmur3_128().hashStream().putLong(resourceHash).putBytes(sent.toByteArray()).get();
+    int copy = copies.merge(hash, 1, Integer::sum);
+    if (copy > 1 && sent instanceof Span span && !span.getSpanId().isEmpty()) {
+      return;
+    }
+    
+    HashValue128 id = new HashValue128(hash.getMostSignificantBits(), hash.getLeastSignificantBits() + copy);
+    long startNs = TimeUnit.MILLISECONDS.toNanos(event.path(START).asLong(0));
+    OtlpRecord record = new OtlpRecord(type, entry, id, isNumbered ? sender : null, sequence, startNs);
+    if (copy > 1) {
+      records.add(record.asGap("it may repeat an equal one in its request"));
+    } else if (timeNs <= 0) {
       records.add(record.asGap("it has no time"));
     } else {
       records.add(json.length > OtlpRecord.MAX_BYTES ? record.asGap("it is over 256 KiB") : record);
     }
   }
 
-  /** Two records that are alike in one request are two events. */
-  private HashValue128 idOf(Message sent) {
-    HashValue128 hash =
-        Hashing.murmur3_128().hashStream().putLong(resourceHash).putBytes(sent.toByteArray()).get();
-    int copy = copies.merge(hash, 1, Integer::sum);
-    return new HashValue128(hash.getMostSignificantBits(), hash.getLeastSignificantBits() + copy);
-  }
+  
 
   private static ObjectNode members(List<KeyValue> attributes) {
     ObjectNode object = JSON.objectNode();

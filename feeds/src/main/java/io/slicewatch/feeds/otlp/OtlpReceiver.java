@@ -1,5 +1,6 @@
 package io.slicewatch.feeds.otlp;
 
+import java.util.concurrent.CompletableFuture;
 import com.sun.net.httpserver.HttpServer;
 import io.slicewatch.feeds.ClusterTimes;
 import io.slicewatch.feeds.Nodes;
@@ -17,8 +18,7 @@ import java.util.stream.IntStream;
  * Relays what OpenTelemetry's exporters post, and answers each once the cluster has accepted it.
  */
 public final class OtlpReceiver {
-  /** How many numbered senders' requests can be on their way to the cluster at once. */
-  private static final int CALLERS = 32;
+  
 
   private static final int BACKLOG = 1024;
 
@@ -26,14 +26,13 @@ public final class OtlpReceiver {
   private final OpenExports open;
   private final ReceiverLog own;
   private final NumberedSenders senders;
-  private final List<Relay> callers;
+  
 
   private OtlpReceiver(OtlpSettings settings, Nodes nodes, LongSupplier clock) {
     isNumbered = settings.isNumbered();
-    open = new OpenExports(clock);
+    open = new OpenExports(clock, System::nanoTime);
     own = new ReceiverLog(settings, new Relay(nodes.forLog(0)), clock, open);
-    senders = new NumberedSenders(settings, clock);
-    callers = IntStream.range(0, CALLERS).mapToObj(i -> new Relay(nodes.forLog(i))).toList();
+    senders = new NumberedSenders(settings, nodes, clock, own::add);
   }
 
   /**
@@ -55,7 +54,7 @@ public final class OtlpReceiver {
           "/", new ExportHandler(settings.token(), clock, receiver.open, receiver::take));
       server.setExecutor(Thread::startVirtualThread);
       for (boolean isFirst = true; receiver.own.step(); isFirst = false) {
-        if (isFirst) {
+        receiver.senders.settle(receiver.open.settledUntilNs()); if (isFirst) {
           server.start();
           out.accept("ready: receiving OTLP on port " + server.getAddress().getPort());
         }
@@ -65,7 +64,7 @@ public final class OtlpReceiver {
     }
   }
 
-  private void take(List<OtlpRecord> records) {
+  private Outcome take(List<OtlpRecord> records) {
     List<OtlpRecord> unnumbered = new ArrayList<>();
     Map<String, List<OtlpRecord>> bySender = new LinkedHashMap<>();
     for (OtlpRecord record : records) {
@@ -78,12 +77,8 @@ public final class OtlpReceiver {
         bySender.computeIfAbsent(record.sender(), _ -> new ArrayList<>()).add(record);
       }
     }
-    own.add(unnumbered);
-    bySender.forEach((sender, numbered) -> {
-      Relay caller = callers.get(Math.floorMod(sender.hashCode(), CALLERS));
-      synchronized (caller) {
-        senders.add(sender, numbered, caller);
-      }
-    });
+    List<CompletableFuture<Outcome>> numbered =
+        bySender.entrySet().stream().map(each -> senders.add(each.getKey(), each.getValue())).toList();
+    return numbered.stream().map(CompletableFuture::join).reduce(own.add(unnumbered), Outcome::and);
   }
 }

@@ -13,9 +13,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id a hash that is the same when the record is sent again
  * @param sender the process that numbered it, or null if it has no number
+ * @param startNs when that process says that it started, or 0
  */
 record OtlpRecord(
-    String type, RelayBatch.Entry entry, HashValue128 id, @Nullable String sender, long sequence) {
+    String type, RelayBatch.Entry entry, HashValue128 id, @Nullable String sender, long sequence, long startNs) {
   /** The most that a record may take as JSON, and the size at which a batch is cut. */
   static final int MAX_BYTES = 256 << 10;
 
@@ -45,7 +46,7 @@ record OtlpRecord(
     byte[] json =
         ExactJson.MAPPER.writeValueAsBytes(
             ExactJson.MAPPER.createObjectNode().put(TYPE, type).put(UNUSABLE, why));
-    return new OtlpRecord(type, new RelayBatch.Entry(timeNs(), json), id, sender, sequence);
+    return new OtlpRecord(type, new RelayBatch.Entry(timeNs(), json), id, sender, sequence, startNs);
   }
 
   /** Names the record in a message. */

@@ -29,10 +29,18 @@ final class ReceiverLog {
   private static final long RENEW_BEFORE_NS = Duration.ofSeconds(5).toNanos();
   private static final int REMEMBERED_RECORDS = 1 << 20;
 
-  /** Positions advance at random, so that a second receiver of this name cannot keep in step. */
-  private static final int LONGEST_STRIDE = 1 << 20;
+  /** These bits of a bookmark are random, so that a second receiver of this name shows. */
+  private static final long MARK_BITS = 0xFFFF;
 
-  private record Export(List<OtlpRecord> records, CompletableFuture<Boolean> accepted) {}
+  private static final class Export {
+    final List<OtlpRecord> records;
+    final CompletableFuture<Outcome> accepted = new CompletableFuture<>();
+    Outcome outcome = Outcome.COUNTED;
+
+    Export(List<OtlpRecord> records) { this.records = records; }
+  }
+
+  private record Unsent(OtlpRecord record, Export export) {}
 
   private final OtlpSettings settings;
   private final RelayedLog log;
@@ -41,7 +49,12 @@ final class ReceiverLog {
   private final OpenExports open;
   private final SeenRecords seen;
   private final BlockingQueue<Export> waiting = new LinkedBlockingQueue<>();
+  private final long mark = ThreadLocalRandom.current().nextLong() & MARK_BITS;
   private long position;
+  private boolean hasSent;
+
+  /** Whether the cluster can decide about the records that {@link #seen} cannot. */
+  private boolean clusterComparesIds;
   private long gapUntilNs;
 
   /** Every batch repeats the latest stretch, and a lane logs that once in each of its terms. */
@@ -58,16 +71,16 @@ final class ReceiverLog {
     position = Math.max(0, kept.position());
     seen = new SeenRecords(REMEMBERED_RECORDS, Objects.requireNonNullElse(kept.bookmark(), 0L));
     boolean isNew = kept.position() == RelayBatch.NO_POSITION;
-    gapUntilNs = isNew ? clock.getAsLong() - log.delayNs() - Protocol.MAX_ERROR_NS : 0;
+    if (!isNew) { open.followPredecessor(); }
+ gapUntilNs = isNew ? clock.getAsLong() - log.delayNs() - Protocol.MAX_ERROR_NS : 0;
   }
 
   /** Returns once the cluster has the records. Any thread may call it. */
-  void add(List<OtlpRecord> records) {
-    if (!records.isEmpty()) {
-      Export export = new Export(records, new CompletableFuture<>());
-      waiting.add(export);
-      export.accepted.join();
-    }
+  Outcome add(List<OtlpRecord> records) {
+    if (records.isEmpty()) { return Outcome.COUNTED; }
+    Export export = new Export(records);
+    waiting.add(export);
+    return export.accepted.join();
   }
 
   /**
@@ -81,54 +94,68 @@ final class ReceiverLog {
     if (first != null) {
       exports.add(first);
     }
-    long promiseNs = open.settledUntilNs() - log.delayNs();
+    long promiseNs = Math.max(0, open.settledUntilNs() - log.delayNs());
     waiting.drainTo(exports);
-    Deque<OtlpRecord> unsent = new ArrayDeque<>();
+    Deque<Unsent> unsent = new ArrayDeque<>();
     long aheadNs = clock.getAsLong() + Protocol.MAX_AHEAD_NS;
     for (Export export : exports) {
       for (OtlpRecord record : export.records) {
         switch (seen.add(record.id(), Math.min(record.timeNs(), aheadNs))) {
-          case NO -> unsent.add(record);
-          case PERHAPS -> unsent.add(record.asGap("it may repeat one that has been forgotten"));
+          case NO -> unsent.add(new Unsent(record, export));
+          case PERHAPS -> unsent.add(new Unsent(clusterComparesIds ? record : record.asGap("it may repeat one that has been forgotten"), export));
           case YES -> {}
         }
       }
     }
     do {
-      List<OtlpRecord> batch = new ArrayList<>();
+      List<Unsent> batch = new ArrayList<>();
       for (int bytes = 0; bytes < OtlpRecord.MAX_BYTES && !unsent.isEmpty(); ) {
         batch.add(unsent.remove());
-        bytes += RelayBatch.sizeOf(batch.getLast().entry());
+        bytes += RelayBatch.sizeOf(batch.getLast().record.entry());
       }
       if (!send(batch, unsent.isEmpty() ? promiseNs : 0)) {
         return false;
       }
     } while (!unsent.isEmpty());
-    exports.forEach(export -> export.accepted.complete(true));
+    exports.forEach(export -> export.accepted.complete(export.outcome));
     return true;
   }
 
-  private boolean send(List<OtlpRecord> records, long promiseNs) {
+  private boolean send(List<Unsent> unsent, long promiseNs) { List<OtlpRecord> records = unsent.stream().map(Unsent::record).toList();
     long nowNs = clock.getAsLong();
     if (!settings.isNumbered() && nowNs > gapUntilNs - RENEW_BEFORE_NS) {
       long fromNs = Math.min(nowNs, gapUntilNs);
       gapUntilNs = nowNs + STRETCH_NS;
       losses = List.of(new RelayBatch.Loss(RelayBatch.Cause.SAMPLED, fromNs, gapUntilNs));
     }
-    long next = position + records.size() + ThreadLocalRandom.current().nextInt(LONGEST_STRIDE);
+    // The first batch moves the position, which stops a predecessor.
+    long next = position + records.size() + (hasSent ? 0 : 1);
+    long bookmark = (seen.latestNs() | MARK_BITS) + 1 + mark;
+    // Records that were overtaken are out of their order, so equal times must race.
+    long errorNs = Math.max(settings.timeError().toNanos(), settings.isNumbered() ? 1 : 0);
     RelayBatch.Header header =
         new RelayBatch.Header(
             log,
             position,
-            next,
-            settings.timeError().toNanos(),
+            next, errorNs,
             promiseNs,
             0,
             losses,
             false,
-            seen.latestNs());
+            bookmark, open.isInGrace(), new RelayBatch.Ids(records.stream().map(record -> record.id().getLeastSignificantBits()).toList(), seen.forgottenUntilNs()));
     RelayBatch batch = new RelayBatch(header, records.stream().map(OtlpRecord::entry).toList());
-    position = relay.send(batch, index -> records.get(index).describe());
-    return position == next;
+    RelayBatch.Receipt receipt = relay.receiptOf(batch, index -> records.get(index).describe());
+    for (int i = 0; i < unsent.size(); i++) {
+      Outcome outcome = Outcome.of(records.get(i), i, receipt);
+      if (outcome.rejected() > 0) {
+        seen.remove(records.get(i).id());
+      }
+      Export export = unsent.get(i).export;
+      export.outcome = export.outcome.and(outcome);
+    }
+    position = receipt.position();
+    hasSent = true;
+    clusterComparesIds |= receipt.uncounted() != null;
+    return position == next && Objects.requireNonNullElse(receipt.bookmark(), bookmark) == bookmark;
   }
 }

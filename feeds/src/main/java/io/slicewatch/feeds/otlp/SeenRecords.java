@@ -40,7 +40,12 @@ final class SeenRecords {
     return seen;
   }
 
-  /** The latest time of any record so far. */
+  /** Forgets a record that did not count, so that a repeat of it does not pass for accepted. */
+  void remove(HashValue128 id) { timesById.remove(id); }
+
+  long forgottenUntilNs() { return forgottenUntilNs; }
+
+/** The latest time of any record so far. */
   long latestNs() {
     return latestNs;
   }

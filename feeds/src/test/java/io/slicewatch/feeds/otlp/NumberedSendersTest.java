@@ -1,5 +1,6 @@
 package io.slicewatch.feeds.otlp;
 
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dynatrace.hash4j.hashing.HashValue128;
@@ -18,21 +19,11 @@ import org.junit.jupiter.api.Test;
 class NumberedSendersTest implements Nodes {
   private static final long SECOND = 1_000_000_000;
 
-  private final NumberedSenders senders =
-      new NumberedSenders(
-          new OtlpSettings(
-              "otlp",
-              new InetSocketAddress(0),
-              null,
-              List.of("tick"),
-              Duration.ZERO,
-              Duration.ofSeconds(5),
-              true),
-          () -> 1000 * SECOND);
+  private NumberedSenders senders = receiver();
   private final List<Long> takenSeconds = new ArrayList<>();
   private final List<RelayBatch.Loss> losses = new ArrayList<>();
   private long position = RelayBatch.NO_POSITION;
-  private @Nullable Long bookmark;
+  private @Nullable Long bookmark; private long promiseNs; private long closingNumber = -1; private boolean isClosed; private final CompletableFuture<Boolean> release = new CompletableFuture<>();
 
   @Test
   void requestsThatOverlapOrAreOutOfOrderInsideCountEachRecordOnce() {
@@ -49,10 +40,33 @@ class NumberedSendersTest implements Nodes {
     send(100, 1, 2, 5);
 
     assertThat(takenSeconds).containsExactly(101L, 102L, 105L);
-    assertThat(losses)
-        .containsExactly(
-            new RelayBatch.Loss(RelayBatch.Cause.OVERFLOW, 0, 103 * SECOND),
-            new RelayBatch.Loss(RelayBatch.Cause.OVERFLOW, 0, 107 * SECOND));
+    assertThat(losses).isEmpty();
+    senders.settle(111 * SECOND);
+
+    assertThat(send(100, 3).rejected()).isEqualTo(1);
+    assertThat(losses).containsExactly(
+            new RelayBatch.Loss(RelayBatch.Cause.LATE, 89 * SECOND, 103 * SECOND),
+            new RelayBatch.Loss(RelayBatch.Cause.OVERFLOW, 101 * SECOND, 107 * SECOND));
+  }
+
+  @Test
+  void recordsThatWereOvertakenAreWaitedForAndCountOnce() {
+    send(100, 0, 3, 4);
+    assertThat(promiseNs).isEqualTo(99 * SECOND);
+
+    assertThat(send(100, 2).and(send(100, 1, 2)).and(send(100, 1))).isEqualTo(Outcome.COUNTED);
+    assertThat(takenSeconds).containsExactly(100L, 103L, 104L, 102L, 101L);
+    assertThat(promiseNs).isEqualTo(103 * SECOND);
+    assertThat(losses).isEmpty();
+  }
+
+  @Test
+  void numbersThatAnotherReceiverAwaitedAreAGap() {
+    send(100, 0, 2);
+    senders = receiver();
+
+    assertThat(send(100, 1).rejected()).isEqualTo(1);
+    assertThat(losses).containsExactly(new RelayBatch.Loss(RelayBatch.Cause.OVERFLOW, 0, 104 * SECOND));
   }
 
   @Test
@@ -66,30 +80,60 @@ class NumberedSendersTest implements Nodes {
         .matches(loss -> loss.fromNs() < 200 * SECOND && loss.untilNs() > 201 * SECOND);
   }
 
+  @Test
+  void aHeartbeatAfterTheCloseLeavesTheSenderClosedAtAnyReceiver() {
+    closingNumber = 1;
+    send(100, 0, 1, 2);
+    assertThat(isClosed).isTrue();
+
+    senders = receiver();
+    assertThat(send(100, 2, 3)).isEqualTo(Outcome.COUNTED);
+    assertThat(isClosed).isTrue();
+    assertThat(losses).isEmpty();
+  }
+
+  @Test
+  void sendersAreRelayedSideBySide() {
+    CompletableFuture<Outcome> held = senders.add("held", records(100, 0));
+    assertThat(send(100, 0)).isEqualTo(Outcome.COUNTED);
+    assertThat(held).isNotDone();
+    release.complete(true);
+    held.join();
+  }
+
+  private NumberedSenders receiver() {
+    return new NumberedSenders(
+        new OtlpSettings("otlp", new InetSocketAddress(0), null, List.of("tick"), Duration.ZERO, Duration.ofSeconds(5), true),
+        this, () -> 1000 * SECOND,
+        overtaken -> {
+          overtaken.forEach(record -> takenSeconds.add(record.timeNs() / SECOND));
+          return Outcome.COUNTED;
+        });
+  }
+
   /** Each record's time is its number, in seconds after a start. */
-  private void send(long start, long... numbers) {
-    List<OtlpRecord> records =
-        LongStream.of(numbers)
+  private Outcome send(long start, long... numbers) {
+    return senders.add("shop", records(start, numbers)).join(); }
+
+ private List<OtlpRecord> records(long start, long... numbers) { return LongStream.of(numbers)
             .mapToObj(n ->
-                new OtlpRecord(
-                    "tick",
+                new OtlpRecord(n == closingNumber ? "slicewatch.close" : "tick",
                     new RelayBatch.Entry((start + n) * SECOND, new byte[0]),
                     new HashValue128(start, n),
-                    "shop",
-                    n))
+                    "shop", n, 0))
             .toList();
-    senders.add("shop", records, new Relay(this));
+    
   }
 
   @Override
   public RelayBatch.Receipt relay(RelayBatch batch) {
-    RelayBatch.Header header = batch.header();
+    RelayBatch.Header header = batch.header(); if (header.log().name().equals("held")) { release.join(); }
     if (header.from() < 0 || (position >= 0 && header.from() != position)) {
       return new RelayBatch.Receipt(position, 0, 0, 0, 0, null, bookmark);
     }
     batch.records().forEach(record -> takenSeconds.add(record.timeNs() / SECOND));
     losses.addAll(header.losses());
-    position = header.next();
+    position = header.next(); promiseNs = header.promiseNs(); isClosed = header.closes();
     bookmark = header.bookmark();
     return new RelayBatch.Receipt(position, 0, 0, 0, 0, null);
   }
@@ -103,4 +147,6 @@ class NumberedSendersTest implements Nodes {
   public RelayBatch.Time time() {
     throw new UnsupportedOperationException();
   }
+
+
 }

@@ -1,5 +1,6 @@
 package io.slicewatch.feeds.otlp;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
@@ -38,7 +39,7 @@ class ReceiverLogTest implements Nodes {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void thePromiseWaitsForARequestUntilItIsAcceptedOrRefused(boolean isAccepted) throws Exception {
-    OpenExports open = new OpenExports(nowNs::get);
+    OpenExports open = new OpenExports(nowNs::get, () -> 0);
     ReceiverLog log = new ReceiverLog(settings, new Relay(this), nowNs::get, open);
     CountDownLatch held = new CountDownLatch(1);
     CompletableFuture<Boolean> relayed = new CompletableFuture<>();
@@ -49,7 +50,7 @@ class ReceiverLogTest implements Nodes {
             open,
             _ -> {
               held.countDown();
-              relayed.join();
+              relayed.join(); return Outcome.COUNTED;
             });
     HttpServer server = HttpServer.create(address, 0, "/", handler);
     server.start();
@@ -69,6 +70,24 @@ class ReceiverLogTest implements Nodes {
       assertThat(promisedSeconds).endsWith(103L);
     } finally {
       server.stop(0);
+    }
+  }
+
+  @Test
+  void afterAPauseItWaitsForTheRequestsInItsSockets() throws InterruptedException {
+    ReceiverLog log = new ReceiverLog(settings, new Relay(this), nowNs::get, new OpenExports(nowNs::get, nowNs::get));
+    for (long ms : new long[] {100_000, 101_000, 101_500, 102_000}) {
+      nowNs.set(ms * 1_000_000);
+      log.step();
+    }
+    assertThat(promisedSeconds).containsExactly(98L, 98L, 98L, 100L);
+  }
+
+  @Test
+  void oneThatIsAlwaysSlowStillMovesOn() {
+    OpenExports open = new OpenExports(nowNs::get, nowNs::get);
+    for (int i = 0; i < 60; i++) {
+      assertThat(nowNs.addAndGet(SECOND) - open.settledUntilNs()).isLessThan(10 * SECOND);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.slicewatch.server.api;
 
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -22,7 +23,7 @@ import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
-/** Serves the commands that relay logs of JSON records: {@code kafka} and {@code agent}. */
+/** Serves the commands that relay logs of JSON records: {@code kafka}, {@code otlp} and {@code agent}. */
 final class RelayRoutes {
   private static final long NS_BETWEEN_LOOKS = 5_000_000;
   private static final int MOST_LOOKS_AT_A_LEAP = 250;
@@ -69,7 +70,7 @@ final class RelayRoutes {
       throws EventRoutes.Outdated {
     // An earlier release says nothing of producers, and cannot read an answer with a bookmark.
     boolean knowsBookmarks = batch.header().log().oneProducer() != null;
-    RelayedEvents read = new RelayedEvents(batch, rules, clock().calendarSkewNs());
+    RelayedEvents read = new RelayedEvents(batch, rules, clock().calendarSkewNs(), call::mayEmit, cluster.map().level());
     Post post = read.toPost();
     call.requireMayEmit(rules.knownAmong(post.schemas()));
     requireNonNull(post.relay()).losses().forEach(loss -> call.requireMayEmit(loss.types()));
@@ -78,7 +79,7 @@ final class RelayRoutes {
             post, false, false, 0, 0, rules.change(), again, batch.header().log().home(), null);
     return Answer.json(
         switch (EventRoutes.answerOf(events.submit(submit))) {
-          case Post.Taken taken -> read.receipt(taken.refused().size());
+          case Post.Taken taken -> read.receipt(taken.refused().keySet());
           case Post.Conflict other ->
               new RelayBatch.Receipt(
                   other.expected(), 0, 0, 0, 0, null, knowsBookmarks ? other.bookmark() : null);
@@ -109,13 +110,15 @@ final class RelayRoutes {
         throw HttpFailure.badRequest("'" + type + "' is not a name that an event type can have");
       }
     }
-    boolean inRange =
+    List<Long> hashes = Call.required(Objects.requireNonNullElse(header.ids(), RelayBatch.Ids.NONE).hashes(), "hashes");
+ hashes.forEach(hash -> Call.required(hash, "hashes"));
+ boolean inRange =
         within(header.from(), RelayBatch.NO_POSITION, MAX_POSITION)
             && within(header.next(), header.from() + batch.records().size(), MAX_POSITION)
             && within(header.errorNs(), 0, MAX_SPAN_NS)
             && within(log.delayNs(), 0, MAX_SPAN_NS)
             && within(header.promiseNs(), 0, MAX_POSITION)
-            && header.losses().size() <= MAX_LOSSES
+            && header.losses().size() <= MAX_LOSSES && (hashes.isEmpty() || hashes.size() == batch.records().size())
             && types.size() <= Protocol.MAX_EVENT_TYPES / 2;
     if (!inRange) {
       throw HttpFailure.badRequest("a position, a time or a count in the batch is out of range");

@@ -1,5 +1,10 @@
 package io.slicewatch.server.api;
 
+import io.slicewatch.cluster.map.Release;
+import io.slicewatch.wire.Tags;
+import java.util.function.Predicate;
+import java.util.TreeSet;
+import java.util.Set;
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.gaps.Gap;
@@ -37,7 +42,7 @@ final class RelayedEvents {
   private static final int RECORDS_THAT_PROMISE = 64;
 
   private final RelayBatch.Header header;
-  private final RelayedLog log;
+  private final RelayBatch.@Nullable Ids ids; private final RelayedLog log;
   private final boolean followsRecords;
   private final long errorNs;
   private final Declarations declared;
@@ -48,7 +53,7 @@ final class RelayedEvents {
   private final Map<String, List<Post.Line>> linesBySource = new LinkedHashMap<>();
   private final UnreadRecords unread;
   private final UndeclaredTypes undeclared = new UndeclaredTypes();
-  private final int[] schemaByType;
+  private final Set<Integer> uncounted = new TreeSet<>(); private final int[] schemaByType;
   private long backlogNs = Long.MAX_VALUE;
 
   // Whether some good records' events happened at their timestamps, and whether some did not.
@@ -65,9 +70,10 @@ final class RelayedEvents {
    *
    * @param skewNs how far the cluster's time is off the wall clocks. An emitter's times are the
    *     cluster's, but any other producer's are its wall clock's
+   * @param mayEmit whether the caller has the right to an event type
+   * @param level the cluster's. Lanes compare IDs from the second on
    */
-  RelayedEvents(RelayBatch batch, Readings rules, long skewNs) {
-    header = batch.header();
+  RelayedEvents(RelayBatch batch, Readings rules, long skewNs, Predicate<String> mayEmit, int level) { ids = level >= Release.SECOND_LEVEL ? batch.header().ids() : null; header = batch.header();
     log = header.log();
     followsRecords = Boolean.TRUE.equals(log.followsRecords());
     TraceOptions layout = log.layout();
@@ -96,6 +102,11 @@ final class RelayedEvents {
     if (layout != null) {
       rules.outspelt.forEach(
           others -> loseOutspelt(all, Declarations.of(readable(others), layout)));
+      List<TypeReading> unlisted = rules.spelt.stream()
+          .filter(each -> Boolean.TRUE.equals(log.hasOnlyItsTypes()) && !types.contains(each) && mayEmit.test(each.type().name())).toList();
+      if (!unlisted.isEmpty() && !records.isEmpty()) {
+        loseUnlisted(records, Declarations.of(unlisted, layout));
+      }
     }
   }
 
@@ -147,16 +158,32 @@ final class RelayedEvents {
   /** Records that an old version needs under another name are, for it, unread. */
   private void loseOutspelt(List<RelayBatch.Entry> records, Declarations outspelt) {
     RecordDecoder other = new RecordDecoder(outspelt, new Sources());
-    for (RelayBatch.Entry entry : records) {
-      try {
-        other.decode(entry.value(), entry.timeNs());
-      } catch (TraceException _) {
-        // Its type and time are all that matter.
-      }
-      if (other.lastType() >= 0) {
-        unread(other, entry);
+    records.forEach(entry -> loseIfKnown(other, entry));
+  }
+
+  /**
+   * A record may be meant as an event that its log does not list, or only be named like one. So it
+   * neither counts nor is ignored.
+   */
+  private void loseUnlisted(List<RelayBatch.Entry> records, Declarations unlisted) {
+    RecordDecoder other = new RecordDecoder(unlisted, new Sources());
+    for (int i = 0; i < records.size(); i++) {
+      if (loseIfKnown(other, records.get(i))) {
+        complain(i, "--types lacks " + String.join(" and ", other.lastEventNames()) + ", which a rule file declares");
       }
     }
+  }
+
+  private boolean loseIfKnown(RecordDecoder other, RelayBatch.Entry entry) {
+    try {
+      other.decode(entry.value(), entry.timeNs());
+    } catch (TraceException _) {
+      // Its type and time are all that matter.
+    }
+    if (other.lastType() >= 0) {
+      unread(other, entry);
+    }
+    return other.lastType() >= 0;
   }
 
   /** Reads one record, and gives its time. */
@@ -205,18 +232,11 @@ final class RelayedEvents {
       schemaByType[type] = indexOf(declared.schemas().get(type));
     }
     valuesEnd = events.offset(event) + events.length(event);
-    linesOf(names.name(events.source(event)))
-        .add(
-            new Post.Line(
-                number,
-                schemaByType[type],
-                timeNs,
-                events.tagNs(event),
-                events.isLost(event),
-                events.traceOffset(event),
-                events.offset(event),
-                events.length(event),
-                events.tagGiver(event)));
+    Post.Line line = new Post.Line(number, schemaByType[type], timeNs, events.tagNs(event), events.isLost(event), events.traceOffset(event), events.offset(event), events.length(event), events.tagNs(event) > Tags.NONE ? events.tagGiver(event) : Tags.NOBODY);
+    if (ids != null && !ids.hashes().isEmpty() && line.tagNs() <= Tags.NONE) {
+      line = line.withId(ids.hashes().get(number), timeNs <= ids.forgottenUntilNs());
+    }
+    linesOf(names.name(events.source(event))).add(line);
   }
 
   private void ignore() {
@@ -234,7 +254,7 @@ final class RelayedEvents {
   }
 
   private void complain(int number, String text) {
-    if (malformed++ == 0) {
+    uncounted.add(number); if (malformed++ == 0) {
       firstMalformed = number;
       problem = text;
     }
@@ -277,8 +297,8 @@ final class RelayedEvents {
     if (log.types() == null && losses.stream().anyMatch(loss -> loss.types().isEmpty())) {
       undeclared.addUnknown();
     }
-    return new Post(
-        List.copyOf(schemas.keySet()),
+    
+ return new Post( List.copyOf(schemas.keySet()),
         parts,
         Arrays.copyOf(decoder.events().bytes(), valuesEnd),
         null,
@@ -297,8 +317,7 @@ final class RelayedEvents {
         source, Post.Numbering.CLIENT, log.incarnation(), header.from(), times, lines);
   }
 
-  RelayBatch.Receipt receipt(int refused) {
-    return new RelayBatch.Receipt(
-        header.next(), refused, ignored, malformed, firstMalformed, problem);
+  RelayBatch.Receipt receipt(Set<Integer> refused) { uncounted.addAll(refused);
+ return new RelayBatch.Receipt(header.next(), refused.size(), ignored, malformed, firstMalformed, problem, null, ids != null ? uncounted : null);
   }
 }

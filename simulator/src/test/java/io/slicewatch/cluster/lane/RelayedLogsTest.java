@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.lane;
 
+import java.util.stream.LongStream;
+import java.util.Set;
 import static io.slicewatch.cluster.lane.LaneRig.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -28,6 +30,54 @@ class RelayedLogsTest {
 
     assertThat(rig.notices).isEmpty();
     assertThat(rig.transcript).containsExactly("a");
+  }
+
+  @Test
+  void aRecordCountsOnceAtWhicheverReceiverAndAfterItsRestart() {
+    long timeNs = rig.nowNs() + 500 * MS;
+    export("a", 0, "first", 7, timeNs, 0);
+    export("b", 0, "repeat at another", 7, timeNs, 0);
+    export("b", 1, "second", 8, timeNs, 0);
+    export("a", 1, "repeat after a restart", 7, timeNs, timeNs);
+    export("a", 2, "new after a restart", 9, timeNs, timeNs);
+    rig.run(PAST_THE_SOURCE_WAIT_MS);
+
+    assertThat(rig.transcript).containsExactlyInAnyOrder("first", "second", "new after a restart");
+  }
+
+  @Test
+  void afterAFailoverOnlyWhatAnotherReceiverMayHaveHadIsAGap() {
+    long timeNs = rig.nowNs() + 500 * MS;
+    export("a", 0, "first", 7, timeNs, 0);
+    rig.failOver(100);
+    export("a", 1, "second", 8, timeNs, 0);
+    assertThat(rig.notices).isEmpty();
+    export("b", 0, "repeat", 7, timeNs, 0);
+    export("b", 1, "later", 9, timeNs + MS, 0);
+    assertThat(rig.notices).hasSize(1);
+    rig.run(PAST_THE_SOURCE_WAIT_MS);
+
+    assertThat(rig.transcript).containsExactlyInAnyOrder("first", "second", "later");
+  }
+
+  @Test
+  void idsThatMadeRoomLeaveTheirTimeInDoubt() {
+    RelayedIds ids = new RelayedIds(16);
+    LongStream.rangeClosed(1, 100).forEach(id -> ids.add(1, id, id));
+
+    long doubtfulUntilNs = ids.doubtfulUntilNs(2, false);
+    assertThat(doubtfulUntilNs).isBetween(70L, 90L);
+    assertThat(LongStream.rangeClosed(doubtfulUntilNs + 1, 100)).allMatch(ids::has);
+    assertThat(ids.doubtfulUntilNs(1, false)).isZero();
+  }
+
+  private void export(String receiver, long position, String key, long id, long timeNs, long forgottenUntilNs) {
+    Posted one = new Posted(RULES).line("", "tick", key, timeNs, Post.ABSENT, false);
+    Post post = OwnTimesTest.relayed(one, position, timeNs - 100 * MS, false);
+    Post.Part part = post.parts().getFirst();
+    part = new Post.Part(receiver, part.numbering(), 1, position, part.ownTimes(), List.of(part.lines().getFirst().withId(id, timeNs <= forgottenUntilNs)));
+    Post.Relay relay = new Post.Relay(position + 1, 0, false, List.of(), Set.of(), null, timeNs);
+    send(new Post(post.schemas(), List.of(part), post.values(), null, relay));
   }
 
   private void send(Post post) {

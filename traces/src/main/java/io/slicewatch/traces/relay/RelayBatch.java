@@ -1,5 +1,6 @@
 package io.slicewatch.traces.relay;
 
+import java.util.Set;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -34,6 +35,7 @@ public record RelayBatch(Header header, List<Entry> records) {
    * @param bookmark what the cluster is to keep with the next position, or null
    * @param isCatchingUp true if a backlog is being worked off that keeps the promise from rising.
    *     The log is then not silent
+   * @param ids if given, the receipt names the records that are gaps
    */
   public record Header(
       RelayedLog log,
@@ -45,7 +47,7 @@ public record RelayBatch(Header header, List<Entry> records) {
       List<Loss> losses,
       boolean closes,
       @Nullable Long bookmark,
-      @Nullable Boolean isCatchingUp) {
+      @Nullable Boolean isCatchingUp, @Nullable Ids ids) {
     public Header(
         RelayedLog log,
         long from,
@@ -56,7 +58,7 @@ public record RelayBatch(Header header, List<Entry> records) {
         List<Loss> losses,
         boolean closes,
         @Nullable Long bookmark) {
-      this(log, from, next, errorNs, promiseNs, mostImpliedNs, losses, closes, bookmark, null);
+      this(log, from, next, errorNs, promiseNs, mostImpliedNs, losses, closes, bookmark, null, null);
     }
 
     public Header(
@@ -70,6 +72,17 @@ public record RelayBatch(Header header, List<Entry> records) {
         boolean closes) {
       this(log, from, next, errorNs, promiseNs, mostImpliedNs, losses, closes, null);
     }
+  }
+
+  /**
+   * Tells repeats from new records, in all of a lane's logs that have one incarnation. The bookmark
+   * of such a log is no earlier than any of its records.
+   *
+   * @param hashes for each record, what its repeats share. There are none if positions are enough
+   * @param forgottenUntilNs the relay has left out its own repeats of records later than this
+   */
+  public record Ids(List<Long> hashes, long forgottenUntilNs) {
+    public static final Ids NONE = new Ids(List.of(), 0);
   }
 
   /** One JSON object, and the time that it has unless it gives its own. */
@@ -102,6 +115,8 @@ public record RelayBatch(Header header, List<Entry> records) {
    * @param malformed how many records could not be read
    * @param firstMalformed the index of the first of those, and {@code problem} is what was wrong
    * @param bookmark if the batch did not start at the position, what is kept with that
+   * @param uncounted the indexes of the records that are refused or malformed. It is given for a
+   *     batch that had IDs and was taken, by a cluster that compares IDs
    */
   public record Receipt(
       long position,
@@ -109,8 +124,11 @@ public record RelayBatch(Header header, List<Entry> records) {
       int ignored,
       int malformed,
       int firstMalformed,
-      @Nullable String problem,
-      @Nullable Long bookmark) {
+      @Nullable String problem, @Nullable Long bookmark, @Nullable Set<Integer> uncounted) {
+    public Receipt(long position, int refused, int ignored, int malformed, int firstMalformed,
+        @Nullable String problem, @Nullable Long bookmark) {
+      this(position, refused, ignored, malformed, firstMalformed, problem, bookmark, null);
+    }
     public Receipt(
         long position,
         int refused,

@@ -1,0 +1,261 @@
+package io.slicewatch.feeds.otlp;
+
+import org.jspecify.annotations.Nullable;
+import io.slicewatch.feeds.RareWarning;
+import io.slicewatch.feeds.Relay;
+import io.slicewatch.traces.relay.RelayBatch;
+import io.slicewatch.traces.relay.RelayedLog;
+import java.time.Duration;
+import java.util.ArrayList;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+
+/**
+ * Relays one sender's numbered records. It is a source, whose position in the cluster is its next
+ * number, so any receiver can take any request. One thread uses it at a time.
+ *
+ * <p>Records that follow missing numbers are relayed at once, but the promise waits for those
+ * numbers until they are late. Only this receiver knows which they are. The bookmark says that
+ * there are some, so any other receiver makes them a gap.
+ */
+final class NumberedSender {
+  /** The type of a sender's last record. */
+  private static final String CLOSE = "slicewatch.close";
+
+  /** How much earlier a record may be than one with a lower number. */
+  private static final long DISORDER_NS = Duration.ofSeconds(1).toNanos();
+
+  /** A sender has a record every second or so, and this allows for its pauses. */
+  private static final long BETWEEN_RECORDS_NS = Duration.ofSeconds(10).toNanos();
+
+  // A bookmark is the latest time of any record. If any of these flags is set, it is instead the
+  // complement of that time, rounded up, with the flags in its lowest bits. Logs hold it.
+  private static final long AWAITS_NUMBERS = 1;
+  private static final long HAS_LOST_NUMBERS = 2;
+  private static final long HAS_CLOSED = 4;
+  private static final long FLAGS = 7;
+
+  /**
+   * What all of a receiver's senders share.
+   *
+   * @param unordered relays records that are placed by their times alone
+   */
+  record Shared(
+      OtlpSettings settings,
+      LongSupplier clock,
+      Function<List<OtlpRecord>, Outcome> unordered,
+      RareWarning missing,
+      RareWarning reused) {}
+
+  /**
+   * The numbers from {@code first} up to that of the record {@code after} them.
+   *
+   * @param promiseNs what the records before them promise
+   * @param filled those that have come since
+   */
+  private record Hole(long first, OtlpRecord after, long promiseNs, long untilNs, Set<Long> filled) {
+    boolean has(OtlpRecord record) {
+      return record.sequence() >= first && record.sequence() < after.sequence();
+    }
+  }
+
+  private final Shared shared;
+  private final RelayedLog log;
+  private final Relay relay;
+  private final List<Hole> holes = new ArrayList<>();
+  private final List<RelayBatch.Loss> losses = new ArrayList<>();
+  private long position = RelayBatch.NO_POSITION;
+  private long latestNs;
+
+  /** What the last record promises, once no number before it is awaited. */
+  private long promiseNs;
+
+  private boolean hasLostNumbers;
+  private long sentNs;
+
+  /** A heartbeat may follow the close, and must not have rules wait for the sender again. */
+  private boolean hasClosed;
+
+  /** From this number on, one that is neither awaited nor still to come is known to have counted. */
+  private long wholeFrom;
+
+  NumberedSender(String name, Shared shared, Relay relay) {
+    this.shared = shared;
+    this.log = shared.settings.logOf(name);
+    this.relay = relay;
+  }
+
+  /** Returns once the cluster has each record, or a gap in its place. */
+  Outcome add(List<OtlpRecord> records) {
+    if (position == RelayBatch.NO_POSITION) {
+      adopt(relay.ask(log));
+    }
+    Outcome outcome = Outcome.COUNTED;
+    NavigableMap<Long, OtlpRecord> unsent = new TreeMap<>();
+    List<OtlpRecord> clashing = new ArrayList<>();
+    for (OtlpRecord record : records) {
+      OtlpRecord same = unsent.putIfAbsent(record.sequence(), record);
+      if (same != null && same.timeNs() != record.timeNs()) {
+        clashing.add(record);
+      }
+    }
+    while (unsent.ceilingKey(position) != null) {
+      List<OtlpRecord> run = firstRun(unsent.tailMap(position, true));
+      RelayBatch.Receipt receipt = send(run);
+      for (int i = 0; receipt != null && i < run.size(); i++) {
+        unsent.remove(run.get(i).sequence());
+        outcome = outcome.and(Outcome.of(run.get(i), i, receipt));
+      }
+    }
+    List<OtlpRecord> overtaken = new ArrayList<>();
+    for (OtlpRecord record : unsent.values()) {
+      if (holes.stream().anyMatch(hole -> hole.has(record) && !hole.filled.contains(record.sequence()))) {
+        overtaken.add(record);
+      } else if (record.timeNs() > latestNs) {
+        clashing.add(record);
+      } else if (record.sequence() < wholeFrom) {
+        outcome = outcome.and(Outcome.rejected(record, "it came too late, unless it is a repeat"));
+      }
+    }
+    outcome = outcome.and(shared.unordered.apply(overtaken)).and(lose(clashing));
+    hasClosed |= closes(overtaken);
+ holes.forEach(hole -> overtaken.stream().filter(hole::has).forEach(each -> hole.filled.add(each.sequence())));
+    if (holes.removeIf(hole -> hole.first + hole.filled.size() == hole.after.sequence()) || !losses.isEmpty()) {
+      sendState();
+    }
+    return outcome;
+  }
+
+  /** Whether the cluster has yet to be told what became of some missing numbers. */
+  boolean awaitsNumbers() {
+    return !holes.isEmpty() || !losses.isEmpty();
+  }
+
+  /**
+   * Makes a gap of the numbers that would be late by now.
+   *
+   * @param settledUntilNs every request that arrived before this has been dealt with
+   */
+  void giveUpOnLateNumbers(long settledUntilNs) {
+    while (!holes.isEmpty() && holes.getFirst().untilNs + log.delayNs() < settledUntilNs) {
+      Hole hole = holes.removeFirst();
+      shared.missing.warn(
+          "records %d to %d of %s have not arrived, and are a gap"
+              .formatted(hole.first, hole.after.sequence() - 1, log.name()));
+      long untilNs = hole.untilNs + 2 * DISORDER_NS;
+      losses.add(
+          hole.first > 0
+              ? new RelayBatch.Loss(RelayBatch.Cause.OVERFLOW, Math.max(1, hole.promiseNs), untilNs)
+              : new RelayBatch.Loss(RelayBatch.Cause.LATE, startNs(hole), untilNs));
+      hasLostNumbers = true;
+      wholeFrom = Math.max(wholeFrom, hole.after.sequence());
+      sendState();
+    }
+    // While it waits for numbers, the sender is not silent.
+    if (!losses.isEmpty() || (!holes.isEmpty() && shared.clock.getAsLong() - sentNs > DISORDER_NS)) { sendState(); }
+  }
+
+  /** A time before the sender's first record, which is missing. */
+  private static long startNs(Hole hole) {
+    long records = Math.min(hole.after.sequence(), hole.untilNs / BETWEEN_RECORDS_NS);
+    long statedNs = hole.after.startNs() <= hole.untilNs ? hole.after.startNs() : 0;
+    return Math.max(1, Math.max(statedNs, hole.untilNs - records * BETWEEN_RECORDS_NS) - 2 * DISORDER_NS);
+  }
+
+  private void sendState() {
+    RelayBatch.Receipt receipt;
+    do {
+      receipt = send(List.of());
+    } while (receipt == null);
+  }
+
+  /** Gives null if another receiver had moved the position, so that nothing was taken. */
+  private RelayBatch.@Nullable Receipt send(List<OtlpRecord> run) {
+    long nowNs = shared.clock.getAsLong();
+    List<Hole> awaited = new ArrayList<>(holes);
+    if (!run.isEmpty() && run.getFirst().sequence() > position) {
+      long untilNs = Math.min(run.getFirst().timeNs(), nowNs);
+      awaited.add(new Hole(position, run.getFirst(), Math.min(latestNs, untilNs) - DISORDER_NS, untilNs, new HashSet<>()));
+    }
+    long next = run.isEmpty() ? position : run.getLast().sequence() + 1;
+    long newestNs = run.stream().mapToLong(each -> Math.min(each.timeNs(), Long.MAX_VALUE - FLAGS)).reduce(latestNs, Math::max);
+    long ownNs = run.isEmpty() ? promiseNs : Math.min(run.getLast().timeNs(), nowNs) - DISORDER_NS;
+    boolean closes = hasClosed || closes(run);
+    long flags = (awaited.isEmpty() ? 0 : AWAITS_NUMBERS) | (hasLostNumbers ? HAS_LOST_NUMBERS : 0) | (closes ? HAS_CLOSED : 0);
+    long bookmark = flags == 0 ? newestNs : ~(((newestNs + FLAGS) & ~FLAGS) | flags);
+    RelayBatch.Header header =
+        new RelayBatch.Header(
+            log, position, next, shared.settings.timeError().toNanos(),
+            Math.max(0, awaited.isEmpty() ? ownNs : awaited.getFirst().promiseNs),
+            0, List.copyOf(losses), closes && awaited.isEmpty(), bookmark, !awaited.isEmpty(),
+            RelayBatch.Ids.NONE);
+    RelayBatch batch = new RelayBatch(header, run.stream().map(OtlpRecord::entry).toList());
+    RelayBatch.Receipt receipt = relay.receiptOf(batch, index -> run.get(index).describe());
+    if (receipt.position() != next || Objects.requireNonNullElse(receipt.bookmark(), bookmark) != bookmark) {
+      adopt(receipt);
+      return null;
+    }
+    holes.addAll(awaited.subList(holes.size(), awaited.size()));
+    losses.clear();
+    position = next;
+    latestNs = newestNs;
+    promiseNs = ownNs;
+    hasClosed = closes; sentNs = nowNs;
+    return receipt;
+  }
+
+  /** Goes on from where another receiver, or an earlier one, has left the sender. */
+  private void adopt(RelayBatch.Receipt kept) {
+    long bookmark = Objects.requireNonNullElse(kept.bookmark(), 0L);
+    position = Math.max(0, kept.position());
+    long flags = bookmark < 0 ? ~bookmark & FLAGS : 0;
+    latestNs = bookmark < 0 ? ~bookmark & ~FLAGS : bookmark;
+    hasLostNumbers |= (flags & (AWAITS_NUMBERS | HAS_LOST_NUMBERS)) != 0;
+    hasClosed |= (flags & HAS_CLOSED) != 0;
+    wholeFrom = hasLostNumbers ? position : 0;
+    if ((flags & AWAITS_NUMBERS) != 0) {
+      long untilNs = Math.min(latestNs, shared.clock.getAsLong()) + 2 * DISORDER_NS;
+      losses.add(new RelayBatch.Loss(RelayBatch.Cause.OVERFLOW, 0, untilNs));
+    }
+  }
+
+  private static boolean closes(List<OtlpRecord> records) {
+    return records.stream().anyMatch(record -> record.type().equals(CLOSE));
+  }
+
+  /** The first records, for as long as no number is missing and they fit in a batch. */
+  private static List<OtlpRecord> firstRun(NavigableMap<Long, OtlpRecord> bySequence) {
+    List<OtlpRecord> run = new ArrayList<>();
+    int bytes = 0;
+    for (OtlpRecord record : bySequence.values()) {
+      if (!run.isEmpty()
+          && (record.sequence() != run.getLast().sequence() + 1 || bytes >= OtlpRecord.MAX_BYTES)) {
+        break;
+      }
+      run.add(record);
+      bytes += RelayBatch.sizeOf(record.entry());
+    }
+    return run;
+  }
+
+  private Outcome lose(List<OtlpRecord> clashing) {
+    if (clashing.isEmpty()) {
+      return Outcome.COUNTED;
+    }
+    String message =
+        "%s is a gap, since %s has used that number already. Each process needs its own %s"
+            .formatted(clashing.getFirst().describe(), log.name(), ExportReader.SOURCE);
+    shared.reused.warn(message);
+    long fromNs = clashing.stream().mapToLong(OtlpRecord::timeNs).min().orElseThrow();
+    losses.add(
+        new RelayBatch.Loss(RelayBatch.Cause.LATE, Math.max(1, fromNs - DISORDER_NS), shared.clock.getAsLong() + DISORDER_NS));
+    return new Outcome(clashing.size(), message);
+  }
+}
