@@ -40,7 +40,6 @@ class RelayedLogsTest {
     export("b", 1, "second", 8, timeNs, 0);
     export("a", 1, "repeat after a restart", 7, timeNs, timeNs);
     export("a", 2, "new after a restart", 9, timeNs, timeNs);
-    rig.run(PAST_THE_SOURCE_WAIT_MS);
 
     assertThat(rig.transcript).containsExactlyInAnyOrder("first", "second", "new after a restart");
   }
@@ -55,9 +54,8 @@ class RelayedLogsTest {
     export("b", 0, "repeat", 7, timeNs, 0);
     export("b", 1, "later", 9, timeNs + MS, 0);
     assertThat(rig.notices).hasSize(1);
-    rig.run(PAST_THE_SOURCE_WAIT_MS);
 
-    assertThat(rig.transcript).containsExactlyInAnyOrder("first", "second", "later");
+    assertThat(rig.transcript).containsExactly("first", "second", "Stretch", "later");
   }
 
   @Test
