@@ -77,15 +77,15 @@ class OtlpTest {
     String[] options = {"--types=charge,receipt", "--port=" + port};
     Process receiver = receiver(options);
     client.applyRules(Map.of("newer-than-the-gap", SAMPLED_RULES), true, false);
-    assertThat(answerTo(chargeAsJson("unlisted").replace("POST /charge", "elsewhere"))).contains("--types lacks elsewhere");
- 
+    assertThat(answerTo(chargeAsJson("unlisted").replace("POST /charge", "elsewhere")))
+        .contains("--types lacks elsewhere");
+
     String retried = chargeAsJson("retried");
     post(retried);
     post(retried);
     Children.kill(receiver);
-    receiver = receiver(options); post(retried);
-    
-    
+    receiver = receiver(options);
+    post(retried);
 
     String trace = "";
     OtlpHttpSpanExporter exporter =
@@ -191,9 +191,10 @@ class OtlpTest {
   }
 
   private static void post(String json) throws IOException, InterruptedException {
- assertThat(answerTo(json)).isEqualTo("{}"); }
+    assertThat(answerTo(json)).isEqualTo("{}");
+  }
 
- private static String answerTo(String json) throws IOException, InterruptedException {
+  private static String answerTo(String json) throws IOException, InterruptedException {
     HttpRequest request =
         HttpRequest.newBuilder(URI.create(url(port, "traces")))
             .header("Content-Type", "application/json")

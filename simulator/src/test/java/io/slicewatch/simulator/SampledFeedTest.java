@@ -1,7 +1,5 @@
 package io.slicewatch.simulator;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.entries.LaneFrontier;
@@ -19,7 +17,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Captures come through a feed that may leave any out. */
 class SampledFeedTest extends ClusterScenario {
@@ -36,7 +35,9 @@ class SampledFeedTest extends ClusterScenario {
     super(Shape.PLAIN, RULES);
   }
 
-  @ParameterizedTest @ValueSource(booleans = {true, false}) void aDismissalMakesNoLaterTimeoutAViolation(boolean isOfAll) {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aDismissalMakesNoLaterTimeoutAViolation(boolean isOfAll) {
     Application shop = connect("shop", "hold", "capture");
     long untilNs = shop.clusterTimeNs() + Duration.ofMinutes(10).toNanos();
     for (int second = 0; second < 20; second++) {
@@ -44,7 +45,12 @@ class SampledFeedTest extends ClusterScenario {
       run(1000);
       switch (second) {
         case 2 -> shop.emit("hold", Map.of("case", "before"));
-        case 8 -> dismiss(isOfAll ? Gap.ALL : Long.parseUnsignedLong(subscriber.verdicts().getFirst().gaps().getFirst().id(), 16));
+        case 8 ->
+            dismiss(
+                isOfAll
+                    ? Gap.ALL
+                    : Long.parseUnsignedLong(
+                        subscriber.verdicts().getFirst().gaps().getFirst().id(), 16));
         case 10 -> shop.emit("hold", Map.of("case", "after"));
         case 12, 13 -> shop.emit("capture", Map.of("case", "planted"));
         default -> {}

@@ -215,7 +215,8 @@ final class LanePrimary implements ClientListener {
         gaps.dismiss(
             dismiss.gapId(), Objects.requireNonNullElse(dismiss.logged(), committed.frontier()));
         postTrouble.dismissed(dismiss.gapId());
-        posts.relays().logSamplingsAgain(); if (dismiss.gapId() == Gap.ALL) {
+        posts.relays().logSamplingsAgain();
+        if (dismiss.gapId() == Gap.ALL) {
           postWatermark.forgetOverdueNodes();
         }
         afterCommit(() -> context.send(from, new LaneMessage.Dismissed()));

@@ -168,7 +168,9 @@ public record Post(
       long firstSequence,
       @Nullable OwnTimes ownTimes,
       List<Line> lines) {
-    Part withoutLines() { return with(List.of()); }
+    Part withoutLines() {
+      return with(List.of());
+    }
 
     Part with(List<Line> newLines) {
       return new Part(source, numbering, incarnation, firstSequence, ownTimes, newLines);
@@ -265,7 +267,8 @@ public record Post(
         int traceOffset,
         int offset,
         int length) {
-      this(number, schema, timeNs, tagNs, lost, traceOffset, offset, length, Tags.NOBODY); }
+      this(number, schema, timeNs, tagNs, lost, traceOffset, offset, length, Tags.NOBODY);
+    }
 
     /**
      * Gives a line with no tag the ID that its record's repeats share. See {@link RelayedIds}.
@@ -276,11 +279,17 @@ public record Post(
       return withGiver((hash << 2) | 2 | (isForgotten ? 1 : 0));
     }
 
-    boolean hasId() { return tagNs <= Tags.NONE && tagGiver != Tags.NOBODY; }
+    boolean hasId() {
+      return tagNs <= Tags.NONE && tagGiver != Tags.NOBODY;
+    }
 
-    long id() { return tagGiver | 1; }
+    long id() {
+      return tagGiver | 1;
+    }
 
-    boolean isForgottenByItsRelay() { return (tagGiver & 1) != 0; }
+    boolean isForgottenByItsRelay() {
+      return (tagGiver & 1) != 0;
+    }
 
     Line withGiver(long giver) {
       return new Line(number, schema, timeNs, tagNs, lost, traceOffset, offset, length, giver);

@@ -64,6 +64,8 @@ final class RelayedIds {
    */
   long doubtfulUntilNs(long log, boolean withOwn) {
     return forgottenUntilNs.entrySet().stream()
-        .filter(each -> withOwn || each.getKey() != log).mapToLong(Map.Entry::getValue).reduce(0, Math::max);
+        .filter(each -> withOwn || each.getKey() != log)
+        .mapToLong(Map.Entry::getValue)
+        .reduce(0, Math::max);
   }
 }

@@ -1,25 +1,25 @@
 package io.slicewatch.cluster.lane;
 
-import io.slicewatch.wire.Tags;
-import org.jspecify.annotations.Nullable;
-import io.slicewatch.wire.DropReason;
-import java.util.LongSummaryStatistics;
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.Set;
-import static java.util.stream.Collectors.partitioningBy;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.partitioningBy;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.engine.gaps.Gap;
+import io.slicewatch.wire.DropReason;
 import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Tag;
+import io.slicewatch.wire.Tags;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes the posts that relay a log from outside, such as a Kafka partition.
@@ -108,7 +108,11 @@ final class Relays {
     relay
         .undeclared()
         .forEach(type -> intake.noteUndeclared(type, Math.min(promisedNs + 1, nowNs)));
-    if (given.lines().stream().anyMatch(Post.Line::hasId)) { writeOnce(post, relay, writer, source, nowNs); } else { write(post, relay, writer, source); }
+    if (given.lines().stream().anyMatch(Post.Line::hasId)) {
+      writeOnce(post, relay, writer, source, nowNs);
+    } else {
+      write(post, relay, writer, source);
+    }
     sources.wrote(source, writer, relay.next(), source.lastNs, 0);
     if (!Objects.equals(relay.bookmark(), source.bookmark)) {
       draft.note(new Note.Bookmarked(source.ref(), relay.bookmark()));
@@ -125,17 +129,31 @@ final class Relays {
     Post.Part part = post.parts().getFirst();
     long log = owner.info.incarnation();
     RelayedIds known = idsFor(part, log);
-    long ownOrOthersNs = known.doubtfulUntilNs(log, true); long othersNs = known.doubtfulUntilNs(log, false);
-    Map<Boolean, List<Post.Line>> byDoubt = part.lines().stream()
-        .filter(line -> !known.has(line.id()))
-        .collect(partitioningBy(line -> line.timeNs() <= (line.isForgottenByItsRelay() ? ownOrOthersNs : othersNs)));
+    long ownOrOthersNs = known.doubtfulUntilNs(log, true);
+    long othersNs = known.doubtfulUntilNs(log, false);
+    Map<Boolean, List<Post.Line>> byDoubt =
+        part.lines().stream()
+            .filter(line -> !known.has(line.id()))
+            .collect(
+                partitioningBy(line ->
+                    line.timeNs() <= (line.isForgottenByItsRelay() ? ownOrOthersNs : othersNs)));
     List<Post.Line> doubtful = requireNonNull(byDoubt.get(true));
     List<Post.Line> fresh = requireNonNull(byDoubt.get(false));
     if (!doubtful.isEmpty()) {
       long errorNs = requireNonNull(part.ownTimes()).errorNs();
-      LongSummaryStatistics times = doubtful.stream().mapToLong(Post.Line::timeNs).summaryStatistics();
-      List<String> types = doubtful.stream().map(line -> post.schemas().get(line.schema()).name()).distinct().toList();
-      intake.stretch(owner, types, Math.max(1, times.getMin() - errorNs), Math.max(1, times.getMax() + errorNs), Gap.Reason.LATE);
+      LongSummaryStatistics times =
+          doubtful.stream().mapToLong(Post.Line::timeNs).summaryStatistics();
+      List<String> types =
+          doubtful.stream()
+              .map(line -> post.schemas().get(line.schema()).name())
+              .distinct()
+              .toList();
+      intake.stretch(
+          owner,
+          types,
+          Math.max(1, times.getMin() - errorNs),
+          Math.max(1, times.getMax() + errorNs),
+          Gap.Reason.LATE);
       doubtful.forEach(line -> writer.refused().put(line.number(), DropReason.LATE));
     }
     List<Post.Part> parts = new ArrayList<>(post.parts());
@@ -143,7 +161,8 @@ final class Relays {
     write(post.with(parts, null), relay, writer, owner);
     fresh.stream()
         .filter(line -> !writer.refused().containsKey(line.number()))
-        .forEach(line -> known.add(log, line.id(), Math.min(line.timeNs(), nowNs + Protocol.MAX_AHEAD_NS)));
+        .forEach(line ->
+            known.add(log, line.id(), Math.min(line.timeNs(), nowNs + Protocol.MAX_AHEAD_NS)));
   }
 
   /** Bookmarks say how far the logs of one kind had got before they sent this primary IDs. */
@@ -269,6 +288,7 @@ final class Relays {
   }
 
   private static long incarnationOf(long given, String log, String source, int role) {
-    return Hashing.komihash5_0().hashLongLongLongToLong(given, Post.hash(log + "\n" + source), role);
+    return Hashing.komihash5_0()
+        .hashLongLongLongToLong(given, Post.hash(log + "\n" + source), role);
   }
 }

@@ -381,7 +381,8 @@ final class Partition {
             List.copyOf(losses),
             false,
             progress.bookmark(next.epoch).pack(),
-            isCatchingUp, null);
+            isCatchingUp,
+            null);
     losses.clear();
     RelayBatch batch = new RelayBatch(header, taken.stream().map(Fetched::entry).toList());
     sentAtNs = System.nanoTime();

@@ -270,7 +270,9 @@ final class StartOffsets {
               0,
               List.of(),
               false,
-              kept.bookmark(), true, null);
+              kept.bookmark(),
+              true,
+              null);
       try (KafkaConsumer<byte[], byte[]> consumer = consumers.alone("earliest")) {
         ids.recall(
             consumer,

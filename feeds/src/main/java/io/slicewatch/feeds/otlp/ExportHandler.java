@@ -1,12 +1,11 @@
 package io.slicewatch.feeds.otlp;
 
-import io.opentelemetry.proto.collector.logs.v1.ExportLogsServiceResponse;
-import java.util.function.Function;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.CodedOutputStream;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
+import io.opentelemetry.proto.collector.logs.v1.ExportLogsServiceResponse;
 import io.slicewatch.feeds.RareWarning;
 import io.slicewatch.traces.ExactJson;
 import java.io.ByteArrayOutputStream;
@@ -19,7 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
@@ -154,13 +153,20 @@ final class ExportHandler implements HttpHandler {
     if (outcome.equals(Outcome.COUNTED)) {
       return isJson ? "{}".getBytes(UTF_8) : new byte[0];
     } else if (isJson) {
-      String count = exchange.getRequestURI().getPath().equals(LOGS) ? "rejectedLogRecords" : "rejectedSpans";
+      String count =
+          exchange.getRequestURI().getPath().equals(LOGS) ? "rejectedLogRecords" : "rejectedSpans";
       return ExactJson.MAPPER.writeValueAsBytes(
-          Map.of("partialSuccess", Map.of(count, String.valueOf(outcome.rejected()), "errorMessage", outcome.message())));
+          Map.of(
+              "partialSuccess",
+              Map.of(
+                  count, String.valueOf(outcome.rejected()), "errorMessage", outcome.message())));
     }
     // The response for spans has the same fields.
     ExportLogsServiceResponse.Builder response = ExportLogsServiceResponse.newBuilder();
-    response.getPartialSuccessBuilder().setRejectedLogRecords(outcome.rejected()).setErrorMessage(outcome.message());
+    response
+        .getPartialSuccessBuilder()
+        .setRejectedLogRecords(outcome.rejected())
+        .setErrorMessage(outcome.message());
     return response.build().toByteArray();
   }
 

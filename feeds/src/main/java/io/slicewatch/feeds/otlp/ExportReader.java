@@ -1,13 +1,11 @@
 package io.slicewatch.feeds.otlp;
 
-import java.util.concurrent.TimeUnit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
-import com.google.protobuf.util.JsonFormat;
 import io.opentelemetry.proto.common.v1.AnyValue;
 import io.opentelemetry.proto.common.v1.KeyValue;
 import io.opentelemetry.proto.logs.v1.LogRecord;
@@ -22,13 +20,13 @@ import io.slicewatch.traces.ExactJson;
 import io.slicewatch.traces.relay.RelayBatch;
 import io.slicewatch.wire.Protocol;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -39,7 +37,7 @@ final class ExportReader {
   static final String SEQUENCE = "slicewatch.sequence";
 
   private static final String START = "slicewatch.start_ms";
- private static final JsonNodeFactory JSON = JsonNodeFactory.instance;
+  private static final JsonNodeFactory JSON = JsonNodeFactory.instance;
   private static final long MAX_SEQUENCE = 1L << 60;
   private static final int MAX_TYPE_CHARS = 4096;
 
@@ -130,10 +128,12 @@ final class ExportReader {
     if (copy > 1 && sent instanceof Span span && !span.getSpanId().isEmpty()) {
       return;
     }
-    
-    HashValue128 id = new HashValue128(hash.getMostSignificantBits(), hash.getLeastSignificantBits() + copy);
+
+    HashValue128 id =
+        new HashValue128(hash.getMostSignificantBits(), hash.getLeastSignificantBits() + copy);
     long startNs = TimeUnit.MILLISECONDS.toNanos(event.path(START).asLong(0));
-    OtlpRecord record = new OtlpRecord(type, entry, id, isNumbered ? sender : null, sequence, startNs);
+    OtlpRecord record =
+        new OtlpRecord(type, entry, id, isNumbered ? sender : null, sequence, startNs);
     if (copy > 1) {
       records.add(record.asGap("it may repeat an equal one in its request"));
     } else if (timeNs <= 0) {
@@ -142,8 +142,6 @@ final class ExportReader {
       records.add(json.length > OtlpRecord.MAX_BYTES ? record.asGap("it is over 256 KiB") : record);
     }
   }
-
-  
 
   private static ObjectNode members(List<KeyValue> attributes) {
     ObjectNode object = JSON.objectNode();

@@ -1,13 +1,11 @@
 package io.slicewatch.feeds.otlp;
 
-import org.jspecify.annotations.Nullable;
 import io.slicewatch.feeds.RareWarning;
 import io.slicewatch.feeds.Relay;
 import io.slicewatch.traces.relay.RelayBatch;
 import io.slicewatch.traces.relay.RelayedLog;
 import java.time.Duration;
 import java.util.ArrayList;
-
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -16,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Relays one sender's numbered records. It is a source, whose position in the cluster is its next
@@ -60,7 +59,8 @@ final class NumberedSender {
    * @param promiseNs what the records before them promise
    * @param filled those that have come since
    */
-  private record Hole(long first, OtlpRecord after, long promiseNs, long untilNs, Set<Long> filled) {
+  private record Hole(
+      long first, OtlpRecord after, long promiseNs, long untilNs, Set<Long> filled) {
     boolean has(OtlpRecord record) {
       return record.sequence() >= first && record.sequence() < after.sequence();
     }
@@ -83,7 +83,9 @@ final class NumberedSender {
   /** A heartbeat may follow the close, and must not have rules wait for the sender again. */
   private boolean hasClosed;
 
-  /** From this number on, one that is neither awaited nor still to come is known to have counted. */
+  /**
+   * From this number on, one that is neither awaited nor still to come is known to have counted.
+   */
   private long wholeFrom;
 
   NumberedSender(String name, Shared shared, Relay relay) {
@@ -116,7 +118,8 @@ final class NumberedSender {
     }
     List<OtlpRecord> overtaken = new ArrayList<>();
     for (OtlpRecord record : unsent.values()) {
-      if (holes.stream().anyMatch(hole -> hole.has(record) && !hole.filled.contains(record.sequence()))) {
+      if (holes.stream()
+          .anyMatch(hole -> hole.has(record) && !hole.filled.contains(record.sequence()))) {
         overtaken.add(record);
       } else if (record.timeNs() > latestNs) {
         clashing.add(record);
@@ -126,8 +129,10 @@ final class NumberedSender {
     }
     outcome = outcome.and(shared.unordered.apply(overtaken)).and(lose(clashing));
     hasClosed |= closes(overtaken);
- holes.forEach(hole -> overtaken.stream().filter(hole::has).forEach(each -> hole.filled.add(each.sequence())));
-    if (holes.removeIf(hole -> hole.first + hole.filled.size() == hole.after.sequence()) || !losses.isEmpty()) {
+    holes.forEach(hole ->
+        overtaken.stream().filter(hole::has).forEach(each -> hole.filled.add(each.sequence())));
+    if (holes.removeIf(hole -> hole.first + hole.filled.size() == hole.after.sequence())
+        || !losses.isEmpty()) {
       sendState();
     }
     return outcome;
@@ -159,14 +164,18 @@ final class NumberedSender {
       sendState();
     }
     // While it waits for numbers, the sender is not silent.
-    if (!losses.isEmpty() || (!holes.isEmpty() && shared.clock.getAsLong() - sentNs > DISORDER_NS)) { sendState(); }
+    if (!losses.isEmpty()
+        || (!holes.isEmpty() && shared.clock.getAsLong() - sentNs > DISORDER_NS)) {
+      sendState();
+    }
   }
 
   /** A time before the sender's first record, which is missing. */
   private static long startNs(Hole hole) {
     long records = Math.min(hole.after.sequence(), hole.untilNs / BETWEEN_RECORDS_NS);
     long statedNs = hole.after.startNs() <= hole.untilNs ? hole.after.startNs() : 0;
-    return Math.max(1, Math.max(statedNs, hole.untilNs - records * BETWEEN_RECORDS_NS) - 2 * DISORDER_NS);
+    return Math.max(
+        1, Math.max(statedNs, hole.untilNs - records * BETWEEN_RECORDS_NS) - 2 * DISORDER_NS);
   }
 
   private void sendState() {
@@ -182,23 +191,43 @@ final class NumberedSender {
     List<Hole> awaited = new ArrayList<>(holes);
     if (!run.isEmpty() && run.getFirst().sequence() > position) {
       long untilNs = Math.min(run.getFirst().timeNs(), nowNs);
-      awaited.add(new Hole(position, run.getFirst(), Math.min(latestNs, untilNs) - DISORDER_NS, untilNs, new HashSet<>()));
+      awaited.add(
+          new Hole(
+              position,
+              run.getFirst(),
+              Math.min(latestNs, untilNs) - DISORDER_NS,
+              untilNs,
+              new HashSet<>()));
     }
     long next = run.isEmpty() ? position : run.getLast().sequence() + 1;
-    long newestNs = run.stream().mapToLong(each -> Math.min(each.timeNs(), Long.MAX_VALUE - FLAGS)).reduce(latestNs, Math::max);
+    long newestNs =
+        run.stream()
+            .mapToLong(each -> Math.min(each.timeNs(), Long.MAX_VALUE - FLAGS))
+            .reduce(latestNs, Math::max);
     long ownNs = run.isEmpty() ? promiseNs : Math.min(run.getLast().timeNs(), nowNs) - DISORDER_NS;
     boolean closes = hasClosed || closes(run);
-    long flags = (awaited.isEmpty() ? 0 : AWAITS_NUMBERS) | (hasLostNumbers ? HAS_LOST_NUMBERS : 0) | (closes ? HAS_CLOSED : 0);
+    long flags =
+        (awaited.isEmpty() ? 0 : AWAITS_NUMBERS)
+            | (hasLostNumbers ? HAS_LOST_NUMBERS : 0)
+            | (closes ? HAS_CLOSED : 0);
     long bookmark = flags == 0 ? newestNs : ~(((newestNs + FLAGS) & ~FLAGS) | flags);
     RelayBatch.Header header =
         new RelayBatch.Header(
-            log, position, next, shared.settings.timeError().toNanos(),
+            log,
+            position,
+            next,
+            shared.settings.timeError().toNanos(),
             Math.max(0, awaited.isEmpty() ? ownNs : awaited.getFirst().promiseNs),
-            0, List.copyOf(losses), closes && awaited.isEmpty(), bookmark, !awaited.isEmpty(),
+            0,
+            List.copyOf(losses),
+            closes && awaited.isEmpty(),
+            bookmark,
+            !awaited.isEmpty(),
             RelayBatch.Ids.NONE);
     RelayBatch batch = new RelayBatch(header, run.stream().map(OtlpRecord::entry).toList());
     RelayBatch.Receipt receipt = relay.receiptOf(batch, index -> run.get(index).describe());
-    if (receipt.position() != next || Objects.requireNonNullElse(receipt.bookmark(), bookmark) != bookmark) {
+    if (receipt.position() != next
+        || Objects.requireNonNullElse(receipt.bookmark(), bookmark) != bookmark) {
       adopt(receipt);
       return null;
     }
@@ -207,7 +236,8 @@ final class NumberedSender {
     position = next;
     latestNs = newestNs;
     promiseNs = ownNs;
-    hasClosed = closes; sentNs = nowNs;
+    hasClosed = closes;
+    sentNs = nowNs;
     return receipt;
   }
 
@@ -255,7 +285,10 @@ final class NumberedSender {
     shared.reused.warn(message);
     long fromNs = clashing.stream().mapToLong(OtlpRecord::timeNs).min().orElseThrow();
     losses.add(
-        new RelayBatch.Loss(RelayBatch.Cause.LATE, Math.max(1, fromNs - DISORDER_NS), shared.clock.getAsLong() + DISORDER_NS));
+        new RelayBatch.Loss(
+            RelayBatch.Cause.LATE,
+            Math.max(1, fromNs - DISORDER_NS),
+            shared.clock.getAsLong() + DISORDER_NS));
     return new Outcome(clashing.size(), message);
   }
 }

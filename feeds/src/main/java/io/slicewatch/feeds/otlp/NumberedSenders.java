@@ -31,16 +31,27 @@ final class NumberedSenders {
   private final NumberedSender.Shared shared;
   private final Nodes nodes;
   private final Map<String, Turn> turns = new ConcurrentHashMap<>();
-  private final Executor callers = Executors.newFixedThreadPool(CALLERS, Thread.ofVirtual().factory()); private volatile long settledUntilNs;
+  private final Executor callers =
+      Executors.newFixedThreadPool(CALLERS, Thread.ofVirtual().factory());
+  private volatile long settledUntilNs;
 
-  NumberedSenders(OtlpSettings settings, Nodes nodes, LongSupplier clock, Function<List<OtlpRecord>, Outcome> unordered) {
+  NumberedSenders(
+      OtlpSettings settings,
+      Nodes nodes,
+      LongSupplier clock,
+      Function<List<OtlpRecord>, Outcome> unordered) {
     this.nodes = nodes;
-    this.shared = new NumberedSender.Shared(settings, clock, unordered, new RareWarning(LOG), new RareWarning(LOG));
+    this.shared =
+        new NumberedSender.Shared(
+            settings, clock, unordered, new RareWarning(LOG), new RareWarning(LOG));
   }
 
   /** Completes once the cluster has each of a sender's records, or a gap in its place. */
   CompletableFuture<Outcome> add(String name, List<OtlpRecord> records) {
-    return turns.compute(name, (_, last) -> after(last != null ? last : first(name), sender -> sender.add(records))).work;
+    return turns.compute(
+            name,
+            (_, last) -> after(last != null ? last : first(name), sender -> sender.add(records)))
+        .work;
   }
 
   /**
@@ -49,26 +60,39 @@ final class NumberedSenders {
    * @param settledUntilNs every request that arrived before this has been dealt with
    */
   void settle(long settledUntilNs) {
-    this.settledUntilNs = settledUntilNs; turns.keySet().forEach(name -> turns.computeIfPresent(name, (_, last) -> {
-      if (!last.work.isDone()) {
-        return last;
-      } else if (last.sender.awaitsNumbers()) {
-        return after(last, _ -> Outcome.COUNTED);
-      }
-      return settledUntilNs - last.givenNs < REMEMBERED_NS ? last : null;
-    }));
-    
+    this.settledUntilNs = settledUntilNs;
+    turns
+        .keySet()
+        .forEach(name ->
+            turns.computeIfPresent(
+                name,
+                (_, last) -> {
+                  if (!last.work.isDone()) {
+                    return last;
+                  } else if (last.sender.awaitsNumbers()) {
+                    return after(last, _ -> Outcome.COUNTED);
+                  }
+                  return settledUntilNs - last.givenNs < REMEMBERED_NS ? last : null;
+                }));
   }
 
   private Turn first(String name) {
     Relay relay = new Relay(nodes.forLog(Math.floorMod(name.hashCode(), CALLERS)));
-    return new Turn(new NumberedSender(name, shared, relay), CompletableFuture.completedFuture(Outcome.COUNTED), 0);
+    return new Turn(
+        new NumberedSender(name, shared, relay),
+        CompletableFuture.completedFuture(Outcome.COUNTED),
+        0);
   }
 
   private Turn after(Turn last, Function<NumberedSender, Outcome> work) {
-    return new Turn(last.sender, last.work.handleAsync((_, _) -> {
-      last.sender.giveUpOnLateNumbers(settledUntilNs);
-      return work.apply(last.sender);
-    }, callers), shared.clock().getAsLong());
+    return new Turn(
+        last.sender,
+        last.work.handleAsync(
+            (_, _) -> {
+              last.sender.giveUpOnLateNumbers(settledUntilNs);
+              return work.apply(last.sender);
+            },
+            callers),
+        shared.clock().getAsLong());
   }
 }

@@ -37,7 +37,11 @@ final class OddValues {
   private static final ByteString UNUSABLE =
       AnyValue.newBuilder().setArrayValue(ArrayValue.getDefaultInstance()).build().toByteString();
   private static final JsonMapper DEEP =
-      JsonMapper.builder(JsonFactory.builder().streamReadConstraints(StreamReadConstraints.builder().maxNestingDepth(100_000).build()).build())
+      JsonMapper.builder(
+              JsonFactory.builder()
+                  .streamReadConstraints(
+                      StreamReadConstraints.builder().maxNestingDepth(100_000).build())
+                  .build())
           .enable(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS)
           .build();
 
@@ -48,7 +52,13 @@ final class OddValues {
     try {
       parser.merge(UTF_8.newDecoder().decode(ByteBuffer.wrap(body)).toString(), into);
     } catch (IOException refused) {
-      String text = UTF_8.newDecoder().onMalformedInput(CodingErrorAction.REPLACE).replaceWith(DAMAGED).decode(ByteBuffer.wrap(body)).toString();
+      String text =
+          UTF_8
+              .newDecoder()
+              .onMalformedInput(CodingErrorAction.REPLACE)
+              .replaceWith(DAMAGED)
+              .decode(ByteBuffer.wrap(body))
+              .toString();
       try {
         JsonNode request = DEEP.readTree(text);
         mend(request, 0);
@@ -80,7 +90,8 @@ final class OddValues {
         || value.path("stringValue").asString("").contains(DAMAGED);
   }
 
-  private static ByteString mended(ByteString message, Descriptor type, int depth) throws IOException {
+  private static ByteString mended(ByteString message, Descriptor type, int depth)
+      throws IOException {
     boolean isValue = type.equals(AnyValue.getDescriptor());
     if (isValue && depth > MAX_DEPTH) {
       return UNUSABLE;
@@ -95,8 +106,11 @@ final class OddValues {
           if (isValue && isText && !each.isValidUtf8()) {
             return UNUSABLE;
           }
-          mended.mergeLengthDelimitedField(field.getNumber(),
-              isText ? ByteString.copyFromUtf8(each.toStringUtf8()) : mended(each, field.getMessageType(), depth + 1));
+          mended.mergeLengthDelimitedField(
+              field.getNumber(),
+              isText
+                  ? ByteString.copyFromUtf8(each.toStringUtf8())
+                  : mended(each, field.getMessageType(), depth + 1));
         }
       }
     }

@@ -9,8 +9,8 @@ import java.util.function.LongSupplier;
  * When each request that is still being read or relayed arrived. The receiver promises from the
  * oldest, so that its own delay makes no record late. Any thread may use it.
  *
- * <p>After a stall, requests wait in its sockets, and senders hold what it did not take. They get as
- * long again to deliver that, and it counts as having arrived before the stall.
+ * <p>After a stall, requests wait in its sockets, and senders hold what it did not take. They get
+ * as long again to deliver that, and it counts as having arrived before the stall.
  */
 final class OpenExports {
   /** The receiver asks more often than this, unless it is paused or the cluster is away. */

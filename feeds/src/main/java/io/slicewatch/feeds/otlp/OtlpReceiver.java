@@ -1,6 +1,5 @@
 package io.slicewatch.feeds.otlp;
 
-import java.util.concurrent.CompletableFuture;
 import com.sun.net.httpserver.HttpServer;
 import io.slicewatch.feeds.ClusterTimes;
 import io.slicewatch.feeds.Nodes;
@@ -10,15 +9,14 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
 
 /**
  * Relays what OpenTelemetry's exporters post, and answers each once the cluster has accepted it.
  */
 public final class OtlpReceiver {
-  
 
   private static final int BACKLOG = 1024;
 
@@ -26,7 +24,6 @@ public final class OtlpReceiver {
   private final OpenExports open;
   private final ReceiverLog own;
   private final NumberedSenders senders;
-  
 
   private OtlpReceiver(OtlpSettings settings, Nodes nodes, LongSupplier clock) {
     isNumbered = settings.isNumbered();
@@ -54,7 +51,8 @@ public final class OtlpReceiver {
           "/", new ExportHandler(settings.token(), clock, receiver.open, receiver::take));
       server.setExecutor(Thread::startVirtualThread);
       for (boolean isFirst = true; receiver.own.step(); isFirst = false) {
-        receiver.senders.settle(receiver.open.settledUntilNs()); if (isFirst) {
+        receiver.senders.settle(receiver.open.settledUntilNs());
+        if (isFirst) {
           server.start();
           out.accept("ready: receiving OTLP on port " + server.getAddress().getPort());
         }
@@ -78,7 +76,9 @@ public final class OtlpReceiver {
       }
     }
     List<CompletableFuture<Outcome>> numbered =
-        bySender.entrySet().stream().map(each -> senders.add(each.getKey(), each.getValue())).toList();
+        bySender.entrySet().stream()
+            .map(each -> senders.add(each.getKey(), each.getValue()))
+            .toList();
     return numbered.stream().map(CompletableFuture::join).reduce(own.add(unnumbered), Outcome::and);
   }
 }

@@ -16,7 +16,12 @@ import org.jspecify.annotations.Nullable;
  * @param startNs when that process says that it started, or 0
  */
 record OtlpRecord(
-    String type, RelayBatch.Entry entry, HashValue128 id, @Nullable String sender, long sequence, long startNs) {
+    String type,
+    RelayBatch.Entry entry,
+    HashValue128 id,
+    @Nullable String sender,
+    long sequence,
+    long startNs) {
   /** The most that a record may take as JSON, and the size at which a batch is cut. */
   static final int MAX_BYTES = 256 << 10;
 
@@ -46,7 +51,8 @@ record OtlpRecord(
     byte[] json =
         ExactJson.MAPPER.writeValueAsBytes(
             ExactJson.MAPPER.createObjectNode().put(TYPE, type).put(UNUSABLE, why));
-    return new OtlpRecord(type, new RelayBatch.Entry(timeNs(), json), id, sender, sequence, startNs);
+    return new OtlpRecord(
+        type, new RelayBatch.Entry(timeNs(), json), id, sender, sequence, startNs);
   }
 
   /** Names the record in a message. */

@@ -22,12 +22,18 @@ record Outcome(int rejected, String message) {
     if (uncounted == null) {
       return receipt.bookmark() == null && receipt.refused() + receipt.malformed() == 0
           ? COUNTED
-          : new Outcome(0, "the cluster has the records, but has not said which were late or wrong. Any such is a gap");
+          : new Outcome(
+              0,
+              "the cluster has the records, but has not said which were late or wrong. Any such is a gap");
     } else if (!uncounted.contains(index)) {
       return COUNTED;
     }
     String problem = receipt.problem();
-    return rejected(record, problem != null && receipt.firstMalformed() == index ? problem : "it is late, over 1 s in the future, wrong, or perhaps a repeat");
+    return rejected(
+        record,
+        problem != null && receipt.firstMalformed() == index
+            ? problem
+            : "it is late, over 1 s in the future, wrong, or perhaps a repeat");
   }
 
   Outcome and(Outcome other) {

@@ -37,7 +37,9 @@ final class ReceiverLog {
     final CompletableFuture<Outcome> accepted = new CompletableFuture<>();
     Outcome outcome = Outcome.COUNTED;
 
-    Export(List<OtlpRecord> records) { this.records = records; }
+    Export(List<OtlpRecord> records) {
+      this.records = records;
+    }
   }
 
   private record Unsent(OtlpRecord record, Export export) {}
@@ -55,6 +57,7 @@ final class ReceiverLog {
 
   /** Whether the cluster can decide about the records that {@link #seen} cannot. */
   private boolean clusterComparesIds;
+
   private long gapUntilNs;
 
   /** Every batch repeats the latest stretch, and a lane logs that once in each of its terms. */
@@ -71,13 +74,17 @@ final class ReceiverLog {
     position = Math.max(0, kept.position());
     seen = new SeenRecords(REMEMBERED_RECORDS, Objects.requireNonNullElse(kept.bookmark(), 0L));
     boolean isNew = kept.position() == RelayBatch.NO_POSITION;
-    if (!isNew) { open.followPredecessor(); }
- gapUntilNs = isNew ? clock.getAsLong() - log.delayNs() - Protocol.MAX_ERROR_NS : 0;
+    if (!isNew) {
+      open.followPredecessor();
+    }
+    gapUntilNs = isNew ? clock.getAsLong() - log.delayNs() - Protocol.MAX_ERROR_NS : 0;
   }
 
   /** Returns once the cluster has the records. Any thread may call it. */
   Outcome add(List<OtlpRecord> records) {
-    if (records.isEmpty()) { return Outcome.COUNTED; }
+    if (records.isEmpty()) {
+      return Outcome.COUNTED;
+    }
     Export export = new Export(records);
     waiting.add(export);
     return export.accepted.join();
@@ -102,7 +109,13 @@ final class ReceiverLog {
       for (OtlpRecord record : export.records) {
         switch (seen.add(record.id(), Math.min(record.timeNs(), aheadNs))) {
           case NO -> unsent.add(new Unsent(record, export));
-          case PERHAPS -> unsent.add(new Unsent(clusterComparesIds ? record : record.asGap("it may repeat one that has been forgotten"), export));
+          case PERHAPS ->
+              unsent.add(
+                  new Unsent(
+                      clusterComparesIds
+                          ? record
+                          : record.asGap("it may repeat one that has been forgotten"),
+                      export));
           case YES -> {}
         }
       }
@@ -121,7 +134,8 @@ final class ReceiverLog {
     return true;
   }
 
-  private boolean send(List<Unsent> unsent, long promiseNs) { List<OtlpRecord> records = unsent.stream().map(Unsent::record).toList();
+  private boolean send(List<Unsent> unsent, long promiseNs) {
+    List<OtlpRecord> records = unsent.stream().map(Unsent::record).toList();
     long nowNs = clock.getAsLong();
     if (!settings.isNumbered() && nowNs > gapUntilNs - RENEW_BEFORE_NS) {
       long fromNs = Math.min(nowNs, gapUntilNs);
@@ -137,12 +151,17 @@ final class ReceiverLog {
         new RelayBatch.Header(
             log,
             position,
-            next, errorNs,
+            next,
+            errorNs,
             promiseNs,
             0,
             losses,
             false,
-            bookmark, open.isInGrace(), new RelayBatch.Ids(records.stream().map(record -> record.id().getLeastSignificantBits()).toList(), seen.forgottenUntilNs()));
+            bookmark,
+            open.isInGrace(),
+            new RelayBatch.Ids(
+                records.stream().map(record -> record.id().getLeastSignificantBits()).toList(),
+                seen.forgottenUntilNs()));
     RelayBatch batch = new RelayBatch(header, records.stream().map(OtlpRecord::entry).toList());
     RelayBatch.Receipt receipt = relay.receiptOf(batch, index -> records.get(index).describe());
     for (int i = 0; i < unsent.size(); i++) {

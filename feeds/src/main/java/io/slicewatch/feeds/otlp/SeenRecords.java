@@ -41,11 +41,15 @@ final class SeenRecords {
   }
 
   /** Forgets a record that did not count, so that a repeat of it does not pass for accepted. */
-  void remove(HashValue128 id) { timesById.remove(id); }
+  void remove(HashValue128 id) {
+    timesById.remove(id);
+  }
 
-  long forgottenUntilNs() { return forgottenUntilNs; }
+  long forgottenUntilNs() {
+    return forgottenUntilNs;
+  }
 
-/** The latest time of any record so far. */
+  /** The latest time of any record so far. */
   long latestNs() {
     return latestNs;
   }

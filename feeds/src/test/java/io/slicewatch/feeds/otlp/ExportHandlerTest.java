@@ -1,11 +1,11 @@
 package io.slicewatch.feeds.otlp;
 
-import io.opentelemetry.proto.logs.v1.LogsData;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
+import io.opentelemetry.proto.logs.v1.LogsData;
 import io.slicewatch.feeds.otlp.SeenRecords.Seen;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -43,7 +43,14 @@ class ExportHandlerTest {
             address,
             0,
             "/",
-            new ExportHandler("secret", () -> 9, new OpenExports(() -> 9, () -> 0), records -> { relayed.addAll(records); return Outcome.COUNTED; }));
+            new ExportHandler(
+                "secret",
+                () -> 9,
+                new OpenExports(() -> 9, () -> 0),
+                records -> {
+                  relayed.addAll(records);
+                  return Outcome.COUNTED;
+                }));
     server.start();
   }
 
@@ -97,23 +104,54 @@ class ExportHandlerTest {
   void aRecordThatIsTwiceInOneRequestCountsOnce() throws IOException {
     String span = "{'name':'pay','spanId':'eee19b7ec3c1b174','endTimeUnixNano':'5'}";
     String spans = "{'resourceSpans':[{'scopeSpans':[{'spans':[" + span + "," + span + "]}]}]}";
-    assertThat(new ExportReader(true, 9).spans(spans.replace('\'', '"').getBytes(UTF_8))).hasSize(1);
-    assertThat(new ExportReader(true, 9).logs(TWO_ALIKE).getLast().entry().value()).asString(UTF_8).contains("may repeat");
+    assertThat(new ExportReader(true, 9).spans(spans.replace('\'', '"').getBytes(UTF_8)))
+        .hasSize(1);
+    assertThat(new ExportReader(true, 9).logs(TWO_ALIKE).getLast().entry().value())
+        .asString(UTF_8)
+        .contains("may repeat");
   }
 
   @Test
   void anOddValueSpoilsOnlyItself() throws IOException {
-    String deep = "{'kvlistValue':{'values':[{'key':'a','value':".repeat(200) + "{}" + "}]}}".repeat(200);
-    for (String odd : List.of("{'intValue':9223372036854776000}", "{'intValue':'18446744073709552000'}", "{'intValue':1e308}", "{'stringValue':'café'}", deep)) {
-      String log = "{'timeUnixNano':'5','body':" + odd + ",'attributes':[{'key':'n','value':{'intValue':'7'}}]}";
+    String deep =
+        "{'kvlistValue':{'values':[{'key':'a','value':".repeat(200) + "{}" + "}]}}".repeat(200);
+    for (String odd :
+        List.of(
+            "{'intValue':9223372036854776000}",
+            "{'intValue':'18446744073709552000'}",
+            "{'intValue':1e308}",
+            "{'stringValue':'café'}",
+            deep)) {
+      String log =
+          "{'timeUnixNano':'5','body':"
+              + odd
+              + ",'attributes':[{'key':'n','value':{'intValue':'7'}}]}";
       String logs = "{'resourceLogs':[{'scopeLogs':[{'logRecords':[" + log + "]}]}]}";
-      assertThat(new ExportReader(true, 9).logs(logs.replace('\'', '"').getBytes(ISO_8859_1)).getFirst().entry().value())
-          .asString(UTF_8).contains("\"n\":7", odd.equals(deep) ? "{\"a\":" : "\"@body\":[]");
+      assertThat(
+              new ExportReader(true, 9)
+                  .logs(logs.replace('\'', '"').getBytes(ISO_8859_1))
+                  .getFirst()
+                  .entry()
+                  .value())
+          .asString(UTF_8)
+          .contains("\"n\":7", odd.equals(deep) ? "{\"a\":" : "\"@body\":[]");
     }
     LogsData.Builder logs = LogsData.newBuilder();
-    logs.addResourceLogsBuilder().addScopeLogsBuilder().addLogRecordsBuilder().setTimeUnixNano(5).getBodyBuilder().setStringValue("cafe");
-    byte[] damaged = logs.build().toByteString().toString(ISO_8859_1).replace("cafe", "café").getBytes(ISO_8859_1);
-    assertThat(new ExportReader(false, 9).logs(damaged).getFirst().entry().value()).asString(UTF_8).contains("\"@body\":[]", "\"@time\":5");
+    logs.addResourceLogsBuilder()
+        .addScopeLogsBuilder()
+        .addLogRecordsBuilder()
+        .setTimeUnixNano(5)
+        .getBodyBuilder()
+        .setStringValue("cafe");
+    byte[] damaged =
+        logs.build()
+            .toByteString()
+            .toString(ISO_8859_1)
+            .replace("cafe", "café")
+            .getBytes(ISO_8859_1);
+    assertThat(new ExportReader(false, 9).logs(damaged).getFirst().entry().value())
+        .asString(UTF_8)
+        .contains("\"@body\":[]", "\"@time\":5");
   }
 
   private List<Seen> seenBy(SeenRecords seen) {

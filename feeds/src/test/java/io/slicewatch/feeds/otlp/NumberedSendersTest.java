@@ -1,16 +1,15 @@
 package io.slicewatch.feeds.otlp;
 
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dynatrace.hash4j.hashing.HashValue128;
 import io.slicewatch.feeds.Nodes;
-import io.slicewatch.feeds.Relay;
 import io.slicewatch.traces.relay.RelayBatch;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -23,7 +22,11 @@ class NumberedSendersTest implements Nodes {
   private final List<Long> takenSeconds = new ArrayList<>();
   private final List<RelayBatch.Loss> losses = new ArrayList<>();
   private long position = RelayBatch.NO_POSITION;
-  private @Nullable Long bookmark; private long promiseNs; private long closingNumber = -1; private boolean isClosed; private final CompletableFuture<Boolean> release = new CompletableFuture<>();
+  private @Nullable Long bookmark;
+  private long promiseNs;
+  private long closingNumber = -1;
+  private boolean isClosed;
+  private final CompletableFuture<Boolean> release = new CompletableFuture<>();
 
   @Test
   void requestsThatOverlapOrAreOutOfOrderInsideCountEachRecordOnce() {
@@ -44,7 +47,8 @@ class NumberedSendersTest implements Nodes {
     senders.settle(111 * SECOND);
 
     assertThat(send(100, 3).rejected()).isEqualTo(1);
-    assertThat(losses).containsExactly(
+    assertThat(losses)
+        .containsExactly(
             new RelayBatch.Loss(RelayBatch.Cause.LATE, 89 * SECOND, 103 * SECOND),
             new RelayBatch.Loss(RelayBatch.Cause.OVERFLOW, 101 * SECOND, 107 * SECOND));
   }
@@ -66,7 +70,8 @@ class NumberedSendersTest implements Nodes {
     senders = receiver();
 
     assertThat(send(100, 1).rejected()).isEqualTo(1);
-    assertThat(losses).containsExactly(new RelayBatch.Loss(RelayBatch.Cause.OVERFLOW, 0, 104 * SECOND));
+    assertThat(losses)
+        .containsExactly(new RelayBatch.Loss(RelayBatch.Cause.OVERFLOW, 0, 104 * SECOND));
   }
 
   @Test
@@ -103,8 +108,16 @@ class NumberedSendersTest implements Nodes {
 
   private NumberedSenders receiver() {
     return new NumberedSenders(
-        new OtlpSettings("otlp", new InetSocketAddress(0), null, List.of("tick"), Duration.ZERO, Duration.ofSeconds(5), true),
-        this, () -> 1000 * SECOND,
+        new OtlpSettings(
+            "otlp",
+            new InetSocketAddress(0),
+            null,
+            List.of("tick"),
+            Duration.ZERO,
+            Duration.ofSeconds(5),
+            true),
+        this,
+        () -> 1000 * SECOND,
         overtaken -> {
           overtaken.forEach(record -> takenSeconds.add(record.timeNs() / SECOND));
           return Outcome.COUNTED;
@@ -113,27 +126,36 @@ class NumberedSendersTest implements Nodes {
 
   /** Each record's time is its number, in seconds after a start. */
   private Outcome send(long start, long... numbers) {
-    return senders.add("shop", records(start, numbers)).join(); }
+    return senders.add("shop", records(start, numbers)).join();
+  }
 
- private List<OtlpRecord> records(long start, long... numbers) { return LongStream.of(numbers)
-            .mapToObj(n ->
-                new OtlpRecord(n == closingNumber ? "slicewatch.close" : "tick",
-                    new RelayBatch.Entry((start + n) * SECOND, new byte[0]),
-                    new HashValue128(start, n),
-                    "shop", n, 0))
-            .toList();
-    
+  private List<OtlpRecord> records(long start, long... numbers) {
+    return LongStream.of(numbers)
+        .mapToObj(n ->
+            new OtlpRecord(
+                n == closingNumber ? "slicewatch.close" : "tick",
+                new RelayBatch.Entry((start + n) * SECOND, new byte[0]),
+                new HashValue128(start, n),
+                "shop",
+                n,
+                0))
+        .toList();
   }
 
   @Override
   public RelayBatch.Receipt relay(RelayBatch batch) {
-    RelayBatch.Header header = batch.header(); if (header.log().name().equals("held")) { release.join(); }
+    RelayBatch.Header header = batch.header();
+    if (header.log().name().equals("held")) {
+      release.join();
+    }
     if (header.from() < 0 || (position >= 0 && header.from() != position)) {
       return new RelayBatch.Receipt(position, 0, 0, 0, 0, null, bookmark);
     }
     batch.records().forEach(record -> takenSeconds.add(record.timeNs() / SECOND));
     losses.addAll(header.losses());
-    position = header.next(); promiseNs = header.promiseNs(); isClosed = header.closes();
+    position = header.next();
+    promiseNs = header.promiseNs();
+    isClosed = header.closes();
     bookmark = header.bookmark();
     return new RelayBatch.Receipt(position, 0, 0, 0, 0, null);
   }
@@ -147,6 +169,4 @@ class NumberedSendersTest implements Nodes {
   public RelayBatch.Time time() {
     throw new UnsupportedOperationException();
   }
-
-
 }

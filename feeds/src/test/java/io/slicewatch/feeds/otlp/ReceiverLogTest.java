@@ -1,6 +1,5 @@
 package io.slicewatch.feeds.otlp;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,7 +50,8 @@ class ReceiverLogTest implements Nodes {
             open,
             _ -> {
               held.countDown();
-              relayed.join(); return Outcome.COUNTED;
+              relayed.join();
+              return Outcome.COUNTED;
             });
     HttpServer server = HttpServer.create(address, 0, "/", handler);
     server.start();
@@ -75,7 +76,9 @@ class ReceiverLogTest implements Nodes {
 
   @Test
   void afterAPauseItWaitsForTheRequestsInItsSockets() throws InterruptedException {
-    ReceiverLog log = new ReceiverLog(settings, new Relay(this), nowNs::get, new OpenExports(nowNs::get, nowNs::get));
+    ReceiverLog log =
+        new ReceiverLog(
+            settings, new Relay(this), nowNs::get, new OpenExports(nowNs::get, nowNs::get));
     for (long ms : new long[] {100_000, 101_000, 101_500, 102_000}) {
       nowNs.set(ms * 1_000_000);
       log.step();

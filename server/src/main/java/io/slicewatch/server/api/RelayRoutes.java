@@ -1,6 +1,5 @@
 package io.slicewatch.server.api;
 
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -23,7 +22,10 @@ import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
-/** Serves the commands that relay logs of JSON records: {@code kafka}, {@code otlp} and {@code agent}. */
+/**
+ * Serves the commands that relay logs of JSON records: {@code kafka}, {@code otlp} and {@code
+ * agent}.
+ */
 final class RelayRoutes {
   private static final long NS_BETWEEN_LOOKS = 5_000_000;
   private static final int MOST_LOOKS_AT_A_LEAP = 250;
@@ -70,7 +72,9 @@ final class RelayRoutes {
       throws EventRoutes.Outdated {
     // An earlier release says nothing of producers, and cannot read an answer with a bookmark.
     boolean knowsBookmarks = batch.header().log().oneProducer() != null;
-    RelayedEvents read = new RelayedEvents(batch, rules, clock().calendarSkewNs(), call::mayEmit, cluster.map().level());
+    RelayedEvents read =
+        new RelayedEvents(
+            batch, rules, clock().calendarSkewNs(), call::mayEmit, cluster.map().level());
     Post post = read.toPost();
     call.requireMayEmit(rules.knownAmong(post.schemas()));
     requireNonNull(post.relay()).losses().forEach(loss -> call.requireMayEmit(loss.types()));
@@ -110,15 +114,18 @@ final class RelayRoutes {
         throw HttpFailure.badRequest("'" + type + "' is not a name that an event type can have");
       }
     }
-    List<Long> hashes = Call.required(Objects.requireNonNullElse(header.ids(), RelayBatch.Ids.NONE).hashes(), "hashes");
- hashes.forEach(hash -> Call.required(hash, "hashes"));
- boolean inRange =
+    List<Long> hashes =
+        Call.required(
+            Objects.requireNonNullElse(header.ids(), RelayBatch.Ids.NONE).hashes(), "hashes");
+    hashes.forEach(hash -> Call.required(hash, "hashes"));
+    boolean inRange =
         within(header.from(), RelayBatch.NO_POSITION, MAX_POSITION)
             && within(header.next(), header.from() + batch.records().size(), MAX_POSITION)
             && within(header.errorNs(), 0, MAX_SPAN_NS)
             && within(log.delayNs(), 0, MAX_SPAN_NS)
             && within(header.promiseNs(), 0, MAX_POSITION)
-            && header.losses().size() <= MAX_LOSSES && (hashes.isEmpty() || hashes.size() == batch.records().size())
+            && header.losses().size() <= MAX_LOSSES
+            && (hashes.isEmpty() || hashes.size() == batch.records().size())
             && types.size() <= Protocol.MAX_EVENT_TYPES / 2;
     if (!inRange) {
       throw HttpFailure.badRequest("a position, a time or a count in the batch is out of range");

@@ -1,11 +1,7 @@
 package io.slicewatch.server.api;
 
-import io.slicewatch.cluster.map.Release;
-import io.slicewatch.wire.Tags;
-import java.util.function.Predicate;
-import java.util.TreeSet;
-import java.util.Set;
 import io.slicewatch.cluster.lane.Post;
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.server.http.HttpFailure;
@@ -20,12 +16,16 @@ import io.slicewatch.traces.relay.RelayBatch;
 import io.slicewatch.traces.relay.RelayedLog;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.Protocol;
+import io.slicewatch.wire.Tags;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +42,8 @@ final class RelayedEvents {
   private static final int RECORDS_THAT_PROMISE = 64;
 
   private final RelayBatch.Header header;
-  private final RelayBatch.@Nullable Ids ids; private final RelayedLog log;
+  private final RelayBatch.@Nullable Ids ids;
+  private final RelayedLog log;
   private final boolean followsRecords;
   private final long errorNs;
   private final Declarations declared;
@@ -53,7 +54,8 @@ final class RelayedEvents {
   private final Map<String, List<Post.Line>> linesBySource = new LinkedHashMap<>();
   private final UnreadRecords unread;
   private final UndeclaredTypes undeclared = new UndeclaredTypes();
-  private final Set<Integer> uncounted = new TreeSet<>(); private final int[] schemaByType;
+  private final Set<Integer> uncounted = new TreeSet<>();
+  private final int[] schemaByType;
   private long backlogNs = Long.MAX_VALUE;
 
   // Whether some good records' events happened at their timestamps, and whether some did not.
@@ -73,7 +75,10 @@ final class RelayedEvents {
    * @param mayEmit whether the caller has the right to an event type
    * @param level the cluster's. Lanes compare IDs from the second on
    */
-  RelayedEvents(RelayBatch batch, Readings rules, long skewNs, Predicate<String> mayEmit, int level) { ids = level >= Release.SECOND_LEVEL ? batch.header().ids() : null; header = batch.header();
+  RelayedEvents(
+      RelayBatch batch, Readings rules, long skewNs, Predicate<String> mayEmit, int level) {
+    ids = level >= Release.SECOND_LEVEL ? batch.header().ids() : null;
+    header = batch.header();
     log = header.log();
     followsRecords = Boolean.TRUE.equals(log.followsRecords());
     TraceOptions layout = log.layout();
@@ -102,8 +107,13 @@ final class RelayedEvents {
     if (layout != null) {
       rules.outspelt.forEach(
           others -> loseOutspelt(all, Declarations.of(readable(others), layout)));
-      List<TypeReading> unlisted = rules.spelt.stream()
-          .filter(each -> Boolean.TRUE.equals(log.hasOnlyItsTypes()) && !types.contains(each) && mayEmit.test(each.type().name())).toList();
+      List<TypeReading> unlisted =
+          rules.spelt.stream()
+              .filter(each ->
+                  Boolean.TRUE.equals(log.hasOnlyItsTypes())
+                      && !types.contains(each)
+                      && mayEmit.test(each.type().name()))
+              .toList();
       if (!unlisted.isEmpty() && !records.isEmpty()) {
         loseUnlisted(records, Declarations.of(unlisted, layout));
       }
@@ -169,7 +179,11 @@ final class RelayedEvents {
     RecordDecoder other = new RecordDecoder(unlisted, new Sources());
     for (int i = 0; i < records.size(); i++) {
       if (loseIfKnown(other, records.get(i))) {
-        complain(i, "--types lacks " + String.join(" and ", other.lastEventNames()) + ", which a rule file declares");
+        complain(
+            i,
+            "--types lacks "
+                + String.join(" and ", other.lastEventNames())
+                + ", which a rule file declares");
       }
     }
   }
@@ -232,7 +246,17 @@ final class RelayedEvents {
       schemaByType[type] = indexOf(declared.schemas().get(type));
     }
     valuesEnd = events.offset(event) + events.length(event);
-    Post.Line line = new Post.Line(number, schemaByType[type], timeNs, events.tagNs(event), events.isLost(event), events.traceOffset(event), events.offset(event), events.length(event), events.tagNs(event) > Tags.NONE ? events.tagGiver(event) : Tags.NOBODY);
+    Post.Line line =
+        new Post.Line(
+            number,
+            schemaByType[type],
+            timeNs,
+            events.tagNs(event),
+            events.isLost(event),
+            events.traceOffset(event),
+            events.offset(event),
+            events.length(event),
+            events.tagNs(event) > Tags.NONE ? events.tagGiver(event) : Tags.NOBODY);
     if (ids != null && !ids.hashes().isEmpty() && line.tagNs() <= Tags.NONE) {
       line = line.withId(ids.hashes().get(number), timeNs <= ids.forgottenUntilNs());
     }
@@ -254,7 +278,8 @@ final class RelayedEvents {
   }
 
   private void complain(int number, String text) {
-    uncounted.add(number); if (malformed++ == 0) {
+    uncounted.add(number);
+    if (malformed++ == 0) {
       firstMalformed = number;
       problem = text;
     }
@@ -297,8 +322,9 @@ final class RelayedEvents {
     if (log.types() == null && losses.stream().anyMatch(loss -> loss.types().isEmpty())) {
       undeclared.addUnknown();
     }
-    
- return new Post( List.copyOf(schemas.keySet()),
+
+    return new Post(
+        List.copyOf(schemas.keySet()),
         parts,
         Arrays.copyOf(decoder.events().bytes(), valuesEnd),
         null,
@@ -317,7 +343,16 @@ final class RelayedEvents {
         source, Post.Numbering.CLIENT, log.incarnation(), header.from(), times, lines);
   }
 
-  RelayBatch.Receipt receipt(Set<Integer> refused) { uncounted.addAll(refused);
- return new RelayBatch.Receipt(header.next(), refused.size(), ignored, malformed, firstMalformed, problem, null, ids != null ? uncounted : null);
+  RelayBatch.Receipt receipt(Set<Integer> refused) {
+    uncounted.addAll(refused);
+    return new RelayBatch.Receipt(
+        header.next(),
+        refused.size(),
+        ignored,
+        malformed,
+        firstMalformed,
+        problem,
+        null,
+        ids != null ? uncounted : null);
   }
 }

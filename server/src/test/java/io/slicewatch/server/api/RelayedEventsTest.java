@@ -1,6 +1,5 @@
 package io.slicewatch.server.api;
 
-import io.slicewatch.cluster.map.Release;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.PastTypes;
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
@@ -152,11 +152,24 @@ class RelayedEventsTest {
 
   @Test
   void aDeclaredTypeThatTheLogDoesNotListIsAGap() {
-    RelayedLog log = new RelayedLog("otlp", 1, List.of("other"), TraceOptions.DEFAULT, SECOND, null, null, null, null, true);
+    RelayedLog log =
+        new RelayedLog(
+            "otlp",
+            1,
+            List.of("other"),
+            TraceOptions.DEFAULT,
+            SECOND,
+            null,
+            null,
+            null,
+            null,
+            true);
     Post post = read(log, List.of(), List.of(record("New", 15), record("Unknown", 30)), 0, 0);
 
     assertThat(post.parts().getFirst().lines()).isEmpty();
-    assertThat(relayOf(post).losses()).allMatch(loss -> loss.types().equals(List.of("paid"))).anyMatch(loss -> loss.untilNs() == at(15));
+    assertThat(relayOf(post).losses())
+        .allMatch(loss -> loss.types().equals(List.of("paid")))
+        .anyMatch(loss -> loss.untilNs() == at(15));
   }
 
   private static Post read(List<RelayBatch.Loss> losses, List<RelayBatch.Entry> records) {
@@ -185,7 +198,9 @@ class RelayedEventsTest {
     RelayBatch.Header header =
         new RelayBatch.Header(log, 0, records.size(), errorNs, 0, at(100), losses, false);
     Readings readings = new Readings(program, change, at(100));
-    return new RelayedEvents(new RelayBatch(header, records), readings, skewNs, _ -> true, Release.SECOND_LEVEL).toPost();
+    return new RelayedEvents(
+            new RelayBatch(header, records), readings, skewNs, _ -> true, Release.SECOND_LEVEL)
+        .toPost();
   }
 
   private static Post.Relay relayOf(Post post) {

@@ -1,13 +1,13 @@
 package io.slicewatch.cluster.lane;
 
-import java.util.stream.LongStream;
-import java.util.Set;
 import static io.slicewatch.cluster.lane.LaneRig.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.Posted;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** What a relay can say of its log, beyond its position and its promise. */
@@ -69,11 +69,19 @@ class RelayedLogsTest {
     assertThat(ids.doubtfulUntilNs(1, false)).isZero();
   }
 
-  private void export(String receiver, long position, String key, long id, long timeNs, long forgottenUntilNs) {
+  private void export(
+      String receiver, long position, String key, long id, long timeNs, long forgottenUntilNs) {
     Posted one = new Posted(RULES).line("", "tick", key, timeNs, Post.ABSENT, false);
     Post post = OwnTimesTest.relayed(one, position, timeNs - 100 * MS, false);
     Post.Part part = post.parts().getFirst();
-    part = new Post.Part(receiver, part.numbering(), 1, position, part.ownTimes(), List.of(part.lines().getFirst().withId(id, timeNs <= forgottenUntilNs)));
+    part =
+        new Post.Part(
+            receiver,
+            part.numbering(),
+            1,
+            position,
+            part.ownTimes(),
+            List.of(part.lines().getFirst().withId(id, timeNs <= forgottenUntilNs)));
     Post.Relay relay = new Post.Relay(position + 1, 0, false, List.of(), Set.of(), null, timeNs);
     send(new Post(post.schemas(), List.of(part), post.values(), null, relay));
   }

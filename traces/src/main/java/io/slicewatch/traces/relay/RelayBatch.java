@@ -1,10 +1,10 @@
 package io.slicewatch.traces.relay;
 
-import java.util.Set;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
@@ -47,7 +47,8 @@ public record RelayBatch(Header header, List<Entry> records) {
       List<Loss> losses,
       boolean closes,
       @Nullable Long bookmark,
-      @Nullable Boolean isCatchingUp, @Nullable Ids ids) {
+      @Nullable Boolean isCatchingUp,
+      @Nullable Ids ids) {
     public Header(
         RelayedLog log,
         long from,
@@ -58,7 +59,8 @@ public record RelayBatch(Header header, List<Entry> records) {
         List<Loss> losses,
         boolean closes,
         @Nullable Long bookmark) {
-      this(log, from, next, errorNs, promiseNs, mostImpliedNs, losses, closes, bookmark, null, null);
+      this(
+          log, from, next, errorNs, promiseNs, mostImpliedNs, losses, closes, bookmark, null, null);
     }
 
     public Header(
@@ -124,11 +126,20 @@ public record RelayBatch(Header header, List<Entry> records) {
       int ignored,
       int malformed,
       int firstMalformed,
-      @Nullable String problem, @Nullable Long bookmark, @Nullable Set<Integer> uncounted) {
-    public Receipt(long position, int refused, int ignored, int malformed, int firstMalformed,
-        @Nullable String problem, @Nullable Long bookmark) {
+      @Nullable String problem,
+      @Nullable Long bookmark,
+      @Nullable Set<Integer> uncounted) {
+    public Receipt(
+        long position,
+        int refused,
+        int ignored,
+        int malformed,
+        int firstMalformed,
+        @Nullable String problem,
+        @Nullable Long bookmark) {
       this(position, refused, ignored, malformed, firstMalformed, problem, bookmark, null);
     }
+
     public Receipt(
         long position,
         int refused,

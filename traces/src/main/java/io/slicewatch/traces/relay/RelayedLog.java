@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param home logs with the same one share a lane. It must never change. Null stands for its name
  * @param followsRecords true if its writer may be any time behind, so that only the times that its
  *     records give show how far that has got, and not those at which they were written
- * @param hasOnlyItsTypes true if a record of any other type never counts. It is a gap if that is declared
+ * @param hasOnlyItsTypes true if a record of any other type never counts. It is a gap if that is
+ *     declared
  */
 public record RelayedLog(
     String name,
