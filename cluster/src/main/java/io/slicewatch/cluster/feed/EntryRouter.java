@@ -77,7 +77,20 @@ final class EntryRouter implements LaneRecords {
   private final Frame frame = new Frame();
   private Router router;
   private @Nullable LaneFrontier frontier;
-  private boolean counting;
+  private boolean isFirstReading;
+private boolean counting;
+
+// The piece of the entry that is routed, as numbers of its events and notices. See Piece.
+private int record;
+private int fromRecord;
+private int toRecord;
+private long mostBytes = Long.MAX_VALUE;
+
+/** Whether the event at hand is in the piece. */
+private boolean routing;
+
+/** Whether its block starts in the piece, which then has the gaps and counts of all of it. */
+private boolean ownsBlock;
 
   EntryRouter(Program program, Shared shared) {
     this.program = program;
@@ -102,8 +115,26 @@ final class EntryRouter implements LaneRecords {
 
   /** Says whether the next entry is read for the first time, so that its mismatches count. */
   void setCounting(boolean counting) {
-    this.counting = counting;
-  }
+    isFirstReading = counting; }
+
+/** Routes the next entry only from a record on, and only until the batches take so much. */
+void startPiece(int from, long bytes) { record = 0; fromRecord = from; toRecord = 0; mostBytes = bytes; }
+
+/** The first record of the entry that there was no room for, or 0 if there was room for all. */
+int endOfPiece() { return toRecord; }
+
+long batchBytes() { return router.batchBytes(); }
+
+/** Counts the entry's next record, and tells whether it is in the piece. */
+private boolean admitsNext() {
+  if (toRecord == 0 && record > fromRecord && router.batchBytes() >= mostBytes) { toRecord = record; }
+  return record++ >= fromRecord && toRecord == 0;
+}
+
+private void startEvent(boolean startsBlock) {
+  routing = admitsNext();
+  if (startsBlock) { ownsBlock = routing; counting = isFirstReading && routing; }
+}
 
   @Override
   public void events(
@@ -127,7 +158,7 @@ final class EntryRouter implements LaneRecords {
         // An event follows its source's earlier ones, and so their causes too.
         router.inheritTag(lastTagNs);
       }
-      router.setTagGiver(lastGiver);
+      router.setTagGiver(lastGiver); startEvent(sequence == firstSequence);
       route(
           declarations.plans[cursor.schemaIndex()],
           cursor.kind() == EventCursor.Kind.LOST ? EventBlock.LOST : 0,
@@ -153,7 +184,7 @@ final class EntryRouter implements LaneRecords {
 
   @Override
   public void refused(LaneSource source, RefusedEvent event) {
-    router.setTiming(event.earlyNs(), event.lateNs(), Tags.NONE);
+    router.setTiming(event.earlyNs(), event.lateNs(), Tags.NONE); startEvent(true);
     route(
         declarations(source).plans[event.schemaIndex()],
         event.isInTime() ? EventBlock.REFUSED_IN_TIME : EventBlock.LATE,
@@ -180,7 +211,7 @@ final class EntryRouter implements LaneRecords {
       int offset,
       int length,
       int traceOffset) {
-    if (counting) {
+    if (!routing && !ownsBlock) { return; } else if (counting) {
       for (Counter counter : plan.counters) {
         counter.events++;
       }
@@ -192,8 +223,8 @@ final class EntryRouter implements LaneRecords {
           continue;
         }
         sample(conversion.type, flags, timeNs, source, sequence, bytes, offset);
-        router.route(
-            type, flags, timeNs, originalNs, source, sequence, bytes, offset, length, traceOffset);
+        if (routing) { router.route(
+            type, flags, timeNs, originalNs, source, sequence, bytes, offset, length, traceOffset); }
         continue;
       }
       boolean lost = flags != 0;
@@ -218,7 +249,7 @@ final class EntryRouter implements LaneRecords {
       int trace = traceOffset >= 0 ? size : -1;
       byte[] fields = converted.array();
       sample(conversion.type, newFlags, timeNs, source, sequence, fields, 0);
-      router.route(type, newFlags, timeNs, originalNs, source, sequence, fields, 0, size, trace);
+      if (routing) { router.route(type, newFlags, timeNs, originalNs, source, sequence, fields, 0, size, trace); }
     }
   }
 
@@ -252,7 +283,7 @@ final class EntryRouter implements LaneRecords {
    * starts another.
    */
   private void addKeyless(RoutedType type, long sequence, long atNs, long fromNs) {
-    if (!type.mayApplyAt(atNs)) {
+    if (!ownsBlock || !type.mayApplyAt(atNs)) {
       return;
     }
     long changes = program.history().stream().filter(rules -> rules.fromNs() <= atNs).count();
@@ -276,7 +307,7 @@ final class EntryRouter implements LaneRecords {
 
   @Override
   public void gap(GapNotice notice) {
-    router.route(notice);
+    if (admitsNext()) { router.route(notice); }
   }
 
   @Override
@@ -337,7 +368,7 @@ final class EntryRouter implements LaneRecords {
   }
 
   void clear() {
-    router.clear();
+    router.clear(); startPiece(0, Long.MAX_VALUE);
     shared.names.forgetIfMany();
   }
 }

@@ -17,8 +17,10 @@ final class Subscriber {
   /** What a delivery counts for beside its batch, so that empty ones fill a window too. */
   private static final int DELIVERY_BYTES = 256;
 
-  /** Entries that were routed together. */
-  record Span(long fromOffset, long toOffset, long entryBytes, @Nullable LaneFrontier frontier) {}
+  /** Entries that were routed together. For the records, see {@link FeedMessage.Piece}. */
+record Span(long fromOffset, int fromRecord, long toOffset, int toRecord, long entryBytes, @Nullable LaneFrontier frontier) {
+Span(long fromOffset, long toOffset, long entryBytes, @Nullable LaneFrontier frontier) { this(fromOffset, 0, toOffset, 0, entryBytes, frontier); }
+}
 
   record Routed(Span span, Share share) {
     int bytes() {
@@ -27,7 +29,7 @@ final class Subscriber {
     }
   }
 
-  private record Sent(long toOffset, int bytes) {}
+  private record Sent(long toOffset, int toRecord, int bytes) {}
 
   final long copy;
   final long session;
@@ -49,7 +51,11 @@ final class Subscriber {
   /** The first entry that has not been routed for it. */
   long nextOffset;
 
-  long takenNs;
+  /** How many records of that entry have been. */
+int nextRecord;
+
+private int sentRecord;
+long takenNs;
   long heardNs;
   long sentNs;
 
@@ -71,7 +77,10 @@ final class Subscriber {
     heardNs = nowNs;
     takenNs = subscription.takenNs();
     windowBytes = subscription.windowBytes();
-    while (!unacked.isEmpty() && unacked.getFirst().toOffset <= subscription.ackedOffset()) {
+    acknowledge(subscription.ackedOffset(), 0); }
+
+void acknowledge(long offset, int record) {
+while (!unacked.isEmpty() && (unacked.getFirst().toOffset < offset || (unacked.getFirst().toOffset == offset && unacked.getFirst().toRecord <= record))) {
       unackedBytes -= unacked.removeFirst().bytes;
     }
   }
@@ -79,7 +88,7 @@ final class Subscriber {
   void queue(Span span, byte @Nullable [] batch) {
     queued.add(new Routed(span, new Share(copy, session, batch)));
     queuedBytes += queued.getLast().bytes();
-    nextOffset = span.toOffset;
+    nextOffset = span.toOffset; nextRecord = span.toRecord;
   }
 
   boolean canSend() {
@@ -90,7 +99,7 @@ final class Subscriber {
   Routed send(long nowNs) {
     Routed next = queued.removeFirst();
     queuedBytes -= next.bytes();
-    unacked.add(new Sent(next.span.toOffset, next.bytes()));
+    sentRecord = next.span.toRecord; unacked.add(new Sent(next.span.toOffset, sentRecord, next.bytes()));
     unackedBytes += next.bytes();
     sentNs = nowNs;
     return next;
@@ -101,7 +110,10 @@ final class Subscriber {
     return queued.isEmpty() ? nextOffset : queued.getFirst().span.fromOffset;
   }
 
-  long queuedBytes() {
+  /** The empty span at the end of what has been sent to it. */
+Span sentEnd() { return new Span(unsentOffset(), sentRecord, unsentOffset(), sentRecord, 0, null); }
+
+long queuedBytes() {
     return queuedBytes;
   }
 

@@ -1,4 +1,5 @@
 package io.slicewatch.cluster.shard;
+import io.slicewatch.cluster.feed.FeedMessage.Piece;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
@@ -94,13 +95,13 @@ final class Checker {
     this.lossWaits = new LossWaits(site, intake, parts, this::hasJudgedAll);
   }
 
-  void take(List<Delivery> deliveries) {
+  void take(List<Piece> deliveries) {
     Runnable taking =
         () -> {
           if (scouting.isOut()) {
             site.crashes.scoutAtWork();
           }
-          deliveries.forEach(this::take);
+          deliveries.forEach(this::take); readAgainIfTorn();
         };
     if (site.crashes.finishes(taking)) {
       turnForInput();
@@ -118,9 +119,11 @@ final class Checker {
     }
   }
 
-  private void take(Delivery delivery) {
+  private void readAgainIfTorn() { if (intake.isTorn()) { scouting.close(); intake.readAgain(); } }
+
+private void take(Piece piece) { Delivery delivery = piece.delivery();
     Loss loss = delivery.loss();
-    if (!lossWaits.passesOver(delivery) && intake.take(delivery) && loss != null) {
+    if (!lossWaits.passesOver(delivery) && intake.take(piece) && loss != null) {
       allowFor(delivery.lane(), loss);
       if (intake.holdsLost(delivery, loss)) {
         // Their sources may send them again, and the lane cannot tell.
@@ -155,7 +158,7 @@ final class Checker {
 
   void mapChanged() {
     parts.setProgram(site.program());
-    intake.mapChanged();
+    intake.mapChanged(); readAgainIfTorn();
     scouting.mapChanged();
     pace.mapChanged();
   }
@@ -214,7 +217,7 @@ final class Checker {
       turnAfter(0);
     } else if (isOutOfMemory()) {
       // No input will bring another turn, and an engine sends rows to disk only when it is called.
-      parts.engines().forEach(engine -> engine.advance(new BitSet(), Engine.BEGINNING));
+      parts.engines().forEach(Engine::makeRoom);
       turnAfter(FULL_WAIT_NS);
     } else if (full) {
       turnAfter(FULL_WAIT_NS);

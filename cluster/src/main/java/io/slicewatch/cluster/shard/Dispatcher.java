@@ -1,4 +1,5 @@
 package io.slicewatch.cluster.shard;
+import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.cluster.feed.FeedMessage;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
@@ -85,7 +86,9 @@ public final class Dispatcher implements Actor {
   public void receive(Address from, Message message) {
     switch (message) {
       case Delivery delivery -> gather(from, delivery);
-      case Following following -> take(following);
+      case FeedMessage.Piece piece -> pass(from, piece);
+case FeedMessage.PieceTaken taken when feeds.containsKey(taken.lane()) -> context.send(requireNonNull(feeds.get(taken.lane())), taken);
+case Following following -> take(following);
       case ShardStatus.Query _ -> context.send(from, running());
       case MapUpdate update -> follow(update.map());
       default -> {}
@@ -131,7 +134,17 @@ public final class Dispatcher implements Actor {
     }
   }
 
-  private void dispatch() {
+  private void pass(Address from, FeedMessage.Piece piece) {
+  Delivery delivery = piece.delivery();
+  feeds.put(delivery.lane(), from);
+  unansweredByLane.remove(delivery.lane());
+  dispatch();
+  for (Share share : delivery.shares()) {
+    context.send(Address.shard(context.self().node(), share.copy()), new FeedMessage.Piece(delivery.only(share), piece.fromRecord(), piece.toRecord()));
+  }
+}
+
+private void dispatch() {
     if (gathering != null) {
       gathering.cancel();
       gathering = null;

@@ -1,4 +1,7 @@
 package io.slicewatch.cluster.shard;
+import java.util.Optional;
+import io.slicewatch.cluster.feed.FeedMessage.PieceTaken;
+import io.slicewatch.cluster.feed.FeedMessage.Piece;
 
 import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
@@ -30,7 +33,12 @@ final class LaneInput {
   private long session;
   private long nextOffset;
   private long ackedOffset;
-  private long unackedBytes;
+  /** The places inside those two entries: see {@link Piece}. */
+private int nextRecord;
+
+private int ackedRecord;
+private boolean torn;
+private long unackedBytes;
   private long commonNs;
   private Map<String, Long> lagging = Map.of();
   private long takenNs;
@@ -49,7 +57,7 @@ final class LaneInput {
 
   /** Reads again from an earlier offset, for a new inbox. */
   void rewind(long offset) {
-    nextOffset = offset;
+    nextOffset = offset; nextRecord = 0;
     commonNs = beforeFirstNs;
     takenNs = beforeFirstNs;
     lagging = Map.of();
@@ -58,7 +66,7 @@ final class LaneInput {
 
   /** Makes the feed start again from the first entry that is missing here. */
   void resubscribe() {
-    session = random.nextLong();
+    session = random.nextLong(); torn = nextRecord > 0; ackedRecord = 0;
     ackedOffset = nextOffset;
     unackedBytes = 0;
     atEnd = false;
@@ -67,12 +75,12 @@ final class LaneInput {
   }
 
   /** Adds a delivery to the inbox if it is the next, and returns its events or else -1. */
-  int take(Delivery delivery, int change, Inbox inbox) {
+  int take(Piece piece, int change, Inbox inbox) { Delivery delivery = piece.delivery();
     Share share = delivery.shares().getFirst();
     if (share.session() != session || atMarker) {
       return -1;
     }
-    if (delivery.fromOffset() != nextOffset) {
+    if (delivery.fromOffset() != nextOffset || piece.fromRecord() != nextRecord) {
       resubscribe();
       return -1;
     }
@@ -87,11 +95,11 @@ final class LaneInput {
       events = inbox.add(lane, nextOffset, batch);
       unackedBytes += batch.length;
     }
-    if (frontier != null) {
+    if (frontier != null && piece.toRecord() == 0) {
       commonNs = Math.max(beforeFirstNs, frontier.commonNs());
       lagging = frontier.lagging();
     }
-    nextOffset = delivery.toOffset();
+    nextOffset = delivery.toOffset(); nextRecord = piece.toRecord();
     atEnd = nextOffset >= delivery.endOffset() && commonNs > beforeFirstNs;
     return events;
   }
@@ -114,12 +122,20 @@ final class LaneInput {
       leastNs = Math.min(leastNs, frontierNs);
     }
     if (canStore && leastNs <= waitNs && commonNs - takenNs <= AHEAD_NS) {
-      urgent |= ackedOffset < nextOffset && (!atEnd || unackedBytes > windowBytes / 3);
+      urgent |= ackedOffset < nextOffset && (!atEnd || unackedBytes > windowBytes / 3); urgent |= ackedRecord != nextRecord; ackedRecord = nextRecord;
       ackedOffset = nextOffset;
     }
   }
 
-  boolean isUrgent() {
+  /** Whether the inbox has part of an entry that the feed will send again from its start. */
+boolean isTorn() { return torn; }
+
+/** What a subscription cannot say: how much of an entry that comes in pieces has been taken. */
+Optional<PieceTaken> pieceTaken(long copy) {
+  return ackedRecord == 0 ? Optional.empty() : Optional.of(new PieceTaken(lane, copy, session, ackedOffset, ackedRecord));
+}
+
+boolean isUrgent() {
     return urgent;
   }
 
@@ -130,7 +146,7 @@ final class LaneInput {
    */
   Subscription subscription(
       ShardCopy copy, int change, long windowBytes, boolean blocked, long judgedNs) {
-    if (ackedOffset == nextOffset) {
+    if (ackedOffset == nextOffset && ackedRecord == nextRecord) {
       unackedBytes = 0;
     }
     urgent = false;

@@ -1,4 +1,6 @@
 package io.slicewatch.cluster.shard;
+import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.feed.FeedMessage.Piece;
 
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.cluster.feed.FeedMessage.Subscription;
@@ -100,14 +102,14 @@ final class ShardIntake {
   }
 
   /** Tells whether the delivery was the next of its lane. */
-  boolean take(Delivery delivery) {
+  boolean take(Piece piece) { Delivery delivery = piece.delivery();
     LaneInput lane = lanes.get(delivery.lane());
     if (lane == null) {
       return false;
     }
     reliefNs = Math.max(reliefNs, delivery.reliefNs());
     long before = inbox.memoryBytes();
-    int taken = lane.take(delivery, change, inbox);
+    int taken = lane.take(piece, change, inbox);
     lane.recent.add(inbox.memoryBytes() - before, site.context.monotonicNs());
     if (taken >= 0) {
       events += taken;
@@ -122,7 +124,10 @@ final class ShardIntake {
         && inbox.lowestOffset(delivery.lane()) < delivery.fromOffset();
   }
 
-  /** Lets go of all that is held, and asks the lanes for it again. */
+  /** See {@link LaneInput#isTorn}. */
+boolean isTorn() { return lanes.values().stream().anyMatch(LaneInput::isTorn); }
+
+/** Lets go of all that is held, and asks the lanes for it again. */
   void readAgain() {
     lanes.values().forEach(lane -> lane.rewind(offset(lane)));
     inbox.clear();
@@ -218,11 +223,11 @@ final class ShardIntake {
       byLane.put(
           lane.lane, lane.subscription(site.copy, change, windowBytes(lane), blocked, judgedNs));
     }
-    tell(new ShardMessage.Following(site.copy.id(), byLane, urgent));
+    tell(new ShardMessage.Following(site.copy.id(), byLane, urgent)); lanes.values().forEach(lane -> lane.pieceTaken(site.copy.id()).ifPresent(this::tell));
   }
 
-  private void tell(ShardMessage.Following following) {
-    site.context.send(Dispatcher.address(site.copy.node()), following);
+  private void tell(Message message) {
+    site.context.send(Dispatcher.address(site.copy.node()), message);
   }
 
   /** For each lane, the first entry with something that some rule has not applied. */

@@ -1,4 +1,5 @@
 package io.slicewatch.engine.lookups;
+import io.slicewatch.engine.windows.Windows;
 
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
@@ -46,7 +47,7 @@ public final class Lookups implements Lookahead {
 
   private final EngineCore engine;
   private final Doubts gaps;
-  private final Races races;
+  private final Races races; private final Windows windows;
   private final VerdictSink sink;
   private final Room room = new Room();
   private final Map<Integer, RuleLookups> byRule = new TreeMap<>();
@@ -59,7 +60,7 @@ public final class Lookups implements Lookahead {
   private EventBlock joined = new EventBlock(0);
 
   /** Serves an engine, which it does not call before the engine calls it. */
-  public Lookups(EngineCore engine, Doubts gaps, Races races, VerdictSink sink) {
+  public Lookups(EngineCore engine, Doubts gaps, Races races, Windows windows, VerdictSink sink) { this.windows = windows;
     this.engine = engine;
     this.gaps = gaps;
     this.races = races;
@@ -172,12 +173,17 @@ public final class Lookups implements Lookahead {
 
   @Override
   public void applied() {
-    races.applied();
+    races.applied(); windows.forgetUnapplied();
     byRule.values().forEach(RuleLookups::applied);
     shown.clear();
   }
 
-  @Override
+  @Override public void storeSteps(BitSet rules) {
+windows.storeSteps(rules);
+byRule.values().stream().filter(each -> rules.get(each.rule)).forEach(RuleLookups::storeSteps);
+}
+
+@Override
   public void dropArrays() {
     races.dropArrays();
     shown = new EventBlock(0);

@@ -126,9 +126,7 @@ final class MatchDoubts {
     coming.add(event);
   }
 
-  int queued() {
-    return coming.size();
-  }
+  
 
   void forgetAfter(long timeNs) {
     while (!coming.isEmpty() && coming.getLast().placeNs > timeNs) {

@@ -30,8 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class RuleLookups {
   private static final long SECOND_NS = 1_000_000_000;
 
-  /** Only a crowded instant gives a rule more events than this before its cut moves. */
-  private static final int MOST_QUEUED = 1 << 17;
+  
 
   /**
    * The maps of a snapshot. The last has the recent events, and the rest under the empty binding.
@@ -187,7 +186,7 @@ final class RuleLookups {
 
   /** Hears that all that was admitted has been given. */
   void applied() {
-    isPrepared = false;
+    isPrepared = false; doubts.forgetAfter(joinedUntilNs);
     events = List.of();
   }
 
@@ -211,7 +210,12 @@ final class RuleLookups {
       }
     }
     flush(joined);
-    if (!isPrepared && doubts.queued() > MOST_QUEUED && !engine.isInterrupted(rule)) {
+    events = isPrepared ? events : List.of();
+}
+
+/** See {@link Lookups#storeSteps}. */
+void storeSteps() {
+if (!engine.isInterrupted(rule)) {
       doubts.reach(joinedUntilNs);
     }
   }

@@ -23,8 +23,9 @@ final class HeldView {
   private final List<Batch> batches;
   private final @Nullable DiskBacklog backlog;
   private final @Nullable BitSet types;
+final StepWeights weights;
 
-  HeldView(List<Batch> batches, @Nullable DiskBacklog backlog, @Nullable BitSet types) {
+  HeldView(List<Batch> batches, @Nullable DiskBacklog backlog, @Nullable BitSet types, StepWeights weights) { this.weights = weights;
     this.batches = batches;
     this.backlog = backlog;
     this.types = types;
@@ -85,11 +86,15 @@ final class HeldView {
 
   private long weight(Batch batch, long afterNs, long untilNs, int loaders) {
     long eventBytes = SORTED_EVENT_BYTES + (long) loaders * batch.bytes.length / batch.count;
-    return eventBytes * events(batch, afterNs, untilNs);
+    int events = events(batch, afterNs, untilNs);
+boolean hasSteps = events > 0 && weights.mostBytes() > 0;
+return eventBytes * events + (hasSteps ? batch.tally().stepBytes(weights, events) : 0);
   }
 
   private long weight(Page page, int loaders) {
-    return (long) loaders * page.length + (long) SORTED_EVENT_BYTES * page.tally.events(types);
+    int events = page.tally.events(types);
+long stepBytes = weights.mostBytes() > 0 ? page.tally.stepBytes(weights, events) : 0;
+return (long) loaders * page.length + (long) SORTED_EVENT_BYTES * events + stepBytes;
   }
 
   boolean outweighs(long afterNs, long untilNs, long bytes) {
@@ -115,13 +120,12 @@ final class HeldView {
   }
 
   /**
-   * Returns where a loaded stretch should end to hold at most twice {@code events} events. It holds
-   * more only if they are at one instant.
+   * Returns where a loaded stretch should end to hold at most twice {@code events} events, and to
+   * weigh at most {@code bytes}. It holds more only if they are at one instant.
    */
-  long narrowed(long afterNs, long untilNs, int events) {
-    if (hasFewerThan(events)) {
-      return untilNs;
-    }
+long narrowed(long afterNs, long loadedNs, int events, long bytes) {
+if (hasFewerThan(events)) { return loadedNs; }
+long untilNs = backlog == null ? loadedNs : Math.max(afterNs + 1, lastTime(afterNs, loadedNs, ns -> !outweighs(afterNs, ns, bytes)));
     List<Batch> overlapping = batches(afterNs, untilNs);
     long firstNs = untilNs;
     for (Batch batch : overlapping) {

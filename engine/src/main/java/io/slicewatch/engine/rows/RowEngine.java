@@ -86,7 +86,7 @@ public final class RowEngine implements Engine {
     this.caveats = new Caveats(this, earlyStops);
     this.races = new Races(this, windows, caveats);
     this.watchedRules = new WatchedRules(new Doubts(this, range, races));
-    this.lookups = new Lookups(this, watchedRules.hooks, races, earlyStops);
+    this.lookups = new Lookups(this, watchedRules.hooks, races, windows, earlyStops);
     this.others = new DoubtAnswers(races, windows, lookups);
     store.doubtBytes =
         () -> watchedRules.hooks.bytes() + races.bytes() + windows.bytes() + lookups.bytes();

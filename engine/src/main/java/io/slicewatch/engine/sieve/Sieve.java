@@ -75,7 +75,9 @@ public final class Sieve implements PassFilter {
     scan = new KeyScan(rings, window, undoLog);
   }
 
-  public RingStore rings() {
+  @Override public void dropArrays() { startArrays(); }
+
+public RingStore rings() {
     return rings;
   }
 

@@ -1,4 +1,5 @@
 package io.slicewatch.engine.windows;
+import java.util.Optional;
 
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.gaps.SpillingMap;
@@ -23,7 +24,7 @@ public final class OpenEntries<T extends OpenEntries.Opened> {
     void read(byte[] value);
   }
 
-  private final SpillingMap map;
+  private final SpillingMap map; private final Function<Binding, T> empty;
   private final Function<Binding, T> adder;
   private Map<Binding, T> byKey = new HashMap<>();
   private List<Binding> keys = new ArrayList<>();
@@ -32,7 +33,7 @@ public final class OpenEntries<T extends OpenEntries.Opened> {
 
   /** Takes a map, and what makes the object of a key that has no value. */
   public OpenEntries(SpillingMap map, Function<Binding, T> empty) {
-    this.map = map;
+    this.map = map; this.empty = empty;
     this.adder =
         key -> {
           keys.add(key);
@@ -60,11 +61,17 @@ public final class OpenEntries<T extends OpenEntries.Opened> {
   }
 
   /** Returns one key's entry, ready for use. */
-  public T get(Binding key) {
-    T entry = add(key);
-    readAdded();
-    return entry;
+public T get(Binding key) { T entry = add(key); readAdded(); return entry; }
+
+/** Returns one key's entry, to be read only. One that was not open is not kept. */
+public T peek(Binding key) {
+  T entry = byKey.get(key);
+  if (entry == null) {
+    entry = empty.apply(key);
+    Optional.ofNullable(map.get(key)).ifPresent(entry::read);
   }
+  return entry;
+}
 
   /** Has each entry stored, and forgets them. By now most have left the cache again. */
   public void close(Consumer<T> saver) {

@@ -1,4 +1,5 @@
 package io.slicewatch.engine.windows;
+import io.slicewatch.rules.program.Timer;
 
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteWriter;
@@ -26,7 +27,9 @@ final class RuleWindows {
   private static final String UNSETTLED =
       "window: error bounds or dropped events leave open which events a window held, and the rule may not be broken by all that it could have";
 
-  final SpillingMap map;
+  private static final int REVIEWS_BETWEEN_RELIEFS = 4096;
+
+final SpillingMap map;
 
   private final EngineCore engine;
   private final int rule;
@@ -250,7 +253,7 @@ final class RuleWindows {
       long latestNs,
       @Nullable Integer source) {
     WindowPlan now = plan(timeNs);
-    BindingWindows owner = step != null ? step.owner : open.get(binding);
+    BindingWindows owner = step != null ? step.owner : open.peek(binding);
     boolean isInRun = now.steers && owner.isInRunAt(timeNs, now);
     boolean isSettled =
         !(isInRun && owner.isRunInDoubt) && !mayBeOvertaken(owner, step, latestNs, source);
@@ -301,18 +304,28 @@ final class RuleWindows {
 
     save(cutNs);
     forgetStretch();
-    for (long doneNs = Long.MIN_VALUE; doneNs < cutNs && map.size() > 0; ) {
-      List<Binding> due = new ArrayList<>();
-      doneNs = map.forEachDue(doneNs, cutNs, due::add);
-      for (int from = 0; from < due.size(); from += OpenEntries.BATCH_EVENTS) {
-        due.subList(from, Math.min(due.size(), from + OpenEntries.BATCH_EVENTS)).forEach(open::add);
-        open.readAdded();
-        save(cutNs);
-      }
-      relieve();
-    }
-    map.trim();
+    int reviewed = 0;
+for (Binding due; (due = map.firstDueBy(Math.min(cutNs, Timer.NEVER - 1))) != null; ) {
+  open.peek(due).save(plan(cutNs), cutNs, fields);
+  if (++reviewed % REVIEWS_BETWEEN_RELIEFS == 0) { relieve(); }
+}
+relieve();
+map.trim();
+}
+
+/** Does the same for a rule that has had part of the instant after its cut. */
+void storeSteps() {
+  if (current != null) {
+    WindowPlan now = plan(current.timeNs);
+    open.close(owner -> owner.save(now, engine.cutNs(rule), fields));
+    forgetStretch();
+    relieve();
   }
+}
+
+void forgetUnapplied() {
+  if (current == null && !engine.isInterrupted(rule)) { forgetStretch(); }
+}
 
   private void save(long cutNs) {
     WindowPlan now = plan(cutNs);

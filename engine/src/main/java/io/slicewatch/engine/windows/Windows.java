@@ -118,7 +118,19 @@ public final class Windows {
     }
   }
 
-  private RuleWindows of(int rule) {
+  /** Forgets the stretches that were looked ahead at, and then not applied. */
+public void forgetUnapplied() {
+  byRule.values().forEach(RuleWindows::forgetUnapplied);
+}
+
+/** See {@link io.slicewatch.engine.Lookahead#storeSteps}. */
+public void storeSteps(BitSet rules) {
+  byRule.forEach((rule, windows) -> {
+    if (rules.get(rule) && !engine.isInterrupted(rule)) { windows.storeSteps(); }
+  });
+}
+
+private RuleWindows of(int rule) {
     RuleWindows windows = byRule.get(rule);
     if (windows == null) {
       frame = frame == null ? new Frame() : frame;

@@ -36,7 +36,7 @@ class CrowdsTest {
               rule other per k { expect no enter after lock }
               """));
 
-  private static final class HeapSpill implements Spill {
+  static final class HeapSpill implements Spill {
     private final List<byte[]> pages = new ArrayList<>();
 
     @Override

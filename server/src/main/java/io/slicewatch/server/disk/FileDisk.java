@@ -1,4 +1,6 @@
 package io.slicewatch.server.disk;
+import java.util.concurrent.RejectedExecutionException;
+import io.slicewatch.server.process.Machine;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
@@ -36,7 +38,11 @@ import org.jspecify.annotations.Nullable;
 public final class FileDisk implements AutoCloseable {
   private static final long FREE_SPACE_AGE_NS = 500_000_000;
 
-  private final Path root;
+  /** Files with descriptors, of which each has two at most, are this part of the process's limit. */
+private static final int LIMIT_PARTS = 32;
+
+final OpenFiles openFiles;
+private final Path root;
   private final FileOperations operations;
   private final ColdPages coldPages;
   private final ExecutorService threads = Executors.newCachedThreadPool(Threads.named("disk"));
@@ -51,6 +57,11 @@ public final class FileDisk implements AutoCloseable {
    * node go on.
    */
   public FileDisk(Path folder, BiConsumer<String, Throwable> onFailure) throws IOException {
+this(folder, onFailure, Math.clamp(Machine.openFileLimit() / LIMIT_PARTS, 16, 256));
+}
+
+FileDisk(Path folder, BiConsumer<String, Throwable> onFailure, int mostOpenFiles) throws IOException {
+this.openFiles = new OpenFiles(mostOpenFiles);
     this.root = Files.exists(folder) ? folder.toRealPath() : folder;
     this.operations = new FileOperations(root, onFailure);
     operations.createFolders(root);
@@ -101,7 +112,19 @@ public final class FileDisk implements AutoCloseable {
     return writesDirectly;
   }
 
-  void enqueue(String path, PathQueue.Operation operation) {
+  /** Notes that a file is in use, which may take another's descriptors. */
+void use(OpenFile file) {
+  OpenFile idlest = openFiles.use(file);
+  if (idlest != null) {
+    try {
+      enqueue(idlest.name, _ -> idlest.giveWay());
+    } catch (RejectedExecutionException closing) {
+      // The disk only finishes what was asked before it was closed.
+    }
+  }
+}
+
+void enqueue(String path, PathQueue.Operation operation) {
     PathQueue queue;
     boolean isNew;
     synchronized (this) {
@@ -143,7 +166,7 @@ public final class FileDisk implements AutoCloseable {
     doomed.add(path);
     for (String file : doomed) {
       if (sizes.remove(file) != null) {
-        enqueue(file, _ -> operations.delete(root.resolve(file)));
+        enqueue(file, _ -> { keepOpen(file); operations.delete(root.resolve(file)); });
       }
     }
   }
@@ -153,12 +176,17 @@ public final class FileDisk implements AutoCloseable {
     enqueue(
         path,
         queue -> {
-          operations.replace(root.resolve(path), content);
+          keepOpen(path); operations.replace(root.resolve(path), content);
           queue.callBack(done);
         });
   }
 
-  private Map<String, AtomicLong> under(String prefix) {
+  /** Whoever has a file open keeps its content when its name goes. */
+private void keepOpen(String path) throws IOException {
+ for (OpenFile file : openFiles.named(path)) { file.keepOpen(); }
+}
+
+private Map<String, AtomicLong> under(String prefix) {
     return sizes.subMap(prefix, prefix + Character.MAX_VALUE);
   }
 
@@ -195,7 +223,7 @@ public final class FileDisk implements AutoCloseable {
           path,
           queue -> {
             Path file = root.resolve(path);
-            byte[] content = Files.exists(file) ? Files.readAllBytes(file) : null;
+            byte[] content = Files.exists(file) ? operations.readAll(file) : null;
             queue.callBack(() -> turns.execute(() -> done.accept(content)));
           });
     }

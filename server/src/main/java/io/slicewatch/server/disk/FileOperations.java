@@ -18,7 +18,7 @@ import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The blocking steps under one root folder. A step that finds the disk full waits for room. */
+/** The blocking steps under one root folder. A step waits if the disk is full, or the process has no file descriptor left. */
 final class FileOperations {
   static final String DRAFT_SUFFIX = ".~draft";
 
@@ -89,7 +89,9 @@ final class FileOperations {
     return bytes;
   }
 
-  void replace(Path file, byte[] content) throws IOException {
+  byte[] readAll(Path file) throws IOException { return withRoom(() -> Files.readAllBytes(file)); }
+
+void replace(Path file, byte[] content) throws IOException {
     Path draft = file.resolveSibling(file.getFileName() + DRAFT_SUFFIX);
     try (FileChannel channel = open(draft)) {
       channel.truncate(0);
@@ -116,9 +118,7 @@ final class FileOperations {
   /** Makes a file's name durable, with those of the folders above it. */
   void syncName(Path file) throws IOException {
     for (Path folder = parentOf(file); folder.startsWith(root); folder = parentOf(folder)) {
-      try {
-        syncFolder(folder);
-      } catch (NoSuchFileException deletedMeanwhile) {
+      Path each = folder; try (FileChannel channel = withRoom(() -> FileChannel.open(each, READ))) { channel.force(true); } catch (NoSuchFileException deletedMeanwhile) {
         return;
       }
       if (folder.equals(root)) {
@@ -142,10 +142,9 @@ final class FileOperations {
       try {
         return step.run();
       } catch (IOException e) {
-        if (!isFull(e)) {
-          throw e;
-        }
-        if (!told) {
+        boolean lacksDescriptors = String.valueOf(e.getMessage()).contains("Too many open files");
+if (!lacksDescriptors && !isFull(e)) { throw e; }
+if (!told && lacksDescriptors) { LOG.warn("Too many files and connections are open. Waiting for one to close."); } else if (!told) {
           LOG.warn("The disk of {} is full. Waiting for room.", root);
         }
         LockSupport.parkNanos(FULL_RETRY_NS);

@@ -25,7 +25,7 @@ final class OpenFile implements DiskFile {
   private static final int MAX_UNFLUSHED_BYTES = 8 << 20;
   private static final int MOST_GATHERED_BYTES = 1 << 20;
 
-  private final String name;
+  final String name;
   private final Path path;
   private final AtomicLong size;
   private final FileDisk disk;
@@ -38,7 +38,7 @@ final class OpenFile implements DiskFile {
 
   private @Nullable FileChannel channel;
   private @Nullable FileChannel direct;
-  private boolean nameIsDurable;
+  private boolean triedDirect; private boolean isDirty; private boolean hasLostName; private boolean nameIsDurable;
   private long unflushedBytes;
 
   OpenFile(
@@ -55,8 +55,7 @@ final class OpenFile implements DiskFile {
     this.operations = operations;
     this.turns = turns;
     ask(_ -> {
-      channel = operations.open(path);
-      direct = disk.writesDirectly() ? DirectWrites.open(path) : null;
+      disk.openFiles.add(this); channel();
     });
   }
 
@@ -86,8 +85,12 @@ final class OpenFile implements DiskFile {
     boolean isLarge = gatheredUntil - gatheredFrom >= DirectWrites.LEAST_BYTES;
     gathered = new ArrayList<>();
     gatheredFrom = gatheredUntil;
-    return queue -> {
-      if (isLarge && direct != null) {
+    return queue -> { isDirty |= !pieces.isEmpty();
+      if (isLarge && !triedDirect && !hasLostName && disk.writesDirectly()) {
+  triedDirect = true;
+  direct = DirectWrites.open(path);
+}
+if (isLarge && direct != null) {
         DirectWrites.write(operations, channel(), direct, position, pieces);
       } else {
         writeToCache(queue, position, pieces);
@@ -145,10 +148,7 @@ final class OpenFile implements DiskFile {
     if (!closed) {
       ask(queue -> {
         queue.finishSync();
-        channel().close();
-        if (direct != null) {
-          direct.close();
-        }
+        disk.openFiles.remove(this); closeChannels();
       });
       closed = true;
     }
@@ -156,16 +156,40 @@ final class OpenFile implements DiskFile {
 
   void syncNow() throws IOException {
     channel().force(false);
-    unflushedBytes = 0;
+    unflushedBytes = 0; isDirty = false;
     if (!nameIsDurable) {
       operations.syncName(path);
       nameIsDurable = true;
     }
   }
 
-  private FileChannel channel() {
-    return requireNonNull(channel);
+  /** Hears that the path is about to be deleted or replaced, and so cannot be opened again. */
+void keepOpen() throws IOException {
+  channel();
+  hasLostName = true;
+  disk.openFiles.remove(this);
+}
+
+private FileChannel channel() throws IOException {
+  if (!hasLostName) { disk.use(this); }
+  channel = channel != null ? channel : operations.open(path);
+  return channel;
+}
+
+/** Syncs first, since the kernel may tell of a failed write only through this descriptor. */
+void giveWay() throws IOException {
+  if (channel != null && !hasLostName) {
+    if (isDirty) { channel.force(false); } closeChannels();
   }
+}
+
+private void closeChannels() throws IOException {
+  try (FileChannel _ = channel; FileChannel _ = direct) {
+    channel = null;
+    direct = null;
+    triedDirect = false; isDirty = false;
+  }
+}
 
   private void ask(PathQueue.Operation operation) {
     requireOpen();
