@@ -18,8 +18,8 @@ class MultipliedEntriesTest {
       """
       event open(account: key, hold: key)
       event audit(account: key, hold: key)
-      event touch(hold: key, note: text)
-      event again(hold: key, note: text) from "touch"
+      event touch(hold: key, note: text) if note != ""
+      event again from "touch" (hold: key, note: text) if note != ""
       rule counted per account, hold {
         var n: int = 0
         state start { on open -> held }
