@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -59,6 +60,25 @@ public final class Program {
   /** The program for rules that have always been in force, with seed 0. */
   public static Program of(RuleSet rules) {
     return of(List.of(AppliedRules.always(rules)), 0);
+  }
+
+  /** The program that this release would make of a pending change to other rules. */
+  public Program followedBy(RuleSet next) {
+    List<AppliedRules> longer = new ArrayList<>(history);
+    longer.add(
+        new AppliedRules(
+            next,
+            AppliedRules.PENDING,
+            Set.of(),
+            Set.of(),
+            Map.of(),
+            Map.of(),
+            null,
+            true,
+            true,
+            true,
+            !history.isEmpty() && history.getLast().needsFieldsByTeam()));
+    return of(longer, seed);
   }
 
   public long seed() {
