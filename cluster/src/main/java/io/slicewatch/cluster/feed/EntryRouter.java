@@ -77,20 +77,7 @@ final class EntryRouter implements LaneRecords {
   private final Frame frame = new Frame();
   private Router router;
   private @Nullable LaneFrontier frontier;
-  private boolean isFirstReading;
-private boolean counting;
-
-// The piece of the entry that is routed, as numbers of its events and notices. See Piece.
-private int record;
-private int fromRecord;
-private int toRecord;
-private long mostBytes = Long.MAX_VALUE;
-
-/** Whether the event at hand is in the piece. */
-private boolean routing;
-
-/** Whether its block starts in the piece, which then has the gaps and counts of all of it. */
-private boolean ownsBlock;
+  private boolean counting;
 
   EntryRouter(Program program, Shared shared) {
     this.program = program;
@@ -115,26 +102,8 @@ private boolean ownsBlock;
 
   /** Says whether the next entry is read for the first time, so that its mismatches count. */
   void setCounting(boolean counting) {
-    isFirstReading = counting; }
-
-/** Routes the next entry only from a record on, and only until the batches take so much. */
-void startPiece(int from, long bytes) { record = 0; fromRecord = from; toRecord = 0; mostBytes = bytes; }
-
-/** The first record of the entry that there was no room for, or 0 if there was room for all. */
-int endOfPiece() { return toRecord; }
-
-long batchBytes() { return router.batchBytes(); }
-
-/** Counts the entry's next record, and tells whether it is in the piece. */
-private boolean admitsNext() {
-  if (toRecord == 0 && record > fromRecord && router.batchBytes() >= mostBytes) { toRecord = record; }
-  return record++ >= fromRecord && toRecord == 0;
-}
-
-private void startEvent(boolean startsBlock) {
-  routing = admitsNext();
-  if (startsBlock) { ownsBlock = routing; counting = isFirstReading && routing; }
-}
+    this.counting = counting;
+  }
 
   @Override
   public void events(
@@ -158,7 +127,7 @@ private void startEvent(boolean startsBlock) {
         // An event follows its source's earlier ones, and so their causes too.
         router.inheritTag(lastTagNs);
       }
-      router.setTagGiver(lastGiver); startEvent(sequence == firstSequence);
+      router.setTagGiver(lastGiver);
       route(
           declarations.plans[cursor.schemaIndex()],
           cursor.kind() == EventCursor.Kind.LOST ? EventBlock.LOST : 0,
@@ -184,7 +153,7 @@ private void startEvent(boolean startsBlock) {
 
   @Override
   public void refused(LaneSource source, RefusedEvent event) {
-    router.setTiming(event.earlyNs(), event.lateNs(), Tags.NONE); startEvent(true);
+    router.setTiming(event.earlyNs(), event.lateNs(), Tags.NONE);
     route(
         declarations(source).plans[event.schemaIndex()],
         event.isInTime() ? EventBlock.REFUSED_IN_TIME : EventBlock.LATE,
@@ -211,7 +180,7 @@ private void startEvent(boolean startsBlock) {
       int offset,
       int length,
       int traceOffset) {
-    if (!routing && !ownsBlock) { return; } else if (counting) {
+    if (counting) {
       for (Counter counter : plan.counters) {
         counter.events++;
       }
@@ -223,8 +192,8 @@ private void startEvent(boolean startsBlock) {
           continue;
         }
         sample(conversion.type, flags, timeNs, source, sequence, bytes, offset);
-        if (routing) { router.route(
-            type, flags, timeNs, originalNs, source, sequence, bytes, offset, length, traceOffset); }
+        router.route(
+            type, flags, timeNs, originalNs, source, sequence, bytes, offset, length, traceOffset);
         continue;
       }
       boolean lost = flags != 0;
@@ -249,7 +218,7 @@ private void startEvent(boolean startsBlock) {
       int trace = traceOffset >= 0 ? size : -1;
       byte[] fields = converted.array();
       sample(conversion.type, newFlags, timeNs, source, sequence, fields, 0);
-      if (routing) { router.route(type, newFlags, timeNs, originalNs, source, sequence, fields, 0, size, trace); }
+      router.route(type, newFlags, timeNs, originalNs, source, sequence, fields, 0, size, trace);
     }
   }
 
@@ -283,7 +252,7 @@ private void startEvent(boolean startsBlock) {
    * starts another.
    */
   private void addKeyless(RoutedType type, long sequence, long atNs, long fromNs) {
-    if (!ownsBlock || !type.mayApplyAt(atNs)) {
+    if (!type.mayApplyAt(atNs)) {
       return;
     }
     long changes = program.history().stream().filter(rules -> rules.fromNs() <= atNs).count();
@@ -307,7 +276,7 @@ private void startEvent(boolean startsBlock) {
 
   @Override
   public void gap(GapNotice notice) {
-    if (admitsNext()) { router.route(notice); }
+    router.route(notice);
   }
 
   @Override
@@ -368,7 +337,7 @@ private void startEvent(boolean startsBlock) {
   }
 
   void clear() {
-    router.clear(); startPiece(0, Long.MAX_VALUE);
+    router.clear();
     shared.names.forgetIfMany();
   }
 }

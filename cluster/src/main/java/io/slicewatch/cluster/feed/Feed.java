@@ -1,6 +1,4 @@
 package io.slicewatch.cluster.feed;
-import io.slicewatch.cluster.map.Release;
-import io.slicewatch.cluster.map.Member;
 
 import io.slicewatch.cluster.entries.LaneEntries;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
@@ -48,9 +46,7 @@ public final class Feed {
 
   private static final int MAX_DELIVERY_BYTES = 4 << 20;
   private static final int DELIVERY_BYTES_PER_SUBSCRIBER = 8 << 10;
-  private static final long MIN_PIECE_BYTES = 1 << 20;
-private static final long MAX_PIECE_BYTES = 16 << 20;
-private static final int READ_BYTES = 2 << 20;
+  private static final int READ_BYTES = 2 << 20;
   private static final long MAX_RECENT_BYTES = 12 << 20;
   private static final long IDLE_NS = TimeUnit.MILLISECONDS.toNanos(400);
   private static final long EXPIRY_NS = TimeUnit.SECONDS.toNanos(6);
@@ -138,8 +134,12 @@ private static final int READ_BYTES = 2 << 20;
           subscribers.updateFedElsewhere(from, progress.subscriptions(), context.monotonicNs());
       case FeedMessage.Subscribe subscribe -> {
         subscribers.update(from, subscribe.subscriptions(), context.monotonicNs());
-        sendMore(subscribers.of(subscribe.subscriptions())); }
-case FeedMessage.PieceTaken taken -> sendMore(subscribers.acknowledge(taken));
+        List<Subscriber> heard = subscribers.of(subscribe.subscriptions());
+        send(heard);
+        if (heard.stream().anyMatch(each -> each.nextOffset < liveOffset)) {
+          catchUpAfter(0);
+        }
+      }
       case MapUpdate update -> {
         map = update.map();
         catchUpAfter(0);
@@ -149,12 +149,7 @@ case FeedMessage.PieceTaken taken -> sendMore(subscribers.acknowledge(taken));
     }
   }
 
-  private void sendMore(List<Subscriber> heard) {
-send(heard);
-if (heard.stream().anyMatch(each -> each.nextOffset < liveOffset)) { catchUpAfter(0); }
-}
-
-/** Stops the timers. */
+  /** Stops the timers. */
   public void close() {
     upkeep.cancel();
     if (tick != null) {
@@ -304,50 +299,40 @@ if (heard.stream().anyMatch(each -> each.nextOffset < liveOffset)) { catchUpAfte
     Long nextGroup = groups.higherKey(fromOffset);
     long limit =
         Math.min(available.size(), nextGroup == null ? Long.MAX_VALUE : nextGroup - fromOffset);
-    List<Subscriber> group = groups.firstEntry().getValue();
-int fromRecord = group.stream().mapToInt(each -> each.nextRecord).min().orElseThrow();
-Map<Integer, Map<PositionRange, List<Subscriber>>> byChange = new TreeMap<>();
-for (Subscriber subscriber : group) {
-  if (subscriber.nextRecord == fromRecord) {
-  byChange.computeIfAbsent(subscriber.change, _ -> new LinkedHashMap<>()).computeIfAbsent(subscriber.range, _ -> new ArrayList<>(2)).add(subscriber);
+    long maxBytes =
+        Math.clamp(
+            (long) DELIVERY_BYTES_PER_SUBSCRIBER * subscribers.all().size(),
+            MIN_DELIVERY_BYTES,
+            MAX_DELIVERY_BYTES);
+    int count = 0;
+    long bytes = 0;
+    while (count < limit && bytes < maxBytes) {
+      bytes += available.get(count++).length;
+    }
+    Map<Integer, Map<PositionRange, List<Subscriber>>> byChange = new TreeMap<>();
+    for (Subscriber subscriber : groups.firstEntry().getValue()) {
+      byChange
+          .computeIfAbsent(subscriber.change, _ -> new LinkedHashMap<>())
+          .computeIfAbsent(subscriber.range, _ -> new ArrayList<>(2))
+          .add(subscriber);
+    }
+    for (Map.Entry<Integer, Map<PositionRange, List<Subscriber>>> each : byChange.entrySet()) {
+      EntryRouter router = router(each.getKey(), each.getValue());
+      for (int i = 0; i < count; i++) {
+        router.setCounting(fromOffset + i >= countedOffset);
+        entries.read(available.get(i), router);
+      }
+      countedOffset = Math.max(countedOffset, fromOffset + count);
+      Span span = new Span(fromOffset, fromOffset + count, bytes, router.lastFrontier());
+      each.getValue()
+          .forEach((range, twins) -> {
+            byte[] batch = router.take(range, twins.stream().map(twin -> twin.told).toList());
+            twins.forEach(twin -> twin.queue(span, batch));
+          });
+      router.clear();
+    }
+    send(groups.firstEntry().getValue());
   }
-}
-long batchBytes = group.stream().allMatch(this::takesPieces) ? Math.clamp(shareOf(HeapShare.FEED_QUEUES) / 2, MIN_PIECE_BYTES, MAX_PIECE_BYTES) : Long.MAX_VALUE;
-byChange.forEach((change, byRange) -> {
-  EntryRouter router = router(change, byRange);
-  Span span = route(router, fromOffset, fromRecord, available.subList(0, (int) limit), batchBytes);
-  byRange.forEach((range, twins) -> {
-    byte[] batch = router.take(range, twins.stream().map(twin -> twin.told).toList());
-    twins.forEach(twin -> twin.queue(span, batch));
-  });
-  router.clear();
-});
-send(group);
-}
-
-/**
- * This goes by the node's release and not by the cluster's level, since a cluster that cannot get
- * past a large entry cannot be upgraded either.
- */
-private boolean takesPieces(Subscriber subscriber) {
-  Member member = map.member(subscriber.address.node());
-  return member != null && member.abilities().level() >= Release.SECOND_LEVEL;
-}
-
-/** Routes one delivery, whose batches take little more than {@code batchBytes} together. */
-private Span route(EntryRouter router, long fromOffset, int fromRecord, List<byte[]> available, long batchBytes) {
-long maxBytes = Math.clamp((long) DELIVERY_BYTES_PER_SUBSCRIBER * subscribers.all().size(), MIN_DELIVERY_BYTES, MAX_DELIVERY_BYTES);
-int count = 0;
-long bytes = 0;
-while (count < available.size() && bytes < maxBytes && router.batchBytes() < batchBytes / 2) {
-  router.setCounting(fromOffset + count >= countedOffset);
-  router.startPiece(count == 0 ? fromRecord : 0, batchBytes);
-  entries.read(available.get(count), router);
-  bytes += router.endOfPiece() == 0 ? available.get(count++).length : 0;
-}
-countedOffset = Math.max(countedOffset, fromOffset + count);
-return new Span(fromOffset, fromRecord, fromOffset + count, router.endOfPiece(), bytes, router.lastFrontier());
-}
 
   private EntryRouter router(int change, Map<PositionRange, List<Subscriber>> wanted) {
     EntryRouter router =
@@ -365,7 +350,9 @@ return new Span(fromOffset, fromRecord, fromOffset + count, router.endOfPiece(),
   }
 
   private void send(Address node, Span span, List<Share> shares) {
-    Delivery delivery = new Delivery(
+    context.send(
+        node,
+        new Delivery(
             lane,
             span.fromOffset(),
             span.toOffset(),
@@ -374,12 +361,10 @@ return new Span(fromOffset, fromRecord, fromOffset + count, router.endOfPiece(),
             span.frontier(),
             reliefNs.getAsLong(),
             log.lossAt(span.fromOffset()),
-            shares);
-boolean isWhole = span.fromRecord() == 0 && span.toRecord() == 0;
-context.send(node, isWhole ? delivery : new FeedMessage.Piece(delivery, span.fromRecord(), span.toRecord()));
-}
+            shares));
+  }
 
-/** Forgets subscribers that have gone, and shows idle ones where the feed thinks they are. */
+  /** Forgets subscribers that have gone, and shows idle ones where the feed thinks they are. */
   private void keepUp() {
     long nowNs = context.monotonicNs();
     subscribers.dropSilentSince(nowNs - EXPIRY_NS);
@@ -395,7 +380,7 @@ context.send(node, isWhole ? delivery : new FeedMessage.Piece(delivery, span.fro
       if (nowNs - each.sentNs >= idleNs) {
         each.sentNs = nowNs;
         List<Share> share = List.of(new Share(each.copy, each.session, null));
-        send(each.address, each.sentEnd(), share);
+        send(each.address, new Span(each.unsentOffset(), each.unsentOffset(), 0, null), share);
       }
     }
     if (subscribers.anyBetween(0, liveOffset)) {

@@ -90,21 +90,7 @@ public interface FeedMessage extends Message {
     }
   }
 
-  /**
- * A delivery that starts or ends inside an entry, because the entry's batches would take too much
- * memory together. Shards and declarations can each multiply it. A place inside an entry is a count
- * of its records, and holds only for one session.
- *
- * @param delivery if it ends inside an entry, its frontier is that entry's, which is not reached yet
- * @param fromRecord how much of the entry at {@code fromOffset} came before
- * @param toRecord how much of the entry at {@code toOffset} has now come
- */
-record Piece(Delivery delivery, int fromRecord, int toRecord) implements FeedMessage {}
-
-/** What a copy has received below this place inside an entry no longer counts against its window. */
-record PieceTaken(int lane, long copy, long session, long offset, int record) implements FeedMessage {}
-
-/** What a delivery holds for one copy: a batch for its inbox, or null. */
+  /** What a delivery holds for one copy: a batch for its inbox, or null. */
   record Share(long copy, long session, byte @Nullable [] batch) {}
 
   /** Asks a lane's primary for its {@link Status}. */

@@ -17,10 +17,8 @@ final class Subscriber {
   /** What a delivery counts for beside its batch, so that empty ones fill a window too. */
   private static final int DELIVERY_BYTES = 256;
 
-  /** Entries that were routed together. For the records, see {@link FeedMessage.Piece}. */
-record Span(long fromOffset, int fromRecord, long toOffset, int toRecord, long entryBytes, @Nullable LaneFrontier frontier) {
-Span(long fromOffset, long toOffset, long entryBytes, @Nullable LaneFrontier frontier) { this(fromOffset, 0, toOffset, 0, entryBytes, frontier); }
-}
+  /** Entries that were routed together. */
+  record Span(long fromOffset, long toOffset, long entryBytes, @Nullable LaneFrontier frontier) {}
 
   record Routed(Span span, Share share) {
     int bytes() {
@@ -29,7 +27,7 @@ Span(long fromOffset, long toOffset, long entryBytes, @Nullable LaneFrontier fro
     }
   }
 
-  private record Sent(long toOffset, int toRecord, int bytes) {}
+  private record Sent(long toOffset, int bytes) {}
 
   final long copy;
   final long session;
@@ -51,11 +49,7 @@ Span(long fromOffset, long toOffset, long entryBytes, @Nullable LaneFrontier fro
   /** The first entry that has not been routed for it. */
   long nextOffset;
 
-  /** How many records of that entry have been. */
-int nextRecord;
-
-private int sentRecord;
-long takenNs;
+  long takenNs;
   long heardNs;
   long sentNs;
 
@@ -77,10 +71,7 @@ long takenNs;
     heardNs = nowNs;
     takenNs = subscription.takenNs();
     windowBytes = subscription.windowBytes();
-    acknowledge(subscription.ackedOffset(), 0); }
-
-void acknowledge(long offset, int record) {
-while (!unacked.isEmpty() && (unacked.getFirst().toOffset < offset || (unacked.getFirst().toOffset == offset && unacked.getFirst().toRecord <= record))) {
+    while (!unacked.isEmpty() && unacked.getFirst().toOffset <= subscription.ackedOffset()) {
       unackedBytes -= unacked.removeFirst().bytes;
     }
   }
@@ -88,7 +79,7 @@ while (!unacked.isEmpty() && (unacked.getFirst().toOffset < offset || (unacked.g
   void queue(Span span, byte @Nullable [] batch) {
     queued.add(new Routed(span, new Share(copy, session, batch)));
     queuedBytes += queued.getLast().bytes();
-    nextOffset = span.toOffset; nextRecord = span.toRecord;
+    nextOffset = span.toOffset;
   }
 
   boolean canSend() {
@@ -99,7 +90,7 @@ while (!unacked.isEmpty() && (unacked.getFirst().toOffset < offset || (unacked.g
   Routed send(long nowNs) {
     Routed next = queued.removeFirst();
     queuedBytes -= next.bytes();
-    sentRecord = next.span.toRecord; unacked.add(new Sent(next.span.toOffset, sentRecord, next.bytes()));
+    unacked.add(new Sent(next.span.toOffset, next.bytes()));
     unackedBytes += next.bytes();
     sentNs = nowNs;
     return next;
@@ -110,10 +101,7 @@ while (!unacked.isEmpty() && (unacked.getFirst().toOffset < offset || (unacked.g
     return queued.isEmpty() ? nextOffset : queued.getFirst().span.fromOffset;
   }
 
-  /** The empty span at the end of what has been sent to it. */
-Span sentEnd() { return new Span(unsentOffset(), sentRecord, unsentOffset(), sentRecord, 0, null); }
-
-long queuedBytes() {
+  long queuedBytes() {
     return queuedBytes;
   }
 

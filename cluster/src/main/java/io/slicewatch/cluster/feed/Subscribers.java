@@ -29,7 +29,7 @@ final class Subscribers {
   private static final int NEAR_ENTRIES = 128;
 
   private static final Comparator<Span> OLDEST_FIRST =
-      Comparator.comparingLong(Span::fromOffset).thenComparingInt(Span::fromRecord).thenComparingLong(Span::toOffset).thenComparingInt(Span::toRecord);
+      Comparator.comparingLong(Span::fromOffset).thenComparingLong(Span::toOffset);
 
   private final Map<Long, Subscriber> byCopy = new LinkedHashMap<>();
 
@@ -63,15 +63,7 @@ final class Subscribers {
     }
   }
 
-  /** Returns the subscriber that has got room by it, if there is one. */
-List<Subscriber> acknowledge(FeedMessage.PieceTaken taken) {
-  Subscriber subscriber = byCopy.get(taken.copy());
-  if (subscriber == null || subscriber.session != taken.session()) { return List.of(); }
-  subscriber.acknowledge(taken.offset(), taken.record());
-  return List.of(subscriber);
-}
-
-void dropSilentSince(long timeNs) {
+  void dropSilentSince(long timeNs) {
     fedElsewhere.values().removeIf(subscriber -> subscriber.heardNs - timeNs < 0);
     byCopy.values().removeIf(subscriber -> subscriber.heardNs - timeNs < 0);
   }

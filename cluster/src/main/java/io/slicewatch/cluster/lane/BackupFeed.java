@@ -49,7 +49,7 @@ final class BackupFeed {
         }
         feed.receive(from, message);
       }
-      case MapUpdate _, FeedMessage.PieceTaken _ when feed != null -> feed.receive(from, message);
+      case MapUpdate _ when feed != null -> feed.receive(from, message);
       default -> {}
     }
   }

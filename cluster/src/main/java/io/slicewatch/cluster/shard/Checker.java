@@ -1,5 +1,4 @@
 package io.slicewatch.cluster.shard;
-import io.slicewatch.cluster.feed.FeedMessage.Piece;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
@@ -95,13 +94,13 @@ final class Checker {
     this.lossWaits = new LossWaits(site, intake, parts, this::hasJudgedAll);
   }
 
-  void take(List<Piece> deliveries) {
+  void take(List<Delivery> deliveries) {
     Runnable taking =
         () -> {
           if (scouting.isOut()) {
             site.crashes.scoutAtWork();
           }
-          deliveries.forEach(this::take); readAgainIfTorn();
+          deliveries.forEach(this::take);
         };
     if (site.crashes.finishes(taking)) {
       turnForInput();
@@ -119,11 +118,9 @@ final class Checker {
     }
   }
 
-  private void readAgainIfTorn() { if (intake.isTorn()) { scouting.close(); intake.readAgain(); } }
-
-private void take(Piece piece) { Delivery delivery = piece.delivery();
+  private void take(Delivery delivery) {
     Loss loss = delivery.loss();
-    if (!lossWaits.passesOver(delivery) && intake.take(piece) && loss != null) {
+    if (!lossWaits.passesOver(delivery) && intake.take(delivery) && loss != null) {
       allowFor(delivery.lane(), loss);
       if (intake.holdsLost(delivery, loss)) {
         // Their sources may send them again, and the lane cannot tell.
@@ -158,7 +155,7 @@ private void take(Piece piece) { Delivery delivery = piece.delivery();
 
   void mapChanged() {
     parts.setProgram(site.program());
-    intake.mapChanged(); readAgainIfTorn();
+    intake.mapChanged();
     scouting.mapChanged();
     pace.mapChanged();
   }

@@ -1,5 +1,4 @@
 package io.slicewatch.cluster.shard;
-import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.cluster.feed.FeedMessage;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
@@ -86,9 +85,7 @@ public final class Dispatcher implements Actor {
   public void receive(Address from, Message message) {
     switch (message) {
       case Delivery delivery -> gather(from, delivery);
-      case FeedMessage.Piece piece -> pass(from, piece);
-case FeedMessage.PieceTaken taken when feeds.containsKey(taken.lane()) -> context.send(requireNonNull(feeds.get(taken.lane())), taken);
-case Following following -> take(following);
+      case Following following -> take(following);
       case ShardStatus.Query _ -> context.send(from, running());
       case MapUpdate update -> follow(update.map());
       default -> {}
@@ -134,17 +131,7 @@ case Following following -> take(following);
     }
   }
 
-  private void pass(Address from, FeedMessage.Piece piece) {
-  Delivery delivery = piece.delivery();
-  feeds.put(delivery.lane(), from);
-  unansweredByLane.remove(delivery.lane());
-  dispatch();
-  for (Share share : delivery.shares()) {
-    context.send(Address.shard(context.self().node(), share.copy()), new FeedMessage.Piece(delivery.only(share), piece.fromRecord(), piece.toRecord()));
-  }
-}
-
-private void dispatch() {
+  private void dispatch() {
     if (gathering != null) {
       gathering.cancel();
       gathering = null;

@@ -1,7 +1,4 @@
 package io.slicewatch.cluster.shard;
-import java.util.Optional;
-import io.slicewatch.cluster.feed.FeedMessage.PieceTaken;
-import io.slicewatch.cluster.feed.FeedMessage.Piece;
 
 import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
@@ -33,12 +30,7 @@ final class LaneInput {
   private long session;
   private long nextOffset;
   private long ackedOffset;
-  /** The places inside those two entries: see {@link Piece}. */
-private int nextRecord;
-
-private int ackedRecord;
-private boolean torn;
-private long unackedBytes;
+  private long unackedBytes;
   private long commonNs;
   private Map<String, Long> lagging = Map.of();
   private long takenNs;
@@ -57,7 +49,7 @@ private long unackedBytes;
 
   /** Reads again from an earlier offset, for a new inbox. */
   void rewind(long offset) {
-    nextOffset = offset; nextRecord = 0;
+    nextOffset = offset;
     commonNs = beforeFirstNs;
     takenNs = beforeFirstNs;
     lagging = Map.of();
@@ -66,7 +58,7 @@ private long unackedBytes;
 
   /** Makes the feed start again from the first entry that is missing here. */
   void resubscribe() {
-    session = random.nextLong(); torn = nextRecord > 0; ackedRecord = 0;
+    session = random.nextLong();
     ackedOffset = nextOffset;
     unackedBytes = 0;
     atEnd = false;
@@ -75,12 +67,12 @@ private long unackedBytes;
   }
 
   /** Adds a delivery to the inbox if it is the next, and returns its events or else -1. */
-  int take(Piece piece, int change, Inbox inbox) { Delivery delivery = piece.delivery();
+  int take(Delivery delivery, int change, Inbox inbox) {
     Share share = delivery.shares().getFirst();
     if (share.session() != session || atMarker) {
       return -1;
     }
-    if (delivery.fromOffset() != nextOffset || piece.fromRecord() != nextRecord) {
+    if (delivery.fromOffset() != nextOffset) {
       resubscribe();
       return -1;
     }
@@ -95,11 +87,11 @@ private long unackedBytes;
       events = inbox.add(lane, nextOffset, batch);
       unackedBytes += batch.length;
     }
-    if (frontier != null && piece.toRecord() == 0) {
+    if (frontier != null) {
       commonNs = Math.max(beforeFirstNs, frontier.commonNs());
       lagging = frontier.lagging();
     }
-    nextOffset = delivery.toOffset(); nextRecord = piece.toRecord();
+    nextOffset = delivery.toOffset();
     atEnd = nextOffset >= delivery.endOffset() && commonNs > beforeFirstNs;
     return events;
   }
@@ -122,20 +114,12 @@ private long unackedBytes;
       leastNs = Math.min(leastNs, frontierNs);
     }
     if (canStore && leastNs <= waitNs && commonNs - takenNs <= AHEAD_NS) {
-      urgent |= ackedOffset < nextOffset && (!atEnd || unackedBytes > windowBytes / 3); urgent |= ackedRecord != nextRecord; ackedRecord = nextRecord;
+      urgent |= ackedOffset < nextOffset && (!atEnd || unackedBytes > windowBytes / 3);
       ackedOffset = nextOffset;
     }
   }
 
-  /** Whether the inbox has part of an entry that the feed will send again from its start. */
-boolean isTorn() { return torn; }
-
-/** What a subscription cannot say: how much of an entry that comes in pieces has been taken. */
-Optional<PieceTaken> pieceTaken(long copy) {
-  return ackedRecord == 0 ? Optional.empty() : Optional.of(new PieceTaken(lane, copy, session, ackedOffset, ackedRecord));
-}
-
-boolean isUrgent() {
+  boolean isUrgent() {
     return urgent;
   }
 
@@ -146,7 +130,7 @@ boolean isUrgent() {
    */
   Subscription subscription(
       ShardCopy copy, int change, long windowBytes, boolean blocked, long judgedNs) {
-    if (ackedOffset == nextOffset && ackedRecord == nextRecord) {
+    if (ackedOffset == nextOffset) {
       unackedBytes = 0;
     }
     urgent = false;

@@ -1,5 +1,4 @@
 package io.slicewatch.cluster.shard;
-import io.slicewatch.cluster.feed.FeedMessage.Piece;
 
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.MapUpdate;
@@ -97,8 +96,8 @@ public final class Shard implements Actor {
     switch (message) {
       case ShardMessage.Input input -> {
         now.checkpoints.poll();
-        now.checker.take(input.deliveries().stream().map(whole -> new Piece(whole, 0, 0)).toList()); }
-case Piece piece -> now.checker.take(List.of(piece));
+        now.checker.take(input.deliveries());
+      }
       case MapUpdate _ -> {
         now.checker.mapChanged();
         recoverIfTrimmed(now);

@@ -1,6 +1,4 @@
 package io.slicewatch.cluster.shard;
-import io.slicewatch.cluster.runtime.Message;
-import io.slicewatch.cluster.feed.FeedMessage.Piece;
 
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.cluster.feed.FeedMessage.Subscription;
@@ -102,14 +100,14 @@ final class ShardIntake {
   }
 
   /** Tells whether the delivery was the next of its lane. */
-  boolean take(Piece piece) { Delivery delivery = piece.delivery();
+  boolean take(Delivery delivery) {
     LaneInput lane = lanes.get(delivery.lane());
     if (lane == null) {
       return false;
     }
     reliefNs = Math.max(reliefNs, delivery.reliefNs());
     long before = inbox.memoryBytes();
-    int taken = lane.take(piece, change, inbox);
+    int taken = lane.take(delivery, change, inbox);
     lane.recent.add(inbox.memoryBytes() - before, site.context.monotonicNs());
     if (taken >= 0) {
       events += taken;
@@ -124,10 +122,7 @@ final class ShardIntake {
         && inbox.lowestOffset(delivery.lane()) < delivery.fromOffset();
   }
 
-  /** See {@link LaneInput#isTorn}. */
-boolean isTorn() { return lanes.values().stream().anyMatch(LaneInput::isTorn); }
-
-/** Lets go of all that is held, and asks the lanes for it again. */
+  /** Lets go of all that is held, and asks the lanes for it again. */
   void readAgain() {
     lanes.values().forEach(lane -> lane.rewind(offset(lane)));
     inbox.clear();
@@ -223,11 +218,11 @@ boolean isTorn() { return lanes.values().stream().anyMatch(LaneInput::isTorn); }
       byLane.put(
           lane.lane, lane.subscription(site.copy, change, windowBytes(lane), blocked, judgedNs));
     }
-    tell(new ShardMessage.Following(site.copy.id(), byLane, urgent)); lanes.values().forEach(lane -> lane.pieceTaken(site.copy.id()).ifPresent(this::tell));
+    tell(new ShardMessage.Following(site.copy.id(), byLane, urgent));
   }
 
-  private void tell(Message message) {
-    site.context.send(Dispatcher.address(site.copy.node()), message);
+  private void tell(ShardMessage.Following following) {
+    site.context.send(Dispatcher.address(site.copy.node()), following);
   }
 
   /** For each lane, the first entry with something that some rule has not applied. */

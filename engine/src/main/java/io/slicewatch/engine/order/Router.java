@@ -30,15 +30,15 @@ public final class Router {
     int size;
     int last = -1;
 
-    /** Returns 1, or 0 if it had the event already. */
-int add(int event) {
-if (size == events.length) { events = Arrays.copyOf(events, size * 2); }
-// No branch: whether two routes meet in one range cannot be predicted.
-events[size] = event;
-int added = (last - event) >>> 31;
-size += added;
-last = event;
-return added; }
+    void add(int event) {
+      if (size == events.length) {
+        events = Arrays.copyOf(events, size * 2);
+      }
+      // No branch: whether two routes meet in one range cannot be predicted.
+      events[size] = event;
+      size += (last - event) >>> 31;
+      last = event;
+    }
   }
 
   private final Program program;
@@ -57,11 +57,6 @@ return added; }
   private final BitSet unknown = new BitSet();
   private boolean hasPassing;
   private int lastSource = -1;
-
-/** How many ranges have the event at hand. */
-private int copies;
-
-private long copiedBytes;
 
   public Router(Program program, List<PositionRange> ranges, SourceNames names) {
     this.program = program;
@@ -124,18 +119,18 @@ private long copiedBytes;
       int traceOffset) {
     Destinations destinations = destinationsByType[type];
     destinations = destinations != null ? destinations : addDestinations(type);
-    hasher.hash(destinations.firstField, bytes, offset, flags != 0); copies = 0;
+    hasher.hash(destinations.firstField, bytes, offset, flags != 0);
     boolean wanted = false;
     for (Lead lead = destinations.firstLead; lead != null; lead = lead.next()) {
       int range = index.onlyRangeAround(hasher.hashes[lead.place()]);
       if (range != RangeIndex.SEVERAL_OR_NONE && lead.place() != 0 && timeNs >= lead.openFromNs()) {
-        copies += selections[range].add(writer.count());
+        selections[range].add(writer.count());
         wanted = true;
       } else {
         wanted |= selectEach(lead, flags, timeNs, originalNs, source, sequence);
       }
     }
-    if (wanted) { copiedBytes += (long) copies * (length + BatchWriter.TYPICAL_COLUMN_BYTES);
+    if (wanted) {
       if (source != lastSource) {
         noteSource(source);
       }
@@ -196,7 +191,7 @@ private long copiedBytes;
   private boolean select(int event, int piece) {
     int[] ranges = index.rangesOver(piece);
     for (int range : ranges) {
-      copies += selections[range].add(event);
+      selections[range].add(event);
     }
     return ranges.length > 0;
   }
@@ -211,10 +206,7 @@ private long copiedBytes;
     return writer.sizeBytes() + notices.size();
   }
 
-  /** About the size of all the ranges' batches together. */
-public long batchBytes() { return copiedBytes + (long) selections.length * notices.size(); }
-
-/** Returns a range's batch for the one inbox that gets all of them, or null if it is empty. */
+  /** Returns a range's batch for the one inbox that gets all of them, or null if it is empty. */
   public byte @Nullable [] take(int range) {
     return take(range, List.of(selections[range].toldByDefault));
   }
@@ -258,7 +250,7 @@ public long batchBytes() { return copiedBytes + (long) selections.length * notic
 
   /** Forgets what has been routed. */
   public void clear() {
-    writer.clear(); copiedBytes = 0;
+    writer.clear();
     sources.clear();
     hasPassing = false;
     lastSource = -1;
