@@ -33,8 +33,8 @@ public interface Lookahead {
   /** Lets go of the working memory that an unusually long stretch has needed. */
   void dropArrays();
 
-/** Takes off the heap what some rules keep of the steps that they have had since their cuts. */
-default void storeSteps(BitSet rules) {}
+  /** Takes off the heap what some rules keep of the steps that they have had since their cuts. */
+  default void storeSteps(BitSet rules) {}
 
   /** Notes that some rules can go no further until their frontier has passed this one. */
   void await(BitSet rules, long frontierNs);

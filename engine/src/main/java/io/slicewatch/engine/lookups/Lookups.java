@@ -1,5 +1,4 @@
 package io.slicewatch.engine.lookups;
-import io.slicewatch.engine.windows.Windows;
 
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
@@ -18,6 +17,7 @@ import io.slicewatch.engine.gaps.RuleShape;
 import io.slicewatch.engine.gaps.SavedEntries;
 import io.slicewatch.engine.races.Races;
 import io.slicewatch.engine.windows.WindowPlan;
+import io.slicewatch.engine.windows.Windows;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Route;
@@ -47,7 +47,8 @@ public final class Lookups implements Lookahead {
 
   private final EngineCore engine;
   private final Doubts gaps;
-  private final Races races; private final Windows windows;
+  private final Races races;
+  private final Windows windows;
   private final VerdictSink sink;
   private final Room room = new Room();
   private final Map<Integer, RuleLookups> byRule = new TreeMap<>();
@@ -60,7 +61,8 @@ public final class Lookups implements Lookahead {
   private EventBlock joined = new EventBlock(0);
 
   /** Serves an engine, which it does not call before the engine calls it. */
-  public Lookups(EngineCore engine, Doubts gaps, Races races, Windows windows, VerdictSink sink) { this.windows = windows;
+  public Lookups(EngineCore engine, Doubts gaps, Races races, Windows windows, VerdictSink sink) {
+    this.windows = windows;
     this.engine = engine;
     this.gaps = gaps;
     this.races = races;
@@ -173,17 +175,19 @@ public final class Lookups implements Lookahead {
 
   @Override
   public void applied() {
-    races.applied(); windows.forgetUnapplied();
+    races.applied();
+    windows.forgetUnapplied();
     byRule.values().forEach(RuleLookups::applied);
     shown.clear();
   }
 
-  @Override public void storeSteps(BitSet rules) {
-windows.storeSteps(rules);
-byRule.values().stream().filter(each -> rules.get(each.rule)).forEach(RuleLookups::storeSteps);
-}
+  @Override
+  public void storeSteps(BitSet rules) {
+    windows.storeSteps(rules);
+    byRule.values().stream().filter(each -> rules.get(each.rule)).forEach(RuleLookups::storeSteps);
+  }
 
-@Override
+  @Override
   public void dropArrays() {
     races.dropArrays();
     shown = new EventBlock(0);

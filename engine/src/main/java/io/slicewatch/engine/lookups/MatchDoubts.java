@@ -126,8 +126,6 @@ final class MatchDoubts {
     coming.add(event);
   }
 
-  
-
   void forgetAfter(long timeNs) {
     while (!coming.isEmpty() && coming.getLast().placeNs > timeNs) {
       coming.removeLast();

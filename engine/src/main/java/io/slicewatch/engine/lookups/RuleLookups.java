@@ -30,8 +30,6 @@ import org.jspecify.annotations.Nullable;
 final class RuleLookups {
   private static final long SECOND_NS = 1_000_000_000;
 
-  
-
   /**
    * The maps of a snapshot. The last has the recent events, and the rest under the empty binding.
    */
@@ -186,7 +184,8 @@ final class RuleLookups {
 
   /** Hears that all that was admitted has been given. */
   void applied() {
-    isPrepared = false; doubts.forgetAfter(joinedUntilNs);
+    isPrepared = false;
+    doubts.forgetAfter(joinedUntilNs);
     events = List.of();
   }
 
@@ -211,11 +210,11 @@ final class RuleLookups {
     }
     flush(joined);
     events = isPrepared ? events : List.of();
-}
+  }
 
-/** See {@link Lookups#storeSteps}. */
-void storeSteps() {
-if (!engine.isInterrupted(rule)) {
+  /** See {@link Lookups#storeSteps}. */
+  void storeSteps() {
+    if (!engine.isInterrupted(rule)) {
       doubts.reach(joinedUntilNs);
     }
   }

@@ -42,15 +42,18 @@ final class HeldEvents {
   }
 
   /** The events of some types, or with null of all. It is good until events come or go. */
-  HeldView view(@Nullable BitSet types) { return view(types, StepWeights.NONE); }
+  HeldView view(@Nullable BitSet types) {
+    return view(types, StepWeights.NONE);
+  }
 
-/** The same, for a pass of rules that need more for each event. */
-HeldView view(@Nullable BitSet types, StepWeights weights) {
+  /** The same, for a pass of rules that need more for each event. */
+  HeldView view(@Nullable BitSet types, StepWeights weights) {
     List<Batch> having =
         types == null
             ? batches
             : batches.stream().filter(batch -> batch.tally().events(types) > 0).toList();
-    return new HeldView(having, backlog == null || backlog.isEmpty() ? null : backlog, types, weights);
+    return new HeldView(
+        having, backlog == null || backlog.isEmpty() ? null : backlog, types, weights);
   }
 
   /** Lets go of what was loaded from disk and ends in a stretch. */

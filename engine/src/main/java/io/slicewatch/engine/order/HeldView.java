@@ -23,9 +23,14 @@ final class HeldView {
   private final List<Batch> batches;
   private final @Nullable DiskBacklog backlog;
   private final @Nullable BitSet types;
-final StepWeights weights;
+  final StepWeights weights;
 
-  HeldView(List<Batch> batches, @Nullable DiskBacklog backlog, @Nullable BitSet types, StepWeights weights) { this.weights = weights;
+  HeldView(
+      List<Batch> batches,
+      @Nullable DiskBacklog backlog,
+      @Nullable BitSet types,
+      StepWeights weights) {
+    this.weights = weights;
     this.batches = batches;
     this.backlog = backlog;
     this.types = types;
@@ -87,14 +92,14 @@ final StepWeights weights;
   private long weight(Batch batch, long afterNs, long untilNs, int loaders) {
     long eventBytes = SORTED_EVENT_BYTES + (long) loaders * batch.bytes.length / batch.count;
     int events = events(batch, afterNs, untilNs);
-boolean hasSteps = events > 0 && weights.mostBytes() > 0;
-return eventBytes * events + (hasSteps ? batch.tally().stepBytes(weights, events) : 0);
+    boolean hasSteps = events > 0 && weights.mostBytes() > 0;
+    return eventBytes * events + (hasSteps ? batch.tally().stepBytes(weights, events) : 0);
   }
 
   private long weight(Page page, int loaders) {
     int events = page.tally.events(types);
-long stepBytes = weights.mostBytes() > 0 ? page.tally.stepBytes(weights, events) : 0;
-return (long) loaders * page.length + (long) SORTED_EVENT_BYTES * events + stepBytes;
+    long stepBytes = weights.mostBytes() > 0 ? page.tally.stepBytes(weights, events) : 0;
+    return (long) loaders * page.length + (long) SORTED_EVENT_BYTES * events + stepBytes;
   }
 
   boolean outweighs(long afterNs, long untilNs, long bytes) {
@@ -123,9 +128,15 @@ return (long) loaders * page.length + (long) SORTED_EVENT_BYTES * events + stepB
    * Returns where a loaded stretch should end to hold at most twice {@code events} events, and to
    * weigh at most {@code bytes}. It holds more only if they are at one instant.
    */
-long narrowed(long afterNs, long loadedNs, int events, long bytes) {
-if (hasFewerThan(events)) { return loadedNs; }
-long untilNs = backlog == null ? loadedNs : Math.max(afterNs + 1, lastTime(afterNs, loadedNs, ns -> !outweighs(afterNs, ns, bytes)));
+  long narrowed(long afterNs, long loadedNs, int events, long bytes) {
+    if (hasFewerThan(events)) {
+      return loadedNs;
+    }
+    long untilNs =
+        backlog == null
+            ? loadedNs
+            : Math.max(
+                afterNs + 1, lastTime(afterNs, loadedNs, ns -> !outweighs(afterNs, ns, bytes)));
     List<Batch> overlapping = batches(afterNs, untilNs);
     long firstNs = untilNs;
     for (Batch batch : overlapping) {

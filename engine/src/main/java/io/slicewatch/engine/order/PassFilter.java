@@ -14,6 +14,6 @@ public interface PassFilter {
   /** Returns a sink that may be given all of some rules' events up to a time, with no filter. */
   TraceSink bypass(TraceSink sink, BitSet rules, long untilNs);
 
-/** Lets go of the working memory that its largest pass has needed. */
-void dropArrays();
+  /** Lets go of the working memory that its largest pass has needed. */
+  void dropArrays();
 }

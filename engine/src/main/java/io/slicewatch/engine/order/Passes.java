@@ -65,8 +65,9 @@ final class Passes {
     ON,
     TO_A_STOP,
 
-/** The rules need too much memory together, and may fit in halves. */
-NOWHERE_TOGETHER }
+    /** The rules need too much memory together, and may fit in halves. */
+    NOWHERE_TOGETHER
+  }
 
   /** No step is possible without more of a stretch than fits in memory. */
   private record Crowded(long afterNs, long untilNs) implements Outcome {}
@@ -175,40 +176,42 @@ NOWHERE_TOGETHER }
 
   private boolean advanceToStop(TraceSink sink, Cohort cohort, BitSet rules) {
     Crowds crowds = sink.crowds();
-StepWeights weights = StepWeights.of(program, rules, cohort.cutNs());
-if (crowds != null && cohort.reached() != null) {
-  return weights.isWorthDividing()
-      ? advanceInHalves(sink, cohort, rules, weights)
-      : advanceInInstant(unfiltered(sink, rules, cohort.cutNs() + 1), crowds, cohort, rules);
-}
-Outcome outcome = tryWindow(sink, cohort, rules, held.view(null, weights));
-if (outcome == Went.NOWHERE_TOGETHER || (outcome instanceof Crowded && weights.isDivisible())) {
-  return advanceInHalves(sink, cohort, rules, weights);
-}
-if (crowds == null || !(outcome instanceof Crowded crowded)) {
-  return outcome == Went.ON;
-}
-boolean more = false;
-for (BitSet some : lightAndHeavy(rules, crowded)) {
-  Outcome alone = tryWindow(sink, cohort, some, viewFor(some, cohort));
-  more |= alone instanceof Crowded ? advanceInCrowd(sink, crowds, cohort, some) : alone == Went.ON;
-}
-return more;
-}
-
-private boolean advanceInHalves(TraceSink sink, Cohort cohort, BitSet rules, StepWeights weights) {
-  boolean more = false;
-  for (BitSet half : weights.halves(rules)) {
-    sink.starting(half, cohort.stopNs());
-    more |= advanceToStop(sink, cohort, half);
+    StepWeights weights = StepWeights.of(program, rules, cohort.cutNs());
+    if (crowds != null && cohort.reached() != null) {
+      return weights.isWorthDividing()
+          ? advanceInHalves(sink, cohort, rules, weights)
+          : advanceInInstant(unfiltered(sink, rules, cohort.cutNs() + 1), crowds, cohort, rules);
+    }
+    Outcome outcome = tryWindow(sink, cohort, rules, held.view(null, weights));
+    if (outcome == Went.NOWHERE_TOGETHER || (outcome instanceof Crowded && weights.isDivisible())) {
+      return advanceInHalves(sink, cohort, rules, weights);
+    }
+    if (crowds == null || !(outcome instanceof Crowded crowded)) {
+      return outcome == Went.ON;
+    }
+    boolean more = false;
+    for (BitSet some : lightAndHeavy(rules, crowded)) {
+      Outcome alone = tryWindow(sink, cohort, some, viewFor(some, cohort));
+      more |=
+          alone instanceof Crowded ? advanceInCrowd(sink, crowds, cohort, some) : alone == Went.ON;
+    }
+    return more;
   }
-  return more;
-}
 
-/** The events that some rules use, weighed for those rules. */
-private HeldView viewFor(BitSet rules, Cohort cohort) {
-  return held.view(typesOf(rules), StepWeights.of(program, rules, cohort.cutNs()));
-}
+  private boolean advanceInHalves(
+      TraceSink sink, Cohort cohort, BitSet rules, StepWeights weights) {
+    boolean more = false;
+    for (BitSet half : weights.halves(rules)) {
+      sink.starting(half, cohort.stopNs());
+      more |= advanceToStop(sink, cohort, half);
+    }
+    return more;
+  }
+
+  /** The events that some rules use, weighed for those rules. */
+  private HeldView viewFor(BitSet rules, Cohort cohort) {
+    return held.view(typesOf(rules), StepWeights.of(program, rules, cohort.cutNs()));
+  }
 
   /** Parts the rules that use none of a crowd's main types from those that do. */
   private List<BitSet> lightAndHeavy(BitSet rules, Crowded crowd) {
@@ -252,7 +255,7 @@ private HeldView viewFor(BitSet rules, Cohort cohort) {
           T result = work.get();
           dropArrays();
           Optional.ofNullable(sink.lookahead()).ifPresent(Lookahead::dropArrays);
-Optional.ofNullable(sink.filter()).ifPresent(PassFilter::dropArrays);
+          Optional.ofNullable(sink.filter()).ifPresent(PassFilter::dropArrays);
           return result;
         });
   }
@@ -277,7 +280,9 @@ Optional.ofNullable(sink.filter()).ifPresent(PassFilter::dropArrays);
         && !(lookahead.isIdle() && view.bounds(cutNs, untilNs).equals(Bounds.NONE))) {
       long stopNs = lengthened(view, cohort, untilNs, sink.filter() != null);
       return tryWithRaces(sink, lookahead, cohort, rules, view, stopNs);
-    } else if (view.weights.isWorthDividing() && isLarge(view, cutNs, untilNs)) { return Went.NOWHERE_TOGETHER; }
+    } else if (view.weights.isWorthDividing() && isLarge(view, cutNs, untilNs)) {
+      return Went.NOWHERE_TOGETHER;
+    }
     Supplier<Outcome> work =
         () -> {
           int given = rules.cardinality();
@@ -360,7 +365,10 @@ Optional.ofNullable(sink.filter()).ifPresent(PassFilter::dropArrays);
         return Went.TO_A_STOP;
       }
       // Surroundings that are many windows long are sorted once for as much as they settle.
-      boolean isLarge = isLarge(view, afterNs, lastNs); if (isLarge && view.weights.isWorthDividing() && rules.cardinality() == given) { return Went.NOWHERE_TOGETHER; }
+      boolean isLarge = isLarge(view, afterNs, lastNs);
+      if (isLarge && view.weights.isWorthDividing() && rules.cardinality() == given) {
+        return Went.NOWHERE_TOGETHER;
+      }
       long endNs = Math.min(horizonNs, isLarge ? cohort.stopNs() : stopNs);
       Pass.Extent extent = new Pass.Extent(afterNs, cutNs, endNs, horizonNs, lastNs, false);
       Pass pass = new FilteredPass(this, sink, view, window, extent);
@@ -474,7 +482,8 @@ Optional.ofNullable(sink.filter()).ifPresent(PassFilter::dropArrays);
     long timeNs = cohort.cutNs() + 1;
     held.spillInstant(timeNs, windowBytes, new SortedWindow(sources));
     HeldView.Piece piece =
-        viewFor(rules, cohort).piece(timeNs, cohort.reached(), TracePlace.order(sources), windowBytes);
+        viewFor(rules, cohort)
+            .piece(timeNs, cohort.reached(), TracePlace.order(sources), windowBytes);
     if (!piece.pickIfLoaded(window)) {
       return false;
     }
@@ -484,10 +493,10 @@ Optional.ofNullable(sink.filter()).ifPresent(PassFilter::dropArrays);
         .filter(notice -> cohort.reached() == null && notice.precedesEvents())
         .forEach(notice -> sink.apply(notice, rules));
     // A rule that was interrupted in the last piece could not store its part then.
-Optional<Lookahead> lookahead = Optional.ofNullable(sink.lookahead());
-lookahead.ifPresent(each -> each.storeSteps(rules));
-applyEvents(sink, rules, 0, timeNs);
-lookahead.ifPresent(each -> each.storeSteps(rules));
+    Optional<Lookahead> lookahead = Optional.ofNullable(sink.lookahead());
+    lookahead.ifPresent(each -> each.storeSteps(rules));
+    applyEvents(sink, rules, 0, timeNs);
+    lookahead.ifPresent(each -> each.storeSteps(rules));
     window.clear();
     crowds.setReached(rules, piece.last());
     if (piece.last() == null) {

@@ -1,5 +1,4 @@
 package io.slicewatch.engine.order;
-import java.util.stream.Stream;
 
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
@@ -7,6 +6,7 @@ import io.slicewatch.rules.program.RuleVersion;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The heap that some rules need for each event of a pass, beyond what all rules share. A rule with
@@ -26,9 +26,11 @@ final class StepWeights {
   private final BitSet weighty;
 
   private final long[] bytesByType;
-  private final long mostBytes; private final boolean hasOthers;
+  private final long mostBytes;
+  private final boolean hasOthers;
 
-  private StepWeights(BitSet weighty, long[] bytesByType, boolean hasOthers) { this.hasOthers = hasOthers;
+  private StepWeights(BitSet weighty, long[] bytesByType, boolean hasOthers) {
+    this.hasOthers = hasOthers;
     this.weighty = weighty;
     this.bytesByType = bytesByType;
     this.mostBytes = Arrays.stream(bytesByType).max().orElse(0);

@@ -49,18 +49,18 @@ final class TypeTally {
   }
 
   /** No less than what the steps of any so many of the events need. */
-long stepBytes(StepWeights weights, int events) {
- long allBytes = 0;
- long mostBytes = 0;
- for (int at = 0; at < entries.length; at += WORDS) {
-   long bytes = entries[at] == ANY_TYPE ? weights.mostBytes() : weights.ofType(entries[at]);
-   allBytes += bytes * entries[at + 1];
-   mostBytes = Math.max(mostBytes, bytes);
- }
- return Math.min(allBytes, mostBytes * events);
-}
+  long stepBytes(StepWeights weights, int events) {
+    long allBytes = 0;
+    long mostBytes = 0;
+    for (int at = 0; at < entries.length; at += WORDS) {
+      long bytes = entries[at] == ANY_TYPE ? weights.mostBytes() : weights.ofType(entries[at]);
+      allBytes += bytes * entries[at + 1];
+      mostBytes = Math.max(mostBytes, bytes);
+    }
+    return Math.min(allBytes, mostBytes * events);
+  }
 
-Bounds bounds(@Nullable BitSet types) {
+  Bounds bounds(@Nullable BitSet types) {
     Bounds bounds = Bounds.NONE;
     for (int at = 0; at < entries.length; at += WORDS) {
       if (isOf(at, types)) {

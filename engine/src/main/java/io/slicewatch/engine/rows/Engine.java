@@ -166,16 +166,16 @@ public interface Engine extends EngineCore, AutoCloseable {
   void limitMemory(MemoryBudget budget, Supplier<ColdStore> store);
 
   /** Sends some rows to disk and lets go of working memory, in a pause between passes. */
-default void makeRoom() {
-  Sieve sieve = sieve();
-  if (sieve != null) {
-    sieve.dropArrays();
-    sieve.rings().tidy();
+  default void makeRoom() {
+    Sieve sieve = sieve();
+    if (sieve != null) {
+      sieve.dropArrays();
+      sieve.rings().tidy();
+    }
+    advance(new BitSet(), BEGINNING);
   }
-  advance(new BitSet(), BEGINNING);
-}
 
-/** Counts instances and matches, for each rule that has had either. It reads no row. */
+  /** Counts instances and matches, for each rule that has had either. It reads no row. */
   List<RuleStats> stats();
 
   /** Returns the positions of about this many rows, picked evenly, in unsigned order. */

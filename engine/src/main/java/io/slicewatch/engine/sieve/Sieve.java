@@ -75,9 +75,12 @@ public final class Sieve implements PassFilter {
     scan = new KeyScan(rings, window, undoLog);
   }
 
-  @Override public void dropArrays() { startArrays(); }
+  @Override
+  public void dropArrays() {
+    startArrays();
+  }
 
-public RingStore rings() {
+  public RingStore rings() {
     return rings;
   }
 

@@ -1,5 +1,4 @@
 package io.slicewatch.engine.windows;
-import java.util.Optional;
 
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.gaps.SpillingMap;
@@ -7,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -24,7 +24,8 @@ public final class OpenEntries<T extends OpenEntries.Opened> {
     void read(byte[] value);
   }
 
-  private final SpillingMap map; private final Function<Binding, T> empty;
+  private final SpillingMap map;
+  private final Function<Binding, T> empty;
   private final Function<Binding, T> adder;
   private Map<Binding, T> byKey = new HashMap<>();
   private List<Binding> keys = new ArrayList<>();
@@ -33,7 +34,8 @@ public final class OpenEntries<T extends OpenEntries.Opened> {
 
   /** Takes a map, and what makes the object of a key that has no value. */
   public OpenEntries(SpillingMap map, Function<Binding, T> empty) {
-    this.map = map; this.empty = empty;
+    this.map = map;
+    this.empty = empty;
     this.adder =
         key -> {
           keys.add(key);
@@ -61,17 +63,21 @@ public final class OpenEntries<T extends OpenEntries.Opened> {
   }
 
   /** Returns one key's entry, ready for use. */
-public T get(Binding key) { T entry = add(key); readAdded(); return entry; }
-
-/** Returns one key's entry, to be read only. One that was not open is not kept. */
-public T peek(Binding key) {
-  T entry = byKey.get(key);
-  if (entry == null) {
-    entry = empty.apply(key);
-    Optional.ofNullable(map.get(key)).ifPresent(entry::read);
+  public T get(Binding key) {
+    T entry = add(key);
+    readAdded();
+    return entry;
   }
-  return entry;
-}
+
+  /** Returns one key's entry, to be read only. One that was not open is not kept. */
+  public T peek(Binding key) {
+    T entry = byKey.get(key);
+    if (entry == null) {
+      entry = empty.apply(key);
+      Optional.ofNullable(map.get(key)).ifPresent(entry::read);
+    }
+    return entry;
+  }
 
   /** Has each entry stored, and forgets them. By now most have left the cache again. */
   public void close(Consumer<T> saver) {

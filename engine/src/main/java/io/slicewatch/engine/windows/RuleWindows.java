@@ -1,5 +1,4 @@
 package io.slicewatch.engine.windows;
-import io.slicewatch.rules.program.Timer;
 
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteWriter;
@@ -14,6 +13,7 @@ import io.slicewatch.rules.program.Condition;
 import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
+import io.slicewatch.rules.program.Timer;
 import io.slicewatch.wire.Varints;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -29,7 +29,7 @@ final class RuleWindows {
 
   private static final int REVIEWS_BETWEEN_RELIEFS = 4096;
 
-final SpillingMap map;
+  final SpillingMap map;
 
   private final EngineCore engine;
   private final int rule;
@@ -305,27 +305,31 @@ final SpillingMap map;
     save(cutNs);
     forgetStretch();
     int reviewed = 0;
-for (Binding due; (due = map.firstDueBy(Math.min(cutNs, Timer.NEVER - 1))) != null; ) {
-  open.peek(due).save(plan(cutNs), cutNs, fields);
-  if (++reviewed % REVIEWS_BETWEEN_RELIEFS == 0) { relieve(); }
-}
-relieve();
-map.trim();
-}
-
-/** Does the same for a rule that has had part of the instant after its cut. */
-void storeSteps() {
-  if (current != null) {
-    WindowPlan now = plan(current.timeNs);
-    open.close(owner -> owner.save(now, engine.cutNs(rule), fields));
-    forgetStretch();
+    for (Binding due; (due = map.firstDueBy(Math.min(cutNs, Timer.NEVER - 1))) != null; ) {
+      open.peek(due).save(plan(cutNs), cutNs, fields);
+      if (++reviewed % REVIEWS_BETWEEN_RELIEFS == 0) {
+        relieve();
+      }
+    }
     relieve();
+    map.trim();
   }
-}
 
-void forgetUnapplied() {
-  if (current == null && !engine.isInterrupted(rule)) { forgetStretch(); }
-}
+  /** Does the same for a rule that has had part of the instant after its cut. */
+  void storeSteps() {
+    if (current != null) {
+      WindowPlan now = plan(current.timeNs);
+      open.close(owner -> owner.save(now, engine.cutNs(rule), fields));
+      forgetStretch();
+      relieve();
+    }
+  }
+
+  void forgetUnapplied() {
+    if (current == null && !engine.isInterrupted(rule)) {
+      forgetStretch();
+    }
+  }
 
   private void save(long cutNs) {
     WindowPlan now = plan(cutNs);

@@ -119,18 +119,20 @@ public final class Windows {
   }
 
   /** Forgets the stretches that were looked ahead at, and then not applied. */
-public void forgetUnapplied() {
-  byRule.values().forEach(RuleWindows::forgetUnapplied);
-}
+  public void forgetUnapplied() {
+    byRule.values().forEach(RuleWindows::forgetUnapplied);
+  }
 
-/** See {@link io.slicewatch.engine.Lookahead#storeSteps}. */
-public void storeSteps(BitSet rules) {
-  byRule.forEach((rule, windows) -> {
-    if (rules.get(rule) && !engine.isInterrupted(rule)) { windows.storeSteps(); }
-  });
-}
+  /** See {@link io.slicewatch.engine.Lookahead#storeSteps}. */
+  public void storeSteps(BitSet rules) {
+    byRule.forEach((rule, windows) -> {
+      if (rules.get(rule) && !engine.isInterrupted(rule)) {
+        windows.storeSteps();
+      }
+    });
+  }
 
-private RuleWindows of(int rule) {
+  private RuleWindows of(int rule) {
     RuleWindows windows = byRule.get(rule);
     if (windows == null) {
       frame = frame == null ? new Frame() : frame;

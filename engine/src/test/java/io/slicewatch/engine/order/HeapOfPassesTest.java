@@ -30,7 +30,10 @@ class HeapOfPassesTest {
   private static final long AT_NS = 10_000 * MS;
   private static final long CROWD_BYTES = 32 << 20;
   private static final String EVENTS =
-      "event pay(a: key, k: key) event freeze(a: key) event open(a: key, k: key)\n";
+"""
+event pay(a: key, k: key) event freeze(a: key) event open(a: key, k: key)
+event order(a: key, k: key) event ship(a: key) with k from last order by a within 1d
+""";
   private static final String WINDOW =
       """
       per a, k { window sent = count(pay) in any 1h
@@ -51,7 +54,8 @@ class HeapOfPassesTest {
     long mostBytes;
 
     Rig(int rules, String body) {
-      String text = IntStream.range(0, rules).mapToObj(i -> "rule r" + i + " " + body).collect(joining("\n"));
+      String text =
+          IntStream.range(0, rules).mapToObj(i -> "rule r" + i + " " + body).collect(joining("\n"));
       program = Program.of(RuleSet.compile(EVENTS + text));
       Sources sources = new Sources();
       SourceNames names = new SourceNames();
@@ -115,7 +119,28 @@ class HeapOfPassesTest {
       rig.sampleEvery = Math.ceilDiv(rules, 4);
       rig.router.setTiming(errorMs * MS, errorMs * MS, Tags.NONE);
       for (int i = 0; i < keys; i++) {
-        rig.emit("pay", "k" + (i % (keys / 4) == keys / 4 - 1 ? i - 1 : i), AT_NS + (long) apartNs * i);
+        rig.emit(
+            "pay", "k" + (i % (keys / 4) == keys / 4 - 1 ? i - 1 : i), AT_NS + (long) apartNs * i);
+      }
+
+      assertThat(rig.run()).isLessThan(CROWD_BYTES);
+      assertThat(rig.violations).isEqualTo(4 * rules);
+      assertThat(rig.others).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 30000, 1000", "100, 30000, 0"})
+  void aBacklogOrAnInstantUnderLookups(int rules, int events, int apartNs) {
+    try (Rig rig =
+        new Rig(
+            rules,
+            "per k { state start { on ship -> shipped } state shipped { on open fail \"open\" } }")) {
+      rig.sampleEvery = rules / 4;
+      rig.emit("order", "k", AT_NS - 1000 * MS);
+      for (int i = 0; i < events; i++) {
+        boolean opens = i % (events / 4) == events / 4 - 1;
+        rig.emit(opens ? "open" : "ship", opens ? "k" : "", AT_NS + (long) apartNs * i);
       }
 
       assertThat(rig.run()).isLessThan(CROWD_BYTES);

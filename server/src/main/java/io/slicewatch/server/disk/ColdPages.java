@@ -3,6 +3,7 @@ package io.slicewatch.server.disk;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.engine.memory.ColdStore;
+import io.slicewatch.server.process.Machine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -38,7 +39,11 @@ final class ColdPages implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ColdPages.class);
   private static final long WRITE_BUFFER_BYTES = 16 << 20;
   private static final long CACHE_BYTES = 8 << 20;
-  private static final int OPEN_FILES = 500;
+
+  /** The files that RocksDB keeps open are at most this part of the process's limit. */
+  private static final int OPEN_FILE_PARTS = 16;
+
+  private static final int MOST_OPEN_FILES = 500;
   private static final int PUTS_BETWEEN_CHECKS = 16_384;
   private static final double COLLECTED_SHARE = 0.1;
 
@@ -132,7 +137,8 @@ final class ColdPages implements AutoCloseable {
               .setCreateIfMissing(true)
               .setWriteBufferSize(WRITE_BUFFER_BYTES)
               .setMaxWriteBufferNumber(3)
-              .setMaxOpenFiles(OPEN_FILES)
+              .setMaxOpenFiles(
+                  (int) Math.min(Machine.openFileLimit() / OPEN_FILE_PARTS, MOST_OPEN_FILES))
               .setCompressionType(CompressionType.NO_COMPRESSION)
               .setEnableBlobFiles(true)
               .setBlobGarbageCollectionAgeCutoff(COLLECTED_SHARE)

@@ -1,12 +1,11 @@
 package io.slicewatch.server.disk;
-import java.util.concurrent.RejectedExecutionException;
-import io.slicewatch.server.process.Machine;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import io.slicewatch.cluster.runtime.Disk;
 import io.slicewatch.cluster.runtime.DiskFile;
 import io.slicewatch.engine.memory.ColdStore;
+import io.slicewatch.server.process.Machine;
 import io.slicewatch.server.process.Threads;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,6 +21,7 @@ import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -38,11 +38,13 @@ import org.jspecify.annotations.Nullable;
 public final class FileDisk implements AutoCloseable {
   private static final long FREE_SPACE_AGE_NS = 500_000_000;
 
-  /** Files with descriptors, of which each has two at most, are this part of the process's limit. */
-private static final int LIMIT_PARTS = 32;
+  /**
+   * Files with descriptors, of which each has two at most, are this part of the process's limit.
+   */
+  private static final int LIMIT_PARTS = 32;
 
-final OpenFiles openFiles;
-private final Path root;
+  final OpenFiles openFiles;
+  private final Path root;
   private final FileOperations operations;
   private final ColdPages coldPages;
   private final ExecutorService threads = Executors.newCachedThreadPool(Threads.named("disk"));
@@ -57,11 +59,12 @@ private final Path root;
    * node go on.
    */
   public FileDisk(Path folder, BiConsumer<String, Throwable> onFailure) throws IOException {
-this(folder, onFailure, Math.clamp(Machine.openFileLimit() / LIMIT_PARTS, 16, 256));
-}
+    this(folder, onFailure, Math.clamp(Machine.openFileLimit() / LIMIT_PARTS, 16, 256));
+  }
 
-FileDisk(Path folder, BiConsumer<String, Throwable> onFailure, int mostOpenFiles) throws IOException {
-this.openFiles = new OpenFiles(mostOpenFiles);
+  FileDisk(Path folder, BiConsumer<String, Throwable> onFailure, int mostOpenFiles)
+      throws IOException {
+    this.openFiles = new OpenFiles(mostOpenFiles);
     this.root = Files.exists(folder) ? folder.toRealPath() : folder;
     this.operations = new FileOperations(root, onFailure);
     operations.createFolders(root);
@@ -113,18 +116,18 @@ this.openFiles = new OpenFiles(mostOpenFiles);
   }
 
   /** Notes that a file is in use, which may take another's descriptors. */
-void use(OpenFile file) {
-  OpenFile idlest = openFiles.use(file);
-  if (idlest != null) {
-    try {
-      enqueue(idlest.name, _ -> idlest.giveWay());
-    } catch (RejectedExecutionException closing) {
-      // The disk only finishes what was asked before it was closed.
+  void use(OpenFile file) {
+    OpenFile idlest = openFiles.use(file);
+    if (idlest != null) {
+      try {
+        enqueue(idlest.name, _ -> idlest.giveWay());
+      } catch (RejectedExecutionException closing) {
+        // The disk only finishes what was asked before it was closed.
+      }
     }
   }
-}
 
-void enqueue(String path, PathQueue.Operation operation) {
+  void enqueue(String path, PathQueue.Operation operation) {
     PathQueue queue;
     boolean isNew;
     synchronized (this) {
@@ -166,7 +169,12 @@ void enqueue(String path, PathQueue.Operation operation) {
     doomed.add(path);
     for (String file : doomed) {
       if (sizes.remove(file) != null) {
-        enqueue(file, _ -> { keepOpen(file); operations.delete(root.resolve(file)); });
+        enqueue(
+            file,
+            _ -> {
+              keepOpen(file);
+              operations.delete(root.resolve(file));
+            });
       }
     }
   }
@@ -176,17 +184,20 @@ void enqueue(String path, PathQueue.Operation operation) {
     enqueue(
         path,
         queue -> {
-          keepOpen(path); operations.replace(root.resolve(path), content);
+          keepOpen(path);
+          operations.replace(root.resolve(path), content);
           queue.callBack(done);
         });
   }
 
   /** Whoever has a file open keeps its content when its name goes. */
-private void keepOpen(String path) throws IOException {
- for (OpenFile file : openFiles.named(path)) { file.keepOpen(); }
-}
+  private void keepOpen(String path) throws IOException {
+    for (OpenFile file : openFiles.named(path)) {
+      file.keepOpen();
+    }
+  }
 
-private Map<String, AtomicLong> under(String prefix) {
+  private Map<String, AtomicLong> under(String prefix) {
     return sizes.subMap(prefix, prefix + Character.MAX_VALUE);
   }
 

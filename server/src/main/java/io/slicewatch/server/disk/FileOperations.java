@@ -18,7 +18,10 @@ import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The blocking steps under one root folder. A step waits if the disk is full, or the process has no file descriptor left. */
+/**
+ * The blocking steps under one root folder. A step waits if the disk is full, or the process has no
+ * file descriptor left.
+ */
 final class FileOperations {
   static final String DRAFT_SUFFIX = ".~draft";
 
@@ -29,7 +32,7 @@ final class FileOperations {
   /** The JDK copies each call's bytes to a buffer that the thread keeps, so calls stay small. */
   static final int CHUNK_BYTES = 256 << 10;
 
-  private interface Step<T> {
+  interface Step<T> {
     T run() throws IOException;
   }
 
@@ -89,9 +92,11 @@ final class FileOperations {
     return bytes;
   }
 
-  byte[] readAll(Path file) throws IOException { return withRoom(() -> Files.readAllBytes(file)); }
+  byte[] readAll(Path file) throws IOException {
+    return withRoom(() -> Files.readAllBytes(file));
+  }
 
-void replace(Path file, byte[] content) throws IOException {
+  void replace(Path file, byte[] content) throws IOException {
     Path draft = file.resolveSibling(file.getFileName() + DRAFT_SUFFIX);
     try (FileChannel channel = open(draft)) {
       channel.truncate(0);
@@ -118,7 +123,10 @@ void replace(Path file, byte[] content) throws IOException {
   /** Makes a file's name durable, with those of the folders above it. */
   void syncName(Path file) throws IOException {
     for (Path folder = parentOf(file); folder.startsWith(root); folder = parentOf(folder)) {
-      Path each = folder; try (FileChannel channel = withRoom(() -> FileChannel.open(each, READ))) { channel.force(true); } catch (NoSuchFileException deletedMeanwhile) {
+      Path each = folder;
+      try (FileChannel channel = withRoom(() -> FileChannel.open(each, READ))) {
+        channel.force(true);
+      } catch (NoSuchFileException deletedMeanwhile) {
         return;
       }
       if (folder.equals(root)) {
@@ -137,14 +145,18 @@ void replace(Path file, byte[] content) throws IOException {
     return requireNonNull(path.toAbsolutePath().normalize().getParent());
   }
 
-  private <T> T withRoom(Step<T> step) throws IOException {
+  <T> T withRoom(Step<T> step) throws IOException {
     for (boolean told = false; ; told = true) {
       try {
         return step.run();
       } catch (IOException e) {
         boolean lacksDescriptors = String.valueOf(e.getMessage()).contains("Too many open files");
-if (!lacksDescriptors && !isFull(e)) { throw e; }
-if (!told && lacksDescriptors) { LOG.warn("Too many files and connections are open. Waiting for one to close."); } else if (!told) {
+        if (!lacksDescriptors && !isFull(e)) {
+          throw e;
+        }
+        if (!told && lacksDescriptors) {
+          LOG.warn("Too many files and connections are open. Waiting for one to close.");
+        } else if (!told) {
           LOG.warn("The disk of {} is full. Waiting for room.", root);
         }
         LockSupport.parkNanos(FULL_RETRY_NS);

@@ -1,7 +1,5 @@
 package io.slicewatch.server.disk;
 
-import static java.util.Objects.requireNonNull;
-
 import io.slicewatch.cluster.runtime.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -38,7 +36,10 @@ final class OpenFile implements DiskFile {
 
   private @Nullable FileChannel channel;
   private @Nullable FileChannel direct;
-  private boolean triedDirect; private boolean isDirty; private boolean hasLostName; private boolean nameIsDurable;
+  private boolean triedDirect;
+  private boolean isDirty;
+  private boolean hasLostName;
+  private boolean nameIsDurable;
   private long unflushedBytes;
 
   OpenFile(
@@ -55,7 +56,8 @@ final class OpenFile implements DiskFile {
     this.operations = operations;
     this.turns = turns;
     ask(_ -> {
-      disk.openFiles.add(this); channel();
+      disk.openFiles.add(this);
+      channel();
     });
   }
 
@@ -85,12 +87,13 @@ final class OpenFile implements DiskFile {
     boolean isLarge = gatheredUntil - gatheredFrom >= DirectWrites.LEAST_BYTES;
     gathered = new ArrayList<>();
     gatheredFrom = gatheredUntil;
-    return queue -> { isDirty |= !pieces.isEmpty();
+    return queue -> {
+      isDirty |= !pieces.isEmpty();
       if (isLarge && !triedDirect && !hasLostName && disk.writesDirectly()) {
-  triedDirect = true;
-  direct = DirectWrites.open(path);
-}
-if (isLarge && direct != null) {
+        triedDirect = true;
+        direct = DirectWrites.open(path);
+      }
+      if (isLarge && direct != null) {
         DirectWrites.write(operations, channel(), direct, position, pieces);
       } else {
         writeToCache(queue, position, pieces);
@@ -148,7 +151,8 @@ if (isLarge && direct != null) {
     if (!closed) {
       ask(queue -> {
         queue.finishSync();
-        disk.openFiles.remove(this); closeChannels();
+        disk.openFiles.remove(this);
+        closeChannels();
       });
       closed = true;
     }
@@ -156,7 +160,8 @@ if (isLarge && direct != null) {
 
   void syncNow() throws IOException {
     channel().force(false);
-    unflushedBytes = 0; isDirty = false;
+    unflushedBytes = 0;
+    isDirty = false;
     if (!nameIsDurable) {
       operations.syncName(path);
       nameIsDurable = true;
@@ -164,32 +169,39 @@ if (isLarge && direct != null) {
   }
 
   /** Hears that the path is about to be deleted or replaced, and so cannot be opened again. */
-void keepOpen() throws IOException {
-  channel();
-  hasLostName = true;
-  disk.openFiles.remove(this);
-}
-
-private FileChannel channel() throws IOException {
-  if (!hasLostName) { disk.use(this); }
-  channel = channel != null ? channel : operations.open(path);
-  return channel;
-}
-
-/** Syncs first, since the kernel may tell of a failed write only through this descriptor. */
-void giveWay() throws IOException {
-  if (channel != null && !hasLostName) {
-    if (isDirty) { channel.force(false); } closeChannels();
+  void keepOpen() throws IOException {
+    channel();
+    hasLostName = true;
+    disk.openFiles.remove(this);
   }
-}
 
-private void closeChannels() throws IOException {
-  try (FileChannel _ = channel; FileChannel _ = direct) {
-    channel = null;
-    direct = null;
-    triedDirect = false; isDirty = false;
+  private FileChannel channel() throws IOException {
+    if (!hasLostName) {
+      disk.use(this);
+    }
+    channel = channel != null ? channel : operations.open(path);
+    return channel;
   }
-}
+
+  /** Syncs first, since the kernel may tell of a failed write only through this descriptor. */
+  void giveWay() throws IOException {
+    if (channel != null && !hasLostName) {
+      if (isDirty) {
+        channel.force(false);
+      }
+      closeChannels();
+    }
+  }
+
+  private void closeChannels() throws IOException {
+    try (FileChannel _ = channel;
+        FileChannel _ = direct) {
+      channel = null;
+      direct = null;
+      triedDirect = false;
+      isDirty = false;
+    }
+  }
 
   private void ask(PathQueue.Operation operation) {
     requireOpen();

@@ -27,7 +27,8 @@ final class OpenFiles {
 
   synchronized void remove(OpenFile file) {
     holders.remove(file);
-    byName.computeIfPresent(file.name, (_, files) -> files.remove(file) && files.isEmpty() ? null : files);
+    byName.computeIfPresent(
+        file.name, (_, files) -> files.remove(file) && files.isEmpty() ? null : files);
   }
 
   synchronized List<OpenFile> named(String name) {

@@ -1,5 +1,4 @@
 package io.slicewatch.server.disk;
-import java.io.File;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.slicewatch.cluster.runtime.Disk;
 import io.slicewatch.cluster.runtime.DiskFile;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -182,34 +182,34 @@ class FileDiskTest {
   }
 
   @Test
-void manyOpenFilesHoldFewDescriptorsAndKeepTheirContent() throws Exception {
-  BlockingQueue<String> seen = new LinkedBlockingQueue<>();
-  try (FileDisk files = new FileDisk(root, (what, _) -> failures.add(what), 4)) {
-    Disk disk = files.viewFor(Runnable::run);
-    List<DiskFile> all = IntStream.range(0, 100).mapToObj(i -> disk.open("log/" + i)).toList();
-    for (int i = 0; i < all.size(); i++) {
-      all.get(i).write(0, "%02d".formatted(i).getBytes(UTF_8), 0, 2);
-      all.get(i).read(0, 0, _ -> seen.add(""));
-      seen.take();
+  void manyOpenFilesHoldFewDescriptorsAndKeepTheirContent() throws Exception {
+    BlockingQueue<String> seen = new LinkedBlockingQueue<>();
+    try (FileDisk files = new FileDisk(root, (what, _) -> failures.add(what), 4)) {
+      Disk disk = files.viewFor(Runnable::run);
+      List<DiskFile> all = IntStream.range(0, 100).mapToObj(i -> disk.open("log/" + i)).toList();
+      for (int i = 0; i < all.size(); i++) {
+        all.get(i).write(0, "%02d".formatted(i).getBytes(UTF_8), 0, 2);
+        all.get(i).read(0, 0, _ -> seen.add(""));
+        seen.take();
+      }
+      disk.delete("log/0");
+      disk.replace("log/1", new byte[9], () -> {});
+      for (int i = 0; i < all.size(); i++) {
+        all.get(i).read(0, 9, bytes -> seen.add(new String(bytes, UTF_8)));
+        assertThat(seen.take()).isEqualTo("%02d", i);
+      }
     }
-    disk.delete("log/0");
-    disk.replace("log/1", new byte[9], () -> {});
-    for (int i = 0; i < all.size(); i++) {
-      all.get(i).read(0, 9, bytes -> seen.add(new String(bytes, UTF_8)));
-      assertThat(seen.take()).isEqualTo("%02d", i);
+
+    int held = 0;
+    for (File descriptor : new File("/proc/self/fd").listFiles()) {
+      held += descriptor.getCanonicalFile().toPath().startsWith(root.toRealPath()) ? 1 : 0;
     }
+    assertThat(held).isBetween(1, 6);
+    assertThat(root.resolve("log/0")).doesNotExist();
+    assertThat(failures).isEmpty();
   }
 
-  int held = 0;
-  for (File descriptor : new File("/proc/self/fd").listFiles()) {
-    held += descriptor.getCanonicalFile().toPath().startsWith(root.toRealPath()) ? 1 : 0;
-  }
-  assertThat(held).isBetween(1, 6);
-  assertThat(root.resolve("log/0")).doesNotExist();
-  assertThat(failures).isEmpty();
-}
-
-private FileDisk open() throws IOException {
+  private FileDisk open() throws IOException {
     return new FileDisk(root, (what, _) -> failures.add(what));
   }
 }
