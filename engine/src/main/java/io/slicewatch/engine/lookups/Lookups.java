@@ -17,6 +17,7 @@ import io.slicewatch.engine.gaps.RuleShape;
 import io.slicewatch.engine.gaps.SavedEntries;
 import io.slicewatch.engine.races.Races;
 import io.slicewatch.engine.windows.WindowPlan;
+import io.slicewatch.engine.windows.Windows;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Route;
@@ -47,6 +48,7 @@ public final class Lookups implements Lookahead {
   private final EngineCore engine;
   private final Doubts gaps;
   private final Races races;
+  private final Windows windows;
   private final VerdictSink sink;
   private final Room room = new Room();
   private final Map<Integer, RuleLookups> byRule = new TreeMap<>();
@@ -59,7 +61,8 @@ public final class Lookups implements Lookahead {
   private EventBlock joined = new EventBlock(0);
 
   /** Serves an engine, which it does not call before the engine calls it. */
-  public Lookups(EngineCore engine, Doubts gaps, Races races, VerdictSink sink) {
+  public Lookups(EngineCore engine, Doubts gaps, Races races, Windows windows, VerdictSink sink) {
+    this.windows = windows;
     this.engine = engine;
     this.gaps = gaps;
     this.races = races;
@@ -173,8 +176,15 @@ public final class Lookups implements Lookahead {
   @Override
   public void applied() {
     races.applied();
+    windows.forgetUnapplied();
     byRule.values().forEach(RuleLookups::applied);
     shown.clear();
+  }
+
+  @Override
+  public void storeSteps(BitSet rules) {
+    windows.storeSteps(rules);
+    byRule.values().stream().filter(each -> rules.get(each.rule)).forEach(RuleLookups::storeSteps);
   }
 
   @Override

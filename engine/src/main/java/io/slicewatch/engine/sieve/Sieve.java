@@ -75,6 +75,11 @@ public final class Sieve implements PassFilter {
     scan = new KeyScan(rings, window, undoLog);
   }
 
+  @Override
+  public void dropArrays() {
+    startArrays();
+  }
+
   public RingStore rings() {
     return rings;
   }

@@ -1,7 +1,5 @@
 package io.slicewatch.server.disk;
 
-import static java.util.Objects.requireNonNull;
-
 import io.slicewatch.cluster.runtime.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -25,7 +23,7 @@ final class OpenFile implements DiskFile {
   private static final int MAX_UNFLUSHED_BYTES = 8 << 20;
   private static final int MOST_GATHERED_BYTES = 1 << 20;
 
-  private final String name;
+  final String name;
   private final Path path;
   private final AtomicLong size;
   private final FileDisk disk;
@@ -38,6 +36,9 @@ final class OpenFile implements DiskFile {
 
   private @Nullable FileChannel channel;
   private @Nullable FileChannel direct;
+  private boolean triedDirect;
+  private boolean isDirty;
+  private boolean hasLostName;
   private boolean nameIsDurable;
   private long unflushedBytes;
 
@@ -55,8 +56,8 @@ final class OpenFile implements DiskFile {
     this.operations = operations;
     this.turns = turns;
     ask(_ -> {
-      channel = operations.open(path);
-      direct = disk.writesDirectly() ? DirectWrites.open(path) : null;
+      disk.openFiles.add(this);
+      channel();
     });
   }
 
@@ -87,6 +88,11 @@ final class OpenFile implements DiskFile {
     gathered = new ArrayList<>();
     gatheredFrom = gatheredUntil;
     return queue -> {
+      isDirty |= !pieces.isEmpty();
+      if (isLarge && !triedDirect && !hasLostName && disk.writesDirectly()) {
+        triedDirect = true;
+        direct = DirectWrites.open(path);
+      }
       if (isLarge && direct != null) {
         DirectWrites.write(operations, channel(), direct, position, pieces);
       } else {
@@ -145,10 +151,8 @@ final class OpenFile implements DiskFile {
     if (!closed) {
       ask(queue -> {
         queue.finishSync();
-        channel().close();
-        if (direct != null) {
-          direct.close();
-        }
+        disk.openFiles.remove(this);
+        closeChannels();
       });
       closed = true;
     }
@@ -157,14 +161,46 @@ final class OpenFile implements DiskFile {
   void syncNow() throws IOException {
     channel().force(false);
     unflushedBytes = 0;
+    isDirty = false;
     if (!nameIsDurable) {
       operations.syncName(path);
       nameIsDurable = true;
     }
   }
 
-  private FileChannel channel() {
-    return requireNonNull(channel);
+  /** Hears that the path is about to be deleted or replaced, and so cannot be opened again. */
+  void keepOpen() throws IOException {
+    channel();
+    hasLostName = true;
+    disk.openFiles.remove(this);
+  }
+
+  private FileChannel channel() throws IOException {
+    if (!hasLostName) {
+      disk.use(this);
+    }
+    channel = channel != null ? channel : operations.open(path);
+    return channel;
+  }
+
+  /** Syncs first, since the kernel may tell of a failed write only through this descriptor. */
+  void giveWay() throws IOException {
+    if (channel != null && !hasLostName) {
+      if (isDirty) {
+        channel.force(false);
+      }
+      closeChannels();
+    }
+  }
+
+  private void closeChannels() throws IOException {
+    try (FileChannel _ = channel;
+        FileChannel _ = direct) {
+      channel = null;
+      direct = null;
+      triedDirect = false;
+      isDirty = false;
+    }
   }
 
   private void ask(PathQueue.Operation operation) {
