@@ -84,7 +84,7 @@ class OtlpTest {
     post(retried);
     post(retried);
     Children.kill(receiver);
-    receiver = receiver(options);
+    var _ = receiver(options);
     post(retried);
 
     String trace = "";
