@@ -214,7 +214,7 @@ final class Checker {
       turnAfter(0);
     } else if (isOutOfMemory()) {
       // No input will bring another turn, and an engine sends rows to disk only when it is called.
-      parts.engines().forEach(engine -> engine.advance(new BitSet(), Engine.BEGINNING));
+      parts.engines().forEach(Engine::makeRoom);
       turnAfter(FULL_WAIT_NS);
     } else if (full) {
       turnAfter(FULL_WAIT_NS);

@@ -23,7 +23,10 @@ import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
-/** Serves the commands that relay logs of JSON records: {@code kafka} and {@code agent}. */
+/**
+ * Serves the commands that relay logs of JSON records: {@code kafka}, {@code otlp} and {@code
+ * agent}.
+ */
 final class RelayRoutes {
   private static final long NS_BETWEEN_LOOKS = 5_000_000;
   private static final int MOST_LOOKS_AT_A_LEAP = 250;
@@ -73,7 +76,7 @@ LimitedTokens.awaitIfKeptOut(cluster, call.token(), log.types(), rules.renames()
 call.requireMayEmit(log.types(), rules.renames());
 // An earlier release says nothing of producers, and cannot read an answer with a bookmark.
     boolean knowsBookmarks = log.oneProducer() != null;
-    RelayedEvents read = new RelayedEvents(batch, rules, clock().calendarSkewNs());
+    RelayedEvents read = new RelayedEvents(batch, rules, clock().calendarSkewNs(), type -> call.mayEmit(type, rules.renames()), cluster.map().level());
     Post post = read.toPost();
     call.requireMayEmit(rules.knownAmong(post.schemas()), rules.renames());
     requireNonNull(post.relay()).losses().forEach(loss -> call.requireMayEmit(loss.types(), rules.renames()));
@@ -82,7 +85,7 @@ call.requireMayEmit(log.types(), rules.renames());
             post, false, false, 0, 0, rules.change(), again, log.home(), null);
     return Answer.json(
         switch (EventRoutes.answerOf(events.submit(submit))) {
-          case Post.Taken taken -> read.receipt(taken.refused().size());
+          case Post.Taken taken -> read.receipt(taken.refused().keySet());
           case Post.Conflict other ->
               new RelayBatch.Receipt(
                   other.expected(), 0, 0, 0, 0, null, knowsBookmarks ? other.bookmark() : null);
@@ -113,6 +116,10 @@ call.requireMayEmit(log.types(), rules.renames());
         throw HttpFailure.badRequest("'" + type + "' is not a name that an event type can have");
       }
     }
+    List<Long> hashes =
+        Call.required(
+            Objects.requireNonNullElse(header.ids(), RelayBatch.Ids.NONE).hashes(), "hashes");
+    hashes.forEach(hash -> Call.required(hash, "hashes"));
     boolean inRange =
         within(header.from(), RelayBatch.NO_POSITION, MAX_POSITION)
             && within(header.next(), header.from() + batch.records().size(), MAX_POSITION)
@@ -120,6 +127,7 @@ call.requireMayEmit(log.types(), rules.renames());
             && within(log.delayNs(), 0, MAX_SPAN_NS)
             && within(header.promiseNs(), 0, MAX_POSITION)
             && header.losses().size() <= MAX_LOSSES
+            && (hashes.isEmpty() || hashes.size() == batch.records().size())
             && types.size() <= Protocol.MAX_EVENT_TYPES / 2;
     if (!inRange) {
       throw HttpFailure.badRequest("a position, a time or a count in the batch is out of range");

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.PastTypes;
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
@@ -161,7 +162,7 @@ void aListedTypeIsReadUnderItsNewName() {
 private static Post readOnly(String type, String rulesBefore) {
   RelayedLog log = new RelayedLog("otlp", 1, List.of(type), TraceOptions.DEFAULT, 0, null, null, null, null, true);
   RelayBatch.Header header = new RelayBatch.Header(log, 0, 1, 0, 0, at(100), List.of(), false);
-  return new RelayedEvents(new RelayBatch(header, List.of(record("New", 1))), readings(rulesBefore), 0).toPost();
+  return new RelayedEvents(new RelayBatch(header, List.of(record("New", 1))), readings(rulesBefore), 0, _ -> true, Release.SECOND_LEVEL).toPost();
 }
 
 private static Readings readings(String rulesBefore) {
@@ -169,7 +170,29 @@ private static Readings readings(String rulesBefore) {
   return new Readings(program, new Change(1, Map.of(), false, CHANGE_NS, Set.of(), true), at(100));
 }
 
-private static Post read(List<RelayBatch.Loss> losses, List<RelayBatch.Entry> records) {
+@Test
+  void aDeclaredTypeThatTheLogDoesNotListIsAGap() {
+    RelayedLog log =
+        new RelayedLog(
+            "otlp",
+            1,
+            List.of("other"),
+            TraceOptions.DEFAULT,
+            SECOND,
+            null,
+            null,
+            null,
+            null,
+            true);
+    Post post = read(log, List.of(), List.of(record("New", 15), record("Unknown", 30)), 0, 0);
+
+    assertThat(post.parts().getFirst().lines()).isEmpty();
+    assertThat(relayOf(post).losses())
+        .allMatch(loss -> loss.types().equals(List.of("paid")))
+        .anyMatch(loss -> loss.untilNs() == at(15));
+  }
+
+  private static Post read(List<RelayBatch.Loss> losses, List<RelayBatch.Entry> records) {
     return read(losses, records, 0, 0);
   }
 
@@ -189,7 +212,9 @@ private static Post read(List<RelayBatch.Loss> losses, List<RelayBatch.Entry> re
     RelayBatch.Header header =
         new RelayBatch.Header(log, 0, records.size(), errorNs, 0, at(100), losses, false);
     Readings readings = readings(RULES.formatted("Old"));
-    return new RelayedEvents(new RelayBatch(header, records), readings, skewNs).toPost();
+    return new RelayedEvents(
+            new RelayBatch(header, records), readings, skewNs, _ -> true, Release.SECOND_LEVEL)
+        .toPost();
   }
 
   private static Post.Relay relayOf(Post post) {
