@@ -1,8 +1,5 @@
 package io.slicewatch.server;
 
-import io.slicewatch.server.api.LimitedTokens;
-import io.slicewatch.cluster.services.Programs;
-import java.util.concurrent.atomic.AtomicReference;
 import io.slicewatch.cluster.control.OperatorReply;
 import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.lane.PostDesk;
@@ -12,8 +9,10 @@ import io.slicewatch.cluster.node.NodeAgent;
 import io.slicewatch.cluster.node.NodeConfig;
 import io.slicewatch.cluster.node.ProcessStatus;
 import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.services.Programs;
 import io.slicewatch.server.api.Api;
 import io.slicewatch.server.api.ClusterAccess;
+import io.slicewatch.server.api.LimitedTokens;
 import io.slicewatch.server.console.Console;
 import io.slicewatch.server.delivery.Couriers;
 import io.slicewatch.server.delivery.DestinationRoutes;
@@ -34,6 +33,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -146,9 +146,18 @@ public final class Node {
         new NodeConfig(
             membership.clusterId(), self, membership.seeds(), contacts, entry.founding());
     AtomicReference<@Nullable Programs> programs = new AtomicReference<>();
-runtime.spawn(Address.agent(self.id()), context -> { NodeAgent agent = new NodeAgent(context, config); programs.set(agent.services().programs()); return agent; });
-ClusterAccess cluster = new ClusterAccess(runtime, () -> map);
-runtime.listeners().setGate((token, lane, hello) -> LimitedTokens.objectionTo(cluster, programs.get(), token, lane, hello));
+    runtime.spawn(
+        Address.agent(self.id()),
+        context -> {
+          NodeAgent agent = new NodeAgent(context, config);
+          programs.set(agent.services().programs());
+          return agent;
+        });
+    ClusterAccess cluster = new ClusterAccess(runtime, () -> map);
+    runtime
+        .listeners()
+        .setGate((token, lane, hello) ->
+            LimitedTokens.objectionTo(cluster, programs.get(), token, lane, hello));
     Couriers couriers =
         new Couriers(cluster, (guard == null ? "http://" : "https://") + self.endpoint());
     couriers.resume(membership.clusterId(), membership.toldOfTroubles().values());

@@ -89,10 +89,14 @@ public final class Protocol {
   }
 
   /** Returns the lane that a number names, be it that of a detour or of a standby connection. */
- public static int laneOf(int laneNumber) { if (isStandby(laneNumber)) { return laneNumber - FIRST_STANDBY; }
- return laneNumber < DIRECTORY ? DIRECTORY - 1 - laneNumber : laneNumber; }
+  public static int laneOf(int laneNumber) {
+    if (isStandby(laneNumber)) {
+      return laneNumber - FIRST_STANDBY;
+    }
+    return laneNumber < DIRECTORY ? DIRECTORY - 1 - laneNumber : laneNumber;
+  }
 
- public static boolean isStandby(int laneNumber) {
+  public static boolean isStandby(int laneNumber) {
     return laneNumber >= FIRST_STANDBY;
   }
 

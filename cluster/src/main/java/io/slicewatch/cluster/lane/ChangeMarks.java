@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.lane;
 
-import io.slicewatch.rules.program.Renames;
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.map.Change;
@@ -14,6 +13,7 @@ import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.cluster.services.Programs;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.program.Renames;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -68,9 +68,11 @@ final class ChangeMarks {
     return programs.latest(map).latest().events().keySet();
   }
 
-  Renames renames(ClusterMap map) { return programs.latest(map).renames(); }
+  Renames renames(ClusterMap map) {
+    return programs.latest(map).renames();
+  }
 
-/** Adds the marker of the newest change to a frontier that lacks it. */
+  /** Adds the marker of the newest change to a frontier that lacks it. */
   LaneFrontier mark(ClusterMap map, LaneFrontier next, long greatestNs) {
     if (!isDue(map, next)) {
       return next;

@@ -211,8 +211,11 @@ final class EmitterSession implements ClientListener.Connection, FrameIntake.Ref
                 Reply.Rejection.BUSY,
                 "a connection carries at most " + MAX_SOURCES + " sources")
             : lane.registry().objectionTo(hello);
-    if (rejected != null) { if (rejected.reason() == Reply.Rejection.NO_NEW_SOURCES) { lane.registry().standIns().sentAway(hello.source()); }
- reply(rejected);
+    if (rejected != null) {
+      if (rejected.reason() == Reply.Rejection.NO_NEW_SOURCES) {
+        lane.registry().standIns().sentAway(hello.source());
+      }
+      reply(rejected);
       return;
     }
     Source source = lane.registry().greet(hello, nowNs);

@@ -44,7 +44,12 @@ public record KeptOutSource(
   public static KeptOutSource ofLog(
       String name, long incarnation, @Nullable String host, List<String> types) {
     return new KeptOutSource(
-        name, Relays.incarnationOfLog(name, incarnation), PostedSources.hostOr(host), types, 0, false);
+        name,
+        Relays.incarnationOfLog(name, incarnation),
+        PostedSources.hostOr(host),
+        types,
+        0,
+        false);
   }
 
   /** The primary of the lane that a name chooses, as for posts and bridges. */

@@ -127,8 +127,9 @@ final class LanePrimary implements ClientListener {
         new SourceWatch(
             context, services, draft.state(), gaps, majority, map.settings().crowd(), newLane);
     bridges = new Bridges(draft, gaps, () -> marks.newestTypes(this.map));
-    StandIns standIns = new StandIns(draft, gaps, watch, bridges, clock, () -> marks.renames(this.map));
- registry = new SourceRegistry(draft, watch, gaps, bridges, standIns);
+    StandIns standIns =
+        new StandIns(draft, gaps, watch, bridges, clock, () -> marks.renames(this.map));
+    registry = new SourceRegistry(draft, watch, gaps, bridges, standIns);
     ruleFrontiers = new RuleFrontiers(services.programs(), map);
     intake = new FrameIntake(draft, watch, gaps, ruleFrontiers);
     newSourceWait = new NewSourceWait(context, services, draft, watch, map, newLane);
@@ -137,8 +138,7 @@ final class LanePrimary implements ClientListener {
 
     postedTypes = new PostedTypes(clock, draft);
     senderDelays =
-        new SenderDelays(
-            clock, draft, postedTypes, () -> services.programs().latest(this.map));
+        new SenderDelays(clock, draft, postedTypes, () -> services.programs().latest(this.map));
     postTrouble = new PostTrouble(clock, draft, gaps, postedTypes);
     postWatermark = new PostWatermark(context, clock, draft, postedTypes, postTrouble);
     if (watch.isInOutage() && (newSourceWait.areAwaited() || !postedTypes.all().isEmpty())) {
@@ -224,7 +224,7 @@ final class LanePrimary implements ClientListener {
       }
       case Detours.TurnedAway _ -> watch.sourceWasKeptOut();
       case KeptOutSource kept -> registry.standIns().keptOut(kept);
- case LaneMessage.AskPast _ ->
+      case LaneMessage.AskPast _ ->
           context.send(from, new LaneMessage.Past(lane, Map.copyOf(draft.state().firstUseNs())));
       case LaneMessage.AskGaps ask -> tellOpenGaps(from, ask.fromOffset());
       case LaneMessage.Shed shed -> shedder.plan(shed);
@@ -477,8 +477,9 @@ final class LanePrimary implements ClientListener {
         (stale && inFlight <= mostInFlight) || (draft.waitingReplies() > 0 && inFlight == 0);
     if (due || draft.hasRecords() || ChangeMarks.isDue(map, draft.state().frontier())) {
       boolean isChanging = ChangeMarks.isDue(map, draft.state().frontier());
- registry.standIns().review(isChanging);
- if (isChanging) { postedSources.declareToAll(marks.newestTypes(map), marks.renames(map));
+      registry.standIns().review(isChanging);
+      if (isChanging) {
+        postedSources.declareToAll(marks.newestTypes(map), marks.renames(map));
         bridges.rulesChanged();
         senderDelays.rulesChanged();
       }

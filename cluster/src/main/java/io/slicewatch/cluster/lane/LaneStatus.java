@@ -97,9 +97,11 @@ public record LaneStatus(
       long refused,
       long gapId) {
     /** Whether it is an emitter, whose events are not read by their spellings in JSON. */
- public boolean goesByNames() { return !host.equals(PostIntake.HOST); }
+    public boolean goesByNames() {
+      return !host.equals(PostIntake.HOST);
+    }
 
- private SourceStatus with(List<String> others) {
+    private SourceStatus with(List<String> others) {
       return new SourceStatus(
           name,
           incarnation,

@@ -122,7 +122,10 @@ final class PostedSources {
       bridges.succeed(source);
     }
     watch.promised(source, Math.min(hello.earliestNs(), nowNs) - 1, nowNs);
-    gaps.noteArrears(source); registry.standIns().review(source); return source; }
+    gaps.noteArrears(source);
+    registry.standIns().review(source);
+    return source;
+  }
 
   /** Opens a relayed log, whose batch has events from this time on. */
   Source openLog(Post post, Post.Part log, long earliestNs, long nowNs) {
@@ -168,12 +171,13 @@ final class PostedSources {
   }
 
   /** Gives the open sources their types' heirs, and those that have all types the declared ones. */
- void declareToAll(Collection<String> declared, Renames renames) {
+  void declareToAll(Collection<String> declared, Renames renames) {
     for (Source source : draft.state().sources()) {
       boolean hasAll = source.listing == ALL_TYPES;
- if (!source.ended() && (hasAll || (!source.isEmitter() && !renames.isEmpty()))) {
+      if (!source.ended() && (hasAll || (!source.isEmitter() && !renames.isEmpty()))) {
         Set<String> types = new HashSet<>(source.declarations.names);
-        if (types.addAll(hasAll ? declared : renames.heirsOf(types))) { declare(source, types, source.listing);
+        if (types.addAll(hasAll ? declared : renames.heirsOf(types))) {
+          declare(source, types, source.listing);
           gaps.widen(source);
         }
       }
@@ -274,10 +278,11 @@ final class PostedSources {
   }
 
   private static String hostOf(Post post) {
-    return hostOr(post.relay() == null ? null : post.relay().host()); }
+    return hostOr(post.relay() == null ? null : post.relay().host());
+  }
 
- /** A host, or what stands for one that is not known. */
- static String hostOr(@Nullable String host) {
+  /** A host, or what stands for one that is not known. */
+  static String hostOr(@Nullable String host) {
     return host == null || host.isEmpty() || host.getBytes(UTF_8).length > Protocol.MAX_NAME_BYTES
         ? PostIntake.HOST
         : host;

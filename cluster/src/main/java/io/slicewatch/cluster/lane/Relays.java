@@ -283,7 +283,9 @@ final class Relays {
     }
   }
 
-  static long incarnationOfLog(String name, long given) { return incarnationOf(given, name, name, LOG_ITSELF); }
+  static long incarnationOfLog(String name, long given) {
+    return incarnationOf(given, name, name, LOG_ITSELF);
+  }
 
   private static long incarnationOf(Post.Part log, Post.Part part, int role) {
     return incarnationOf(log.incarnation(), log.source(), part.source(), role);

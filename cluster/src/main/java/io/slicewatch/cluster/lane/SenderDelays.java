@@ -3,8 +3,8 @@ package io.slicewatch.cluster.lane;
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.map.PastTypes;
-import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.ast.EventDeclaration;
+import io.slicewatch.rules.program.Program;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -46,17 +46,23 @@ final class SenderDelays {
     });
   }
 
-  /** Gives each newly declared type the wait that posts had under its former name or its spelling. */
-void rulesChanged() {
- List<String> posted = types.all();
- for (String type : posted) {
-   for (String heir : program.get().renames().heirsOf(type)) {
-     if (!posted.contains(heir)) { types.add(List.of(heir)); }
-     Note.SenderDelay old = draft.state().senderDelays().get(type);
-     Note.SenderDelay own = draft.state().senderDelays().get(heir);
-     if (old != null && (own == null || own.atNs() < old.atNs())) { stated(Map.of(heir, old.delayNs())); }
-   }
- }
+  /**
+   * Gives each newly declared type the wait that posts had under its former name or its spelling.
+   */
+  void rulesChanged() {
+    List<String> posted = types.all();
+    for (String type : posted) {
+      for (String heir : program.get().renames().heirsOf(type)) {
+        if (!posted.contains(heir)) {
+          types.add(List.of(heir));
+        }
+        Note.SenderDelay old = draft.state().senderDelays().get(type);
+        Note.SenderDelay own = draft.state().senderDelays().get(heir);
+        if (old != null && (own == null || own.atNs() < old.atNs())) {
+          stated(Map.of(heir, old.delayNs()));
+        }
+      }
+    }
     if (draft.state().senderDelays().isEmpty()) {
       return;
     }

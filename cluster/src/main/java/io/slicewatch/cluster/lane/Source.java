@@ -216,9 +216,11 @@ final class Source {
   }
 
   /** Whether its events go by their names, and not by their spellings in JSON. */
- boolean isEmitter() { return !info.host().equals(PostIntake.HOST) || ref >= 0; }
+  boolean isEmitter() {
+    return !info.host().equals(PostIntake.HOST) || ref >= 0;
+  }
 
- boolean ended() {
+  boolean ended() {
     return phase == Note.Phase.CLOSED || phase == Note.Phase.RETIRED;
   }
 

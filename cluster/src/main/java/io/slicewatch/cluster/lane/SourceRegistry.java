@@ -27,10 +27,11 @@ final class SourceRegistry {
   private final SourceGaps gaps;
   private final Bridges bridges;
   private final StandIns standIns;
- private final long termStartNs;
+  private final long termStartNs;
 
-  SourceRegistry(EntryDraft draft, SourceWatch watch, SourceGaps gaps, Bridges bridges, StandIns standIns) {
- this.standIns = standIns;
+  SourceRegistry(
+      EntryDraft draft, SourceWatch watch, SourceGaps gaps, Bridges bridges, StandIns standIns) {
+    this.standIns = standIns;
     this.draft = draft;
     this.watch = watch;
     this.gaps = gaps;
@@ -38,9 +39,11 @@ final class SourceRegistry {
     this.termStartNs = draft.state().frontier().leastNs();
   }
 
-  StandIns standIns() { return standIns; }
+  StandIns standIns() {
+    return standIns;
+  }
 
-/** Why this hello cannot be taken, or null. */
+  /** Why this hello cannot be taken, or null. */
   Reply.@Nullable Rejected objectionTo(Request.Hello hello) {
     LaneState state = draft.state();
     List<EventSchema> schemas = hello.source().schemas();
@@ -109,9 +112,10 @@ final class SourceRegistry {
     }
     if (source.missingFromNs == 0) {
       watch.promised(source, earliestNs(hello, nowNs) - 1, nowNs);
-      gaps.noteArrears(source); }
- standIns.review(source);
- return source;
+      gaps.noteArrears(source);
+    }
+    standIns.review(source);
+    return source;
   }
 
   /**
@@ -180,8 +184,9 @@ final class SourceRegistry {
       return source;
     }
     watch.heard(source);
- standIns.letIn(source);
- return source; }
+    standIns.letIn(source);
+    return source;
+  }
 
   /**
    * Takes the earliest time of a source's events, which are a gap if it may have misdated them in

@@ -17,7 +17,8 @@ import org.slf4j.LoggerFactory;
  * name and those types, and is never heard. So all that holds for a silent source holds for it.
  *
  * <p>A source that its token keeps out has one for the types that the token allows, until it is let
- * in. An emitter that sends an event under a former name has one for the new name, while it is open.
+ * in. An emitter that sends an event under a former name has one for the new name, while it is
+ * open.
  */
 final class StandIns {
   private static final Logger LOG = LoggerFactory.getLogger(StandIns.class);
@@ -50,7 +51,8 @@ final class StandIns {
   }
 
   void keptOut(KeptOutSource kept) {
-    SourceInfo info = new SourceInfo(kept.name(), kept.incarnation(), kept.host(), 0, true, List.of());
+    SourceInfo info =
+        new SourceInfo(kept.name(), kept.incarnation(), kept.host(), 0, true, List.of());
     Source real = draft.state().find(info, 0);
     if ((real != null && real.phase != Note.Phase.RETIRED)
         || findOpen(info, KEPT_OUT) != null
@@ -76,7 +78,8 @@ final class StandIns {
       giveUp(standIn);
       return;
     }
-    real.promiseNs = Math.min(real.promiseNs == 0 ? Long.MAX_VALUE : real.promiseNs, standIn.promiseNs);
+    real.promiseNs =
+        Math.min(real.promiseNs == 0 ? Long.MAX_VALUE : real.promiseNs, standIn.promiseNs);
     gaps.noteArrears(real);
     gaps.handOver(standIn, real, Note.Phase.RETIRED);
   }
@@ -129,7 +132,8 @@ final class StandIns {
           emitter.info.name(),
           String.join(", ", missed));
       standIn = open(emitter.info, emitter.visit, PostIntake.HOST, missed);
-      standIn.promiseNs = emitter.promiseNs > 0 ? emitter.promiseNs : draft.state().floorNs(standIn);
+      standIn.promiseNs =
+          emitter.promiseNs > 0 ? emitter.promiseNs : draft.state().floorNs(standIn);
       gaps.open(standIn);
     }
   }

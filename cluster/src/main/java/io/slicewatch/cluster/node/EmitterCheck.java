@@ -70,9 +70,10 @@ final class EmitterCheck {
 
   private String refusal() {
     return """
-        nothing was changed: this renames an event to %s, and emitters still know it only by its \
-        old name: %s. `from` is only for JSON.
-        Have them emit the event under both names, and then apply this. Retire any that are dead."""
+    nothing was changed: this renames an event to %s, and emitters still know it only by its \
+    old name: %s. `from` is only for JSON.
+    Have them emit the event under both names, and then apply this. Retire any that are dead.\
+    """
         .formatted(someOf(missed), someOf(emitters));
   }
 

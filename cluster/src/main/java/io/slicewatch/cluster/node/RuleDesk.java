@@ -100,7 +100,7 @@ public final class RuleDesk implements Actor {
   private @Nullable ClusterMap prepared;
   private Context.@Nullable Timer laneTimeout;
   private @Nullable InstanceCheck instanceCheck;
- private @Nullable EmitterCheck emitterCheck;
+  private @Nullable EmitterCheck emitterCheck;
 
   RuleDesk(Context context, NodeServices services) {
     this.context = context;
@@ -139,7 +139,7 @@ public final class RuleDesk implements Actor {
       case ShardStatus status when instanceCheck != null -> instanceCheck.take(status);
       case LaneStatus status when instanceCheck != null -> instanceCheck.take(status);
       case LaneStatus status when emitterCheck != null -> emitterCheck.take(status);
- case OperatorReply.InForce done when job != null ->
+      case OperatorReply.InForce done when job != null ->
           finish(job, applied(job, done.change(), done.effectiveNs(), done.typesBefore()));
       case OperatorReply.Overtaken _ when job != null -> {
         queue.addFirst(job.apply);
@@ -222,21 +222,38 @@ public final class RuleDesk implements Actor {
     }
     hazards.removeIf(hazard -> hazard.rules().isEmpty() || map.shards().isEmpty());
     boolean renames = !before.events().keySet().equals(after.events().keySet());
-if (!renames || next.renames().isEmpty() || map.lanes().isEmpty()) { ruleOut(hazards, started, change); return; }
-emitterCheck = new EmitterCheck(context, map, programs.latest(map).renames(), next.renames(), refusal -> {
- emitterCheck = null;
- if (refusal == null) { ruleOut(hazards, started, change); } else { finish(started, new OperatorReply.Refused(refusal, false)); startNext(); }
-});
-}
+    if (!renames || next.renames().isEmpty() || map.lanes().isEmpty()) {
+      ruleOut(hazards, started, change);
+      return;
+    }
+    emitterCheck =
+        new EmitterCheck(
+            context,
+            map,
+            programs.latest(map).renames(),
+            next.renames(),
+            refusal -> {
+              emitterCheck = null;
+              if (refusal == null) {
+                ruleOut(hazards, started, change);
+              } else {
+                finish(started, new OperatorReply.Refused(refusal, false));
+                startNext();
+              }
+            });
+  }
 
-/** Builds what every node is about to, so that a failure refuses a request and stops no node. */
-  private static Program link(Program present, RuleSet next) { Program linked = present.followedBy(next);
- for (RuleVersion version : linked.rules()) {
+  /** Builds what every node is about to, so that a failure refuses a request and stops no node. */
+  private static Program link(Program present, RuleSet next) {
+    Program linked = present.followedBy(next);
+    for (RuleVersion version : linked.rules()) {
       if (version.fromNs() == AppliedRules.PENDING
           || version.lastEditNs() == AppliedRules.PENDING) {
         // Its lines are made when they are first asked for.
-        var _ = version.stateCount(); } }
- return linked;
+        var _ = version.stateCount();
+      }
+    }
+    return linked;
   }
 
   /** Proceeds if the shards have no instance of any hazard's rules, and otherwise refuses. */

@@ -31,7 +31,7 @@ public final class Program {
   private final Map<String, List<RoutedType>> typesByName;
   private final Map<String, RoutedType> latestTypes;
   private final Map<String, List<RuleVersion>> rulesByName;
- private final Renames renames;
+  private final Renames renames;
 
   private Program(List<AppliedRules> history, long seed) {
     this.seed = seed;
@@ -46,7 +46,7 @@ public final class Program {
     this.typesByName = linker.typesByName;
     this.latestTypes = linker.inForce;
     this.rulesByName = rules.stream().collect(Collectors.groupingBy(RuleVersion::name));
- this.renames = new Renames(this.history, latest());
+    this.renames = new Renames(this.history, latest());
   }
 
   /**
@@ -96,9 +96,11 @@ public final class Program {
     return history.isEmpty() ? RuleSet.EMPTY : history.getLast().rules();
   }
 
-  public Renames renames() { return renames; }
+  public Renames renames() {
+    return renames;
+  }
 
-/** Every rule version, by index. */
+  /** Every rule version, by index. */
   public List<RuleVersion> rules() {
     return rules;
   }

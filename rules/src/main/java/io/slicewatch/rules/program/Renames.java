@@ -23,6 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 public final class Renames {
   public static final Renames NONE = new Renames(List.of(), RuleSet.EMPTY);
+
   /**
    * The changes for which a name had a spelling. Leaving the files does not end that, since a
    * history does not say when an event did.
@@ -50,13 +51,15 @@ public final class Renames {
   private final Map<String, Set<String>> heirsByName = new ConcurrentHashMap<>();
   private final boolean isEmpty;
 
-  Renames(List<AppliedRules> history, RuleSet latest) { declared = latest.declarations();
+  Renames(List<AppliedRules> history, RuleSet latest) {
+    declared = latest.declarations();
     for (int change = 0; change < history.size(); change++) {
       for (EventDeclaration event : history.get(change).rules().declarations().values()) {
         note(event, change);
       }
     }
-    isEmpty = bySpelling.values().stream().allMatch(all -> all.getFirst().from == all.getLast().from);
+    isEmpty =
+        bySpelling.values().stream().allMatch(all -> all.getFirst().from == all.getLast().from);
   }
 
   private void note(EventDeclaration event, int change) {

@@ -49,7 +49,11 @@ class RenamesTest {
   private static Renames of(String... texts) {
     return Program.of(
             IntStream.range(0, texts.length)
-                .mapToObj(i -> new AppliedRules(texts[i].isEmpty() ? RuleSet.EMPTY : RuleSet.compile(texts[i]), i, Set.of()))
+                .mapToObj(i ->
+                    new AppliedRules(
+                        texts[i].isEmpty() ? RuleSet.EMPTY : RuleSet.compile(texts[i]),
+                        i,
+                        Set.of()))
                 .toList(),
             0)
         .renames();

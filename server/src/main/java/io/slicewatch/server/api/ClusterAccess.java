@@ -164,9 +164,11 @@ public final class ClusterAccess {
     return map;
   }
 
-  @Nullable ClusterMap mapIfAny() { return maps.get(); }
+  @Nullable ClusterMap mapIfAny() {
+    return maps.get();
+  }
 
-/** A map with all that the controller had decided when this was called. */
+  /** A map with all that the controller had decided when this was called. */
   public ClusterMap newestMap() {
     control(new OperatorRequest.CatchUp(), OperatorReply.Done.class);
     return Objects.requireNonNullElseGet(view().map(), this::map);
@@ -205,9 +207,11 @@ public final class ClusterAccess {
     };
   }
 
-  void tell(Address to, Message message) { runtime.tell(to, message); }
+  void tell(Address to, Message message) {
+    runtime.tell(to, message);
+  }
 
- public CompletableFuture<Message> ask(Address to, Message message, Duration patience) {
+  public CompletableFuture<Message> ask(Address to, Message message, Duration patience) {
     return runtime.ask(to, message, patience);
   }
 

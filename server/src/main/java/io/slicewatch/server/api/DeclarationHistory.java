@@ -16,7 +16,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
@@ -39,11 +38,8 @@ import java.util.stream.Stream;
  * files of that time require.
  */
 final class DeclarationHistory {
-  
 
-  /**
-   * The time from one {@link SpellingFamily.Step} to the next.
-   */
+  /** The time from one {@link SpellingFamily.Step} to the next. */
   private record Stretch(
       long fromNs,
       SequencedMap<String, EventDeclaration> declared,
@@ -69,7 +65,11 @@ final class DeclarationHistory {
    * @param spelt gives a declaration the spellings that the input has
    */
   DeclarationHistory(
-      Program program, SpellingFamily family, long pendingNs, boolean isRecent, UnaryOperator<EventDeclaration> spelt) {
+      Program program,
+      SpellingFamily family,
+      long pendingNs,
+      boolean isRecent,
+      UnaryOperator<EventDeclaration> spelt) {
     this.program = program;
     this.spelt = spelt;
     findStretches(family, pendingNs, isRecent);
@@ -100,8 +100,16 @@ final class DeclarationHistory {
    * different lists.
    */
   static List<List<TypeReading>> outspelt(List<DeclarationHistory> histories) {
-    int most = histories.stream().flatMap(history -> history.choices.stream()).mapToInt(each -> each.outspelt.size()).max().orElse(0);
-    return IntStream.range(0, most).mapToObj(rank -> histories.stream().flatMap(history -> history.outspelt(rank).stream()).toList()).toList();
+    int most =
+        histories.stream()
+            .flatMap(history -> history.choices.stream())
+            .mapToInt(each -> each.outspelt.size())
+            .max()
+            .orElse(0);
+    return IntStream.range(0, most)
+        .mapToObj(
+            rank -> histories.stream().flatMap(history -> history.outspelt(rank).stream()).toList())
+        .toList();
   }
 
   private List<TypeReading> outspelt(int rank) {
@@ -144,16 +152,22 @@ final class DeclarationHistory {
     for (int step = 0; step < steps.size(); step++) {
       int i = steps.get(step).change();
       AppliedRules change = history.get(i);
-      long untilNs = step + 1 < steps.size() ? history.get(steps.get(step + 1).change()).fromNs() : Long.MAX_VALUE;
+      long untilNs =
+          step + 1 < steps.size()
+              ? history.get(steps.get(step + 1).change()).fromNs()
+              : Long.MAX_VALUE;
       Predicate<Route> runs =
-          route -> route.appliesAt(change.fromNs()) || (route.fromNs() > change.fromNs() && route.fromNs() < untilNs);
+          route ->
+              route.appliesAt(change.fromNs())
+                  || (route.fromNs() > change.fromNs() && route.fromNs() < untilNs);
       if (isRecent && i >= history.size() - 2) {
         long beforeNs = history.get(Math.max(0, history.size() - 2)).fromNs();
         runs = route -> route.appliesAt(beforeNs) || route.mayApplyAt(history.getLast().fromNs());
       }
       long fromNs = change.fromNs() == AppliedRules.PENDING ? pendingNs : change.fromNs();
       fromNs = stretches.isEmpty() ? Long.MIN_VALUE : Math.max(fromNs, stretches.getLast().fromNs);
-      stretches.add(new Stretch(fromNs, steps.get(step).declared(), steps.get(step).listed(), runs));
+      stretches.add(
+          new Stretch(fromNs, steps.get(step).declared(), steps.get(step).listed(), runs));
     }
   }
 

@@ -2,9 +2,9 @@ package io.slicewatch.server.api;
 
 import static java.util.Objects.requireNonNull;
 
-import io.slicewatch.cluster.lane.KeptOutSource;
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.cluster.control.OperatorReply;
+import io.slicewatch.cluster.lane.KeptOutSource;
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.cluster.map.Change;
@@ -150,9 +150,17 @@ final class EventRoutes {
     Declarations declared = rules.posted.untimedAt(untimedNs(call, options, rules));
     PostedEvents events = new PostedEvents(call.body(), declared, options);
     if (options.ownTimes() != null || options.types() != null) {
-      if (options.ownTimes() != null) { String name = requireNonNull(options.source());
- LimitedTokens.awaitIfKeptOut(cluster, call.token(), options.types(), rules.renames(), name, allowed -> KeptOutSource.ofPostingBridge(name, allowed)); }
-call.requireMayEmit(options.types(), rules.renames());
+      if (options.ownTimes() != null) {
+        String name = requireNonNull(options.source());
+        LimitedTokens.awaitIfKeptOut(
+            cluster,
+            call.token(),
+            options.types(),
+            rules.renames(),
+            name,
+            allowed -> KeptOutSource.ofPostingBridge(name, allowed));
+      }
+      call.requireMayEmit(options.types(), rules.renames());
       declareTypes(events, options.types(), rules);
     }
     call.requireMayEmit(rules.knownAmong(events.schemas()), rules.renames());
@@ -161,8 +169,9 @@ call.requireMayEmit(options.types(), rules.renames());
 
   private RefusedBody refusedBody(Call call, PostOptions options, Readings rules) {
     Declarations declared = rules.posted.untimedAt(untimedNs(call, options, rules));
-    RefusedBody body = new RefusedBody(declared, options.source(), type -> call.mayEmit(type, rules.renames()));
- List<String> types = options.types();
+    RefusedBody body =
+        new RefusedBody(declared, options.source(), type -> call.mayEmit(type, rules.renames()));
+    List<String> types = options.types();
     String encoding = call.headers().get("Content-Encoding", "identity");
     return call.hasBody()
             && BodyLimit.POST.allows(call.body(), cluster.map())
@@ -181,7 +190,8 @@ call.requireMayEmit(options.types(), rules.renames());
         .map(others -> Declarations.of(others, TraceOptions.DEFAULT))
         .map(declared -> declared.untimedAt(untimedNs(call, options, rules)))
         .map(declared ->
-            new RefusedBody(declared, options.source(), type -> call.mayEmit(type, rules.renames())).read(call.body()))
+            new RefusedBody(declared, options.source(), type -> call.mayEmit(type, rules.renames()))
+                .read(call.body()))
         .filter(body -> !body.linesBySource().isEmpty())
         .map(body -> submit(submission(call, options, body, Integer.MAX_VALUE, null)))
         .toList();

@@ -43,7 +43,11 @@ public final class LimitedTokens {
     why = token.objectionTo(types, renames);
     List<String> allowed = allowed(token, types, renames);
     // On a later visit, the lane that it comes from still waits for it.
-    if (why != null && hello.visit() == 0 && lane >= 0 && lane < map.lanes().size() && canTell(map, allowed)) {
+    if (why != null
+        && hello.visit() == 0
+        && lane >= 0
+        && lane < map.lanes().size()
+        && canTell(map, allowed)) {
       cluster.tell(
           hello.kind().hasHomeLane()
               ? KeptOutSource.homeOf(hello.source().name(), map)
@@ -75,7 +79,8 @@ public final class LimitedTokens {
     }
   }
 
-  private static List<String> allowed(AccessToken token, @Nullable List<String> types, Renames renames) {
+  private static List<String> allowed(
+      AccessToken token, @Nullable List<String> types, Renames renames) {
     Set<String> allowed = new TreeSet<>(types == null ? token.types() : types);
     allowed.removeIf(type -> !token.mayEmit(type, renames));
     allowed.addAll(renames.heirsOf(allowed));

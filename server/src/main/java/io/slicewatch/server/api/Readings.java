@@ -1,8 +1,8 @@
 package io.slicewatch.server.api;
 
-import io.slicewatch.rules.program.Renames;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.program.Renames;
 import io.slicewatch.traces.Declarations;
 import io.slicewatch.traces.TraceOptions;
 import io.slicewatch.traces.TypeReading;
@@ -49,14 +49,29 @@ final class Readings {
     this.isRecent = isRecent(change, nowNs);
     long pendingNs = change.effectiveNs() == Change.UNDECIDED ? nowNs : change.effectiveNs();
     List<SpellingFamily> families = SpellingFamily.allOf(program);
-List<DeclarationHistory> histories = families.stream().map(family -> new DeclarationHistory(program, family, pendingNs, isRecent, UnaryOperator.identity())).toList();
-long lastNs = histories.stream().mapToLong(DeclarationHistory::respeltNs).max().orElse(Long.MIN_VALUE);
+    List<DeclarationHistory> histories =
+        families.stream()
+            .map(family ->
+                new DeclarationHistory(
+                    program, family, pendingNs, isRecent, UnaryOperator.identity()))
+            .toList();
+    long lastNs =
+        histories.stream().mapToLong(DeclarationHistory::respeltNs).max().orElse(Long.MIN_VALUE);
     boolean isGuess = change.effectiveNs() == Change.UNDECIDED && lastNs >= pendingNs;
     respeltNs = isGuess ? Change.UNDECIDED : lastNs;
     spelt = histories.stream().flatMap(history -> history.readings().stream()).toList();
     outspelt = DeclarationHistory.outspelt(histories);
     plain =
-        families.stream().map(family -> new DeclarationHistory(program, family, pendingNs, isRecent, event -> Declarations.plain(event.schema()))).flatMap(history -> history.readings().stream()).toList();
+        families.stream()
+            .map(family ->
+                new DeclarationHistory(
+                    program,
+                    family,
+                    pendingNs,
+                    isRecent,
+                    event -> Declarations.plain(event.schema())))
+            .flatMap(history -> history.readings().stream())
+            .toList();
     posted = Declarations.of(spelt, TraceOptions.DEFAULT);
     Stream.concat(spelt.stream(), outspelt.stream().flatMap(List::stream))
         .filter(reading -> reading.untilNs() == Long.MAX_VALUE)
@@ -91,14 +106,22 @@ long lastNs = histories.stream().mapToLong(DeclarationHistory::respeltNs).max().
     return change.number();
   }
 
-  Renames renames() { return program.renames(); }
+  Renames renames() {
+    return program.renames();
+  }
 
-/** The types of a sender of JSON that lists these, with the others that rules know them by. */
-List<String> widen(List<String> listed) {
-  return renames().isEmpty() ? listed : Stream.concat(listed.stream(), present.keySet().stream().filter(type -> renames().covers(listed, type))).distinct().toList();
-}
+  /** The types of a sender of JSON that lists these, with the others that rules know them by. */
+  List<String> widen(List<String> listed) {
+    return renames().isEmpty()
+        ? listed
+        : Stream.concat(
+                listed.stream(),
+                present.keySet().stream().filter(type -> renames().covers(listed, type)))
+            .distinct()
+            .toList();
+  }
 
-/** The names of those of some types that a rule file has ever had. The others are ignored. */
+  /** The names of those of some types that a rule file has ever had. The others are ignored. */
   List<String> knownAmong(List<EventSchema> schemas) {
     return schemas.stream()
         .map(EventSchema::name)

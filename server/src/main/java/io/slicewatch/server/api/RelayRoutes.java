@@ -3,8 +3,8 @@ package io.slicewatch.server.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.slicewatch.cluster.lane.KeptOutSource;
 import io.slicewatch.cluster.clock.ClusterClock;
+import io.slicewatch.cluster.lane.KeptOutSource;
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.server.http.Answer;
@@ -65,24 +65,37 @@ final class RelayRoutes {
   private Answer relay(Call call) {
     BodyLimit.RELAYED.check(call.body(), cluster.map());
     RelayBatch batch = batchIn(call.body());
-    
+
     return events.byNewestRules((rules, again) -> relay(call, batch, rules, again));
   }
 
   private Answer relay(Call call, RelayBatch batch, Readings rules, PostDesk.@Nullable Reread again)
       throws EventRoutes.Outdated {
     RelayedLog log = batch.header().log();
-LimitedTokens.awaitIfKeptOut(cluster, call.token(), log.types(), rules.renames(), Objects.requireNonNullElse(log.home(), log.name()), allowed -> KeptOutSource.ofLog(log.name(), log.incarnation(), log.host(), allowed));
-call.requireMayEmit(log.types(), rules.renames());
-// An earlier release says nothing of producers, and cannot read an answer with a bookmark.
+    LimitedTokens.awaitIfKeptOut(
+        cluster,
+        call.token(),
+        log.types(),
+        rules.renames(),
+        Objects.requireNonNullElse(log.home(), log.name()),
+        allowed -> KeptOutSource.ofLog(log.name(), log.incarnation(), log.host(), allowed));
+    call.requireMayEmit(log.types(), rules.renames());
+    // An earlier release says nothing of producers, and cannot read an answer with a bookmark.
     boolean knowsBookmarks = log.oneProducer() != null;
-    RelayedEvents read = new RelayedEvents(batch, rules, clock().calendarSkewNs(), type -> call.mayEmit(type, rules.renames()), cluster.map().level());
+    RelayedEvents read =
+        new RelayedEvents(
+            batch,
+            rules,
+            clock().calendarSkewNs(),
+            type -> call.mayEmit(type, rules.renames()),
+            cluster.map().level());
     Post post = read.toPost();
     call.requireMayEmit(rules.knownAmong(post.schemas()), rules.renames());
-    requireNonNull(post.relay()).losses().forEach(loss -> call.requireMayEmit(loss.types(), rules.renames()));
+    requireNonNull(post.relay())
+        .losses()
+        .forEach(loss -> call.requireMayEmit(loss.types(), rules.renames()));
     PostDesk.Submit submit =
-        new PostDesk.Submit(
-            post, false, false, 0, 0, rules.change(), again, log.home(), null);
+        new PostDesk.Submit(post, false, false, 0, 0, rules.change(), again, log.home(), null);
     return Answer.json(
         switch (EventRoutes.answerOf(events.submit(submit))) {
           case Post.Taken taken -> read.receipt(taken.refused().keySet());

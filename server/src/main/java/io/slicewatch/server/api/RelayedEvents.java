@@ -44,10 +44,10 @@ final class RelayedEvents {
   private final RelayBatch.Header header;
   private final RelayBatch.@Nullable Ids ids;
   private final RelayedLog log;
- private final List<String> listed;
+  private final List<String> listed;
   private final boolean followsRecords;
   private final long errorNs;
- private final Readings rules;
+  private final Readings rules;
   private final Declarations declared;
   private final Sources names = new Sources();
   private final RecordDecoder decoder;
@@ -81,13 +81,13 @@ final class RelayedEvents {
       RelayBatch batch, Readings rules, long skewNs, Predicate<String> mayEmit, int level) {
     ids = level >= Release.SECOND_LEVEL ? batch.header().ids() : null;
     header = batch.header();
-this.rules = rules;
+    this.rules = rules;
     log = header.log();
     followsRecords = Boolean.TRUE.equals(log.followsRecords());
     TraceOptions layout = log.layout();
     List<String> given = Objects.requireNonNullElse(log.types(), List.of());
- listed = layout == null ? given : rules.widen(given);
- errorNs = header.errorNs() + (layout == null || header.errorNs() == 0 ? 0 : Math.abs(skewNs));
+    listed = layout == null ? given : rules.widen(given);
+    errorNs = header.errorNs() + (layout == null || header.errorNs() == 0 ? 0 : Math.abs(skewNs));
     List<TypeReading> types = readable(layout != null ? rules.spelt : rules.plain);
     declared = Declarations.of(types, Objects.requireNonNullElse(layout, EMITTER_LAYOUT));
     unread = new UnreadRecords(log.delayNs() + errorNs, errorNs);
@@ -127,7 +127,14 @@ this.rules = rules;
 
   private List<TypeReading> readable(List<TypeReading> types) {
     return Boolean.TRUE.equals(log.hasOnlyItsTypes())
-        ? types.stream().filter(each -> rules.renames().covers(Objects.requireNonNullElse(log.types(), List.of()), each.type().name())).toList() : types; }
+        ? types.stream()
+            .filter(each ->
+                rules
+                    .renames()
+                    .covers(Objects.requireNonNullElse(log.types(), List.of()), each.type().name()))
+            .toList()
+        : types;
+  }
 
   private List<String> listedTypes() {
     return listed;

@@ -59,7 +59,8 @@ final class SpellingFamily {
       }
       for (SpellingFamily family : isWhole || isStep ? all : touched) {
         if (isStep || family.hasChanged()) {
-          family.steps.add(new Step(i, new LinkedHashMap<>(family.declared), Set.copyOf(family.listed)));
+          family.steps.add(
+              new Step(i, new LinkedHashMap<>(family.declared), Set.copyOf(family.listed)));
         }
       }
     }

@@ -2,8 +2,8 @@ package io.slicewatch.server.http;
 
 import static java.util.Objects.requireNonNull;
 
-import io.slicewatch.rules.program.Renames;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.slicewatch.rules.program.Renames;
 import io.slicewatch.server.security.AccessToken;
 import java.util.Collection;
 import java.util.List;
@@ -48,7 +48,8 @@ public final class Call {
     return token;
   }
 
-  public boolean mayEmit(String type, Renames renames) { return token == null || token.mayEmit(type, renames);
+  public boolean mayEmit(String type, Renames renames) {
+    return token == null || token.mayEmit(type, renames);
   }
 
   /** Refuses a source of these types, or with null of any type, unless the token allows it. */

@@ -4,13 +4,10 @@ import io.slicewatch.cluster.runtime.ClientListener;
 import io.slicewatch.server.process.Fatal;
 import io.slicewatch.server.security.AccessToken;
 import io.slicewatch.wire.DataFrame;
-import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Reply;
 import io.slicewatch.wire.Request;
-import io.slicewatch.wire.SourceKind;
 import io.slicewatch.wire.WireException;
-import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -95,7 +92,8 @@ abstract class EmitterConnection extends FrameSplitter implements ClientListener
   }
 
   /** Gives null unless a frame is a hello with types that the token does not allow. */
-  static Reply.@Nullable Rejected objection(Listening listening, @Nullable AccessToken token, byte[] bytes, int offset, int length) {
+  static Reply.@Nullable Rejected objection(
+      Listening listening, @Nullable AccessToken token, byte[] bytes, int offset, int length) {
     if (token == null
         || token.types().isEmpty()
         || DataFrame.isData(bytes, offset, length)

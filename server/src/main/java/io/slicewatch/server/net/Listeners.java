@@ -1,10 +1,10 @@
 package io.slicewatch.server.net;
 
-import io.slicewatch.wire.Request;
-import io.slicewatch.server.security.AccessToken;
 import io.slicewatch.cluster.runtime.ClientListener;
+import io.slicewatch.server.security.AccessToken;
 import io.slicewatch.server.security.Guard;
 import io.slicewatch.wire.Protocol;
+import io.slicewatch.wire.Request;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
@@ -13,14 +13,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the actor that takes an emitter's connection. */
 public final class Listeners {
-/** Decides whether a token that is limited to some types lets an emitter in. */
-@FunctionalInterface
-public interface TypeGate {
- /** Gives the reason to keep it out, or null. It is called on a lane's loop. */
- @Nullable String objectionTo(AccessToken token, int lane, Request.Hello hello);
-}
+  /** Decides whether a token that is limited to some types lets an emitter in. */
+  @FunctionalInterface
+  public interface TypeGate {
+    /** Gives the reason to keep it out, or null. It is called on a lane's loop. */
+    @Nullable String objectionTo(AccessToken token, int lane, Request.Hello hello);
+  }
 
-private volatile TypeGate gate = (_, _, _) -> "this node is starting";
+  private volatile TypeGate gate = (_, _, _) -> "this node is starting";
   private final Map<Integer, Listening> byLane = new ConcurrentHashMap<>();
   final WaitingClients waiting = new WaitingClients();
 
@@ -39,11 +39,18 @@ private volatile TypeGate gate = (_, _, _) -> "this node is starting";
     return waiting.anyWaitsLong(System.nanoTime());
   }
 
-  public void setGate(TypeGate gate) { this.gate = gate; }
+  public void setGate(TypeGate gate) {
+    this.gate = gate;
+  }
 
-/** Starts to take a lane's connections. The listener runs on {@code loop}. */
+  /** Starts to take a lane's connections. The listener runs on {@code loop}. */
   public Listening listen(int lane, ClientListener listener, IoLoop loop) {
-    Listening listening = new Listening(listener, loop, (token, hello) -> gate.objectionTo(token, Protocol.laneOf(lane), hello), stopped -> byLane.remove(lane, stopped));
+    Listening listening =
+        new Listening(
+            listener,
+            loop,
+            (token, hello) -> gate.objectionTo(token, Protocol.laneOf(lane), hello),
+            stopped -> byLane.remove(lane, stopped));
     byLane.put(lane, listening);
     return listening;
   }

@@ -1,29 +1,34 @@
 package io.slicewatch.server.net;
 
-import org.jspecify.annotations.Nullable;
-import io.slicewatch.wire.Request;
-import java.util.function.BiFunction;
 import io.slicewatch.cluster.runtime.ClientListener;
 import io.slicewatch.server.security.AccessToken;
+import io.slicewatch.wire.Request;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** One lane's listener, or the directory's, with its connections. All run on the actor's loop. */
 public final class Listening {
   final ClientListener listener;
   final IoLoop loop;
 
- /** See {@link Listeners.TypeGate}. */
- final BiFunction<AccessToken, Request.Hello, @Nullable String> gate;
+  /** See {@link Listeners.TypeGate}. */
+  final BiFunction<AccessToken, Request.Hello, @Nullable String> gate;
+
   private final Set<EmitterConnection> connections = new HashSet<>();
   private final Consumer<Listening> withdraw;
   private boolean stopped;
 
-  Listening(ClientListener listener, IoLoop loop, BiFunction<AccessToken, Request.Hello, @Nullable String> gate, Consumer<Listening> withdraw) {
- this.gate = gate;
+  Listening(
+      ClientListener listener,
+      IoLoop loop,
+      BiFunction<AccessToken, Request.Hello, @Nullable String> gate,
+      Consumer<Listening> withdraw) {
+    this.gate = gate;
     this.listener = listener;
     this.loop = loop;
     this.withdraw = withdraw;

@@ -66,7 +66,8 @@ public record AccessToken(Role role, String id, String team, String name, List<S
     }
   }
 
-  public boolean mayEmit(String type, Renames renames) { return types.isEmpty() || renames.covers(types, type);
+  public boolean mayEmit(String type, Renames renames) {
+    return types.isEmpty() || renames.covers(types, type);
   }
 
   /**
@@ -75,7 +76,9 @@ public record AccessToken(Role role, String id, String team, String name, List<S
    *
    * @param declared its types, or null if it stands for any
    */
-  public @Nullable String objectionTo(@Nullable Collection<String> declared, Renames renames) { if (types.isEmpty() || (declared != null && declared.stream().allMatch(type -> mayEmit(type, renames)))) {
+  public @Nullable String objectionTo(@Nullable Collection<String> declared, Renames renames) {
+    if (types.isEmpty()
+        || (declared != null && declared.stream().allMatch(type -> mayEmit(type, renames)))) {
       return null;
     }
     String limit = "this token may emit only " + String.join(", ", types);

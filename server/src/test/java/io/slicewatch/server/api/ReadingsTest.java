@@ -3,7 +3,6 @@ package io.slicewatch.server.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.rules.RuleSet;
@@ -11,6 +10,7 @@ import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.traces.Events;
 import io.slicewatch.traces.TraceReader;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -55,19 +55,26 @@ class ReadingsTest {
   }
 
   @Test
-void aBacklogIsReadByItsOwnSpellingsHoweverManyChangesFollow() {
-  List<AppliedRules> history = new ArrayList<>(List.of(AppliedRules.always(RuleSet.compile(BEFORE))));
-  for (int i = 0; i < 100; i++) {
-    history.add(new AppliedRules(RuleSet.compile(RESPELT + " event other(n" + i + ": int)"), NOW_NS + i, Set.of()));
+  void aBacklogIsReadByItsOwnSpellingsHoweverManyChangesFollow() {
+    List<AppliedRules> history =
+        new ArrayList<>(List.of(AppliedRules.always(RuleSet.compile(BEFORE))));
+    for (int i = 0; i < 100; i++) {
+      history.add(
+          new AppliedRules(
+              RuleSet.compile(RESPELT + " event other(n" + i + ": int)"), NOW_NS + i, Set.of()));
+    }
+    Readings rules =
+        new Readings(
+            Program.of(history, 0),
+            new Change(100, Map.of(), false, NOW_NS + 99, Set.of(), true),
+            2 * NOW_NS);
+
+    assertThat(reads(rules, "Old", NOW_NS - 1)).isTrue();
+    assertThat(reads(rules, "Old", NOW_NS)).isFalse();
+    assertThat(reads(rules, "New", NOW_NS)).isTrue();
   }
-  Readings rules = new Readings(Program.of(history, 0), new Change(100, Map.of(), false, NOW_NS + 99, Set.of(), true), 2 * NOW_NS);
 
-  assertThat(reads(rules, "Old", NOW_NS - 1)).isTrue();
-  assertThat(reads(rules, "Old", NOW_NS)).isFalse();
-  assertThat(reads(rules, "New", NOW_NS)).isTrue();
-}
-
-private static boolean reads(Readings rules, String spelling, long arrivalNs) {
+  private static boolean reads(Readings rules, String spelling, long arrivalNs) {
     byte[] line = "{\"event\":\"%s\",\"id\":\"a\"}".formatted(spelling).getBytes(UTF_8);
     var declared = rules.posted.untimedAt(rules.untimedNs(arrivalNs));
     return TraceReader.decodeJson(line, declared, new Sources()).type(0) != Events.UNDECLARED;

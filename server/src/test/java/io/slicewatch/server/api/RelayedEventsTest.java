@@ -151,26 +151,42 @@ class RelayedEventsTest {
   }
 
   @Test
-void aListedTypeIsReadUnderItsNewName() {
-  Post post = readOnly("former", "event former from \"New\"(id: key)");
+  void aListedTypeIsReadUnderItsNewName() {
+    Post post = readOnly("former", "event former from \"New\"(id: key)");
 
-  assertThat(post.parts().getFirst().lines()).extracting(line -> post.schemas().get(line.schema()).name()).containsExactly("paid");
-  assertThat(relayOf(post).losses()).isEmpty();
-}
+    assertThat(post.parts().getFirst().lines())
+        .extracting(line -> post.schemas().get(line.schema()).name())
+        .containsExactly("paid");
+    assertThat(relayOf(post).losses()).isEmpty();
+  }
 
-/** Reads a record of `paid` from a log that has only one type. */
-private static Post readOnly(String type, String rulesBefore) {
-  RelayedLog log = new RelayedLog("otlp", 1, List.of(type), TraceOptions.DEFAULT, 0, null, null, null, null, true);
-  RelayBatch.Header header = new RelayBatch.Header(log, 0, 1, 0, 0, at(100), List.of(), false);
-  return new RelayedEvents(new RelayBatch(header, List.of(record("New", 1))), readings(rulesBefore), 0, _ -> true, Release.SECOND_LEVEL).toPost();
-}
+  /** Reads a record of `paid` from a log that has only one type. */
+  private static Post readOnly(String type, String rulesBefore) {
+    RelayedLog log =
+        new RelayedLog(
+            "otlp", 1, List.of(type), TraceOptions.DEFAULT, 0, null, null, null, null, true);
+    RelayBatch.Header header = new RelayBatch.Header(log, 0, 1, 0, 0, at(100), List.of(), false);
+    return new RelayedEvents(
+            new RelayBatch(header, List.of(record("New", 1))),
+            readings(rulesBefore),
+            0,
+            _ -> true,
+            Release.SECOND_LEVEL)
+        .toPost();
+  }
 
-private static Readings readings(String rulesBefore) {
-  Program program = Program.of(List.of(AppliedRules.always(RuleSet.compile(rulesBefore)), new AppliedRules(RuleSet.compile(RULES.formatted("New")), CHANGE_NS, Set.of())), 0);
-  return new Readings(program, new Change(1, Map.of(), false, CHANGE_NS, Set.of(), true), at(100));
-}
+  private static Readings readings(String rulesBefore) {
+    Program program =
+        Program.of(
+            List.of(
+                AppliedRules.always(RuleSet.compile(rulesBefore)),
+                new AppliedRules(RuleSet.compile(RULES.formatted("New")), CHANGE_NS, Set.of())),
+            0);
+    return new Readings(
+        program, new Change(1, Map.of(), false, CHANGE_NS, Set.of(), true), at(100));
+  }
 
-@Test
+  @Test
   void aDeclaredTypeThatTheLogDoesNotListIsAGap() {
     RelayedLog log =
         new RelayedLog(
@@ -208,7 +224,7 @@ private static Readings readings(String rulesBefore) {
       List<RelayBatch.Entry> records,
       long errorNs,
       long skewNs) {
-    
+
     RelayBatch.Header header =
         new RelayBatch.Header(log, 0, records.size(), errorNs, 0, at(100), losses, false);
     Readings readings = readings(RULES.formatted("Old"));

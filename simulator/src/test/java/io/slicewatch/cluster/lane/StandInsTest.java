@@ -79,14 +79,16 @@ class StandInsTest {
 
   @Test
   void aBridgeAndADelayHoldForTheNewName() {
-    apply(1, "event receipt from \"R\"(id: key) event paid from \"P\"(id: key) event other(id: key)");
+    apply(
+        1, "event receipt from \"R\"(id: key) event paid from \"P\"(id: key) event other(id: key)");
     Post.OwnTimes own = new Post.OwnTimes(0, rig.nowNs(), false, List.of("receipt"));
     Post.Part part = new Post.Part("mailer", Post.Numbering.CLIENT, 1, 0, own, List.of());
     rig.post(new Post(List.of(EventSchema.of("receipt")), List.of(part), new byte[0], null));
     rig.tell(new Post.ExpectDelays(Map.of("paid", 10_000 * MS)));
     rig.run(500);
 
-    apply(2, "event sent from \"R\"(id: key) event settled from \"P\"(id: key) event other(id: key)");
+    apply(
+        2, "event sent from \"R\"(id: key) event settled from \"P\"(id: key) event other(id: key)");
     rig.run(5000);
 
     assertThat(rig.frontier.lagging()).containsKeys("sent", "settled").doesNotContainKey("other");

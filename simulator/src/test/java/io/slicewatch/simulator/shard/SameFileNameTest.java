@@ -113,19 +113,20 @@ class SameFileNameTest {
   }
 
   @Test
-void anEventCannotBeRenamedWhileAnEmitterKnowsOnlyItsOldName() {
-  String renamed = FIRST.replace("capture(", "paid from \"capture\"(").replace("by capture", "by paid");
-  bank.emit("capture", Map.of("id", "h"));
-  rig.run(1);
+  void anEventCannotBeRenamedWhileAnEmitterKnowsOnlyItsOldName() {
+    String renamed =
+        FIRST.replace("capture(", "paid from \"capture\"(").replace("by capture", "by paid");
+    bank.emit("capture", Map.of("id", "h"));
+    rig.run(1);
 
-  assertRefused(apply(Map.of("all", renamed)), "only by its old name: bank");
+    assertRefused(apply(Map.of("all", renamed)), "only by its old name: bank");
 
-  bank.close();
-  rig.run(2);
-  assertThat(apply(Map.of("all", renamed))).isInstanceOf(OperatorReply.Applied.class);
-}
+    bank.close();
+    rig.run(2);
+    assertThat(apply(Map.of("all", renamed))).isInstanceOf(OperatorReply.Applied.class);
+  }
 
-private Message apply(Map<String, String> files) {
+  private Message apply(Map<String, String> files) {
     return ask(new OperatorRequest.ApplyRules(files, false, false));
   }
 
