@@ -100,7 +100,7 @@ final class StandIns {
       return;
     }
     reviewedNs = clock.nowNs();
-    Map<DeclaredTypes, List<String>> missedByTypes = new IdentityHashMap<>();
+    IdentityHashMap<DeclaredTypes, List<String>> missedByTypes = new IdentityHashMap<>();
     for (Source source : List.copyOf(draft.state().sources())) {
       if (source.isEmitter()) {
         List<String> missed =
