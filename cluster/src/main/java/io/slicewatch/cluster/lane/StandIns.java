@@ -6,7 +6,6 @@ import io.slicewatch.rules.program.Renames;
 import io.slicewatch.wire.SourceInfo;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
