@@ -145,19 +145,7 @@ public final class Node {
     NodeConfig config =
         new NodeConfig(
             membership.clusterId(), self, membership.seeds(), contacts, entry.founding());
-    AtomicReference<@Nullable Programs> programs = new AtomicReference<>();
-    runtime.spawn(
-        Address.agent(self.id()),
-        context -> {
-          NodeAgent agent = new NodeAgent(context, config);
-          programs.set(agent.services().programs());
-          return agent;
-        });
-    ClusterAccess cluster = new ClusterAccess(runtime, () -> map);
-    runtime
-        .listeners()
-        .setGate((token, lane, hello) ->
-            LimitedTokens.objectionTo(cluster, programs.get(), token, lane, hello));
+    ClusterAccess cluster = startAgent(runtime, config);
     Couriers couriers =
         new Couriers(cluster, (guard == null ? "http://" : "https://") + self.endpoint());
     couriers.resume(membership.clusterId(), membership.toldOfTroubles().values());
@@ -211,6 +199,23 @@ public final class Node {
         guard == null ? "" : " with TLS",
         self.cores(),
         self.memoryBytes() >> 20);
+  }
+
+  private ClusterAccess startAgent(NodeRuntime runtime, NodeConfig config) {
+    AtomicReference<@Nullable Programs> programs = new AtomicReference<>();
+    runtime.spawn(
+        Address.agent(runtime.node()),
+        context -> {
+          NodeAgent agent = new NodeAgent(context, config);
+          programs.set(agent.services().programs());
+          return agent;
+        });
+    ClusterAccess cluster = new ClusterAccess(runtime, () -> map);
+    runtime
+        .listeners()
+        .setGate((token, lane, hello) ->
+            LimitedTokens.objectionTo(cluster, programs.get(), token, lane, hello));
+    return cluster;
   }
 
   private static void handOver(NodeRuntime runtime) {
