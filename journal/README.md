@@ -2,7 +2,8 @@
 
 Each entry records one design decision: the problem, the options, their figures, and what failed. Entries are history,
 so a later one may overrule an earlier, and [classes have been renamed](names-and-layers.md) since some were written.
-[The manual](../docs/README.md) describes the product as it is. Bugs have [their own list](bugs/README.md).
+[The manual](../docs/README.md) describes the product as it is. Bugs have [their own list](bugs/README.md), and so do the
+[promises that testers have checked](promises-checked.md).
 
 ## Emitters and other feeds
 

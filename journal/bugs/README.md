@@ -4,7 +4,7 @@ One file for each kind of bug: who found it, how it showed, its cause, its fix, 
 
 L is lost data or a cluster that does not come back, V a wrong verdict, H a crash or hang, and S an answer that misleads. Those were known in release baf7057.
 W is a loss or a wrong answer that was known in release 8f41992a.
-N was found while those were being fixed, and some of those came from a fix. Numbers are names, not ranks.
+N was found while those were being fixed, and some of those came from a fix. Most from N2100 on were found in release c0e276ff. Numbers are names, not ranks.
 
 | Bug | State | What went wrong |
 |---|---|---|

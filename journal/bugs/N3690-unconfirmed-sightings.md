@@ -1,0 +1,19 @@
+# N3690: sightings that were not repeated
+
+State: open
+
+**Found by** three testers, which are models, at commit f42c316b, on crowded cores. **All are unconfirmed.** None has a
+script that shows it reliably, a control, or a traced cause. Give one its own file once it repeats.
+
+| Seen | How | Suspected cause |
+|---|---|---|
+| Both twins of a shard logged "differ" at all 11 digests, and `status` warned. The checker found no wrong verdict | Once, in `finds/clocks/examples_under_faults.py newcomer,dismiss,retire,again,kill 7 50 700`. The first bad digest came within about a second of removing 14 rules, 10 s before a kill. Four like runs did not show it | A replay that already knows of later changes of rules |
+| 4 standing violations had not reached the webhook when the run ended. Totals were exact | Once, with all four clients on a secured cluster, under kills of nodes and agents and of all at once | They may have been late, past a notification's first 100, or lost. The checker did not add up each notification's `count` |
+| 6 missed deadlines had no verdict of their own | Once, in the same load with a suspended host | The one that was examined lay between two sources of that host, so perhaps within their bounds. The other five were not examined |
+| 89 events of a source were refused as late after a restore of folders | Once | Joining nodes made a lane with a lost lane's number, and the source landed there |
+| Python without an agent made an `overflow` gap, and a `clock` gap from 1970 to 1970, after a restore. Nothing was withdrawn | Twice, and once at c0e276ff | Not known |
+| After `give-up`, an ordinary rule was suspended as a runaway, and lanes were still "looking for two nodes" 150 s later | Once, at 3,000 events a second on starved cores | Not known |
+| After two of four nodes were lost, `node drain` waited for over 100 s | Once, in `examples_under_faults.py` | Not known |
+
+The checker of the second and third rows is not in `finds`. It was loosened after its last run, and that version was
+never run.
