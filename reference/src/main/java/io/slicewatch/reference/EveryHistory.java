@@ -1,5 +1,9 @@
 package io.slicewatch.reference;
 
+import java.util.SplittableRandom;
+import java.util.Comparator;
+import java.util.Collections;
+import java.util.Arrays;
 import static io.slicewatch.reference.UncertainSlice.END_NS;
 import static io.slicewatch.reference.UncertainSlice.MOST_STEPS;
 import static io.slicewatch.reference.UncertainSlice.START_NS;
@@ -30,13 +34,17 @@ import java.util.stream.IntStream;
  * the grid, every order, a few values for each lost field, and up to three hidden events.
  *
  * <p>Each history that it plays is possible, so a violation that it calls false is false. It leaves
- * some out, so a failure that it calls certain very rarely is not.
+ * some out, so a failure that it calls certain very rarely is not. Windows and look-ups
+ * remember times, so that few of their histories merge. Where those are too many, it goes on with a sample.
  */
 public final class EveryHistory {
   private static final int MOST_HIDDEN = 3;
 
   /** With more runs than this at one moment, no further event is hidden there. */
   private static final int MOST_RUNS = 4000;
+
+  /** The size of that sample, for each number of hidden events. */
+  private static final int SAMPLED_RUNS = 40;
 
   /** So long after a step, all that race with it are over. */
   private static final long RACE_NS = (2L * MOST_STEPS + 1) * STEP_NS;
@@ -51,10 +59,14 @@ public final class EveryHistory {
   private record Progress(int taken, int hidden, boolean restsOnLoss) {}
 
   /** Histories that have come equally far, with equal instances, have one future. */
-  private record Position(Progress progress, Object instances) {}
+  private record Position(Progress progress, Object instances, List<TraceEvent> origins) {}
 
-  /** Of the histories at one position, one with the fewest failures. */
-  private record Run(Progress progress, Interpreter interpreter, int failures) {}
+  /**
+   * Of the histories at one position, one with the fewest failures.
+   *
+   * @param origins the events that a look-up may still match
+   */
+  private record Run(Progress progress, Interpreter interpreter, List<TraceEvent> origins, int failures) {}
 
   private final UncertainSlice slice;
   private final Map<String, String> binding;
@@ -63,11 +75,21 @@ public final class EveryHistory {
   private final Deque<Run> unexplored = new ArrayDeque<>();
   private Map<Position, Run> runs = new LinkedHashMap<>();
   private long nextTickNs = START_NS;
+  private final SplittableRandom sampler = new SplittableRandom(0);
 
   public EveryHistory(UncertainSlice slice) {
     this.slice = slice;
     this.binding = slice.binding();
-    add(new Run(new Progress(0, 0, false), Interpreter.ofSlice(slice.rule(), binding), 0));
+    add(new Run(new Progress(0, 0, false), newInterpreter(), List.of(), 0));
+  }
+
+  private Interpreter newInterpreter() {
+    Interpreter interpreter = Interpreter.ofSlice(slice.rule(), binding);
+    UncertainSlice.Edit edit = slice.edit();
+    if (edit != null) {
+      interpreter.adjustFrom(edit.atNs(), edit.rules().rules().getFirst());
+    }
+    return interpreter;
   }
 
   /**
@@ -103,11 +125,14 @@ public final class EveryHistory {
     return stepsNs.stream().sorted().toList();
   }
 
-  private List<Long> failuresAsStamped(boolean withDrops) {
-    Interpreter interpreter = Interpreter.ofSlice(slice.rule(), binding);
-    slice.events().stream()
-        .filter(event -> withDrops || !event.isDropped())
-        .forEach(event -> interpreter.apply(event.stamped()));
+  /** The times of the failures in the trace's order, if the gaps held nothing. */
+  public List<Long> failuresAsStamped(boolean withDrops) {
+    Interpreter interpreter = newInterpreter();
+    List<TraceEvent> trace =
+        slice.events().stream().filter(event -> withDrops || !event.isDropped()).map(Event::stamped).toList();
+    LookupValues.addTo(trace, slice.rules()).stream()
+        .filter(event -> !Interpreter.failsItsCondition(slice.rules(), event))
+        .forEach(interpreter::apply);
     interpreter.advance(END_NS);
     return interpreter.findings().stream().filter(this::isFailure).map(Finding::timeNs).toList();
   }
@@ -155,7 +180,9 @@ public final class EveryHistory {
                 before.taken | 1 << i, before.hidden, before.restsOnLoss || event.isDropped());
         for (Map<String, Object> fields :
             event.isDropped() ? fillings(type) : List.of(event.stamped().fields())) {
-          step(run, after, next -> next.apply(TraceEvent.of(type, "", nowNs, fields)));
+          Map<String, Object> withKeys = new HashMap<>(fields);
+          withKeys.computeIfPresent(UncertainSlice.VARIED_KEY, (key, _) -> event.stamped().field(key));
+          take(run, after, TraceEvent.of(type, "", nowNs, withKeys));
         }
       }
     }
@@ -170,7 +197,9 @@ public final class EveryHistory {
       if (gap.fromNs() <= nowNs && nowNs <= gap.untilNs()) {
         for (String type : gap.types()) {
           for (Map<String, Object> fields : fillings(type)) {
-            step(run, after, next -> next.apply(TraceEvent.of(type, "", nowNs, fields)));
+            if (!slice.rule().hasWindowsOrLookups() || sampler.nextInt(runs.size()) < SAMPLED_RUNS / 2) {
+              take(run, after, TraceEvent.of(type, "", nowNs, fields));
+            }
           }
         }
       }
@@ -193,7 +222,7 @@ public final class EveryHistory {
     slice.rule().states().stream()
         .flatMap(state -> state.transitions().stream())
         .forEach(line -> line.forEachExpr(parts::add));
-    return parts.stream().anyMatch(Expr.FieldRef.class::isInstance);
+    return slice.rule().hasWindowsOrLookups() || parts.stream().anyMatch(Expr.FieldRef.class::isInstance);
   }
 
   /** Fires timers up to a time, and drops the runs that lack an event which is over by the next. */
@@ -202,18 +231,53 @@ public final class EveryHistory {
     for (int i = 0; i < slice.events().size(); i++) {
       over |= slice.events().get(i).latestNs() < nextNs ? 1 << i : 0;
     }
-    Collection<Run> before = runs.values();
+    List<Run> before = new ArrayList<>(runs.values());
+    int[] room = new int[MOST_HIDDEN + 1];
+    Arrays.fill(room, Integer.MAX_VALUE);
+    if (slice.rule().hasWindowsOrLookups()) {
+      Collections.shuffle(before, sampler);
+      before.sort(Comparator.comparingInt(Run::failures));
+      Arrays.fill(room, SAMPLED_RUNS);
+      room[0] = slice.gaps().isEmpty() ? MOST_RUNS / 4 : 4 * SAMPLED_RUNS;
+    }
     runs = new LinkedHashMap<>();
     unexplored.clear();
     for (Run run : before) {
-      if ((over & ~run.progress.taken) == 0) {
-        step(run, run.progress, next -> next.advance(untilNs));
+      if ((over & ~run.progress.taken) == 0 && room[run.progress.hidden]-- > 0) {
+        step(
+            run,
+            run.progress,
+            run.origins.stream().filter(origin -> mayBeMatched(origin, untilNs)).toList(),
+            next -> {
+              next.advance(untilNs);
+              next.trimWindows(untilNs);
+            });
       }
     }
   }
 
+  private boolean mayBeMatched(TraceEvent event, long nowNs) {
+    return slice.rule().lookups().stream()
+        .anyMatch(lookup -> lookup.origin().equals(event.type()) && nowNs - event.timeNs() <= lookup.durationNs());
+  }
+
+  /** All of a slice's events have the same {@code by} keys, so each replaces the last of its type. */
+  private void take(Run from, Progress progress, TraceEvent event) {
+    if (Interpreter.failsItsCondition(slice.rules(), event)) {
+      step(from, progress, from.origins, _ -> {});
+      return;
+    }
+    TraceEvent joined = LookupValues.join(event, from.origins, slice.rules());
+    List<TraceEvent> origins = new ArrayList<>(from.origins);
+    if (mayBeMatched(joined, joined.timeNs())) {
+      origins.removeIf(origin -> origin.type().equals(joined.type()));
+      origins.add(joined);
+    }
+    step(from, progress, origins, next -> next.apply(joined));
+  }
+
   /** What was lost is taken to cause no overflow, so a history in which it may have is left out. */
-  private void step(Run from, Progress progress, Consumer<Interpreter> move) {
+  private void step(Run from, Progress progress, List<TraceEvent> origins, Consumer<Interpreter> move) {
     Interpreter next = from.interpreter.copy();
     move.accept(next);
     int failures = from.failures;
@@ -223,11 +287,11 @@ public final class EveryHistory {
       }
       failures += isFailure(finding) ? 1 : 0;
     }
-    add(new Run(progress, next, failures));
+    add(new Run(progress, next, origins, failures));
   }
 
   private void add(Run run) {
-    Position position = new Position(run.progress, run.interpreter.state());
+    Position position = new Position(run.progress, run.interpreter.state(), run.origins);
     Run known = runs.get(position);
     if (known == null || known.failures > run.failures) {
       runs.put(position, run);

@@ -108,6 +108,11 @@ public final class Interpreter {
     return copy;
   }
 
+  /** Drops from {@link #state} what windows hold that no step after a time can read. */
+  void trimWindows(long timeNs) {
+    windows.forget(rule, timeNs);
+  }
+
   /** A value that is equal for two interpreters of a rule exactly when their instances are. */
   public Object state() {
     return List.of(Map.copyOf(instances), windows.state());

@@ -22,13 +22,18 @@ public final class LookupValues {
   /** Returns a trace that is in order, with the looked-up fields among each event's own. */
   public static List<TraceEvent> addTo(List<TraceEvent> trace, RuleSet rules) {
     List<TraceEvent> joined = new ArrayList<>();
-    for (TraceEvent event : trace) {
+    trace.forEach(event -> joined.add(join(event, joined, rules)));
+    return joined;
+  }
+
+  /** Gives an event its looked-up fields, from some earlier events that have theirs. */
+  static TraceEvent join(TraceEvent event, List<TraceEvent> earlier, RuleSet rules) {
       EventDeclaration declared = rules.declarations().get(event.type());
       List<Lookup> lookups = declared == null ? List.of() : declared.lookups();
       Map<String, Object> fields =
           lookups.isEmpty() ? event.fields() : new LinkedHashMap<>(event.fields());
       for (Lookup lookup : lookups) {
-        TraceEvent match = match(lookup, fields, event.timeNs(), joined, rules);
+        TraceEvent match = match(lookup, fields, event.timeNs(), earlier, rules);
         for (Lookup.Taken taken : lookup.taken()) {
           Object value = match == null ? Missing.VALUE : match.fields().get(taken.from());
           if (!taken.as().isPresence()) {
@@ -36,10 +41,7 @@ public final class LookupValues {
           }
         }
       }
-      joined.add(
-          new TraceEvent(event.type(), event.source(), event.timeNs(), event.tagNs(), fields));
-    }
-    return joined;
+      return new TraceEvent(event.type(), event.source(), event.timeNs(), event.tagNs(), fields);
   }
 
   /** Whether a look-up found nothing for one of an event's fields. */

@@ -1,5 +1,6 @@
 package io.slicewatch.reference;
 
+import java.util.function.UnaryOperator;
 import static io.slicewatch.reference.UncertainSlice.END_NS;
 import static io.slicewatch.reference.UncertainSlice.START_NS;
 import static io.slicewatch.reference.UncertainSlice.STEP_NS;
@@ -49,6 +50,17 @@ public final class RandomSlices {
           "var t: int = 0 state s { on a if t + n > 3 fail \"over\" on a set t = t + n on b -> done }",
           "var t: int = 0 state s { on a if n < t fail \"stale\" on a set t = n }");
 
+  /** Rules with up to two limits, which an edit can adjust. */
+  private static final List<String> LIMITED =
+      List.of(
+          "var t: int = 0 state s { on a if n > %d fail \"large\" on a set t = t + n"
+              + " on b if n > t + %d set t = t - n fail \"short\" on b set t = t - n }",
+          "var t: int = 0 state s { on a if n > %d fail \"large\" on a set t = t + n on b if t < %d fail \"short\" }",
+          "var t: int = 0 state s { on a if n > %d and t + n > %d fail \"over\" on a set t = t + n on b -> done }",
+          "state s { on a if n > %d fail \"large\" on a -> t } state t { on b if n < %d fail \"small\" on b -> done after 20s fail \"t\" -> done }",
+          "window w = count(a if n > 1) in any 40s state s { on a if n > %d and w > %d fail \"many\" }",
+          "window w = sum(a.n) in any 30s state s { on a or b if n > %d and w > %d fail \"much\" -> t } state t { after 20s -> done }");
+
   private final RandomGenerator random;
 
   public RandomSlices(RandomGenerator random) {
@@ -67,6 +79,12 @@ public final class RandomSlices {
     return firstThatCompiles(this::machineText);
   }
 
+  /** A small machine that reads windows, looked-up fields or both. Some of its events have an {@code if}. */
+  public RuleSet indirect(boolean hasWindows, boolean hasLookups) {
+    RuleSet rules = firstThatCompiles(() -> indirectText(hasWindows, hasLookups));
+    return rules.rules().getFirst().lookups().isEmpty() == hasLookups ? indirect(hasWindows, hasLookups) : rules;
+  }
+
   /** One of {@link RandomRules}, which use the whole language. */
   public RuleSet anyRule() {
     return firstThatCompiles(() -> new RandomRules(random, TICK_NS).file(1));
@@ -76,7 +94,7 @@ public final class RandomSlices {
   public UncertainSlice slice(RuleSet candidates, Mishap mishap, int mostEvents) {
     Rule rule = pick(candidates.rules());
     RuleSet rules = candidates.withRules(List.of(rule));
-    List<String> types = rule.triggers().stream().map(Trigger::event).distinct().toList();
+    List<String> types = rule.eventNames();
     boolean races = mishap == Mishap.RACES || mishap == Mishap.ALL;
     int dropsInEight = mishap == Mishap.DROPS ? 2 : mishap == Mishap.ALL ? 1 : 0;
     List<Event> events = new ArrayList<>();
@@ -97,7 +115,16 @@ public final class RandomSlices {
           case CLOSED_GAPS, ALL ->
               Stream.generate(() -> closedGap(types)).limit(random.nextInt(1, 3)).toList();
         };
-    return new UncertainSlice(rules, events, gaps);
+    return new UncertainSlice(rules, events, gaps, null);
+  }
+
+  /** A slice of a rule with limits, which an edit adjusts between two of its ticks. */
+  public UncertainSlice adjustedSlice(Mishap mishap, int mostEvents) {
+    String text = "event a(k: key, n: int) event b(k: key, n: int) rule r per k { " + pick(LIMITED) + " }";
+    Supplier<RuleSet> texts = () -> RuleSet.compile(text.formatted(random.nextInt(4), random.nextInt(4)));
+    UncertainSlice plain = slice(texts.get(), mishap, mostEvents);
+    long atNs = START_NS + random.nextInt(5) * TICK_NS + TICK_NS / 4;
+    return new UncertainSlice(plain.rules(), plain.events(), plain.gaps(), new UncertainSlice.Edit(texts.get(), atNs));
   }
 
   private Set<Long> timesNs(int count, boolean areCrowded) {
@@ -159,6 +186,60 @@ public final class RandomSlices {
       text.append(" }");
     }
     return text + "\n}";
+  }
+
+  private String indirectText(boolean hasWindows, boolean hasLookups) {
+    StringBuilder text = new StringBuilder(indirectEvents(hasLookups));
+    boolean hasParent = random.nextInt(5) == 0;
+    text.append(hasParent ? "rule r per k, u {" : "rule r per u {");
+    List<String> terms = new ArrayList<>(List.of("n"));
+    if (random.nextInt(4) == 0) {
+      text.append(" var v: int = 0");
+      terms.add("v");
+    }
+    for (int i = hasWindows ? pick(List.of(1, 1, 2)) : 0; i > 0; i--) {
+      String kind = pick(List.of("count(%s%s)", "count(%s%s)", "sum(%s.n%s)", "max(%s.n%s)", "min(%s.n%s)"));
+      String name = (kind.startsWith("m") ? "extreme" : "w") + i;
+      text.append(" window %s = %s in any %d0s".formatted(
+          name, kind.formatted(pick(List.of("a", "a", "b")), pick(List.of("", "", " if n > 1"))), random.nextInt(1, 5)));
+      terms.addAll(List.of(name, name, name));
+    }
+    int states = random.nextInt(1, 4);
+    for (int state = 0; state < states; state++) {
+      text.append("\n  state s").append(state).append(" {");
+      for (int i = random.nextInt(1, 4); i > 0; i--) {
+        String type = pick(List.of("a", "a", "b", hasParent ? "p" : "c"));
+        String term = hasLookups && type.equals("a") && random.nextInt(3) == 0 ? "m" : pick(terms);
+        text.append(" on ").append(type).append(random.nextInt(3) == 0 ? "" : test(term));
+        text.append(terms.contains("v") ? pick(List.of("", " set v = v + n", " set v = " + term)) : "");
+        text.append(random.nextInt(5) < 2 ? " fail \"f\"" : "");
+        text.append(random.nextBoolean() ? "" : arrow(states));
+      }
+      if (state > 0 && random.nextInt(6) > 0) {
+        text.append(" after ").append(random.nextInt(1, 4)).append("0s");
+        text.append(random.nextBoolean() ? " fail \"t\"" : "").append(" -> done");
+      }
+      text.append(" }");
+    }
+    return text + "\n}";
+  }
+
+  /** With look-ups, {@code a} takes its key and {@code m} from {@code o}, perhaps by way of {@code b}. */
+  private String indirectEvents(boolean hasLookups) {
+    Supplier<String> condition = () -> pick(List.of("", "", "", " if n > 0"));
+    Supplier<String> plain = () -> "(k: key, u: key, n: int)" + condition.get();
+    UnaryOperator<String> asking =
+        origin -> "(k: key, n: int)%s with u, n as m from last %s by k within %d0s".formatted(condition.get(), origin, random.nextInt(2, 9));
+    return "event p(k: key, n: int) event o%s event a%s event b%s event c%s\n".formatted(
+        plain.get(),
+        hasLookups ? asking.apply(pick(List.of("o", "o", "b"))) : plain.get(),
+        hasLookups && random.nextInt(3) == 0 ? asking.apply("o") : plain.get(),
+        plain.get());
+  }
+
+  private String test(String term) {
+    String presence = term.startsWith("extreme") ? "has(" + term + ") and " : "";
+    return " if " + presence + term + pick(List.of(" > ", " > ", " < ", " == ")) + random.nextInt(3);
   }
 
   private String guardAndAssignment() {

@@ -1,5 +1,7 @@
 package io.slicewatch.reference;
 
+import io.slicewatch.rules.RuleText;
+import org.jspecify.annotations.Nullable;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.wire.EventSchema;
@@ -20,7 +22,7 @@ import java.util.stream.Collectors;
  * @param rules has one rule
  * @param events in the trace's order
  */
-public record UncertainSlice(RuleSet rules, List<Event> events, List<Gap> gaps) {
+public record UncertainSlice(RuleSet rules, List<Event> events, List<Gap> gaps, @Nullable Edit edit) {
   public static final long START_NS = 1_800_000_000_000_000_000L;
   public static final long TICK_NS = 10_000_000_000L;
   public static final int STEP_NS = 10_000_000;
@@ -32,6 +34,9 @@ public record UncertainSlice(RuleSet rules, List<Event> events, List<Gap> gaps) 
 
   /** How many values a field may have. */
   static final int VALUES = 6;
+
+  /** The only key that may differ from the binding's, so that a look-up has a choice of bindings. */
+  static final String VARIED_KEY = "u";
 
   private static final String KEY = "k";
   private static final List<Long> NUMBERS = List.of(0L, 1L, 2L, 3L, -9L, 9L);
@@ -57,6 +62,9 @@ public record UncertainSlice(RuleSet rules, List<Event> events, List<Gap> gaps) 
     }
   }
 
+  /** An adjustment of the rule's limits, at a time that no bound reaches. */
+  public record Edit(RuleSet rules, long atNs) {}
+
   public Rule rule() {
     return rules.rules().getFirst();
   }
@@ -73,7 +81,7 @@ public record UncertainSlice(RuleSet rules, List<Event> events, List<Gap> gaps) 
       fields.put(
           field.name(),
           switch (field.type()) {
-            case KEY -> KEY;
+            case KEY -> field.name().equals(VARIED_KEY) && choice % 3 == 2 ? "another" : KEY;
             case TEXT -> TEXTS.get(choice);
             case INT -> NUMBERS.get(choice);
             case DECIMAL -> BigDecimal.valueOf(NUMBERS.get(choice));
@@ -91,6 +99,11 @@ public record UncertainSlice(RuleSet rules, List<Event> events, List<Gap> gaps) 
   @Override
   public String toString() {
     StringBuilder text = new StringBuilder(rule().text());
+    rule().lookups().forEach(lookup -> text.append("\n  " + lookup.event() + " " + RuleText.lookup(lookup)));
+    rule().conditions().keySet().forEach(event -> text.append("\n  " + event + " has an `if`"));
+    if (edit != null) {
+      text.append("%n  from %d ms: %s".formatted(ms(edit.atNs), edit.rules.rules().getFirst().text()));
+    }
     for (Event event : events) {
       TraceEvent stamped = event.stamped;
       text.append(

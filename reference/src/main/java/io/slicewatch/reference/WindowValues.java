@@ -28,6 +28,13 @@ final class WindowValues {
     entries.addAll(other.entries);
   }
 
+  /** Forgets the entries that no step after a time can read. */
+  void forget(Rule rule, long timeNs) {
+    for (Window window : rule.windows()) {
+      entries.removeIf(entry -> entry.window.equals(window.name()) && timeNs - entry.timeNs >= window.durationNs());
+    }
+  }
+
   /** The order in which events entered makes no difference to any later value. */
   Map<?, Long> state() {
     return entries.stream().collect(groupingBy(entry -> entry, counting()));

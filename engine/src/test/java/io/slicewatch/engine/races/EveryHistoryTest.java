@@ -36,8 +36,8 @@ final class EveryHistoryTest {
     EXAMPLES,
     FORMS,
     MACHINES,
-    ANY
-  }
+    ANY,
+ WINDOWS, LOOKUPS, WINDOWS_OF_LOOKUPS, ADJUSTED }
 
   /** The last column is the share of certain failures, in percent, that were violations so far. */
   @ParameterizedTest
@@ -61,7 +61,27 @@ final class EveryHistoryTest {
     "ANY, DROPS, 98.5",
     "ANY, CLOSED_GAPS, 89.9",
     "ANY, OPEN_GAP, 88.7",
-    "ANY, ALL, 86.6"
+    "ANY, ALL, 86.6",
+    "WINDOWS, RACES, 0",
+    "WINDOWS, DROPS, 0",
+    "WINDOWS, CLOSED_GAPS, 0",
+    "WINDOWS, OPEN_GAP, 0",
+    "WINDOWS, ALL, 0",
+    "LOOKUPS, RACES, 0",
+    "LOOKUPS, DROPS, 0",
+    "LOOKUPS, CLOSED_GAPS, 0",
+    "LOOKUPS, OPEN_GAP, 0",
+    "LOOKUPS, ALL, 0",
+    "WINDOWS_OF_LOOKUPS, RACES, 0",
+    "WINDOWS_OF_LOOKUPS, DROPS, 0",
+    "WINDOWS_OF_LOOKUPS, CLOSED_GAPS, 0",
+    "WINDOWS_OF_LOOKUPS, OPEN_GAP, 0",
+    "WINDOWS_OF_LOOKUPS, ALL, 0",
+    "ADJUSTED, RACES, 0",
+    "ADJUSTED, DROPS, 0",
+    "ADJUSTED, CLOSED_GAPS, 0",
+    "ADJUSTED, OPEN_GAP, 0",
+    "ADJUSTED, ALL, 0"
   })
   void noViolationIsFalseAndNoFewerCertainFailuresAreViolations(
       Rules rules, Mishap mishap, double leastPercent) {
@@ -111,7 +131,7 @@ final class EveryHistoryTest {
       for (ToldSlice told :
           List.of(
               new ToldSlice(slice, seed).withEmptySilence(),
-              new ToldSlice(slice, seed).withMassLosses(),
+              new ToldSlice(slice, seed).withMassLosses(), new ToldSlice(slice, seed).withDropsLate(),
               new ToldSlice(slice, seed).withFirstGapLate())) {
         List<Long> violationsNs = told.violationsNs();
         List<Long> certainNs = histories.certainAmong(violationsNs);
@@ -121,6 +141,36 @@ final class EveryHistoryTest {
       }
     }
     assertThat(falsehoods).isEmpty();
+  }
+
+  /**
+   * A step that fails on the accepted events is a violation or a suspect. A failure that needs a
+   * dropped event has some verdict by then, and one that needs a late event has a suspect.
+   */
+  @ParameterizedTest
+  @EnumSource
+  void noFailureGoesWithoutAVerdict(Rules rules) {
+    List<String> misses = new ArrayList<>();
+    for (int seed : RandomCase.seeds(SEEDS).toArray()) {
+      UncertainSlice slice = draw(rules, Mishap.values()[seed % Mishap.values().length], seed);
+      EveryHistory histories = new EveryHistory(slice);
+      List<Long> acceptedNs = histories.failuresAsStamped(false);
+      List<Long> trueNs = histories.failuresAsStamped(true);
+      List<Verdict> ifLost = new ToldSlice(slice, seed).verdicts();
+      List<Long> ifLateNs = failuresNs(new ToldSlice(slice, seed).withDropsLate().verdicts());
+      if (!failuresNs(ifLost).containsAll(acceptedNs)
+          || !trueNs.stream().allMatch(ns -> ifLost.stream().anyMatch(told -> told.timeNs() <= ns))) {
+        misses.add(describe(seed, slice, failuresNs(ifLost), trueNs));
+      } else if (!ifLateNs.containsAll(acceptedNs)
+          || !trueNs.stream().allMatch(ns -> ifLateNs.stream().anyMatch(toldNs -> toldNs <= ns))) {
+        misses.add(describe(seed, slice + "\n  with drops late", ifLateNs, trueNs));
+      }
+    }
+    assertThat(misses).isEmpty();
+  }
+
+  private static List<Long> failuresNs(List<Verdict> verdicts) {
+    return verdicts.stream().filter(verdict -> verdict.isViolation() || verdict.suspect()).map(Verdict::timeNs).toList();
   }
 
   @ParameterizedTest
@@ -144,14 +194,17 @@ final class EveryHistoryTest {
 
   private static UncertainSlice draw(Rules kind, Mishap mishap, int seed) {
     RandomSlices slices = new RandomSlices(new SplittableRandom(seed));
-    RuleSet rules =
-        switch (kind) {
-          case EXAMPLES -> EXAMPLES;
-          case FORMS -> slices.form();
-          case MACHINES -> slices.machine();
-          case ANY -> slices.anyRule();
-        };
-    return slices.slice(rules, mishap, MOST_EVENTS);
+    Function<RuleSet, UncertainSlice> of = rules -> slices.slice(rules, mishap, MOST_EVENTS);
+    return switch (kind) {
+      case EXAMPLES -> of.apply(EXAMPLES);
+      case FORMS -> of.apply(slices.form());
+      case MACHINES -> of.apply(slices.machine());
+      case ANY -> of.apply(slices.anyRule());
+      case WINDOWS -> of.apply(slices.indirect(/* hasWindows= */ true, /* hasLookups= */ false));
+      case LOOKUPS -> of.apply(slices.indirect(/* hasWindows= */ false, /* hasLookups= */ true));
+      case WINDOWS_OF_LOOKUPS -> of.apply(slices.indirect(/* hasWindows= */ true, /* hasLookups= */ true));
+      case ADJUSTED -> slices.adjustedSlice(mishap, MOST_EVENTS);
+    };
   }
 
   private static String describe(

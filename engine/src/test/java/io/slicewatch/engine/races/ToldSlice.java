@@ -1,5 +1,7 @@
 package io.slicewatch.engine.races;
 
+import io.slicewatch.rules.program.AppliedRules;
+import java.util.Set;
 import static io.slicewatch.reference.UncertainSlice.END_NS;
 import static io.slicewatch.reference.UncertainSlice.START_NS;
 import static io.slicewatch.reference.UncertainSlice.TICK_NS;
@@ -80,13 +82,38 @@ final class ToldSlice {
     return this;
   }
 
+  /** Has each dropped event arrive after its time has been judged, from a source of its own. */
+  ToldSlice withDropsLate() {
+    for (Stamped drop : events.stream().filter(dropped::containsKey).toList()) {
+      TraceEvent event = drop.event();
+      TraceEvent moved = TraceEvent.of(event.type(), "late" + event.timeNs(), later(event.timeNs()), event.fields());
+      Stamped late = new Stamped(moved, drop.earlyNs(), drop.lateNs(), Tags.NONE);
+      events.set(events.indexOf(drop), late);
+      dropped.put(late, dropped.remove(drop));
+    }
+    return this;
+  }
+
   private long later(long timeNs) {
     return timeNs + random.nextLong(1, 10 * TICK_NS);
   }
 
   RacingShards shards(int entryEvents) {
-    return new RacingShards(Program.of(slice.rules()), events, END_NS + TICK_NS, entryEvents)
+    List<AppliedRules> history = new ArrayList<>(List.of(AppliedRules.always(slice.rules())));
+    UncertainSlice.Edit edit = slice.edit();
+    if (edit != null) {
+      history.add(new AppliedRules(edit.rules(), edit.atNs(), Set.of()));
+    }
+    long lastNs = events.stream().mapToLong(Stamped::timeNs).reduce(END_NS, Math::max);
+    return new RacingShards(Program.of(history, 0), events, lastNs + TICK_NS, entryEvents)
         .withGaps(dropped, notices);
+  }
+
+  /** The verdicts about the binding, about a part of it, or about the whole rule. */
+  List<Verdict> verdicts() {
+    return shards(events.size()).whole().verdicts.stream()
+        .filter(verdict -> slice.binding().entrySet().containsAll(verdict.binding().entrySet()))
+        .toList();
   }
 
   /** The times, in order, of the binding's violations that are not withdrawn. */
@@ -103,6 +130,7 @@ final class ToldSlice {
 
   @Override
   public String toString() {
-    return slice + "\n  told as " + notices;
+    List<Long> placesMs = events.stream().filter(dropped::containsKey).map(drop -> UncertainSlice.ms(drop.timeNs())).toList();
+    return slice + "\n  told as " + notices + ", with drops at " + placesMs;
   }
 }
