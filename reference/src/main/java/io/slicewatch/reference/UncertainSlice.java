@@ -1,6 +1,6 @@
 package io.slicewatch.reference;
 
-import io.slicewatch.rules.RuleText;
+import io.slicewatch.rules.ast.RuleText;
 import org.jspecify.annotations.Nullable;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.Rule;

@@ -84,7 +84,7 @@ public record Gap(long id, String source, List<String> types, long fromNs, Reaso
     for (String type : types) {
       if (!type.contains("@")) {
         seen.add(type);
-      } else if (rule.routes().stream()
+      } else if (rule.arrivals().stream()
           .anyMatch(route -> route.appliesAt(timeNs) && ofDeclaration(route.type()).equals(type))) {
         seen.add(type.substring(0, type.indexOf('@')));
       }

@@ -338,10 +338,14 @@ final class Commutation {
     return true;
   }
 
-  /** A sum's lines as they would be with no threshold. */
-  List<Transition> additions(int trigger, int state) {
+  /** A sum's lines as they would be with no threshold, with the literals that are in force at a time. */
+  List<Transition> additions(int trigger, int state, long timeNs) {
+    return additions(lines(rule.textAt(timeNs).getValue(), trigger, state));
+  }
+
+  private static List<Transition> additions(List<Transition> lines) {
     List<Transition> additions = new ArrayList<>();
-    for (Transition line : lines(trigger, state)) {
+ for (Transition line : lines) {
       if (line.failure() == null || Formulas.isOfEvent(line.guard())) {
         Expr guard = Formulas.conditionOnEvent(line.guard());
         additions.add(
@@ -353,8 +357,12 @@ final class Commutation {
   }
 
   private List<Transition> lines(int trigger, int state) {
+    return lines(text, trigger, state);
+  }
+
+  private List<Transition> lines(Rule edition, int trigger, int state) {
     Trigger named = text.triggers().get(trigger);
-    return text.states().get(rule.writtenState(state)).on().stream()
+    return edition.states().get(rule.writtenState(state)).on().stream()
         .filter(on -> on.triggers().contains(named))
         .toList();
   }
@@ -363,7 +371,7 @@ final class Commutation {
     if (rule.route(trigger).mask() != rule.fullMask() || !hasOnlyThresholds(trigger, state)) {
       return NOT_A_SUM;
     }
-    List<Transition> additions = additions(trigger, state);
+    List<Transition> additions = additions(lines(trigger, state));
     if (additions.stream().noneMatch(Commutation::changesVariables)
         && lines(trigger, state).stream().anyMatch(Commutation::changesVariables)) {
       // Only its failures change anything, so there is no total whose margins could be weighed.
@@ -412,7 +420,7 @@ final class Commutation {
         || sumTarget(trigger, target) != target) {
       return NOT_A_SUM;
     }
-    List<Transition> later = additions(trigger, target);
+    List<Transition> later = additions(lines(trigger, target));
     // Margins can tell if a threshold would have been crossed, but not who would have been first.
     return !later.isEmpty()
             && Stream.concat(lines(trigger, 0).stream(), lines(trigger, target).stream())

@@ -72,7 +72,7 @@ final class Margins {
    */
   private record Race(int index, InstanceState met, long[] slack, BitSet added) {}
 
-  private record Added(Route route, int state) {}
+  private record Added(Route route, int state, long textFromNs) {}
 
   private final ScenarioSteps steps;
   private final Frame frame;
@@ -568,8 +568,8 @@ final class Margins {
       SliceEvent event = slice.get(index);
       Line[] lines =
           additions.computeIfAbsent(
-              new Added(event.route(), met.state()),
-              a -> a.route.compile(a.state, steps.commutation.additions(event.trigger(), a.state)));
+              new Added(event.route(), met.state(), steps.rule.textAt(event.timeNs()).getKey()),
+              a -> a.route.compile(a.state, steps.commutation.additions(event.trigger(), a.state, a.textFromNs)));
       // From the initial values, since the amounts need not fit twice into the present totals.
       amounts =
           event.isLost()

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.windows;
 
+import java.util.function.LongPredicate;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.gaps.Reckoner;
 import io.slicewatch.engine.gaps.Value;
@@ -198,21 +199,23 @@ final class StepRanges {
 
   private void weighEach(WindowRange range, int window, long first, long sureFrom, long sureEnd) {
     WindowLog log = owner.logs[window];
-    Set<Long> racers = new HashSet<>();
+    Set<Long> provedEarlier = new HashSet<>();
     for (int place = step.place - 1;
         place >= 0 && owner.steps.get(place).timeNs + owner.worstErrorNs > step.earliestNs;
         place--) {
       WindowStep earlier = owner.steps.get(place);
-      if (earlier.hasEntered(window) && !earlier.precedes(step)) {
-        racers.add(earlier.ends[window] - 1);
+      if (earlier.hasEntered(window) && earlier.precedes(step)) {
+ provedEarlier.add(earlier.ends[window] - 1);
       }
     }
     long own = step.ends[window] - (step.hasEntered(window) ? 1 : 0);
+    // An entry has no step here if it was judged before this one's source was known.
+    LongPredicate isEarlier = entry -> log.latestNs(entry) <= step.earliestNs || provedEarlier.contains(entry);
     LongStream.concat(LongStream.range(first, sureFrom), LongStream.range(sureEnd, own))
         .filter(entry -> mayBeInside(log, entry, step.earliestNs))
         .forEach(entry ->
             range.add(
-                entry, entry + 1, !racers.contains(entry) && isInside(log, entry, step.latestNs)));
+                entry, entry + 1, isEarlier.test(entry) && isInside(log, entry, step.latestNs)));
     laterRacers()
         .filter(later -> later.hasEntered(window))
         .forEach(later -> range.add(later.ends[window] - 1, later.ends[window], false));

@@ -142,14 +142,13 @@ public final class WindowPlan {
     return line.target() != Transition.STAY || !line.assignments().isEmpty();
   }
 
-  /** Whether lines take only the trigger's counted events, and read nothing else of them. */
+  /** Whether each text's lines take only the trigger's counted events, and read nothing else of them. */
   private boolean isOnlyCounted(Trigger trigger) {
     Window window = windows.getFirst();
     Window.Feed feed = window.feedOf(trigger);
     List<Expr> counted = HandoverSteps.conditions(feed == null ? null : feed.condition());
     List<Expr> read = new ArrayList<>();
-    for (Transition line :
-        rule.states().stream().flatMap(state -> lines(state, trigger)).toList()) {
+    for (Transition line : version.texts().stream().flatMap(text -> text.states().stream()).flatMap(state -> lines(state, trigger)).toList()) {
       List<Expr> tests = new ArrayList<>(HandoverSteps.conditions(line.guard()));
       if (!tests.containsAll(counted)) {
         return false;

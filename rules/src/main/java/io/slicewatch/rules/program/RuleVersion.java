@@ -160,6 +160,16 @@ public final class RuleVersion {
     return written;
   }
 
+  /** The text that is in force at a time, as it was written, under the time from which it is. */
+  public Map.Entry<Long, Rule> textAt(long timeNs) {
+    return Objects.requireNonNullElse(history.texts.floorEntry(timeNs), history.texts.firstEntry());
+  }
+
+  /** The first text and those that adjusted it, less any that {@link #asOf} has left out. */
+  public List<Rule> texts() {
+    return List.copyOf(history.texts.headMap(nextEditNs).values());
+  }
+
   /** The text that was applied last, of those that made no new version. */
   public Rule latestText() {
     return history.texts.lastEntry().getValue();

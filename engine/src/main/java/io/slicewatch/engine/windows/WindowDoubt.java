@@ -1,0 +1,146 @@
+package io.slicewatch.engine.windows;
+
+import io.slicewatch.engine.ByteReader;
+import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.Times;
+import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.engine.gaps.GapNotice.Stretch;
+import io.slicewatch.engine.gaps.RuleGaps;
+import io.slicewatch.rules.program.Timer;
+import java.util.List;
+
+/** What one binding's earlier steps leave open about its later ones, through its windows. */
+final class WindowDoubt {
+  static final long NO_TIME = Long.MIN_VALUE;
+
+  private static final int IN_DOUBT = 1;
+
+  /** Release 0.2.0 ignores the tail, and reads this flag as doubt. */
+  private static final int HAS_TAIL = 2;
+
+  /**
+   * A series of steps that may change the instance of a rule that windows steer, each before the
+   * last one's effect has timed out.
+   *
+   * @param isInDoubt whether the range of a window has left open what one of them did
+   */
+  record Run(long fromNs, long untilNs, boolean isInDoubt) {
+    static final Run NONE = new Run(NO_TIME, NO_TIME, false);
+
+    /** When its effect ends, as far as can be told at a time. */
+    long endNs(WindowPlan plan, RuleGaps gaps, long nowNs) {
+      return untilNs == NO_TIME ? NO_TIME : gaps.renewedUntilNs(plan.quietByNs(untilNs), plan::quietByNs, nowNs);
+    }
+  }
+
+  Run run = Run.NONE;
+
+  /** The run before the last step. An instance that only a drop made has its deadlines judged late. */
+  Run runBefore = Run.NONE;
+
+  /** The dropped events that may be in a window, or have put the run in doubt. */
+  List<Stretch> drops = List.of();
+
+  /** The last step of the run that error bounds alone left open. */
+  long racedNs = NO_TIME;
+
+  /** The last moment at which a step may have come that another order would give other lines. */
+  long unsettledUntilNs = NO_TIME;
+
+  /** The last step that another order may have given a sum that overflows. */
+  long frozenNs = NO_TIME;
+
+  /** No event named the binding before this, by a {@code new key}. It is kept only after a gap. */
+  long mintedNs = NO_TIME;
+
+  /** Whether a window held an event when an edit replaced the rule. */
+  boolean wasLiveAtEdit;
+
+  private boolean hasTail;
+
+  /** Takes a step that may change the instance. */
+  void extendRun(WindowPlan plan, RuleGaps gaps, long timeNs, boolean isOpen) {
+    boolean goesOn = timeNs <= run.endNs(plan, gaps, timeNs);
+    racedNs = goesOn ? racedNs : NO_TIME;
+    run = new Run(goesOn ? run.fromNs : timeNs, timeNs, isOpen || (goesOn && run.isInDoubt));
+  }
+
+  /** Forgets what has been dismissed before a time, and the drops that no longer matter. */
+  void review(WindowPlan plan, RuleGaps gaps, WindowLog[] logs, long timeNs) {
+    boolean hasDrop = false;
+    for (WindowLog log : logs) {
+      hasDrop |= log.lastDropNs != NO_TIME && timeNs < Times.plus(log.lastDropNs, log.keptNs());
+    }
+    if (!hasDrop && !(run.isInDoubt && timeNs <= run.endNs(plan, gaps, timeNs))) {
+      drops = List.of();
+      if (frozenNs == NO_TIME) {
+        return;
+      }
+    }
+    long throughNs = gaps.dismissedThroughNs(timeNs);
+    boolean namesDrops = !drops.isEmpty();
+    drops = gaps.undismissed(drops, timeNs).stream().filter(drop -> drop.atNs() > throughNs).toList();
+    for (WindowLog log : logs) {
+      boolean isDismissed = namesDrops ? drops.isEmpty() : log.lastDropNs <= throughNs;
+      log.lastDropNs = isDismissed ? NO_TIME : log.lastDropNs;
+    }
+    frozenNs = frozenNs <= throughNs ? NO_TIME : frozenNs;
+    racedNs = racedNs <= throughNs ? NO_TIME : racedNs;
+    if (racedNs == NO_TIME && drops.isEmpty()) {
+      run = new Run(run.fromNs, run.untilNs, false);
+    }
+  }
+
+  /** The time after which none of this matters. */
+  long dueNs(WindowPlan plan, RuleGaps gaps, long cutNs) {
+    long runNs = run.isInDoubt || plan.quietLifeNs != Timer.NEVER ? run.endNs(plan, gaps, cutNs) : NO_TIME;
+    long mintNs = mintedNs == NO_TIME ? NO_TIME : Times.plus(mintedNs, plan.mintKeptNs());
+    long raceNs = unsettledUntilNs == NO_TIME ? NO_TIME : Times.plus(unsettledUntilNs, WindowPlan.SLACK_NS);
+    return frozenNs != NO_TIME ? Timer.NEVER : Math.max(runNs, Math.max(mintNs, raceNs));
+  }
+
+  /** Writes the part that comes before the logs. */
+  void write(ByteWriter out) {
+    hasTail =
+        !drops.isEmpty()
+            || wasLiveAtEdit
+            || Math.max(Math.max(racedNs, unsettledUntilNs), Math.max(frozenNs, mintedNs)) != NO_TIME;
+    out.writeVarint(run.fromNs - NO_TIME);
+    out.writeVarint(run.untilNs - NO_TIME);
+    out.writeByte((run.isInDoubt ? IN_DOUBT : 0) | (hasTail ? HAS_TAIL : 0));
+  }
+
+  void writeTail(ByteWriter out) {
+    if (hasTail) {
+      out.writeAll(drops, (drop, to) -> to.writeBytes(drop.encode()));
+      out.writeVarint(racedNs - NO_TIME);
+      out.writeVarint(unsettledUntilNs - NO_TIME);
+      out.writeVarint(frozenNs - NO_TIME);
+      out.writeVarint(mintedNs - NO_TIME);
+      out.writeByte(wasLiveAtEdit ? 1 : 0);
+    }
+  }
+
+  void read(ByteReader in) {
+    long fromNs = in.readVarint() + NO_TIME;
+    long untilNs = in.readVarint() + NO_TIME;
+    int flags = in.readByte();
+    run = new Run(fromNs, untilNs, (flags & IN_DOUBT) != 0);
+    runBefore = run;
+    hasTail = (flags & HAS_TAIL) != 0;
+    racedNs = run.isInDoubt ? untilNs : NO_TIME;
+  }
+
+  void readTail(ByteReader in) {
+    if (hasTail) {
+      drops = in.readAll(ByteReader::readBytes).stream()
+          .map(bytes -> (Stretch) GapNotice.decode(bytes, 0, bytes.length))
+          .toList();
+      racedNs = in.readVarint() + NO_TIME;
+      unsettledUntilNs = in.readVarint() + NO_TIME;
+      frozenNs = in.readVarint() + NO_TIME;
+      mintedNs = in.readVarint() + NO_TIME;
+      wasLiveAtEdit = in.readByte() != 0;
+    }
+  }
+}
