@@ -1,5 +1,6 @@
 package io.slicewatch.engine;
 
+import java.util.List;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 
@@ -21,6 +22,9 @@ public interface OtherDoubts {
 
   /** Does the same for a deadline. */
   IndirectDoubt ofDeadline(Binding binding, RuleVersion rule, long deadlineNs, long latestNs);
+
+  /** Some of what puts a binding in doubt through its windows or look-ups, at its rule's cut. */
+  List<Verdict.Gap> gapsDoubting(int rule, Binding binding);
 
   /**
    * Whether a rule with look-ups that lies here lay outside a snapshot, which then lacks the gaps

@@ -400,10 +400,13 @@ public final class Doubts implements GapHooks {
   public List<Verdict.Gap> gapsDoubting(int rule, Binding binding) {
     Tracker tracker = find(rule);
     if (tracker != null && engine.cutNs(rule) != EngineCore.ABANDONED) {
-      return Explanations.describe(tracker.gapsDoubting(binding, engine.cutNs(rule) + 1));
+      List<Stretch> own = tracker.gapsDoubting(binding, engine.cutNs(rule) + 1);
+      return own.isEmpty() ? engine.others().gapsDoubting(rule, binding) : Explanations.describe(own);
+    } else if (tracker == null) {
+      return engine.others().gapsDoubting(rule, binding);
     }
     boolean isInForce = engine.program().rule(rule).untilNs() == Long.MAX_VALUE;
-    return Explanations.describe(tracker != null && isInForce ? gapsOf(tracker) : List.of());
+    return Explanations.describe(isInForce ? gapsOf(tracker) : List.of());
   }
 
   @Override
@@ -549,6 +552,11 @@ public final class Doubts implements GapHooks {
     start(rule, rule.fromNs());
     List<Stretch> had = Optional.ofNullable(find(index)).map(Doubts::gapsOf).orElse(List.of());
     return Stream.concat(had.stream(), ledger.starting(rule, afterNs, Long.MAX_VALUE).stream());
+  }
+
+  /** Returns what a rule's windows and look-ups may ask about its gaps. */
+  public RuleGaps of(int rule) {
+    return new RuleGaps(engine.program().rule(rule), find(rule), ledger);
   }
 
   /** Returns the gaps with unknown keys that a rule's doubt may rest on. */

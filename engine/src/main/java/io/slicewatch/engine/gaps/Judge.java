@@ -1,5 +1,7 @@
 package io.slicewatch.engine.gaps;
 
+import io.slicewatch.rules.ast.Expr;
+import java.util.function.Predicate;
 import static io.slicewatch.engine.Verdict.Kind.INCONCLUSIVE;
 import static io.slicewatch.engine.Verdict.Kind.VIOLATION;
 
@@ -70,7 +72,7 @@ final class Judge implements Case.TimerListener {
 
   /** Rules on a step that the engine takes too. */
   void stepped(Case doubt, Outcome outcome, Occasion occasion) {
-    Ruling ruling = withDrops(Ruling.on(outcome, doubt.reported), doubt, outcome, occasion);
+    Ruling ruling = withDrops(Ruling.on(outcome, doubt.reported, unknownWindows(doubt.binding, occasion)), doubt, outcome, occasion);
     boolean isSilent = ruling.kind() == Ruling.Kind.SILENT;
     boolean isAsInRow = ruling.plainFailure() != null && !outcome.wasAstray();
     List<Stretch> drops = isAsInRow ? List.of() : doubt.drops;
@@ -297,7 +299,7 @@ final class Judge implements Case.TimerListener {
       sink.accept(violation);
     } else if (owned) {
       Decision exact =
-          new Decision(Ruling.Kind.VIOLATION, true, violation.message(), null, List.of(), false);
+          new Decision(Ruling.Kind.VIOLATION, true, messageOf(violation, binding, step), null, List.of(), false);
       Decision decided = decision == null ? exact : decision;
       if (isUnmoved(decided, sparing, binding, step)) {
         decided = exact;
@@ -377,20 +379,12 @@ final class Judge implements Case.TimerListener {
       Edges.@Nullable Sparing sparing) {
     Decision decision = sparing == null ? decided : decided.alsoHeldBy(sparing.cause());
     List<Stretch> coming = sparing == null ? List.of() : sparing.coming();
-    String unsettled = null;
+    IndirectDoubt doubt = indirect(binding, step);
     if (rule().hasWindowsOrLookups()) {
-      long latestNs = edges.failedByNs(binding, step);
-      IndirectDoubt doubt =
-          step instanceof Occasion.Event on
-              ? rows.others().ofEvent(binding, on.route(), on.block(), on.index(), latestNs)
-              : rows.others().ofDeadline(binding, rule(), step.timeNs(), latestNs);
-      // Only a gap that unsettles the order has the sign bit.
-      Cause missed =
-          new Cause(
-              cases.shape().writerBits(doubt.events()) | Long.MIN_VALUE, doubt.fromNs(), latestNs);
+      Cause missed = RuleGaps.cause(cases, doubt.events(), doubt.fromNs(), edges.failedByNs(binding, step));
       decision = cases.timeline.allows(missed) ? decision.alsoHeldBy(missed) : decision;
-      unsettled = decision.kind() == Ruling.Kind.SILENT ? null : doubt.reason();
     }
+    String unsettled = decision.kind() == Ruling.Kind.SILENT ? null : doubt.reason();
     if (cases.abandoned.has(binding)) {
       List<Stretch> drops = cases.abandoned.drops(binding);
       decision =
@@ -404,8 +398,7 @@ final class Judge implements Case.TimerListener {
       sink.accept(
           violation.doubted(
               Verdicts.gapSuspectId(draft, binding, rule()),
-              unsettled,
-              List.of(),
+              unsettled, doubt.gaps(),
               decision.isSuspect()));
     } else if (decision.kind() == Ruling.Kind.VIOLATION
         || (decision.kind() == Ruling.Kind.HELD_BACK
@@ -437,6 +430,33 @@ final class Judge implements Case.TimerListener {
         heldBack.hold(binding, violation, cause, step, edges.failedByNs(binding, step));
       }
     }
+  }
+
+  private IndirectDoubt indirect(Binding binding, Occasion step) {
+    if (!rule().hasWindowsOrLookups()) {
+      return IndirectDoubt.NONE;
+    }
+    long latestNs = edges.failedByNs(binding, step);
+    return step instanceof Occasion.Event on
+        ? rows.others().ofEvent(binding, on.route(), on.block(), on.index(), latestNs)
+        : rows.others().ofDeadline(binding, rule(), step.timeNs(), latestNs);
+  }
+
+  /** Picks the parts of a step's message that show a window whose value is not known. */
+  private Predicate<Expr> unknownWindows(Binding binding, Occasion step) {
+    return part ->
+        rule().written().windows().stream().anyMatch(window -> window.isReadIn(part))
+            && indirect(binding, step).unknown().stream().anyMatch(window -> window.isReadIn(part));
+  }
+
+  /** The message of a row's violation, with {@code ?} for each such part. */
+  private String messageOf(Verdict violation, Binding binding, Occasion step) {
+    if (step instanceof Occasion.Event event && rule().hasWindows() && !indirect(binding, step).unknown().isEmpty()) {
+      Case plain = cases.fromRows(binding, cases.rowOf(binding), step.timeNs());
+      Move move = plain.attempt(event.step(cases.shape())).inRow();
+      return Ruling.message(move, List.of(), false, unknownWindows(binding, step));
+    }
+    return violation.message();
   }
 
   private boolean savesNothing(Cause hidden, long stepNs) {

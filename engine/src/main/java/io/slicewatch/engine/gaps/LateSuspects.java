@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * have ended and left nothing, so it is taken to have met any state. It may then have failed, or
  * changed the instance so that a deadline or a later event did.
  */
-final class LateSuspects {
+public final class LateSuspects {
   private LateSuspects() {}
 
   /** Returns the message of a failure that a late event may have caused, or null if none. */
@@ -38,9 +38,18 @@ final class LateSuspects {
             .flatMap(Arrays::stream)
             .filter(line -> line.fails() || RuleShape.writes(line))
             .toList();
-    if (lines.stream().allMatch(line -> line.onlyEnds() && endsHarmlessly(route.rule()))) {
+    if (!rule.feedsWindow(rule.triggers().get(route.trigger())) && lines.stream().allMatch(line -> line.onlyEnds() && endsHarmlessly(route.rule()))) {
       return null;
     }
+    return firstFailure(lines, rule, eventNs);
+  }
+
+  /** The same for an event whose lines are not known, or that changes only what others look up. */
+  public static @Nullable String anyFailure(Rule rule, long eventNs) {
+    return firstFailure(List.of(), rule, eventNs);
+  }
+
+  private static @Nullable String firstFailure(List<Line> lines, Rule rule, long eventNs) {
     return Stream.concat(
             lines.stream().flatMap(line -> withItsDeadline(line, rule)),
             rule.states().stream().flatMap(state -> state.transitions().stream()))

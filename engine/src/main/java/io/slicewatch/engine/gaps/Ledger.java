@@ -25,7 +25,8 @@ final class Ledger {
   private static final int LEAST_SIZE_TO_PRUNE = 64;
 
   private final TreeSet<GapNotice> notices = new TreeSet<>(GapNotice.ORDER);
-  Skews skews = new Skews();
+  private final TreeSet<Dismissed> dismissals = new TreeSet<>(GapNotice.ORDER);
+Skews skews = new Skews();
   private long lastStartNs = Long.MIN_VALUE;
   private int pruneAtSize = LEAST_SIZE_TO_PRUNE;
 
@@ -42,7 +43,10 @@ final class Ledger {
       return false;
     }
     lastStartNs = notice.precedesEvents() ? Math.max(lastStartNs, notice.atNs()) : lastStartNs;
-    return notices.add(notice);
+    if (notice instanceof Dismissed word) {
+ dismissals.add(word);
+}
+return notices.add(notice);
   }
 
   /** Dismissals are few, and stay so that a replayed notice cannot bring their gaps back. */
@@ -55,6 +59,10 @@ final class Ledger {
       }
     }
     notices.removeIf(notice -> !(notice instanceof Dismissed) && over.contains(notice.gapId()));
+  }
+
+  List<Dismissed> dismissalsBefore(long timeNs) {
+    return dismissals.stream().takeWhile(word -> word.atNs() < timeNs).toList();
   }
 
   boolean startsAnyAfter(long timeNs) {

@@ -118,7 +118,7 @@ final class Losses {
   }
 
   private static @Nullable String failure(Outcome outcome) {
-    return Ruling.on(outcome, true).plainFailure();
+    return Ruling.on(outcome, true, _ -> false).plainFailure();
   }
 
   /** Call this before a case takes a lost or late event. */

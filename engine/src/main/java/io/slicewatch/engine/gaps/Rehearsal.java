@@ -95,7 +95,7 @@ public final class Rehearsal {
         binding.toMap(shape.version),
         timeNs,
         timeNs,
-        Ruling.on(outcome, true).message(),
+        Ruling.on(outcome, true, _ -> false).message(),
         List.copyOf(evidence),
         "",
         List.of());

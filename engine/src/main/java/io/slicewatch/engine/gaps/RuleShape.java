@@ -435,7 +435,8 @@ public final class RuleShape {
     return 0;
   }
 
-  private static int mintedMask(Route route) {
+  /** The parameters that a route binds to a {@code new key}. */
+ public static int mintedMask(Route route) {
     int minted = 0;
     for (int rest = route.mask(); rest != 0; rest &= rest - 1) {
       int field = route.fieldOf(Integer.numberOfTrailingZeros(rest));

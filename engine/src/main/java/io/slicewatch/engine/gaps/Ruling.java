@@ -1,5 +1,6 @@
 package io.slicewatch.engine.gaps;
 
+import java.util.function.Predicate;
 import io.slicewatch.engine.gaps.Case.Outcome;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.rules.ast.Expr;
@@ -31,8 +32,9 @@ record Ruling(Kind kind, Move move, String message, @Nullable Cause cause) {
    * Rules on a step.
    *
    * @param reported whether the binding has been called inconclusive for its dropped events
+   * @param isUnknown picks more parts of the message to show as {@code ?}
    */
-  static Ruling on(Outcome outcome, boolean reported) {
+ static Ruling on(Outcome outcome, boolean reported, Predicate<Expr> isUnknown) {
     Move lead = null;
     Move anyFailure = null;
     boolean plainMayFail = false;
@@ -59,13 +61,13 @@ record Ruling(Kind kind, Move move, String message, @Nullable Cause cause) {
       }
     }
     if (plainAgree) {
-      String message = message(lead, outcome.moves(), saving == null);
+      String message = message(lead, outcome.moves(), saving == null, isUnknown);
       return new Ruling(saving == null ? Kind.VIOLATION : Kind.HELD_BACK, lead, message, saving);
     }
     Move shown = rowFails || anyFailure == null ? outcome.inRow() : anyFailure;
     boolean isNews = rowFails || (!reported && !outcome.inRow().overflows());
     return new Ruling(
-        isNews ? Kind.DOUBTFUL : Kind.SILENT, shown, message(shown, List.of(), false), saving);
+        isNews ? Kind.DOUBTFUL : Kind.SILENT, shown, message(shown, List.of(), false, isUnknown), saving);
   }
 
   /** The message, if the step fails in every plain world. */
@@ -82,7 +84,7 @@ record Ruling(Kind kind, Move move, String message, @Nullable Cause cause) {
   }
 
   /** Shows as {@code ?} each value on which the worlds differ. */
-  private static String message(Move lead, List<Move> others, boolean withHidden) {
+  static String message(Move lead, List<Move> others, boolean withHidden, Predicate<Expr> isUnknown) {
     Line line = lead.line();
     List<Expr> parts = line == null ? null : line.source().failure();
     if (parts == null) {
@@ -94,7 +96,9 @@ record Ruling(Kind kind, Move move, String message, @Nullable Cause cause) {
     }
     StringBuilder message = new StringBuilder();
     for (int i = 0; i < values.length; i++) {
-      message.append(values[i].show(parts.get(i).type()));
+      // The parts of a text that is not in force are empty.
+      String shown = values[i].show(parts.get(i).type());
+      message.append(!shown.isEmpty() && isUnknown.test(parts.get(i)) ? "?" : shown);
     }
     return message.toString();
   }

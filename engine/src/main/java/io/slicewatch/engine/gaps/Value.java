@@ -106,7 +106,7 @@ public record Value(long low, long high, String text) {
   }
 
   /** Returns the value as a message shows it. */
-  String show(FieldType type) {
+  public String show(FieldType type) {
     if (!isExact()) {
       return "?";
     }

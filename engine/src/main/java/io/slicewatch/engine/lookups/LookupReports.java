@@ -1,5 +1,6 @@
 package io.slicewatch.engine.lookups;
 
+import io.slicewatch.engine.gaps.RuleGaps;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -51,7 +52,7 @@ final class LookupReports {
     this.rule = rule;
     this.tables = tables;
     this.sink = sink;
-    this.doubtId = Positions.eventHash(version.key(), version.fromNs()) | 1;
+    this.doubtId = RuleGaps.unsureId(version);
     this.unsureReason =
         Lookups.UNSURE
             + "a race, a dropped event or the start of a gap leaves open which event was matched. The doubt ends once its effect has timed out, or with `slicewatch gaps dismiss "
@@ -131,8 +132,7 @@ final class LookupReports {
             timeNs,
             message,
             List.of(shown),
-            reason,
-            List.of()));
+            reason, reason.equals(unsureReason) ? List.of(RuleGaps.unsure(version, timeNs)) : List.of()));
   }
 
   void write(ByteWriter out) {

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.lookups;
 
+import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.EngineCore;
@@ -242,6 +243,12 @@ public final class Lookups implements Lookahead {
   public IndirectDoubt doubt(int rule, Binding binding, long deadlineNs, long latestNs) {
     of(rule).doubts.reach(deadlineNs);
     return of(rule).doubts.doubt(binding, false, deadlineNs, latestNs);
+  }
+
+  /** Some of what puts a binding in doubt through a match, at its rule's cut. */
+  public List<Verdict.Gap> gapsDoubting(int rule, Binding binding) {
+    RuleLookups lookups = byRule.get(rule);
+    return lookups == null ? List.of() : lookups.doubts.gapsDoubting(binding);
   }
 
   /** Hears that a rule's cut is about to move. No address of a row may be held. */

@@ -1,5 +1,7 @@
 package io.slicewatch.engine.lookups;
 
+import io.slicewatch.engine.gaps.RuleGaps;
+import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -233,8 +235,13 @@ final class MatchDoubts {
     }
   }
 
-  private long endNs(Mark mark) {
-    return engine.program().rule(rule).prolongedNs(Long.MIN_VALUE, mark.untilNs);
+  /** When a mark ends, as far as can be told at a time. Hidden steps renew it as others do. */
+  private long endNs(Mark mark, long nowNs) {
+    RuleVersion version = engine.program().rule(rule);
+    long endNs = version.prolongedNs(Long.MIN_VALUE, mark.untilNs);
+    return isRenewed
+        ? gapDoubts.of(rule).renewedUntilNs(endNs, stepNs -> version.prolongedNs(Long.MIN_VALUE, Times.plus(stepNs, effectNs)), nowNs)
+        : endNs;
   }
 
   /** Joins the marks of a binding and of its parts. */
@@ -254,7 +261,7 @@ final class MatchDoubts {
   private @Nullable Mark stored(Binding binding, long timeNs) {
     byte[] bytes = marks.get(binding);
     Mark mark = bytes == null ? null : Mark.of(bytes);
-    if (mark == null || endNs(mark) < timeNs) {
+    if (mark == null || endNs(mark, timeNs) < timeNs) {
       return null;
     } else if (lastGapNs(mark.sinceNs, mark.lastNs, timeNs) != NO_TIME) {
       return mark;
@@ -290,9 +297,26 @@ final class MatchDoubts {
     long gapNs = lastGapNs(mark.sinceNs, mark.lastNs, timeNs);
     // A gap can hold a violation back only once it has been placed.
     String reason = mark.unsureNs > dismissedNs || gapNs > timeNs ? reports.unsureReason : null;
+    List<Verdict.Gap> named = reason == null ? List.of() : List.of(unsure(mark, timeNs));
     return gapNs == NO_TIME
-        ? new IndirectDoubt(reason, List.of(), Long.MAX_VALUE)
-        : new IndirectDoubt(reason, origins, Math.max(0, mark.sinceNs));
+        ? new IndirectDoubt(reason, List.of(), Long.MAX_VALUE, named, List.of())
+        : new IndirectDoubt(reason, origins, mark.sinceNs, named, List.of());
+  }
+
+  private Verdict.Gap unsure(Mark mark, long nowNs) {
+    return RuleGaps.unsure(engine.program().rule(rule), mark.unsureNs > dismissedNs ? mark.unsureNs : nowNs);
+  }
+
+  /** See {@link Lookups#gapsDoubting}. */
+  List<Verdict.Gap> gapsDoubting(Binding binding) {
+    long cutNs = engine.cutNs(rule);
+    Mark mark = markOf(binding, cutNs);
+    if (mark == null) {
+      return List.of();
+    }
+    return mark.unsureNs > dismissedNs
+        ? List.of(unsure(mark, cutNs))
+        : RuleGaps.describe(gapDoubts.of(rule).hiding(origins, mark.sinceNs, mark.lastNs));
   }
 
   /** Takes a notice at its place, and has the reasoning about gaps take it too. */
@@ -335,8 +359,8 @@ final class MatchDoubts {
     reach(cutNs);
     for (Binding due; (due = marks.firstDueBy(cutNs)) != null; ) {
       Mark mark = Mark.of(Objects.requireNonNull(marks.get(due)));
-      if (endNs(mark) > cutNs) {
-        marks.put(due, mark.toBytes(), endNs(mark));
+      if (endNs(mark, cutNs) > cutNs) {
+        marks.put(due, mark.toBytes(), endNs(mark, cutNs));
       } else {
         marks.remove(due);
       }

@@ -1,5 +1,7 @@
 package io.slicewatch.engine.rows;
 
+import io.slicewatch.engine.Verdict;
+import java.util.List;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.IndirectDoubt;
@@ -59,6 +61,12 @@ record DoubtAnswers(Races races, Windows windows, Lookups lookups) implements Ot
     return rule.hasLookups()
         ? doubt.and(lookups.doubt(rule.index(), binding, deadlineNs, latestNs))
         : doubt;
+  }
+
+  @Override
+  public List<Verdict.Gap> gapsDoubting(int rule, Binding binding) {
+    List<Verdict.Gap> gaps = windows.gapsDoubting(rule, binding);
+    return gaps.isEmpty() ? lookups.gapsDoubting(rule, binding) : gaps;
   }
 
   @Override

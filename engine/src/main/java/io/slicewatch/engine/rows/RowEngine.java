@@ -59,7 +59,7 @@ public final class RowEngine implements Engine {
   private final DueScan dueScan = new DueScan(store);
   private final VerdictQueue verdicts;
   private final Races races;
-  private final Windows windows = new Windows(this);
+  private final Windows windows;
   private final Lookups lookups;
   private final OtherDoubts others;
   private final WatchedRules watchedRules;
@@ -84,7 +84,8 @@ public final class RowEngine implements Engine {
     this.verdicts = new VerdictQueue(sink, spillSpace);
     this.earlyStops = new EarlyStops(this, verdicts);
     this.caveats = new Caveats(this, earlyStops);
-    this.races = new Races(this, windows, caveats);
+    this.windows = new Windows(this, this::gaps, earlyStops);
+ this.races = new Races(this, windows, caveats);
     this.watchedRules = new WatchedRules(new Doubts(this, range, races));
     this.lookups = new Lookups(this, watchedRules.hooks, races, earlyStops);
     this.others = new DoubtAnswers(races, windows, lookups);
@@ -388,7 +389,7 @@ public final class RowEngine implements Engine {
   public boolean holdsNothing(int rule) {
     return (runs[rule] == null || runs[rule].digest() == 0)
         && (store.rings == null || !store.rings.reader().hasInstances(rule))
-        && watchedRules.hooks.holdsNothing(rule);
+        && !windows.lingers(rule) && watchedRules.hooks.holdsNothing(rule);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.slicewatch.engine.windows;
 
+import io.slicewatch.rules.program.RuleVersion;
+import io.slicewatch.engine.gaps.RuleGaps;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -40,16 +42,7 @@ final class BindingWindows implements OpenEntries.Opened, Series.ChunkStore {
 
   boolean hasDrops;
 
-  /**
-   * Only if windows steer the rule. A <em>run</em> is a series of steps that may change the
-   * instance, each before the last one's effect has timed out. These are its first and last times.
-   */
-  long runFromNs = NO_TIME;
-
-  long runUntilNs = NO_TIME;
-
-  /** Whether the range of a window has left open what some step of that run did. */
-  boolean isRunInDoubt;
+  final WindowDoubt doubt = new WindowDoubt();
 
   private final SpillingMap map;
 
@@ -72,34 +65,29 @@ final class BindingWindows implements OpenEntries.Opened, Series.ChunkStore {
     ByteReader in = new ByteReader(head, 0, head.length);
     this.head = head;
     headDueNs = in.readLong();
-    runFromNs = in.readVarint() + NO_TIME;
-    runUntilNs = in.readVarint() + NO_TIME;
-    isRunInDoubt = in.readByte() != 0;
-    for (WindowLog log : logs) {
-      log.read(in);
+    doubt.read(in);
+ for (WindowLog log : logs) { log.read(in); }
+ doubt.readTail(in);
+  }
+
+  /** Call this at each step or cut, before the logs reach it. */
+  void noteEdit(RuleVersion rule, long timeNs) {
+    long editNs = rule.drainFromNs();
+    if (timeNs >= editNs) {
+      for (WindowLog log : logs) {
+        long lastNs = log.applied == 0 ? NO_TIME : log.timeNs(log.applied - 1);
+        doubt.wasLiveAtEdit |= lastNs < editNs && Times.plus(lastNs, log.window.durationNs()) >= editNs;
+      }
     }
   }
 
-  /** Whether the effect of the last run may have lasted until a time. */
-  boolean isInRunAt(long timeNs, WindowPlan plan) {
-    return runUntilNs != NO_TIME && timeNs <= runEndNs(plan);
-  }
-
-  private long runEndNs(WindowPlan plan) {
-    return plan.quietLifeNs == Timer.NEVER
-        ? Timer.NEVER
-        : plan.version.prolongedNs(
-            Long.MIN_VALUE,
-            Times.plus(runUntilNs, Times.plus(plan.quietLifeNs, WindowPlan.SLACK_NS)));
-  }
-
   /** Stores what can still matter after a cut, or removes the binding. This ends its use. */
-  void save(WindowPlan plan, long cutNs, ByteWriter out) {
-    boolean keepsRun = isInRunAt(cutNs, plan) && (isRunInDoubt || plan.quietLifeNs != Timer.NEVER);
-    long dueNs = keepsRun ? runEndNs(plan) : NO_TIME;
+  void save(WindowPlan plan, RuleGaps gaps, long cutNs, ByteWriter out) {
+    noteEdit(plan.version, cutNs);
+    long dueNs = Math.max(doubt.dueNs(plan, gaps, cutNs), doubt.wasLiveAtEdit ? plan.version.windowsLingerUntilNs() : NO_TIME);
     for (WindowLog log : logs) {
       long lastNs = log.lastNs();
-      dueNs = lastNs == NO_TIME ? dueNs : Math.max(dueNs, Times.plus(lastNs, keptNs(log)));
+      dueNs = lastNs == NO_TIME ? dueNs : Math.max(dueNs, Times.plus(lastNs, log.keptNs()));
     }
     if (dueNs <= cutNs) {
       for (WindowLog log : logs) {
@@ -111,21 +99,16 @@ final class BindingWindows implements OpenEntries.Opened, Series.ChunkStore {
     dueNs = headDueNs > cutNs ? Math.min(dueNs, headDueNs) : dueNs;
     out.clear();
     out.writeLong(dueNs);
-    out.writeVarint(runFromNs - NO_TIME);
-    out.writeVarint(runUntilNs - NO_TIME);
-    out.writeByte(isRunInDoubt ? 1 : 0);
-    for (WindowLog log : logs) {
-      log.save(out, Times.plus(cutNs, -keptNs(log)));
-    }
+    doubt.write(out);
+ for (WindowLog log : logs) { log.save(out, Times.plus(cutNs, -log.keptNs())); }
+ doubt.writeTail(out);
     int needed = out.size() + PackedRows.SPARE_BYTES;
     head = needed <= head.length ? head : new byte[needed + head.length / 2];
     System.arraycopy(out.array(), 0, head, 0, out.size());
     map.put(binding, head, dueNs);
   }
 
-  private static long keptNs(WindowLog log) {
-    return Times.plus(log.window.durationNs(), WindowPlan.SLACK_NS);
-  }
+  
 
   /** Adds the keys of the chunks that the next step is likely to read. */
   void addFarChunks(List<Binding> keys) {

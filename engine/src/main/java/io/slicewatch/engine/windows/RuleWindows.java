@@ -1,5 +1,11 @@
 package io.slicewatch.engine.windows;
 
+import io.slicewatch.engine.gaps.RuleShape;
+import io.slicewatch.engine.gaps.RuleGaps;
+import io.slicewatch.engine.gaps.Doubts;
+import io.slicewatch.engine.VerdictSink;
+import io.slicewatch.engine.Verdict;
+import java.util.Optional;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.EngineCore;
@@ -29,7 +35,9 @@ final class RuleWindows {
   final SpillingMap map;
 
   private final EngineCore engine;
-  private final int rule;
+  private final Doubts gapDoubts;
+ private final VerdictSink sink;
+ private final int rule;
   private final Frame frame;
   private final ByteWriter fields = new ByteWriter(64);
   private WindowPlan plan;
@@ -44,9 +52,11 @@ final class RuleWindows {
   private @Nullable WindowStep current;
   private int[] offsets = {};
 
-  RuleWindows(EngineCore engine, int rule, Room room, Frame scratch) {
+  RuleWindows(EngineCore engine, Doubts gapDoubts, VerdictSink sink, int rule, Room room, Frame scratch) {
     this.engine = engine;
-    this.rule = rule;
+    this.gapDoubts = gapDoubts;
+ this.sink = sink;
+ this.rule = rule;
     this.frame = scratch;
     this.map = new SpillingMap(room, engine.program(), new int[0], engine.spillSpace());
     this.plan = new WindowPlan(engine.program().rule(rule));
@@ -91,7 +101,7 @@ final class RuleWindows {
               ? coming.remove()
               : enter(route, block, event);
       current = step;
-      reach(step, (block.flags(event) & EventBlock.LATE) != 0);
+      reach(step, block, event);
     }
     block.setWindowStep(event, route, step);
   }
@@ -215,8 +225,14 @@ final class RuleWindows {
     }
   }
 
-  private void reach(WindowStep step, boolean isLate) {
+  private void reach(WindowStep step, EventBlock block, int event) {
     BindingWindows owner = step.owner;
+    WindowDoubt doubt = owner.doubt;
+    WindowPlan now = plan(step.timeNs);
+    RuleGaps gaps = gapDoubts.of(rule);
+    owner.noteEdit(now.version, step.timeNs);
+    doubt.runBefore = doubt.run;
+    doubt.review(now, gaps, owner.logs, step.timeNs);
     owner.reached = step.place + 1;
     for (int window = 0; window < owner.logs.length; window++) {
       WindowLog log = owner.logs[window];
@@ -225,20 +241,48 @@ final class RuleWindows {
         log.lastDropNs = Math.max(log.lastDropNs, step.latestNs);
       }
     }
-    if (!plan.steers) {
-      return;
+    if (step.mayHaveEntered != 0) {
+      doubt.drops = RuleGaps.withDrop(doubt.drops, step.route, engine.sources(), block, event);
     }
-    StepRanges ranges = new StepRanges(plan(step.timeNs), step);
+    if (!step.isDropped && doubt.mintedNs == WindowDoubt.NO_TIME && mintsAfterGap(step, gaps)) {
+      doubt.mintedNs = step.earliestNs;
+    }
+    boolean isLarge = false;
+    for (WindowLog log : owner.logs) {
+      isLarge |= log.mayOverflow();
+    }
+    if (isLarge && !step.isDropped && new StepRanges(now, step).withoutDrops().mayFreeze()) {
+      doubt.frozenNs = step.timeNs;
+    }
+    if (now.keepsInstances) {
+      weigh(step, gaps, (block.flags(event) & EventBlock.LATE) != 0);
+    }
+    if (doubt.wasLiveAtEdit && !step.isDropped && step.timeNs <= now.version.windowsLingerUntilNs()) {
+      LingeringWindows.judge(engine, now, step, block, event, sink);
+    }
+  }
+
+  private boolean mintsAfterGap(WindowStep step, RuleGaps gaps) {
+    long fromNs = Times.plus(step.earliestNs, -plan.mintKeptNs());
+    return RuleShape.mintedMask(step.route) != 0
+        && ((plan.version.pastIsGap() && fromNs < plan.version.fromNs())
+            || !gaps.hiding(plan.eventsFed(), fromNs, step.earliestNs).isEmpty());
+  }
+
+  /** Notes what a step of a rule with instances leaves open. */
+  private void weigh(WindowStep step, RuleGaps gaps, boolean isLate) {
+    WindowDoubt doubt = step.owner.doubt;
+    StepRanges ranges = new StepRanges(plan, step);
+    boolean isSettled = step.isDropped || ranges.isSettled(false);
+    boolean hasRaced = !isSettled && !new StepRanges(plan, step).withoutDrops().isSettled(false);
+    if (!isSettled && !plan.countsLikeEvents) {
+      doubt.unsettledUntilNs = Math.max(doubt.unsettledUntilNs, step.latestNs);
+    }
     // A late event may have been in the windows of steps that have been taken.
-    boolean isInDoubt =
-        step.isDropped ? isLate && step.mayHaveEntered != 0 : ranges.leavesInstanceOpen();
-    if (isInDoubt || ranges.mayWrite()) {
-      if (!owner.isInRunAt(step.timeNs, plan)) {
-        owner.runFromNs = step.timeNs;
-        owner.isRunInDoubt = false;
-      }
-      owner.runUntilNs = step.timeNs;
-      owner.isRunInDoubt |= isInDoubt;
+    boolean isOpen = step.isDropped ? isLate && step.mayHaveEntered != 0 : !isSettled && ranges.leavesInstanceOpen();
+    if (plan.steers && (isOpen || ranges.mayWrite())) {
+      doubt.extendRun(plan, gaps, step.timeNs, isOpen);
+      doubt.racedNs = isOpen && (hasRaced || doubt.drops.isEmpty()) ? step.timeNs : doubt.racedNs;
     }
   }
 
@@ -251,9 +295,21 @@ final class RuleWindows {
       @Nullable Integer source) {
     WindowPlan now = plan(timeNs);
     BindingWindows owner = step != null ? step.owner : open.get(binding);
-    boolean isInRun = now.steers && owner.isInRunAt(timeNs, now);
+    RuleGaps gaps = gapDoubts.of(rule);
+    WindowDoubt doubt = owner.doubt;
+    boolean isOverdue = owner.reached > 0 && owner.steps.get(owner.reached - 1).timeNs > timeNs;
+    if (step == null && !isOverdue) {
+      doubt.review(now, gaps, owner.logs, timeNs);
+    }
+    WindowDoubt.Run run = isOverdue ? doubt.runBefore : doubt.run;
+    boolean isInRun = timeNs <= run.endNs(now, gaps, timeNs);
+    long earliestNs = step != null ? step.earliestNs : timeNs - (latestNs - timeNs);
     boolean isSettled =
-        !(isInRun && owner.isRunInDoubt) && !mayBeOvertaken(owner, step, latestNs, source);
+        !(isInRun && run.isInDoubt())
+            && doubt.frozenNs == WindowDoubt.NO_TIME
+            // Races may have matched this failure with that step's, by its stamped values.
+            && (isOverdue || doubt.unsettledUntilNs <= earliestNs)
+            && !mayBeOvertaken(owner, step, latestNs, source);
     boolean needsEveryEvent = now.steers;
     if (step != null && isSettled) {
       StepRanges ranges = new StepRanges(now, step);
@@ -261,16 +317,65 @@ final class RuleWindows {
       needsEveryEvent = !holdsAnyway;
       isSettled = holdsAnyway || ranges.isSettled(false);
     }
-    long lifeNs = Times.plus(now.quietLifeNs, now.version.addedWaitNs(Long.MIN_VALUE, timeNs));
-    long reachNs =
-        now.steers
-            ? Times.plus(now.longestNs, Times.plus(lifeNs, WindowPlan.SLACK_NS))
-            : now.longestNs;
-    long fromNs = isInRun ? owner.runFromNs : step != null ? step.earliestNs : timeNs;
+    long fromNs = isInRun ? run.fromNs() : step != null ? step.earliestNs : timeNs;
     return new IndirectDoubt(
         isSettled ? null : UNSETTLED,
         needsEveryEvent ? now.eventsFed() : List.of(),
-        Math.max(0, Times.plus(fromNs, -reachNs)));
+        reachNs(doubt, gaps, fromNs, timeNs),
+        isSettled ? List.of() : blamed(doubt, isInRun),
+        step != null && isSettled ? unknown(step, needsEveryEvent ? null : gaps) : List.of());
+  }
+
+  /** The earliest time of an event that bears, through a window, on the steps from a time on. */
+  private long reachNs(WindowDoubt doubt, RuleGaps gaps, long fromNs, long nowNs) {
+    long lifeNs = Times.plus(plan.quietLifeNs, plan.version.addedWaitNs(Long.MIN_VALUE, nowNs));
+    long stepNs = plan.steers ? gaps.renewedFromNs(fromNs, Times.plus(lifeNs, WindowPlan.SLACK_NS)) : fromNs;
+    return Math.max(doubt.mintedNs, Times.plus(stepNs, -plan.longestNs));
+  }
+
+  private List<Verdict.Gap> blamed(WindowDoubt doubt, boolean isInRun) {
+    List<Verdict.Gap> gaps = new ArrayList<>(RuleGaps.describe(doubt.drops));
+    long racedNs = Math.max(doubt.frozenNs, isInRun ? doubt.racedNs : WindowDoubt.NO_TIME);
+    if (racedNs != WindowDoubt.NO_TIME) {
+      gaps.add(RuleGaps.unsure(plan.version, racedNs));
+    }
+    return gaps;
+  }
+
+  /**
+   * The windows that a step's message may show, and whose values are not known.
+   *
+   * @param gaps null if any that bears on a window holds the violation back
+   */
+  private List<Window> unknown(WindowStep step, @Nullable RuleGaps gaps) {
+    List<Window> unknown = new ArrayList<>();
+    for (int index = 0; index < plan.windows.size(); index++) {
+      Window window = plan.windows.get(index);
+      if (plan.shows(step.route.trigger(), window)) {
+        List<String> fed = window.feeds().stream().map(feed -> feed.trigger().event()).toList();
+        long fromNs = Math.max(step.owner.doubt.mintedNs, Times.plus(step.earliestNs, -window.durationNs()));
+        if (new StepRanges(plan, step).isUnknown(index)
+            || (gaps != null && !gaps.hiding(fed, fromNs, step.latestNs).isEmpty())) {
+          unknown.add(window);
+        }
+      }
+    }
+    return unknown;
+  }
+
+  /** See {@link Windows#gapsDoubting}. This works on a copy. */
+  List<Verdict.Gap> gapsDoubting(Binding binding) {
+    long timeNs = engine.cutNs(rule) + 1;
+    RuleGaps gaps = gapDoubts.of(rule);
+    BindingWindows copy = new BindingWindows(binding, plan(timeNs), map);
+    Optional.ofNullable(map.get(binding)).ifPresent(copy::read);
+    WindowDoubt doubt = copy.doubt;
+    doubt.review(plan, gaps, copy.logs, timeNs);
+    boolean isInRun = timeNs <= doubt.run.endNs(plan, gaps, timeNs);
+    List<Verdict.Gap> blamed = blamed(doubt, isInRun);
+    long fromNs = reachNs(doubt, gaps, isInRun ? doubt.run.fromNs() : timeNs, timeNs);
+    blamed.addAll(RuleGaps.describe(gaps.hiding(plan.eventsFed(), fromNs, timeNs)));
+    return blamed;
   }
 
   /**
@@ -316,7 +421,7 @@ final class RuleWindows {
 
   private void save(long cutNs) {
     WindowPlan now = plan(cutNs);
-    open.close(owner -> owner.save(now, cutNs, fields));
+    open.close(owner -> owner.save(now, gapDoubts.of(rule), cutNs, fields));
   }
 
   void relieve() {

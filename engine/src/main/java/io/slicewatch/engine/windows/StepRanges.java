@@ -1,5 +1,9 @@
 package io.slicewatch.engine.windows;
 
+import io.slicewatch.rules.ast.Trigger;
+import io.slicewatch.rules.ast.State;
+import java.util.stream.Collectors;
+import java.util.Objects;
 import java.util.function.LongPredicate;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.gaps.Reckoner;
@@ -30,6 +34,7 @@ final class StepRanges {
   private final Value[] variables;
   private final Map<String, Value> fields;
   private boolean mayOverflow;
+ private boolean heedsDrops = true;
 
   StepRanges(WindowPlan plan, WindowStep step) {
     this.plan = plan;
@@ -60,6 +65,43 @@ final class StepRanges {
         || holdsThroughout(hasGap, true);
   }
 
+  /** The same, as if no event had been dropped. */
+  StepRanges withoutDrops() {
+    heedsDrops = false;
+    return this;
+  }
+
+  /** Whether another order may give the step a sum that overflows. */
+  boolean mayFreeze() {
+    return !isSettled(false) && mayOverflow;
+  }
+
+  /** Whether a message must not state a window's value, even with no gap. */
+  boolean isUnknown(int window) {
+    Value excess = fields.get(plan.windows.get(window).excess().name());
+    return mayHaveDrop(window) || (excess != null && !excess.equals(Value.of(0)));
+  }
+
+  /** The message of a line that a window's stamped value may lead to fail, in any state. */
+  @Nullable String failureByWindow() {
+    Trigger trigger = plan.version.written().triggers().get(step.route.trigger());
+    for (State state : plan.version.textAt(step.timeNs).getValue().states()) {
+      boolean hasRead = false;
+      for (Transition line : WindowPlan.lines(state, trigger).toList()) {
+        hasRead |= plan.readsWindow(line);
+        List<Expr> parts = line.failure();
+        if (hasRead && parts != null && mayHold(line.guard())) {
+          return parts.stream()
+              .map(part -> Objects.requireNonNull(valueOf(part)).show(part.type()))
+              .collect(Collectors.joining());
+        } else if (line.guard() == null || Value.TRUE.equals(valueOf(line.guard()))) {
+          break;
+        }
+      }
+    }
+    return null;
+  }
+
   /** Whether the ranges leave open what the step does to an instance, and not only if it fails. */
   boolean leavesInstanceOpen() {
     return !isSettled(false) && (mayOverflow || plan.steers(step.route.trigger()));
@@ -77,7 +119,7 @@ final class StepRanges {
     List<Window> inexact = new ArrayList<>();
     for (int index = 0; index < owner.logs.length; index++) {
       WindowRange range = range(index, weighsEach);
-      if (hasGap || mayHaveDrop(index)) {
+      if (hasGap || (heedsDrops && mayHaveDrop(index))) {
         range.open();
       }
       Window window = plan.windows.get(index);

@@ -211,6 +211,21 @@ final class WindowLog {
     return low;
   }
 
+  /** For how long after its time an entry is kept. */
+  long keptNs() {
+    return Times.plus(window.durationNs(), WindowPlan.SLACK_NS);
+  }
+
+  /** Whether it is a sum, and some choice of its entries does not fit its type. */
+  boolean mayOverflow() {
+    if (window.kind() != Window.Kind.SUM) {
+      return false;
+    }
+    WindowRange all = new WindowRange(this);
+    all.add(0, size(), false);
+    return !all.second().isExact();
+  }
+
   /** The last time at which it has had anything. */
   long lastNs() {
     return Math.max(lastDropNs, applied == 0 ? Long.MIN_VALUE : timeNs(applied - 1));

@@ -103,7 +103,7 @@ public final class WindowPlan {
                 .orElse(0);
   }
 
-  private static Stream<Transition> lines(State state, Trigger trigger) {
+  static Stream<Transition> lines(State state, Trigger trigger) {
     return state.on().stream().filter(line -> line.triggers().contains(trigger));
   }
 
@@ -129,7 +129,7 @@ public final class WindowPlan {
     return readers.get(trigger);
   }
 
-  private boolean readsWindow(Transition line) {
+  boolean readsWindow(Transition line) {
     return readsWindow(line.guard())
         || line.assignments().stream().anyMatch(set -> readsWindow(set.value()));
   }
@@ -219,6 +219,25 @@ public final class WindowPlan {
     return !keepsInstances && windows.isEmpty()
         ? 0
         : Times.plus(Times.plus(keepsInstances ? quietLifeNs : 0, longestNs), SLACK_NS);
+  }
+
+  /** By when an instance has ended, if a step at a time was the last to change it. */
+  long quietByNs(long timeNs) {
+    return quietLifeNs == Timer.NEVER
+        ? Timer.NEVER
+        : version.prolongedNs(Long.MIN_VALUE, Times.plus(timeNs, Times.plus(quietLifeNs, SLACK_NS)));
+  }
+
+  /** For how long it is worth knowing when a key was minted. */
+  long mintKeptNs() {
+    return Times.plus(Times.plus(longestNs, SLACK_NS), steers && quietLifeNs != Timer.NEVER ? quietLifeNs : 0);
+  }
+
+  /** Whether a message of one of a trigger's lines shows a window. */
+  boolean shows(int trigger, Window window) {
+    return lines(trigger).stream()
+        .flatMap(line -> Stream.ofNullable(line.failure()))
+        .anyMatch(parts -> parts.stream().anyMatch(window::isReadIn));
   }
 
   /** The events that enter some window. */

@@ -1,5 +1,10 @@
 package io.slicewatch.engine.windows;
 
+import io.slicewatch.engine.gaps.Doubts;
+import io.slicewatch.engine.VerdictSink;
+import io.slicewatch.engine.Verdict;
+import java.util.function.Supplier;
+import java.util.List;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.EngineCore;
@@ -32,13 +37,17 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Windows {
   private final EngineCore engine;
-  private final Room room = new Room();
+  private final Supplier<Doubts> gaps;
+ private final VerdictSink sink;
+ private final Room room = new Room();
   private final Map<Integer, RuleWindows> byRule = new TreeMap<>();
   private final BitSet windowed = new BitSet();
   private int rulesSeen;
   private @Nullable Frame frame;
 
-  public Windows(EngineCore engine) {
+  public Windows(EngineCore engine, Supplier<Doubts> gaps, VerdictSink sink) {
+ this.gaps = gaps;
+ this.sink = sink;
     this.engine = engine;
   }
 
@@ -107,6 +116,18 @@ public final class Windows {
     return (WindowStep) block.windowStep(event, route);
   }
 
+  /** Some of what puts a binding in doubt through its windows, at its rule's cut. */
+  public List<Verdict.Gap> gapsDoubting(int rule, Binding binding) {
+    RuleVersion version = engine.program().rule(rule);
+    return version.hasWindows() && engine.cutNs(rule) < version.untilNs() ? of(rule).gapsDoubting(binding) : List.of();
+  }
+
+  /** Whether a replaced text still follows keys whose windows were in use at the edit. */
+  public boolean lingers(int rule) {
+    RuleWindows windows = byRule.get(rule);
+    return windows != null && windows.map.size() > 0 && engine.cutNs(rule) < engine.program().rule(rule).windowsLingerUntilNs();
+  }
+
   /** Hears that a rule's cut has moved. No address of a row may be held. */
   public void advanced(int rule, long cutNs) {
     RuleWindows windows = byRule.isEmpty() ? null : byRule.get(rule);
@@ -122,7 +143,7 @@ public final class Windows {
     RuleWindows windows = byRule.get(rule);
     if (windows == null) {
       frame = frame == null ? new Frame() : frame;
-      windows = new RuleWindows(engine, rule, room, frame);
+      windows = new RuleWindows(engine, gaps.get(), sink, rule, room, frame);
       byRule.put(rule, windows);
     }
     return windows;

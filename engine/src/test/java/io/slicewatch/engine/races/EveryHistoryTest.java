@@ -1,5 +1,6 @@
 package io.slicewatch.engine.races;
 
+import java.util.function.Function;
 import static io.slicewatch.reference.UncertainSlice.TICK_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.races;
 
+import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.program.AppliedRules;
 import java.util.Set;
 import static io.slicewatch.reference.UncertainSlice.END_NS;

@@ -1,5 +1,6 @@
 package io.slicewatch.rules.program;
 
+import io.slicewatch.rules.ast.Durations;
 import io.slicewatch.rules.HandoverSteps;
 import io.slicewatch.rules.LingeringStates;
 import io.slicewatch.rules.ast.Rule;
@@ -206,6 +207,19 @@ public final class RuleVersion {
 
   public long untilNs() {
     return untilNs;
+  }
+
+  /**
+   * Until when an event from before {@link #drainFromNs()} can be in a window of this text, or be
+   * remembered by the next. It is the least time if there is no next, or its past is no gap.
+   */
+  public long windowsLingerUntilNs() {
+    Map.Entry<Long, VersionHistory> next = history.successors.firstEntry();
+    if (next == null || next.getValue().pastGapTypes.isEmpty()) {
+      return Long.MIN_VALUE;
+    }
+    long longestNs = Math.max(Durations.longestNs(written), Durations.longestNs(next.getValue().texts.firstEntry().getValue()));
+    return drainFromNs > Long.MAX_VALUE - longestNs ? Long.MAX_VALUE : drainFromNs + longestNs;
   }
 
   /** Why its rule was suspended at {@link #removedNs}, or null if that was a removal. */
