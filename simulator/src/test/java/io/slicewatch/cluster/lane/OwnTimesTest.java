@@ -578,7 +578,7 @@ class OwnTimesTest {
   }
 
   /** A batch of a log, whose events either all have a source or all have none. */
-  private static Post relayed(Posted events, long position, long promiseNs, boolean closes) {
+  static Post relayed(Posted events, long position, long promiseNs, boolean closes) {
     Post.OwnTimes times = new Post.OwnTimes(MS, promiseNs, closes);
     Post post = events.as(Post.Numbering.CLIENT, 1, position, times);
     List<Post.Part> parts = new ArrayList<>(post.parts());
