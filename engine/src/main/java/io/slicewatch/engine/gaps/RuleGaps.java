@@ -42,6 +42,10 @@ public final class RuleGaps {
     return Drops.with(drops, Drops.of(new Occasion.Event(route, sources, block, event)));
   }
 
+  public static String reason(List<Stretch> gaps) {
+    return Explanations.reason(gaps);
+  }
+
   public static List<Verdict.Gap> describe(List<Stretch> gaps) {
     return Explanations.describe(gaps);
   }

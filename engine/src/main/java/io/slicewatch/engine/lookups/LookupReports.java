@@ -1,5 +1,7 @@
 package io.slicewatch.engine.lookups;
 
+import io.slicewatch.engine.gaps.LateSuspects;
+import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.engine.gaps.RuleGaps;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
@@ -78,6 +80,22 @@ final class LookupReports {
     }
   }
 
+  /**
+   * Reports a late event as a suspect, if others look it up or its own match is not known. It may
+   * have made any binding fail, so the suspect has none, and shows the event's keys.
+   */
+  void tellLate(JoinedEvent event, Stretch gap) {
+    RuleVersion version = engine.program().rule(rule);
+    long timeNs = event.time.stampNs();
+    String failure = LateSuspects.anyFailure(version.rule(), timeNs);
+    if (failure != null && timeNs >= version.fromNs()) {
+      long number = Positions.eventHash(engine.sources().fingerprint(event.source), event.sequence);
+      Verdict draft = draft(event, Binding.EMPTY, timeNs, ~number, failure, "");
+      List<Stretch> gaps = List.of(gap);
+      sink.accept(draft.decidedAt(event.placeNs).doubted(draft.id(), RuleGaps.reason(gaps), RuleGaps.describe(gaps), true));
+    }
+  }
+
   private void tellMiss(JoinedEvent event) {
     int index = 0;
     while (!tables.get(index).isAskedBy(event)
@@ -107,6 +125,10 @@ final class LookupReports {
 
   private void report(
       JoinedEvent event, Binding binding, long number, String message, String reason) {
+    sink.accept(draft(event, binding, event.placeNs, number, message, reason));
+  }
+
+  private Verdict draft(JoinedEvent event, Binding binding, long timeNs, long number, String message, String reason) {
     RuleVersion version = engine.program().rule(rule);
     EventSchema own = event.layout.type.schema();
     Map<String, String> keys = new LinkedHashMap<>();
@@ -118,12 +140,11 @@ final class LookupReports {
         keys.put(field.name(), Keys.unpack(event.cells[cell], 0));
       }
     }
-    long timeNs = event.placeNs;
+    
     Evidence shown =
         new Evidence.Event(
             own.name(), engine.sources().name(event.source), timeNs, "", "", keys, "");
-    sink.accept(
-        new Verdict(
+    return new Verdict(
             Verdicts.id(binding, version, timeNs, number),
             Verdict.Kind.INCONCLUSIVE,
             Verdicts.rule(engine.program(), version, timeNs),
@@ -132,7 +153,7 @@ final class LookupReports {
             timeNs,
             message,
             List.of(shown),
-            reason, reason.equals(unsureReason) ? List.of(RuleGaps.unsure(version, timeNs)) : List.of()));
+            reason, reason.equals(unsureReason) ? List.of(RuleGaps.unsure(version, timeNs)) : List.of());
   }
 
   void write(ByteWriter out) {

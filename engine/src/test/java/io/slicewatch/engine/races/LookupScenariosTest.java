@@ -188,7 +188,6 @@ class LookupScenariosTest extends StampedScenarios {
   }
 
   @Test
-  @KnownBug("N1523")
   void inspectShowsThatAKeysCountRestsOnAMatchThatAGapMayHaveChanged() {
     opened(1000, "x", "ann", "s");
     gap("opened", 2000, 2100);
