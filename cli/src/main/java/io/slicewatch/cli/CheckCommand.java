@@ -1,5 +1,7 @@
 package io.slicewatch.cli;
 
+import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.ast.Durations;
 import static io.slicewatch.cli.TraceFileOptions.note;
 
 import io.slicewatch.engine.VerdictJson;
@@ -106,6 +108,9 @@ final class CheckCommand implements Callable<Integer> {
     OptionalLong sinceNs = time("--since", since);
     if (sinceNs.orElse(Long.MIN_VALUE) > untilNs.orElse(Long.MAX_VALUE)) {
       throw CommandFailure.badInput("--since is later than --until");
+    }
+    if (sinceNs.isPresent()) {
+      rules.rules().forEach(rule -> requireWholePast(rule, sinceNs.getAsLong()));
     }
     TraceCheck check =
         new TraceCheck(rules, reading.options(), sinceNs, untilNs, reading.resources());
@@ -236,6 +241,16 @@ final class CheckCommand implements Callable<Integer> {
       } else {
         System.err.println("read " + read);
       }
+    }
+  }
+
+  /** The gap before {@code --since} starts at time 0, so it must hold what a rule remembers. */
+  private static void requireWholePast(Rule rule, long sinceNs) {
+    long memoryNs = Durations.longestNs(rule);
+    if (sinceNs <= (memoryNs == Durations.ENDLESS ? 0 : memoryNs)) {
+      throw CommandFailure.badInput(
+          "--since is too early for rule " + rule.name()
+              + ": no gap reaches before time 0, which is 1970. Add a constant to the file's times");
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.slicewatch.reference;
 
+import io.slicewatch.rules.ast.Durations;
 import io.slicewatch.rules.HandoverSteps;
 import io.slicewatch.rules.LingeringStates;
 import io.slicewatch.rules.RuleSet;
@@ -45,6 +46,7 @@ public final class Interpreter {
   private final WindowValues windows = new WindowValues();
   private @Nullable Map<String, String> slice;
   private Rule withLingering;
+ private long windowsLingerUntilNs = Long.MIN_VALUE;
 
   public Interpreter(Rule rule) {
     this(rule, new HashSet<>());
@@ -104,6 +106,7 @@ public final class Interpreter {
     copy.handovers.putAll(handovers);
     copy.windows.addAll(windows);
     copy.slice = slice;
+ copy.windowsLingerUntilNs = windowsLingerUntilNs;
     copy.withLingering = withLingering;
     return copy;
   }
@@ -200,6 +203,12 @@ public final class Interpreter {
     boolean copies = levels.contains(binding.keySet()) && !instances.containsKey(binding);
     Map<String, Object> fields = windows.take(rule, event, trigger);
     Instance original = copies ? largestInside(binding, event.timeNs()) : null;
+    if (event.timeNs() <= windowsLingerUntilNs
+        && largestInside(binding, event.timeNs()) == null
+        && !instances.containsKey(binding)
+        && windows.heldAny(rule, binding, handovers.firstKey())) {
+      followWindows(binding, trigger, new Evaluator(fields, fresh().variables, event.timeNs()));
+    }
     for (Map<String, String> other : matching(binding)) {
       instances.compute(
           other,
@@ -211,6 +220,37 @@ public final class Interpreter {
       if (step.keepsCopy && step.result != null) {
         instances.put(binding, step.result);
       }
+    }
+  }
+
+  /** A replaced text tries a key that has windows and no instance in each state, for one suspect. */
+  private void followWindows(Map<String, String> binding, Trigger trigger, Evaluator values) {
+    for (State state : textAt(values.timeNs()).states()) {
+      List<Expr> failure = failureByWindow(state, trigger, values);
+      if (failure != null) {
+        String message = failure.stream().map(values::text).collect(Collectors.joining());
+        findings.add(new Finding(true, rule.name(), binding, values.timeNs(), message));
+        suspects.add(findings.getLast());
+        return;
+      }
+    }
+  }
+
+  private @Nullable List<Expr> failureByWindow(State state, Trigger trigger, Evaluator values) {
+    boolean hasRead = false;
+    try {
+      for (Transition line : state.on()) {
+        Expr guard = line.guard();
+        if (line.triggers().contains(trigger)) {
+          hasRead |= rule.windows().stream().anyMatch(window -> window.isReadIn(guard));
+          if (guard == null || values.holds(guard)) {
+            return hasRead ? line.failure() : null;
+          }
+        }
+      }
+      return null;
+    } catch (ArithmeticException overflow) {
+      return null;
     }
   }
 
@@ -249,6 +289,8 @@ public final class Interpreter {
   public void replaceFrom(long timeNs, Rule next, boolean hasPast) {
     if (handovers.isEmpty()) {
       withLingering = LingeringStates.addTo(textAt(timeNs), next);
+      long longestNs = Math.max(Durations.longestNs(rule), Durations.longestNs(next));
+      windowsLingerUntilNs = hasPast ? later(timeNs, longestNs) : Long.MIN_VALUE;
     }
     HandoverSteps.add(handovers, timeNs, textAt(timeNs), next, hasPast);
   }

@@ -147,6 +147,9 @@ final class Margins {
     SliceEvent event = slice.get(index);
     boolean isSum = steps.commutation.isSum(event.trigger(), met.state());
     boolean isObserver = steps.commutation.isObserver(event.trigger());
+    if ((isSum || isObserver) && !followsFromEvent(event, failed) && mayFollowLostSum(index, met)) {
+      return new Ruling(false, earlier.alsoAt(event.span().lastNs()));
+    }
     // The races of any other event have been replayed in every order.
     List<Integer> racers = isSum || isObserver ? racers(index, met) : List.of();
     if (tried != null && racers.stream().allMatch(i -> tried.contains(slice.get(i).timeNs()))) {
@@ -171,6 +174,16 @@ final class Margins {
     return new Ruling(
         isCertain || (isSum && isFirst && anotherFailsInstead(race, racers)),
         remembered(race, racers, failed, isCertain, earlier));
+  }
+
+  /** Whether a dropped sum, whose amount is not known, is later in the trace and may have come first. */
+  private boolean mayFollowLostSum(int index, InstanceState met) {
+    int trigger = slice.get(index).trigger();
+    Predicate<SliceEvent> isLostSum =
+        other -> other.isLost() && steps.commutation.isSum(other.trigger(), met.state())
+            && !steps.commutation.isObserver(other.trigger())
+            && !steps.commutation.alwaysCommute(trigger, other.trigger());
+    return unordered(index, isLostSum, Integer.MAX_VALUE).stream().anyMatch(i -> i > index);
   }
 
   /** Adds a failure to those that later ones must allow for. */

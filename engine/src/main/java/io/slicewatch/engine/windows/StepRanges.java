@@ -1,6 +1,8 @@
 package io.slicewatch.engine.windows;
 
-import io.slicewatch.rules.ast.Trigger;
+import io.slicewatch.rules.ast.Rule;
+import java.util.Arrays;
+
 import io.slicewatch.rules.ast.State;
 import java.util.stream.Collectors;
 import java.util.Objects;
@@ -82,21 +84,24 @@ final class StepRanges {
     return mayHaveDrop(window) || (excess != null && !excess.equals(Value.of(0)));
   }
 
-  /** The message of a line that a window's stamped value may lead to fail, in any state. */
+  /** The message of a line that the stamped windows lead to fail, in any state, with the initial variables. */
   @Nullable String failureByWindow() {
-    Trigger trigger = plan.version.written().triggers().get(step.route.trigger());
-    for (State state : plan.version.textAt(step.timeNs).getValue().states()) {
+    Rule text = plan.version.textAt(step.timeNs).getValue();
+    Arrays.setAll(variables, i -> Objects.requireNonNull(valueOf(text.variables().get(i).initial())));
+    for (State state : text.states()) {
       boolean hasRead = false;
-      for (Transition line : WindowPlan.lines(state, trigger).toList()) {
-        hasRead |= plan.readsWindow(line);
+      for (Transition line : WindowPlan.lines(state, text.triggers().get(step.route.trigger())).toList()) {
+        hasRead |= plan.windows.stream().anyMatch(window -> window.isReadIn(line.guard()));
+        Value holds = line.guard() == null ? Value.TRUE : valueOf(line.guard());
         List<Expr> parts = line.failure();
-        if (hasRead && parts != null && mayHold(line.guard())) {
+        if (Value.FALSE.equals(holds)) {
+          continue;
+        } else if (holds != null && hasRead && parts != null) {
           return parts.stream()
               .map(part -> Objects.requireNonNull(valueOf(part)).show(part.type()))
               .collect(Collectors.joining());
-        } else if (line.guard() == null || Value.TRUE.equals(valueOf(line.guard()))) {
-          break;
         }
+        break;
       }
     }
     return null;

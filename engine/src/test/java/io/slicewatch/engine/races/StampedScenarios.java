@@ -77,7 +77,15 @@ abstract class StampedScenarios {
 
   /** Gives the kind and time of each failure, once engines that are cut differently agree. */
   List<String> failures(String rules) {
-    Program program = Program.of(RuleSet.compile(rules));
+    return failures(Program.of(RuleSet.compile(rules)));
+  }
+
+  /** All the verdicts of one engine. */
+  List<Verdict> verdicts(String rules) {
+    return shards(Program.of(RuleSet.compile(rules)), events.size()).whole().verdicts;
+  }
+
+  List<String> failures(Program program) {
     List<String> whole = failures(shards(program, events.size()).whole());
     assertThat(failures(shards(program, events.size()).interrupted()))
         .as("if interrupted")

@@ -1,0 +1,240 @@
+package io.slicewatch.engine.races;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.gaps.Gap;
+import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.program.AppliedRules;
+import io.slicewatch.rules.program.Program;
+import io.slicewatch.testing.KnownBug;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Where windows, look-ups and edits meet races, gaps and dismissals. */
+final class IndirectDoubtTest extends StampedScenarios {
+  private static final String EVENTS = "event a(k: key, j: key, n: int) event b(k: key, n: int) event c(k: key) event d(k: key)"
+      + " event asks(j: key) with k, n as m from last a by j within 1h ";
+  private static final String LIMIT = rule("window w = sum(a.n) in any 1h state s { on a if w > 100 fail \"x\" }");
+
+  private static String rule(String body) {
+    return EVENTS + "rule r per k { " + body + " }";
+  }
+
+  private static Program edited(String body, Object before, Object after) {
+    return Program.of(
+        List.of(
+            AppliedRules.always(RuleSet.compile(rule(body.formatted(before)))),
+            new AppliedRules(RuleSet.compile(rule(body.formatted(after))), at(1000), Set.of("a"))),
+        0);
+  }
+
+  @Test
+  void aRuleWithALookupHearsOfAGapOfItsDeclaration() {
+    Program program = Program.of(RuleSet.compile(rule("expect b followed by asks within 2s")));
+    List<String> types = program.rule(0).arrivals().stream().map(route -> Gap.ofDeclaration(route.type())).toList();
+    emit(1000, 0, "x", "b");
+    notice(new GapNotice.Stretch(at(2000), new Gap(1, "y", types, at(2000), Gap.Reason.MALFORMED), at(2001)));
+
+    assertThat(failures(program)).containsExactly("suspect 3000");
+  }
+
+  @Test
+  void aSumThatOnlyTheAdjustedLimitAdmitsIsARacer() {
+    emit(1500, 0, "x", "a", 1);
+    emit(3000, 50, "x", "b", 20);
+    emit(3001, 50, "y", "a", 30);
+    String body = "var t: int = 0 state s { on a if n > %s fail \"large\" on a set t = t + n"
+        + " on b if n > t set t = t - n fail \"short\" on b set t = t - n }";
+
+    assertThat(failures(edited(body, 10, 50))).containsExactly("suspect 3000");
+  }
+
+  @Test
+  void eventsThatAnAdjustedLimitTellsApartDoNotRaceFreely() {
+    emit(3000, 50, "x", "a", 2);
+    emit(3001, 50, "y", "a", 6);
+    String body = "window w = count(a if n > 1) in any 1h state s { on a if n > %s and w > 1 fail \"x\" }";
+
+    assertThat(failures(edited(body, 1, 5))).containsExactly("suspect 3001");
+  }
+
+  @Test
+  void aDroppedSumThatIsStampedLaterMayHaveComeFirst() {
+    emit(3000, 20, "x", "b");
+    emit(3010, 20, "y", "a", 1);
+    lost();
+
+    assertThat(failures(rule("var t: int = 0 state s { on a set t = t + n on b if t < 2 fail \"x\" }")))
+        .containsExactly("suspect 3000");
+  }
+
+  @Test
+  void noFailureStandsForOneThatNeedsAnotherOrdersWindow() {
+    emit(3000, 50, "x", "b", 100);
+    emit(3001, 50, "y", "a", 100);
+
+    assertThat(failures(rule("window w = sum(a.n) in any 1d state s { on a -> paid on b -> sent }"
+        + " state paid { on b if w < n fail \"x\" after 1d -> done } state sent { on a fail \"y\" after 1d -> done }")))
+        .containsExactly("suspect 3001");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"state s { on asks", "window w = count(a) in any 1s state s { on b if w > 0"})
+  void hiddenEventsRenewADoubt(String start) {
+    emit(1000, 0, "x", "a");
+    lost();
+    emit(1500, 0, "x", "asks");
+    emit(1500, 0, "x", "b");
+    gap("c", 2000, 20_000);
+    emit(20_500, 0, "x", "d");
+
+    assertThat(failures(rule(start + " -> live on d fail \"x\" } state live { on c -> live after 1s -> done }")))
+        .containsExactly("suspect 20500");
+  }
+
+  @Test
+  void aLaterEventDoesNotEndTheDoubtAboutAnEarlierDeadline() {
+    emit(1000, 0, "x", "c");
+    lost();
+    emit(1100, 0, "x", "a");
+    lost();
+    emit(1200, 0, "x", "b");
+    emit(20_000, 0, "x", "c");
+
+    assertThat(failures(rule("window w = count(a) in any 1s state s { on c -> t }"
+        + " state t { on b if w == 0 -> u after 1s -> done } state u { after 1s fail \"x\" -> done }")))
+        .containsExactly("suspect 2200");
+  }
+
+  @Test
+  void aBurstAcrossAnEditIsASuspect() {
+    emit(500, 0, "x", "a");
+    emit(1500, 0, "x", "a");
+
+    assertThat(failures(edited("window w = count(a) in any %s state s { on a if w > 1 fail \"x\" }", "2s", "3s")))
+        .containsExactly("suspect 1500");
+  }
+
+  @Test
+  @KnownBug("N2812")
+  void alsoWhereTheWindowOnlyStartsTheInstanceThatFails() {
+    emit(500, 0, "x", "a");
+    emit(1500, 0, "x", "a");
+    String body = "window w = count(a) in any %s state s { on a if w > 1 -> t } state t { after 1s fail \"x\" -> done }";
+
+    assertThat(failures(edited(body, "2s", "3s"))).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"state s { on asks", "window w = count(a) in any 1h state s { on b if w > 0"})
+  void aLateEventWithNoLineIsASuspect(String start) {
+    emit(5000, 0, "x", "a");
+    lateFrom(1000);
+
+    assertThat(failures(rule(start + " fail \"x\" }"))).containsExactly("suspect 1000");
+  }
+
+  @Test
+  void aWindowsDoubtShowsItsDropAndEndsWithItsDismissal() {
+    emit(1000, 0, "x", "a");
+    lost();
+    emit(2000, 0, "x", "a", 500);
+    List<Verdict.Gap> gaps = gapsDoubting(LIMIT, Map.of("k", "k1"));
+    assertThat(gaps).hasSize(1);
+    notice(new GapNotice.Dismissed(at(3000), Gap.parseId(gaps.getFirst().id())));
+    emit(4000, 0, "x", "a", 500);
+
+    assertThat(failures(LIMIT)).containsExactly("suspect 2000", "violation 4000");
+  }
+
+  @Test
+  void theIdThatEndsTheDoubtAboutAMatchIsAmongItsVerdictsGaps() {
+    emit(1000, 50, "x", "a");
+    emit(1001, 50, "y", "asks");
+
+    assertThat(verdicts(rule("expect asks at most once"))).isNotEmpty()
+        .allSatisfy(told -> assertThat(told.gaps()).anyMatch(gap -> told.reason().contains(gap.id())));
+  }
+
+  @Test
+  void aGapBeforeAKeyWasMintedIsInNoneOfItsWindows() {
+    gap("a", 1000, 2000);
+    emit(5000, 0, "x", "made");
+    emit(6000, 0, "x", "a", 500);
+
+    assertThat(failures("event made(k: new key) " + rule("window w = sum(a.n) in any 1h state s { on made -> t }"
+        + " state t { on a if w > 100 fail \"x\" after 1d -> done }")))
+        .containsExactly("violation 6000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aViolationStatesNoValueThatAMissingEventChanges(boolean isDrop) {
+    emit(1000, 0, "x", "a", 7);
+    if (isDrop) {
+      lost();
+    } else {
+      gap("a", 1500, 1600);
+    }
+    emit(2000, 0, "x", "a", 9);
+
+    assertThat(verdicts(rule("window w = sum(a.n) in any 1h state s { on a if n > 8 fail f\"{n} of {w}\" }")))
+        .filteredOn(Verdict::isViolation).extracting(Verdict::message).containsExactly("9 of ?");
+  }
+
+  @Test
+  void anInstanceThatAnotherOrderOfAWindowsSumFreezesStaysInDoubt() {
+    emit(1000, 0, "x", "a", Long.MAX_VALUE);
+    emit(1200, 50, "x", "a", -5);
+    emit(1201, 50, "y", "a", 5);
+    emit(20_000, 0, "x", "a", 1);
+
+    assertThat(failures(rule("window w = sum(a.n) in any 1s state s { on a if w == 1 fail \"x\" }")))
+        .containsExactly("suspect 20000");
+  }
+
+  @Test
+  @KnownBug("N2911")
+  void soDoesOneThatAnotherMatchFreezes() {
+    emit(1000, 50, "x", "a", Long.MAX_VALUE);
+    emit(1001, 50, "y", "a", 1);
+    emit(2000, 0, "x", "asks");
+    emit(20_000, 0, "x", "b");
+
+    assertThat(failures(rule("state s { on asks if m + 1 < 0 fail \"x\" on b fail \"y\" }")))
+        .containsExactly("suspect 20000");
+  }
+
+  @Test
+  @KnownBug("N2806")
+  void aFormTakesAnEventsBindingsInTheOrderOfItsSentence() {
+    emit(1000, 0, "x", "a", Map.of("k", "same", "j", "same", "n", 0L));
+
+    assertThat(failures(rule("expect no a after a(k = j) for 1h"))).isEmpty();
+  }
+
+  @Test
+  @KnownBug("N2807")
+  void aFieldThatOnlyAnOriginsConditionReadsIsUsed() {
+    RuleSet rules = RuleSet.compile("event a(k: key, j: key, n: int) if n > 0"
+        + " event asks(j: key) with k from last a by j within 1h rule r per k { expect asks at most once }");
+
+    assertThat(rules.rules().getFirst().fieldsUsed("a")).contains("n");
+  }
+
+  @Test
+  @KnownBug("N2817")
+  void aSumThatDoesNotFitIsNotShownAsTheLargestThatDoes() {
+    emit(1000, 0, "x", "a", Long.MAX_VALUE);
+    emit(2000, 0, "x", "a", 1);
+
+    assertThat(verdicts(rule("window w = sum(a.n) in any 1h state s { on a if n == 1 fail f\"{w}\" }")))
+        .extracting(Verdict::message).doesNotContain(Long.toString(Long.MAX_VALUE));
+  }
+}
