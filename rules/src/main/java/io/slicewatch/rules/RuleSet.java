@@ -5,6 +5,7 @@ import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.syntax.RuleCompiler;
 import io.slicewatch.rules.syntax.RuleFile;
 import io.slicewatch.wire.EventSchema;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,7 +33,12 @@ public record RuleSet(
    * @throws RuleException with every error found
    */
   public static RuleSet compile(List<RuleFile> files) {
-    RuleCompiler.Compiled compiled = RuleCompiler.compile(files);
+    return compile(files, Long.MAX_VALUE);
+  }
+
+  /** Does the same, but stops with an error past this many {@linkplain Rule#tableCells cells}. */
+  public static RuleSet compile(List<RuleFile> files, long cellsInMemory) {
+    RuleCompiler.Compiled compiled = RuleCompiler.compile(files, cellsInMemory);
     return new RuleSet(
         List.copyOf(files), compiled.events(), compiled.declarations(), compiled.rules());
   }
@@ -55,6 +61,28 @@ public record RuleSet(
   /** The same events with other rules. */
   public RuleSet withRules(List<Rule> others) {
     return new RuleSet(files, events, declarations, others);
+  }
+
+  /**
+   * The same rules, with another set's objects for those that it has too. So a history of changes
+   * holds each rule once. Their line numbers are then those of the other set.
+   */
+  public RuleSet sharingRulesWith(RuleSet other) {
+    Map<String, Rule> byName = new HashMap<>();
+    other.rules.forEach(rule -> byName.put(rule.name(), rule));
+    return withRules(
+        rules.stream()
+            .map(rule -> {
+              Rule theirs = byName.getOrDefault(rule.name(), rule);
+              boolean isSame =
+                  theirs.text().equals(rule.text())
+                      && theirs.place().file().equals(rule.place().file())
+                      && rule.eventNames().stream()
+                          .allMatch(
+                              event -> declaration(event).equals(other.declarations.get(event)));
+              return isSame ? theirs : rule;
+            })
+            .toList());
   }
 
   /** The rule of this name. */

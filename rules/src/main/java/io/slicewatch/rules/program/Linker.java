@@ -5,9 +5,11 @@ import io.slicewatch.rules.RuleChange;
 import io.slicewatch.rules.RuleKey;
 import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.syntax.TeamNames;
 import io.slicewatch.wire.EventSchema;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -17,6 +19,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -28,13 +31,18 @@ import java.util.stream.Stream;
  * that it had when it was replaced.
  *
  * <p>Running sources may follow any declaration that an event has had. So a field that one of these
- * lacks is {@linkplain RoutedType#isDispensable dispensable} for as long as no rule uses it.
+ * lacks is {@linkplain RoutedType#isDispensable dispensable} for as long as no rule uses it. A team
+ * whose rules use it gets the event through a type of its own, so that an event without the field
+ * is a gap for that team alone.
  */
 final class Linker {
+  /** The rules that get an event through one type, and so need the same fields of it. */
+  private record Users(String event, String team) {}
+
   final List<RoutedType> types = new ArrayList<>();
   final Map<String, List<RoutedType>> typesByName = new HashMap<>();
 
-  /** By event, the type through which it reaches the rules that were applied last. */
+  /** By event, the type through which it reaches the latest rules that have no team. */
   final Map<String, RoutedType> inForce = new HashMap<>();
 
   private final List<VersionHistory> versions = new ArrayList<>();
@@ -48,10 +56,12 @@ final class Linker {
   private final Map<String, Set<EventSchema.Field>> commonFields = new HashMap<>();
 
   private boolean isPastFirstRelease;
+  private boolean needsFieldsByTeam;
 
   void apply(AppliedRules change) {
     long timeNs = change.fromNs();
     int firstNew = versions.size();
+    needsFieldsByTeam = change.needsFieldsByTeam();
     if (change.adjusts() && !isPastFirstRelease) {
       isPastFirstRelease = true;
       versions.forEach(version -> version.firstReleaseUntilNs = timeNs);
@@ -170,16 +180,30 @@ final class Linker {
   }
 
   private void connect(long timeNs) {
-    Map<String, List<VersionHistory>> users = new HashMap<>();
+    Map<Users, List<VersionHistory>> users = new HashMap<>();
     for (VersionHistory version : current.values()) {
       for (String event : version.latest.eventNames()) {
-        users.computeIfAbsent(event, _ -> new ArrayList<>()).add(version);
+        users.computeIfAbsent(usersOf(event, version), _ -> new ArrayList<>()).add(version);
       }
     }
-    declared.forEach(
-        (name, event) -> inForce.put(name, typeFor(event, users.getOrDefault(name, List.of()))));
+    Map<Users, RoutedType> typeByUsers = new HashMap<>();
+    Function<Users, RoutedType> typeOf =
+        some ->
+            typeFor(
+                Objects.requireNonNull(declared.get(some.event)),
+                users.getOrDefault(some, List.of()));
+    for (String event : declared.keySet()) {
+      inForce.put(event, typeByUsers.computeIfAbsent(new Users(event, TeamNames.NONE), typeOf));
+    }
+    // The indexes of types must not depend on the order of a hash map.
+    users.keySet().stream()
+        .sorted(Comparator.comparing(Users::event).thenComparing(Users::team))
+        .forEach(some -> typeByUsers.computeIfAbsent(some, typeOf));
     for (VersionHistory version : current.values()) {
-      version.connect(event -> Objects.requireNonNull(inForce.get(event)), this::joined, timeNs);
+      version.connect(
+          event -> Objects.requireNonNull(typeByUsers.get(usersOf(event, version))),
+          this::joined,
+          timeNs);
     }
     for (VersionHistory version : draining) {
       Map<String, RoutedType> present = version.presentTypes();
@@ -189,6 +213,11 @@ final class Linker {
           this::joined,
           timeNs);
     }
+  }
+
+  private Users usersOf(String event, VersionHistory version) {
+    return new Users(
+        event, needsFieldsByTeam ? TeamNames.teamOf(version.latest.name()) : TeamNames.NONE);
   }
 
   /** Adds a type that no source sends, and that is not found by its name. */
@@ -208,7 +237,8 @@ final class Linker {
       }
     }
     if (!dispensable.isEmpty()) {
-      users.forEach(version -> dispensable.removeAll(version.fieldsUsed(event.name())));
+      users.forEach(
+          version -> dispensable.removeAll(version.fieldsUsed(event.name(), needsFieldsByTeam)));
     }
     List<RoutedType> named = typesByName.computeIfAbsent(event.name(), _ -> new ArrayList<>());
     for (RoutedType type : named) {
