@@ -220,7 +220,6 @@ final class IndirectDoubtTest extends StampedScenarios {
   }
 
   @Test
-  @KnownBug("N2807")
   void aFieldThatOnlyAnOriginsConditionReadsIsUsed() {
     RuleSet rules = RuleSet.compile("event a(k: key, j: key, n: int) if n > 0"
         + " event asks(j: key) with k from last a by j within 1h rule r per k { expect asks at most once }");
@@ -229,7 +228,6 @@ final class IndirectDoubtTest extends StampedScenarios {
   }
 
   @Test
-  @KnownBug("N2817")
   void aSumThatDoesNotFitIsNotShownAsTheLargestThatDoes() {
     emit(1000, 0, "x", "a", Long.MAX_VALUE);
     emit(2000, 0, "x", "a", 1);
