@@ -1,5 +1,6 @@
 package io.slicewatch.engine.gaps;
 
+import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.ArrayList;
@@ -80,11 +81,12 @@ public record Gap(long id, String source, List<String> types, long fromNs, Reaso
 
   /** Returns the gap with only plain names, less other declarations' than a rule has at a time. */
   public Gap seenBy(RuleVersion rule, long timeNs) {
-    List<String> seen = new ArrayList<>();
+    List<Route> routes = rule.isAtSecondLevel(timeNs) ? rule.arrivals() : rule.routes();
+List<String> seen = new ArrayList<>();
     for (String type : types) {
       if (!type.contains("@")) {
         seen.add(type);
-      } else if (rule.arrivals().stream()
+      } else if (routes.stream()
           .anyMatch(route -> route.appliesAt(timeNs) && ofDeclaration(route.type()).equals(type))) {
         seen.add(type.substring(0, type.indexOf('@')));
       }

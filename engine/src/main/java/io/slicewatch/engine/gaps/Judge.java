@@ -437,9 +437,9 @@ final class Judge implements Case.TimerListener {
       return IndirectDoubt.NONE;
     }
     long latestNs = edges.failedByNs(binding, step);
-    return step instanceof Occasion.Event on
-        ? rows.others().ofEvent(binding, on.route(), on.block(), on.index(), latestNs)
+    IndirectDoubt doubt = step instanceof Occasion.Event on ? rows.others().ofEvent(binding, on.route(), on.block(), on.index(), latestNs)
         : rows.others().ofDeadline(binding, rule(), step.timeNs(), latestNs);
+    return rule().isAtSecondLevel(step.timeNs()) ? doubt : new IndirectDoubt(doubt.reason(), doubt.events(), doubt.fromNs(), List.of(), List.of());
   }
 
   /** Picks the parts of a step's message that show a window whose value is not known. */

@@ -36,6 +36,11 @@ public final class RuleGaps {
     return new Verdict.Gap(Gap.formatId(unsureId(rule)), Gap.SEVERAL_SOURCES, timeNs, timeNs, "unsure");
   }
 
+  /** Stands for the drops up to a time whose IDs were not kept, as they are not below level 2. */
+  public Stretch unnamedDrop(long timeNs) {
+    return new Stretch(timeNs, new Gap(unsureId(rule), Gap.SEVERAL_SOURCES, rule.eventNames(), timeNs, Gap.Reason.DROPPED), timeNs);
+  }
+
   /** Adds a lost or late event to the few drops that a doubt names. */
   public static List<Stretch> withDrop(
       List<Stretch> drops, Route route, Sources sources, EventBlock block, int event) {
@@ -71,7 +76,7 @@ public final class RuleGaps {
    */
   public long renewedUntilNs(long endNs, LongUnaryOperator endAfter, long nowNs) {
     long renewedNs = endNs;
-    if (endNs <= nowNs) {
+    if (endNs <= nowNs && rule.isAtSecondLevel(endNs)) {
       for (Cause gap : gapsOfSteps(Comparator.comparingLong(Cause::fromNs))) {
         if (gap.fromNs() <= Math.min(renewedNs, nowNs)) {
           renewedNs = Math.max(renewedNs, endAfter.applyAsLong(Math.min(gap.untilNs(), nowNs)));
@@ -85,7 +90,7 @@ public final class RuleGaps {
   public long renewedFromNs(long timeNs, long effectNs) {
     long fromNs = Times.plus(timeNs, -effectNs);
     for (Cause gap : gapsOfSteps(Comparator.comparingLong(Cause::untilNs).reversed())) {
-      if (gap.untilNs() >= fromNs) {
+      if (gap.untilNs() >= fromNs && rule.isAtSecondLevel(timeNs)) {
         fromNs = Math.min(fromNs, Times.plus(gap.fromNs(), -effectNs));
       }
     }

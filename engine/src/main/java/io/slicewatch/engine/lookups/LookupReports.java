@@ -88,7 +88,7 @@ final class LookupReports {
     RuleVersion version = engine.program().rule(rule);
     long timeNs = event.time.stampNs();
     String failure = LateSuspects.anyFailure(version.rule(), timeNs);
-    if (failure != null && timeNs >= version.fromNs()) {
+    if (failure != null && timeNs >= version.fromNs() && version.isAtSecondLevel(timeNs)) {
       long number = Positions.eventHash(engine.sources().fingerprint(event.source), event.sequence);
       Verdict draft = draft(event, Binding.EMPTY, timeNs, ~number, failure, "");
       List<Stretch> gaps = List.of(gap);
@@ -153,7 +153,7 @@ final class LookupReports {
             timeNs,
             message,
             List.of(shown),
-            reason, reason.equals(unsureReason) ? List.of(RuleGaps.unsure(version, timeNs)) : List.of());
+            reason, reason.equals(unsureReason) && version.isAtSecondLevel(timeNs) ? List.of(RuleGaps.unsure(version, timeNs)) : List.of());
   }
 
   void write(ByteWriter out) {

@@ -147,7 +147,7 @@ final class Margins {
     SliceEvent event = slice.get(index);
     boolean isSum = steps.commutation.isSum(event.trigger(), met.state());
     boolean isObserver = steps.commutation.isObserver(event.trigger());
-    if ((isSum || isObserver) && !followsFromEvent(event, failed) && mayFollowLostSum(index, met)) {
+    if ((isSum || isObserver) && steps.rule.isAtSecondLevel(event.timeNs()) && !followsFromEvent(event, failed) && mayFollowLostSum(index, met)) {
       return new Ruling(false, earlier.alsoAt(event.span().lastNs()));
     }
     // The races of any other event have been replayed in every order.
@@ -581,7 +581,7 @@ final class Margins {
       SliceEvent event = slice.get(index);
       Line[] lines =
           additions.computeIfAbsent(
-              new Added(event.route(), met.state(), steps.rule.textAt(event.timeNs()).getKey()),
+              new Added(event.route(), met.state(), steps.rule.textAt(steps.rule.isAtSecondLevel(event.timeNs()) ? event.timeNs() : Long.MIN_VALUE).getKey()),
               a -> a.route.compile(a.state, steps.commutation.additions(event.trigger(), a.state, a.textFromNs)));
       // From the initial values, since the amounts need not fit twice into the present totals.
       amounts =

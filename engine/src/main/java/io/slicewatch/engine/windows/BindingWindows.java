@@ -73,7 +73,7 @@ final class BindingWindows implements OpenEntries.Opened, Series.ChunkStore {
   /** Call this at each step or cut, before the logs reach it. */
   void noteEdit(RuleVersion rule, long timeNs) {
     long editNs = rule.drainFromNs();
-    if (timeNs >= editNs) {
+    if (timeNs >= editNs && rule.windowsLingerUntilNs() != NO_TIME) {
       for (WindowLog log : logs) {
         long lastNs = log.applied == 0 ? NO_TIME : log.timeNs(log.applied - 1);
         doubt.wasLiveAtEdit |= lastNs < editNs && Times.plus(lastNs, log.window.durationNs()) >= editNs;

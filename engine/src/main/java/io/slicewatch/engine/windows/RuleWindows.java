@@ -241,6 +241,19 @@ final class RuleWindows {
         log.lastDropNs = Math.max(log.lastDropNs, step.latestNs);
       }
     }
+    if (now.keepsInstances) {
+      weigh(step, gaps, (block.flags(event) & EventBlock.LATE) != 0);
+    }
+    if (now.version.isAtSecondLevel(step.timeNs)) {
+      remember(step, gaps, block, event);
+    } else {
+      doubt.forgetTail();
+    }
+  }
+
+  /** Notes what else a step means for later ones. */
+  private void remember(WindowStep step, RuleGaps gaps, EventBlock block, int event) {
+    WindowDoubt doubt = step.owner.doubt;
     if (step.mayHaveEntered != 0) {
       doubt.drops = RuleGaps.withDrop(doubt.drops, step.route, engine.sources(), block, event);
     }
@@ -248,17 +261,14 @@ final class RuleWindows {
       doubt.mintedNs = step.earliestNs;
     }
     boolean isLarge = false;
-    for (WindowLog log : owner.logs) {
+    for (WindowLog log : step.owner.logs) {
       isLarge |= log.mayOverflow();
     }
-    if (isLarge && !step.isDropped && new StepRanges(now, step).withoutDrops().mayFreeze()) {
+    if (isLarge && !step.isDropped && new StepRanges(plan, step).withoutDrops().mayFreeze()) {
       doubt.frozenNs = step.timeNs;
     }
-    if (now.keepsInstances) {
-      weigh(step, gaps, (block.flags(event) & EventBlock.LATE) != 0);
-    }
-    if (doubt.wasLiveAtEdit && !step.isDropped && step.timeNs <= now.version.windowsLingerUntilNs()) {
-      LingeringWindows.judge(engine, now, step, block, event, sink);
+    if (doubt.wasLiveAtEdit && !step.isDropped && step.timeNs <= plan.version.windowsLingerUntilNs()) {
+      LingeringWindows.judge(engine, plan, step, block, event, sink);
     }
   }
 
@@ -275,14 +285,14 @@ final class RuleWindows {
     StepRanges ranges = new StepRanges(plan, step);
     boolean isSettled = step.isDropped || ranges.isSettled(false);
     boolean hasRaced = !isSettled && !new StepRanges(plan, step).withoutDrops().isSettled(false);
-    if (!isSettled && !plan.countsLikeEvents) {
+    if (!isSettled && !plan.countsLikeEvents(step.timeNs)) {
       doubt.unsettledUntilNs = Math.max(doubt.unsettledUntilNs, step.latestNs);
     }
     // A late event may have been in the windows of steps that have been taken.
     boolean isOpen = step.isDropped ? isLate && step.mayHaveEntered != 0 : !isSettled && ranges.leavesInstanceOpen();
     if (plan.steers && (isOpen || ranges.mayWrite())) {
       doubt.extendRun(plan, gaps, step.timeNs, isOpen);
-      doubt.racedNs = isOpen && (hasRaced || doubt.drops.isEmpty()) ? step.timeNs : doubt.racedNs;
+      doubt.racedNs = isOpen && !step.isDropped && (hasRaced || doubt.drops.isEmpty()) ? step.timeNs : doubt.racedNs;
     }
   }
 
@@ -297,7 +307,7 @@ final class RuleWindows {
     BindingWindows owner = step != null ? step.owner : open.get(binding);
     RuleGaps gaps = gapDoubts.of(rule);
     WindowDoubt doubt = owner.doubt;
-    boolean isOverdue = owner.reached > 0 && owner.steps.get(owner.reached - 1).timeNs > timeNs;
+    boolean isOverdue = now.version.isAtSecondLevel(timeNs) && owner.reached > 0 && owner.steps.get(owner.reached - 1).timeNs > timeNs;
     if (step == null && !isOverdue) {
       doubt.review(now, gaps, owner.logs, timeNs);
     }
@@ -384,7 +394,7 @@ final class RuleWindows {
    */
   private boolean mayBeOvertaken(
       BindingWindows owner, @Nullable WindowStep step, long latestNs, @Nullable Integer source) {
-    if (!plan.keepsInstances || (step != null && plan.countsLikeEvents)) {
+    if (!plan.keepsInstances || (step != null && plan.countsLikeEvents(step.timeNs))) {
       return false;
     }
     Stream<WindowStep> racers =

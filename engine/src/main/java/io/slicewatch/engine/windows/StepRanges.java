@@ -197,7 +197,7 @@ final class StepRanges {
       range.add(start, end, true);
       return range;
     }
-    boolean isAlike = plan.countsLikeEvents && step.hasEntered(window);
+    boolean isAlike = plan.countsLikeEvents(step.timeNs) && step.hasEntered(window);
     // An event that is like its racers stands for whichever of them truly had its place.
     long earliestNs = isAlike ? step.timeNs - errorNs : step.earliestNs;
     long latestNs = isAlike ? step.timeNs + errorNs : step.latestNs;

@@ -15,7 +15,7 @@ final class WindowDoubt {
 
   private static final int IN_DOUBT = 1;
 
-  /** Release 0.2.0 ignores the tail, and reads this flag as doubt. */
+  /** Only a cluster at level 2 or above has anything for the tail. */
   private static final int HAS_TAIL = 2;
 
   /**
@@ -67,28 +67,42 @@ final class WindowDoubt {
 
   /** Forgets what has been dismissed before a time, and the drops that no longer matter. */
   void review(WindowPlan plan, RuleGaps gaps, WindowLog[] logs, long timeNs) {
-    boolean hasDrop = false;
-    for (WindowLog log : logs) {
-      hasDrop |= log.lastDropNs != NO_TIME && timeNs < Times.plus(log.lastDropNs, log.keptNs());
+    if (!plan.version.isAtSecondLevel(timeNs)) {
+      return;
     }
-    if (!hasDrop && !(run.isInDoubt && timeNs <= run.endNs(plan, gaps, timeNs))) {
+    long dropNs = NO_TIME;
+    for (WindowLog log : logs) {
+      dropNs = timeNs < Times.plus(log.lastDropNs, log.keptNs()) ? Math.max(dropNs, log.lastDropNs) : dropNs;
+    }
+    if (dropNs != NO_TIME && drops.isEmpty()) {
+      drops = List.of(gaps.unnamedDrop(dropNs));
+    } else if (dropNs == NO_TIME && !(run.isInDoubt && timeNs <= run.endNs(plan, gaps, timeNs))) {
       drops = List.of();
       if (frozenNs == NO_TIME) {
         return;
       }
     }
     long throughNs = gaps.dismissedThroughNs(timeNs);
-    boolean namesDrops = !drops.isEmpty();
+    
     drops = gaps.undismissed(drops, timeNs).stream().filter(drop -> drop.atNs() > throughNs).toList();
     for (WindowLog log : logs) {
-      boolean isDismissed = namesDrops ? drops.isEmpty() : log.lastDropNs <= throughNs;
-      log.lastDropNs = isDismissed ? NO_TIME : log.lastDropNs;
+      log.lastDropNs = drops.isEmpty() ? NO_TIME : log.lastDropNs;
     }
     frozenNs = frozenNs <= throughNs ? NO_TIME : frozenNs;
     racedNs = racedNs <= throughNs ? NO_TIME : racedNs;
     if (racedNs == NO_TIME && drops.isEmpty()) {
       run = new Run(run.fromNs, run.untilNs, false);
     }
+  }
+
+  /** Keeps only what release 0.2.0 stores, so that it makes no difference when this is saved. */
+  void forgetTail() {
+    racedNs = impliedRacedNs();
+    unsettledUntilNs = NO_TIME;
+  }
+
+  private long impliedRacedNs() {
+    return run.isInDoubt ? run.untilNs : NO_TIME;
   }
 
   /** The time after which none of this matters. */
@@ -104,7 +118,7 @@ final class WindowDoubt {
     hasTail =
         !drops.isEmpty()
             || wasLiveAtEdit
-            || Math.max(Math.max(racedNs, unsettledUntilNs), Math.max(frozenNs, mintedNs)) != NO_TIME;
+            || racedNs != impliedRacedNs() || Math.max(unsettledUntilNs, Math.max(frozenNs, mintedNs)) != NO_TIME;
     out.writeVarint(run.fromNs - NO_TIME);
     out.writeVarint(run.untilNs - NO_TIME);
     out.writeByte((run.isInDoubt ? IN_DOUBT : 0) | (hasTail ? HAS_TAIL : 0));
@@ -128,7 +142,7 @@ final class WindowDoubt {
     run = new Run(fromNs, untilNs, (flags & IN_DOUBT) != 0);
     runBefore = run;
     hasTail = (flags & HAS_TAIL) != 0;
-    racedNs = run.isInDoubt ? untilNs : NO_TIME;
+    racedNs = impliedRacedNs();
   }
 
   void readTail(ByteReader in) {

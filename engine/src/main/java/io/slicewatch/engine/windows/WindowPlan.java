@@ -47,11 +47,8 @@ public final class WindowPlan {
   /** Whether a window's value can decide what becomes of an instance, and not only if it fails. */
   final boolean steers;
 
-  /**
-   * Whether its one window counts events that its lines cannot tell apart. Their order among
-   * themselves then makes no difference.
-   */
-  final boolean countsLikeEvents;
+  private final boolean countsLikeEvents;
+ private final boolean firstTextCountsLikeEvents;
 
   /**
    * The longest that an instance lasts without an event of its own binding that changes it, by the
@@ -82,11 +79,11 @@ public final class WindowPlan {
     }
     this.keepsInstances = !rule.openingTriggers().isEmpty();
     this.steers = keepsInstances && !steered.isEmpty();
-    this.countsLikeEvents =
-        windows.size() == 1
+    this.firstTextCountsLikeEvents = windows.size() == 1
             && windows.getFirst().kind() == Window.Kind.COUNT
             && (rule.triggers().size() == 1 || rule.outline() != null)
-            && rule.triggers().stream().allMatch(this::isOnlyCounted);
+            && onlyCounts(rule);
+ this.countsLikeEvents = firstTextCountsLikeEvents && version.texts().stream().allMatch(this::onlyCounts);
     boolean isFlat =
         rule.triggers().stream().allMatch(trigger -> rule.mask(trigger) == rule.fullMask());
     long[] livesNs = new long[rule.states().size()];
@@ -129,7 +126,7 @@ public final class WindowPlan {
     return readers.get(trigger);
   }
 
-  boolean readsWindow(Transition line) {
+  private boolean readsWindow(Transition line) {
     return readsWindow(line.guard())
         || line.assignments().stream().anyMatch(set -> readsWindow(set.value()));
   }
@@ -142,13 +139,22 @@ public final class WindowPlan {
     return line.target() != Transition.STAY || !line.assignments().isEmpty();
   }
 
-  /** Whether each text's lines take only the trigger's counted events, and read nothing else of them. */
-  private boolean isOnlyCounted(Trigger trigger) {
+  /** Whether its one window counts events that its lines cannot tell apart. Their order among themselves then makes no difference. */
+  boolean countsLikeEvents(long timeNs) {
+    return version.isAtSecondLevel(timeNs) ? countsLikeEvents : firstTextCountsLikeEvents;
+  }
+
+  private boolean onlyCounts(Rule text) {
+    return rule.triggers().stream().allMatch(trigger -> isOnlyCounted(text, trigger));
+  }
+
+  /** Whether a text's lines take only the trigger's counted events, and read nothing else of them. */
+  private boolean isOnlyCounted(Rule text, Trigger trigger) {
     Window window = windows.getFirst();
     Window.Feed feed = window.feedOf(trigger);
     List<Expr> counted = HandoverSteps.conditions(feed == null ? null : feed.condition());
     List<Expr> read = new ArrayList<>();
-    for (Transition line : version.texts().stream().flatMap(text -> text.states().stream()).flatMap(state -> lines(state, trigger)).toList()) {
+    for (Transition line : text.states().stream().flatMap(state -> lines(state, trigger)).toList()) {
       List<Expr> tests = new ArrayList<>(HandoverSteps.conditions(line.guard()));
       if (!tests.containsAll(counted)) {
         return false;

@@ -25,8 +25,7 @@ import org.jspecify.annotations.Nullable;
  *     own key}. No version ever changes its places
  * @param lengthens whether lengthening a timer that fails applies in place too. It is false for a
  *     change that a release before 0.2.0 made
- * @param needsFieldsByTeam whether a new field that a team's rules read, if only in the {@code if}
- *     of an event that they look up, is needed by that team alone. It is false below level 2
+ * @param isAtSecondLevel whether the cluster is at level 2 or above from this change on
  */
 public record AppliedRules(
     RuleSet rules,
@@ -39,7 +38,7 @@ public record AppliedRules(
     boolean adjusts,
     boolean placesByOwnKey,
     boolean lengthens,
-    boolean needsFieldsByTeam) {
+    boolean isAtSecondLevel) {
   /** The time of a change that lanes already route for, but whose time is not yet fixed. */
   public static final long PENDING = Long.MAX_VALUE;
 
@@ -83,7 +82,7 @@ public record AppliedRules(
         adjusts,
         isOn,
         lengthens,
-        needsFieldsByTeam);
+        isAtSecondLevel);
   }
 
   /** Returns this change with {@link #lengthens} set. */
@@ -99,7 +98,7 @@ public record AppliedRules(
         adjusts,
         placesByOwnKey,
         true,
-        needsFieldsByTeam);
+        isAtSecondLevel);
   }
 
   /** The history of rules that start at a time, before which any of their events may be unseen. */

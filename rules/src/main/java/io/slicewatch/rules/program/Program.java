@@ -77,7 +77,7 @@ public final class Program {
             true,
             true,
             true,
-            !history.isEmpty() && history.getLast().needsFieldsByTeam()));
+            !history.isEmpty() && history.getLast().isAtSecondLevel()));
     return of(longer, seed);
   }
 

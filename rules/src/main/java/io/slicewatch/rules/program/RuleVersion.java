@@ -220,11 +220,16 @@ public final class RuleVersion {
    */
   public long windowsLingerUntilNs() {
     Map.Entry<Long, VersionHistory> next = history.successors.firstEntry();
-    if (next == null || next.getValue().pastGapTypes.isEmpty()) {
+    if (next == null || next.getValue().pastGapTypes.isEmpty() || !isAtSecondLevel(drainFromNs)) {
       return Long.MIN_VALUE;
     }
     long longestNs = Math.max(Durations.longestNs(written), Durations.longestNs(next.getValue().texts.firstEntry().getValue()));
     return drainFromNs > Long.MAX_VALUE - longestNs ? Long.MAX_VALUE : drainFromNs + longestNs;
+  }
+
+  /** Whether the cluster is at level 2 or above at a time. Before that, twins of release 0.2.0 must get the same verdicts. */
+  public boolean isAtSecondLevel(long timeNs) {
+    return timeNs >= history.secondLevelFromNs;
   }
 
   /** Why its rule was suspended at {@link #removedNs}, or null if that was a removal. */

@@ -81,6 +81,8 @@ final class VersionHistory {
   /** The time of the first change that a later release made, by which 0.1.0 had surely stopped. */
   long firstReleaseUntilNs = Long.MAX_VALUE;
 
+  long secondLevelFromNs = Long.MAX_VALUE;
+
   private final List<Connection> openByTrigger = new ArrayList<>();
   private final Map<String, Input> openInputs = new HashMap<>();
 
