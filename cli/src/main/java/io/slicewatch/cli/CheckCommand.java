@@ -1,12 +1,12 @@
 package io.slicewatch.cli;
 
-import io.slicewatch.rules.ast.Rule;
-import io.slicewatch.rules.ast.Durations;
 import static io.slicewatch.cli.TraceFileOptions.note;
 
 import io.slicewatch.engine.VerdictJson;
 import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.ast.Durations;
 import io.slicewatch.rules.ast.EventDeclaration;
+import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.syntax.Spelling;
 import io.slicewatch.traces.Declarations;
 import io.slicewatch.traces.Ignored;
@@ -249,7 +249,8 @@ final class CheckCommand implements Callable<Integer> {
     long memoryNs = Durations.longestNs(rule);
     if (sinceNs <= (memoryNs == Durations.ENDLESS ? 0 : memoryNs)) {
       throw CommandFailure.badInput(
-          "--since is too early for rule " + rule.name()
+          "--since is too early for rule "
+              + rule.name()
               + ": no gap reaches before time 0, which is 1970. Add a constant to the file's times");
     }
   }

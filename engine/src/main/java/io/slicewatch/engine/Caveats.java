@@ -28,9 +28,9 @@ public final class Caveats implements VerdictSink {
   private static final String MISREAD =
       "upgrade: release 0.1.0 ignored some events that this form now heeds. A key that had one just"
           + " before this time may fail with no verdict, or with a later one";
-  
-/** The reason of a failure under a replaced text that only follows its key. */
-public static final String LINGERED =
+
+  /** The reason of a failure under a replaced text that only follows its key. */
+  public static final String LINGERED =
       "edit: this breaks the old text, and the new one has not seen the key's earlier events";
 
   private final EngineCore engine;

@@ -15,8 +15,13 @@ import org.jspecify.annotations.Nullable;
  * @param unknown the windows whose values its message must not state
  */
 public record IndirectDoubt(
-    @Nullable String reason, List<String> events, long fromNs, List<Verdict.Gap> gaps, List<Window> unknown) {
-  public static final IndirectDoubt NONE = new IndirectDoubt(null, List.of(), Long.MAX_VALUE, List.of(), List.of());
+    @Nullable String reason,
+    List<String> events,
+    long fromNs,
+    List<Verdict.Gap> gaps,
+    List<Window> unknown) {
+  public static final IndirectDoubt NONE =
+      new IndirectDoubt(null, List.of(), Long.MAX_VALUE, List.of(), List.of());
 
   /** Joins this to the doubt from another cause. */
   public IndirectDoubt and(IndirectDoubt other) {
@@ -24,7 +29,7 @@ public record IndirectDoubt(
         other.reason != null ? other.reason : reason,
         Stream.concat(events.stream(), other.events.stream()).toList(),
         Math.min(fromNs, other.fromNs),
- Stream.concat(gaps.stream(), other.gaps.stream()).distinct().toList(),
- Stream.concat(unknown.stream(), other.unknown.stream()).toList());
+        Stream.concat(gaps.stream(), other.gaps.stream()).distinct().toList(),
+        Stream.concat(unknown.stream(), other.unknown.stream()).toList());
   }
 }

@@ -1,8 +1,8 @@
 package io.slicewatch.engine;
 
-import java.util.List;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
+import java.util.List;
 
 /**
  * What the reasoning about gaps asks about the other causes of doubt: races, windows and look-ups.

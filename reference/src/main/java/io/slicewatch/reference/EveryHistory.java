@@ -1,9 +1,5 @@
 package io.slicewatch.reference;
 
-import java.util.SplittableRandom;
-import java.util.Comparator;
-import java.util.Collections;
-import java.util.Arrays;
 import static io.slicewatch.reference.UncertainSlice.END_NS;
 import static io.slicewatch.reference.UncertainSlice.MOST_STEPS;
 import static io.slicewatch.reference.UncertainSlice.START_NS;
@@ -15,7 +11,9 @@ import io.slicewatch.reference.UncertainSlice.Gap;
 import io.slicewatch.rules.ast.Expr;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -24,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -34,8 +33,8 @@ import java.util.stream.IntStream;
  * the grid, every order, a few values for each lost field, and up to three hidden events.
  *
  * <p>Each history that it plays is possible, so a violation that it calls false is false. It leaves
- * some out, so a failure that it calls certain very rarely is not. Windows and look-ups
- * remember times, so that few of their histories merge. Where those are too many, it goes on with a sample.
+ * some out, so a failure that it calls certain very rarely is not. Windows and look-ups remember
+ * times, so that few of their histories merge. Where those are too many, it goes on with a sample.
  */
 public final class EveryHistory {
   private static final int MOST_HIDDEN = 3;
@@ -66,7 +65,8 @@ public final class EveryHistory {
    *
    * @param origins the events that a look-up may still match
    */
-  private record Run(Progress progress, Interpreter interpreter, List<TraceEvent> origins, int failures) {}
+  private record Run(
+      Progress progress, Interpreter interpreter, List<TraceEvent> origins, int failures) {}
 
   private final UncertainSlice slice;
   private final Map<String, String> binding;
@@ -129,7 +129,10 @@ public final class EveryHistory {
   public List<Long> failuresAsStamped(boolean withDrops) {
     Interpreter interpreter = newInterpreter();
     List<TraceEvent> trace =
-        slice.events().stream().filter(event -> withDrops || !event.isDropped()).map(Event::stamped).toList();
+        slice.events().stream()
+            .filter(event -> withDrops || !event.isDropped())
+            .map(Event::stamped)
+            .toList();
     LookupValues.addTo(trace, slice.rules()).stream()
         .filter(event -> !Interpreter.failsItsCondition(slice.rules(), event))
         .forEach(interpreter::apply);
@@ -181,7 +184,8 @@ public final class EveryHistory {
         for (Map<String, Object> fields :
             event.isDropped() ? fillings(type) : List.of(event.stamped().fields())) {
           Map<String, Object> withKeys = new HashMap<>(fields);
-          withKeys.computeIfPresent(UncertainSlice.VARIED_KEY, (key, _) -> event.stamped().field(key));
+          withKeys.computeIfPresent(
+              UncertainSlice.VARIED_KEY, (key, _) -> event.stamped().field(key));
           take(run, after, TraceEvent.of(type, "", nowNs, withKeys));
         }
       }
@@ -197,7 +201,8 @@ public final class EveryHistory {
       if (gap.fromNs() <= nowNs && nowNs <= gap.untilNs()) {
         for (String type : gap.types()) {
           for (Map<String, Object> fields : fillings(type)) {
-            if (!slice.rule().hasWindowsOrLookups() || sampler.nextInt(runs.size()) < SAMPLED_RUNS / 2) {
+            if (!slice.rule().hasWindowsOrLookups()
+                || sampler.nextInt(runs.size()) < SAMPLED_RUNS / 2) {
               take(run, after, TraceEvent.of(type, "", nowNs, fields));
             }
           }
@@ -222,7 +227,8 @@ public final class EveryHistory {
     slice.rule().states().stream()
         .flatMap(state -> state.transitions().stream())
         .forEach(line -> line.forEachExpr(parts::add));
-    return slice.rule().hasWindowsOrLookups() || parts.stream().anyMatch(Expr.FieldRef.class::isInstance);
+    return slice.rule().hasWindowsOrLookups()
+        || parts.stream().anyMatch(Expr.FieldRef.class::isInstance);
   }
 
   /** Fires timers up to a time, and drops the runs that lack an event which is over by the next. */
@@ -258,10 +264,13 @@ public final class EveryHistory {
 
   private boolean mayBeMatched(TraceEvent event, long nowNs) {
     return slice.rule().lookups().stream()
-        .anyMatch(lookup -> lookup.origin().equals(event.type()) && nowNs - event.timeNs() <= lookup.durationNs());
+        .anyMatch(lookup ->
+            lookup.origin().equals(event.type()) && nowNs - event.timeNs() <= lookup.durationNs());
   }
 
-  /** All of a slice's events have the same {@code by} keys, so each replaces the last of its type. */
+  /**
+   * All of a slice's events have the same {@code by} keys, so each replaces the last of its type.
+   */
   private void take(Run from, Progress progress, TraceEvent event) {
     if (Interpreter.failsItsCondition(slice.rules(), event)) {
       step(from, progress, from.origins, _ -> {});
@@ -277,7 +286,8 @@ public final class EveryHistory {
   }
 
   /** What was lost is taken to cause no overflow, so a history in which it may have is left out. */
-  private void step(Run from, Progress progress, List<TraceEvent> origins, Consumer<Interpreter> move) {
+  private void step(
+      Run from, Progress progress, List<TraceEvent> origins, Consumer<Interpreter> move) {
     Interpreter next = from.interpreter.copy();
     move.accept(next);
     int failures = from.failures;

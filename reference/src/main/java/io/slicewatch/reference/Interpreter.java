@@ -1,10 +1,10 @@
 package io.slicewatch.reference;
 
-import io.slicewatch.rules.ast.Durations;
 import io.slicewatch.rules.HandoverSteps;
 import io.slicewatch.rules.LingeringStates;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.Deadline;
+import io.slicewatch.rules.ast.Durations;
 import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Rule;
@@ -46,7 +46,7 @@ public final class Interpreter {
   private final WindowValues windows = new WindowValues();
   private @Nullable Map<String, String> slice;
   private Rule withLingering;
- private long windowsLingerUntilNs = Long.MIN_VALUE;
+  private long windowsLingerUntilNs = Long.MIN_VALUE;
 
   public Interpreter(Rule rule) {
     this(rule, new HashSet<>());
@@ -106,7 +106,7 @@ public final class Interpreter {
     copy.handovers.putAll(handovers);
     copy.windows.addAll(windows);
     copy.slice = slice;
- copy.windowsLingerUntilNs = windowsLingerUntilNs;
+    copy.windowsLingerUntilNs = windowsLingerUntilNs;
     copy.withLingering = withLingering;
     return copy;
   }
@@ -223,7 +223,9 @@ public final class Interpreter {
     }
   }
 
-  /** A replaced text tries a key that has windows and no instance in each state, for one suspect. */
+  /**
+   * A replaced text tries a key that has windows and no instance in each state, for one suspect.
+   */
   private void followWindows(Map<String, String> binding, Trigger trigger, Evaluator values) {
     for (State state : textAt(values.timeNs()).states()) {
       List<Expr> failure = failureByWindow(state, trigger, values);

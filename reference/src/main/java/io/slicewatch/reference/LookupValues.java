@@ -28,20 +28,20 @@ public final class LookupValues {
 
   /** Gives an event its looked-up fields, from some earlier events that have theirs. */
   static TraceEvent join(TraceEvent event, List<TraceEvent> earlier, RuleSet rules) {
-      EventDeclaration declared = rules.declarations().get(event.type());
-      List<Lookup> lookups = declared == null ? List.of() : declared.lookups();
-      Map<String, Object> fields =
-          lookups.isEmpty() ? event.fields() : new LinkedHashMap<>(event.fields());
-      for (Lookup lookup : lookups) {
-        TraceEvent match = match(lookup, fields, event.timeNs(), earlier, rules);
-        for (Lookup.Taken taken : lookup.taken()) {
-          Object value = match == null ? Missing.VALUE : match.fields().get(taken.from());
-          if (!taken.as().isPresence()) {
-            fields.compute(taken.as().name(), (_, _) -> value);
-          }
+    EventDeclaration declared = rules.declarations().get(event.type());
+    List<Lookup> lookups = declared == null ? List.of() : declared.lookups();
+    Map<String, Object> fields =
+        lookups.isEmpty() ? event.fields() : new LinkedHashMap<>(event.fields());
+    for (Lookup lookup : lookups) {
+      TraceEvent match = match(lookup, fields, event.timeNs(), earlier, rules);
+      for (Lookup.Taken taken : lookup.taken()) {
+        Object value = match == null ? Missing.VALUE : match.fields().get(taken.from());
+        if (!taken.as().isPresence()) {
+          fields.compute(taken.as().name(), (_, _) -> value);
         }
       }
-      return new TraceEvent(event.type(), event.source(), event.timeNs(), event.tagNs(), fields);
+    }
+    return new TraceEvent(event.type(), event.source(), event.timeNs(), event.tagNs(), fields);
   }
 
   /** Whether a look-up found nothing for one of an event's fields. */

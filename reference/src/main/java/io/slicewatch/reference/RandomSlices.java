@@ -1,6 +1,5 @@
 package io.slicewatch.reference;
 
-import java.util.function.UnaryOperator;
 import static io.slicewatch.reference.UncertainSlice.END_NS;
 import static io.slicewatch.reference.UncertainSlice.START_NS;
 import static io.slicewatch.reference.UncertainSlice.STEP_NS;
@@ -10,7 +9,6 @@ import io.slicewatch.reference.UncertainSlice.Event;
 import io.slicewatch.reference.UncertainSlice.Gap;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.Rule;
-import io.slicewatch.rules.ast.Trigger;
 import io.slicewatch.rules.syntax.RuleException;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -79,10 +78,15 @@ public final class RandomSlices {
     return firstThatCompiles(this::machineText);
   }
 
-  /** A small machine that reads windows, looked-up fields or both. Some of its events have an {@code if}. */
+  /**
+   * A small machine that reads windows, looked-up fields or both. Some of its events have an {@code
+   * if}.
+   */
   public RuleSet indirect(boolean hasWindows, boolean hasLookups) {
     RuleSet rules = firstThatCompiles(() -> indirectText(hasWindows, hasLookups));
-    return rules.rules().getFirst().lookups().isEmpty() == hasLookups ? indirect(hasWindows, hasLookups) : rules;
+    return rules.rules().getFirst().lookups().isEmpty() == hasLookups
+        ? indirect(hasWindows, hasLookups)
+        : rules;
   }
 
   /** One of {@link RandomRules}, which use the whole language. */
@@ -120,11 +124,14 @@ public final class RandomSlices {
 
   /** A slice of a rule with limits, which an edit adjusts between two of its ticks. */
   public UncertainSlice adjustedSlice(Mishap mishap, int mostEvents) {
-    String text = "event a(k: key, n: int) event b(k: key, n: int) rule r per k { " + pick(LIMITED) + " }";
-    Supplier<RuleSet> texts = () -> RuleSet.compile(text.formatted(random.nextInt(4), random.nextInt(4)));
+    String text =
+        "event a(k: key, n: int) event b(k: key, n: int) rule r per k { " + pick(LIMITED) + " }";
+    Supplier<RuleSet> texts =
+        () -> RuleSet.compile(text.formatted(random.nextInt(4), random.nextInt(4)));
     UncertainSlice plain = slice(texts.get(), mishap, mostEvents);
     long atNs = START_NS + random.nextInt(5) * TICK_NS + TICK_NS / 4;
-    return new UncertainSlice(plain.rules(), plain.events(), plain.gaps(), new UncertainSlice.Edit(texts.get(), atNs));
+    return new UncertainSlice(
+        plain.rules(), plain.events(), plain.gaps(), new UncertainSlice.Edit(texts.get(), atNs));
   }
 
   private Set<Long> timesNs(int count, boolean areCrowded) {
@@ -198,10 +205,15 @@ public final class RandomSlices {
       terms.add("v");
     }
     for (int i = hasWindows ? pick(List.of(1, 1, 2)) : 0; i > 0; i--) {
-      String kind = pick(List.of("count(%s%s)", "count(%s%s)", "sum(%s.n%s)", "max(%s.n%s)", "min(%s.n%s)"));
+      String kind =
+          pick(List.of("count(%s%s)", "count(%s%s)", "sum(%s.n%s)", "max(%s.n%s)", "min(%s.n%s)"));
       String name = (kind.startsWith("m") ? "extreme" : "w") + i;
-      text.append(" window %s = %s in any %d0s".formatted(
-          name, kind.formatted(pick(List.of("a", "a", "b")), pick(List.of("", "", " if n > 1"))), random.nextInt(1, 5)));
+      text.append(
+          " window %s = %s in any %d0s"
+              .formatted(
+                  name,
+                  kind.formatted(pick(List.of("a", "a", "b")), pick(List.of("", "", " if n > 1"))),
+                  random.nextInt(1, 5)));
       terms.addAll(List.of(name, name, name));
     }
     int states = random.nextInt(1, 4);
@@ -211,7 +223,8 @@ public final class RandomSlices {
         String type = pick(List.of("a", "a", "b", hasParent ? "p" : "c"));
         String term = hasLookups && type.equals("a") && random.nextInt(3) == 0 ? "m" : pick(terms);
         text.append(" on ").append(type).append(random.nextInt(3) == 0 ? "" : test(term));
-        text.append(terms.contains("v") ? pick(List.of("", " set v = v + n", " set v = " + term)) : "");
+        text.append(
+            terms.contains("v") ? pick(List.of("", " set v = v + n", " set v = " + term)) : "");
         text.append(random.nextInt(5) < 2 ? " fail \"f\"" : "");
         text.append(random.nextBoolean() ? "" : arrow(states));
       }
@@ -224,22 +237,32 @@ public final class RandomSlices {
     return text + "\n}";
   }
 
-  /** With look-ups, {@code a} takes its key and {@code m} from {@code o}, perhaps by way of {@code b}. */
+  /**
+   * With look-ups, {@code a} takes its key and {@code m} from {@code o}, perhaps by way of {@code
+   * b}.
+   */
   private String indirectEvents(boolean hasLookups) {
     Supplier<String> condition = () -> pick(List.of("", "", "", " if n > 0"));
     Supplier<String> plain = () -> "(k: key, u: key, n: int)" + condition.get();
     UnaryOperator<String> asking =
-        origin -> "(k: key, n: int)%s with u, n as m from last %s by k within %d0s".formatted(condition.get(), origin, random.nextInt(2, 9));
-    return "event p(k: key, n: int) event o%s event a%s event b%s event c%s\n".formatted(
-        plain.get(),
-        hasLookups ? asking.apply(pick(List.of("o", "o", "b"))) : plain.get(),
-        hasLookups && random.nextInt(3) == 0 ? asking.apply("o") : plain.get(),
-        plain.get());
+        origin ->
+            "(k: key, n: int)%s with u, n as m from last %s by k within %d0s"
+                .formatted(condition.get(), origin, random.nextInt(2, 9));
+    return "event p(k: key, n: int) event o%s event a%s event b%s event c%s\n"
+        .formatted(
+            plain.get(),
+            hasLookups ? asking.apply(pick(List.of("o", "o", "b"))) : plain.get(),
+            hasLookups && random.nextInt(3) == 0 ? asking.apply("o") : plain.get(),
+            plain.get());
   }
 
   private String test(String term) {
     String presence = term.startsWith("extreme") ? "has(" + term + ") and " : "";
-    return " if " + presence + term + pick(List.of(" > ", " > ", " < ", " == ")) + random.nextInt(3);
+    return " if "
+        + presence
+        + term
+        + pick(List.of(" > ", " > ", " < ", " == "))
+        + random.nextInt(3);
   }
 
   private String guardAndAssignment() {

@@ -1,9 +1,8 @@
 package io.slicewatch.reference;
 
-import io.slicewatch.rules.ast.RuleText;
-import org.jspecify.annotations.Nullable;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.ast.RuleText;
 import io.slicewatch.wire.EventSchema;
 import java.math.BigDecimal;
 import java.util.List;
@@ -11,6 +10,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that a checker is told about one binding: its events, each with an error bound, and the gaps.
@@ -22,7 +22,8 @@ import java.util.stream.Collectors;
  * @param rules has one rule
  * @param events in the trace's order
  */
-public record UncertainSlice(RuleSet rules, List<Event> events, List<Gap> gaps, @Nullable Edit edit) {
+public record UncertainSlice(
+    RuleSet rules, List<Event> events, List<Gap> gaps, @Nullable Edit edit) {
   public static final long START_NS = 1_800_000_000_000_000_000L;
   public static final long TICK_NS = 10_000_000_000L;
   public static final int STEP_NS = 10_000_000;
@@ -35,7 +36,9 @@ public record UncertainSlice(RuleSet rules, List<Event> events, List<Gap> gaps, 
   /** How many values a field may have. */
   static final int VALUES = 6;
 
-  /** The only key that may differ from the binding's, so that a look-up has a choice of bindings. */
+  /**
+   * The only key that may differ from the binding's, so that a look-up has a choice of bindings.
+   */
   static final String VARIED_KEY = "u";
 
   private static final String KEY = "k";
@@ -99,10 +102,13 @@ public record UncertainSlice(RuleSet rules, List<Event> events, List<Gap> gaps, 
   @Override
   public String toString() {
     StringBuilder text = new StringBuilder(rule().text());
-    rule().lookups().forEach(lookup -> text.append("\n  " + lookup.event() + " " + RuleText.lookup(lookup)));
+    rule()
+        .lookups()
+        .forEach(lookup -> text.append("\n  " + lookup.event() + " " + RuleText.lookup(lookup)));
     rule().conditions().keySet().forEach(event -> text.append("\n  " + event + " has an `if`"));
     if (edit != null) {
-      text.append("%n  from %d ms: %s".formatted(ms(edit.atNs), edit.rules.rules().getFirst().text()));
+      text.append(
+          "%n  from %d ms: %s".formatted(ms(edit.atNs), edit.rules.rules().getFirst().text()));
     }
     for (Event event : events) {
       TraceEvent stamped = event.stamped;

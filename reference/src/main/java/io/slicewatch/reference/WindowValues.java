@@ -30,15 +30,21 @@ final class WindowValues {
 
   /** Whether one of a binding's windows held an event from before a time, at that time. */
   boolean heldAny(Rule rule, Map<String, String> binding, long timeNs) {
-    return rule.windows().stream().anyMatch(window -> entries.stream().anyMatch(entry ->
-        entry.window.equals(window.name()) && entry.binding.equals(binding)
-            && entry.timeNs < timeNs && timeNs - entry.timeNs <= window.durationNs()));
+    return rule.windows().stream()
+        .anyMatch(window ->
+            entries.stream()
+                .anyMatch(entry ->
+                    entry.window.equals(window.name())
+                        && entry.binding.equals(binding)
+                        && entry.timeNs < timeNs
+                        && timeNs - entry.timeNs <= window.durationNs()));
   }
 
   /** Forgets the entries that no step after a time can read. */
   void forget(Rule rule, long timeNs) {
     for (Window window : rule.windows()) {
-      entries.removeIf(entry -> entry.window.equals(window.name()) && timeNs - entry.timeNs >= window.durationNs());
+      entries.removeIf(entry ->
+          entry.window.equals(window.name()) && timeNs - entry.timeNs >= window.durationNs());
     }
   }
 

@@ -401,7 +401,9 @@ public final class Doubts implements GapHooks {
     Tracker tracker = find(rule);
     if (tracker != null && engine.cutNs(rule) != EngineCore.ABANDONED) {
       List<Stretch> own = tracker.gapsDoubting(binding, engine.cutNs(rule) + 1);
-      return own.isEmpty() ? engine.others().gapsDoubting(rule, binding) : Explanations.describe(own);
+      return own.isEmpty()
+          ? engine.others().gapsDoubting(rule, binding)
+          : Explanations.describe(own);
     } else if (tracker == null) {
       return engine.others().gapsDoubting(rule, binding);
     }

@@ -82,7 +82,7 @@ public record Gap(long id, String source, List<String> types, long fromNs, Reaso
   /** Returns the gap with only plain names, less other declarations' than a rule has at a time. */
   public Gap seenBy(RuleVersion rule, long timeNs) {
     List<Route> routes = rule.isAtSecondLevel(timeNs) ? rule.arrivals() : rule.routes();
-List<String> seen = new ArrayList<>();
+    List<String> seen = new ArrayList<>();
     for (String type : types) {
       if (!type.contains("@")) {
         seen.add(type);

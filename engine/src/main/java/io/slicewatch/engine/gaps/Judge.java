@@ -1,7 +1,5 @@
 package io.slicewatch.engine.gaps;
 
-import io.slicewatch.rules.ast.Expr;
-import java.util.function.Predicate;
 import static io.slicewatch.engine.Verdict.Kind.INCONCLUSIVE;
 import static io.slicewatch.engine.Verdict.Kind.VIOLATION;
 
@@ -17,6 +15,7 @@ import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.Verdicts;
 import io.slicewatch.engine.gaps.Case.Outcome;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
+import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.wire.Keys;
@@ -27,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -72,7 +72,12 @@ final class Judge implements Case.TimerListener {
 
   /** Rules on a step that the engine takes too. */
   void stepped(Case doubt, Outcome outcome, Occasion occasion) {
-    Ruling ruling = withDrops(Ruling.on(outcome, doubt.reported, unknownWindows(doubt.binding, occasion)), doubt, outcome, occasion);
+    Ruling ruling =
+        withDrops(
+            Ruling.on(outcome, doubt.reported, unknownWindows(doubt.binding, occasion)),
+            doubt,
+            outcome,
+            occasion);
     boolean isSilent = ruling.kind() == Ruling.Kind.SILENT;
     boolean isAsInRow = ruling.plainFailure() != null && !outcome.wasAstray();
     List<Stretch> drops = isAsInRow ? List.of() : doubt.drops;
@@ -299,7 +304,13 @@ final class Judge implements Case.TimerListener {
       sink.accept(violation);
     } else if (owned) {
       Decision exact =
-          new Decision(Ruling.Kind.VIOLATION, true, messageOf(violation, binding, step), null, List.of(), false);
+          new Decision(
+              Ruling.Kind.VIOLATION,
+              true,
+              messageOf(violation, binding, step),
+              null,
+              List.of(),
+              false);
       Decision decided = decision == null ? exact : decision;
       if (isUnmoved(decided, sparing, binding, step)) {
         decided = exact;
@@ -381,7 +392,8 @@ final class Judge implements Case.TimerListener {
     List<Stretch> coming = sparing == null ? List.of() : sparing.coming();
     IndirectDoubt doubt = indirect(binding, step);
     if (rule().hasWindowsOrLookups()) {
-      Cause missed = RuleGaps.cause(cases, doubt.events(), doubt.fromNs(), edges.failedByNs(binding, step));
+      Cause missed =
+          RuleGaps.cause(cases, doubt.events(), doubt.fromNs(), edges.failedByNs(binding, step));
       decision = cases.timeline.allows(missed) ? decision.alsoHeldBy(missed) : decision;
     }
     String unsettled = decision.kind() == Ruling.Kind.SILENT ? null : doubt.reason();
@@ -398,7 +410,8 @@ final class Judge implements Case.TimerListener {
       sink.accept(
           violation.doubted(
               Verdicts.gapSuspectId(draft, binding, rule()),
-              unsettled, doubt.gaps(),
+              unsettled,
+              doubt.gaps(),
               decision.isSuspect()));
     } else if (decision.kind() == Ruling.Kind.VIOLATION
         || (decision.kind() == Ruling.Kind.HELD_BACK
@@ -437,9 +450,13 @@ final class Judge implements Case.TimerListener {
       return IndirectDoubt.NONE;
     }
     long latestNs = edges.failedByNs(binding, step);
-    IndirectDoubt doubt = step instanceof Occasion.Event on ? rows.others().ofEvent(binding, on.route(), on.block(), on.index(), latestNs)
-        : rows.others().ofDeadline(binding, rule(), step.timeNs(), latestNs);
-    return rule().isAtSecondLevel(step.timeNs()) ? doubt : new IndirectDoubt(doubt.reason(), doubt.events(), doubt.fromNs(), List.of(), List.of());
+    IndirectDoubt doubt =
+        step instanceof Occasion.Event on
+            ? rows.others().ofEvent(binding, on.route(), on.block(), on.index(), latestNs)
+            : rows.others().ofDeadline(binding, rule(), step.timeNs(), latestNs);
+    return rule().isAtSecondLevel(step.timeNs())
+        ? doubt
+        : new IndirectDoubt(doubt.reason(), doubt.events(), doubt.fromNs(), List.of(), List.of());
   }
 
   /** Picks the parts of a step's message that show a window whose value is not known. */
@@ -451,7 +468,9 @@ final class Judge implements Case.TimerListener {
 
   /** The message of a row's violation, with {@code ?} for each such part. */
   private String messageOf(Verdict violation, Binding binding, Occasion step) {
-    if (step instanceof Occasion.Event event && rule().hasWindows() && !indirect(binding, step).unknown().isEmpty()) {
+    if (step instanceof Occasion.Event event
+        && rule().hasWindows()
+        && !indirect(binding, step).unknown().isEmpty()) {
       Case plain = cases.fromRows(binding, cases.rowOf(binding), step.timeNs());
       Move move = plain.attempt(event.step(cases.shape())).inRow();
       return Ruling.message(move, List.of(), false, unknownWindows(binding, step));

@@ -38,8 +38,11 @@ public final class LateSuspects {
             .flatMap(Arrays::stream)
             .filter(line -> line.fails() || RuleShape.writes(line))
             .toList();
-    boolean entersWindow = route.rule().isAtSecondLevel(eventNs) && rule.feedsWindow(rule.triggers().get(route.trigger()));
-if (!entersWindow && lines.stream().allMatch(line -> line.onlyEnds() && endsHarmlessly(route.rule()))) {
+    boolean entersWindow =
+        route.rule().isAtSecondLevel(eventNs)
+            && rule.feedsWindow(rule.triggers().get(route.trigger()));
+    if (!entersWindow
+        && lines.stream().allMatch(line -> line.onlyEnds() && endsHarmlessly(route.rule()))) {
       return null;
     }
     return firstFailure(lines, rule, eventNs);

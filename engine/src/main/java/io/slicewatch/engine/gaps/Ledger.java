@@ -26,7 +26,7 @@ final class Ledger {
 
   private final TreeSet<GapNotice> notices = new TreeSet<>(GapNotice.ORDER);
   private final TreeSet<Dismissed> dismissals = new TreeSet<>(GapNotice.ORDER);
-Skews skews = new Skews();
+  Skews skews = new Skews();
   private long lastStartNs = Long.MIN_VALUE;
   private int pruneAtSize = LEAST_SIZE_TO_PRUNE;
 
@@ -44,9 +44,9 @@ Skews skews = new Skews();
     }
     lastStartNs = notice.precedesEvents() ? Math.max(lastStartNs, notice.atNs()) : lastStartNs;
     if (notice instanceof Dismissed word) {
- dismissals.add(word);
-}
-return notices.add(notice);
+      dismissals.add(word);
+    }
+    return notices.add(notice);
   }
 
   /** Dismissals are few, and stay so that a replayed notice cannot bring their gaps back. */

@@ -33,12 +33,16 @@ public final class RuleGaps {
 
   /** Shows that doubt among a verdict's gaps. */
   public static Verdict.Gap unsure(RuleVersion rule, long timeNs) {
-    return new Verdict.Gap(Gap.formatId(unsureId(rule)), Gap.SEVERAL_SOURCES, timeNs, timeNs, "unsure");
+    return new Verdict.Gap(
+        Gap.formatId(unsureId(rule)), Gap.SEVERAL_SOURCES, timeNs, timeNs, "unsure");
   }
 
   /** Stands for the drops up to a time whose IDs were not kept, as they are not below level 2. */
   public Stretch unnamedDrop(long timeNs) {
-    return new Stretch(timeNs, new Gap(unsureId(rule), Gap.SEVERAL_SOURCES, rule.eventNames(), timeNs, Gap.Reason.DROPPED), timeNs);
+    return new Stretch(
+        timeNs,
+        new Gap(unsureId(rule), Gap.SEVERAL_SOURCES, rule.eventNames(), timeNs, Gap.Reason.DROPPED),
+        timeNs);
   }
 
   /** Adds a lost or late event to the few drops that a doubt names. */
@@ -105,7 +109,9 @@ public final class RuleGaps {
   public List<Stretch> undismissed(List<Stretch> drops, long nowNs) {
     List<Stretch> left = drops;
     for (Dismissed word : ledger.dismissalsBefore(nowNs)) {
-      left = Drops.without(left, word.covering(rule.eventNames()).and(drop -> drop.atNs() <= word.atNs()));
+      left =
+          Drops.without(
+              left, word.covering(rule.eventNames()).and(drop -> drop.atNs() <= word.atNs()));
     }
     return left;
   }
@@ -114,7 +120,10 @@ public final class RuleGaps {
   public long dismissedThroughNs(long nowNs) {
     return ledger.dismissalsBefore(nowNs).stream()
         .filter(word -> word.gapId() == Gap.ALL || word.gapId() == unsureId(rule))
-        .mapToLong(word -> word.gapId() == Gap.ALL ? Math.min(word.atNs(), word.throughNs(rule.eventNames())) : word.atNs())
+        .mapToLong(word ->
+            word.gapId() == Gap.ALL
+                ? Math.min(word.atNs(), word.throughNs(rule.eventNames()))
+                : word.atNs())
         .reduce(Long.MIN_VALUE, Math::max);
   }
 }

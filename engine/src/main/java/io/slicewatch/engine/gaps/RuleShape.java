@@ -436,7 +436,7 @@ public final class RuleShape {
   }
 
   /** The parameters that a route binds to a {@code new key}. */
- public static int mintedMask(Route route) {
+  public static int mintedMask(Route route) {
     int minted = 0;
     for (int rest = route.mask(); rest != 0; rest &= rest - 1) {
       int field = route.fieldOf(Integer.numberOfTrailingZeros(rest));

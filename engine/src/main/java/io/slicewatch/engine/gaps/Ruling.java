@@ -1,12 +1,12 @@
 package io.slicewatch.engine.gaps;
 
-import java.util.function.Predicate;
 import io.slicewatch.engine.gaps.Case.Outcome;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.program.Line;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +34,7 @@ record Ruling(Kind kind, Move move, String message, @Nullable Cause cause) {
    * @param reported whether the binding has been called inconclusive for its dropped events
    * @param isUnknown picks more parts of the message to show as {@code ?}
    */
- static Ruling on(Outcome outcome, boolean reported, Predicate<Expr> isUnknown) {
+  static Ruling on(Outcome outcome, boolean reported, Predicate<Expr> isUnknown) {
     Move lead = null;
     Move anyFailure = null;
     boolean plainMayFail = false;
@@ -67,7 +67,10 @@ record Ruling(Kind kind, Move move, String message, @Nullable Cause cause) {
     Move shown = rowFails || anyFailure == null ? outcome.inRow() : anyFailure;
     boolean isNews = rowFails || (!reported && !outcome.inRow().overflows());
     return new Ruling(
-        isNews ? Kind.DOUBTFUL : Kind.SILENT, shown, message(shown, List.of(), false, isUnknown), saving);
+        isNews ? Kind.DOUBTFUL : Kind.SILENT,
+        shown,
+        message(shown, List.of(), false, isUnknown),
+        saving);
   }
 
   /** The message, if the step fails in every plain world. */
@@ -84,7 +87,8 @@ record Ruling(Kind kind, Move move, String message, @Nullable Cause cause) {
   }
 
   /** Shows as {@code ?} each value on which the worlds differ. */
-  static String message(Move lead, List<Move> others, boolean withHidden, Predicate<Expr> isUnknown) {
+  static String message(
+      Move lead, List<Move> others, boolean withHidden, Predicate<Expr> isUnknown) {
     Line line = lead.line();
     List<Expr> parts = line == null ? null : line.source().failure();
     if (parts == null) {

@@ -1,8 +1,5 @@
 package io.slicewatch.engine.lookups;
 
-import io.slicewatch.engine.gaps.LateSuspects;
-import io.slicewatch.engine.gaps.GapNotice.Stretch;
-import io.slicewatch.engine.gaps.RuleGaps;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -14,6 +11,9 @@ import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.Verdicts;
 import io.slicewatch.engine.gaps.Gap;
+import io.slicewatch.engine.gaps.GapNotice.Stretch;
+import io.slicewatch.engine.gaps.LateSuspects;
+import io.slicewatch.engine.gaps.RuleGaps;
 import io.slicewatch.rules.ast.Lookup;
 import io.slicewatch.rules.ast.RuleText;
 import io.slicewatch.rules.program.RuleVersion;
@@ -92,7 +92,10 @@ final class LookupReports {
       long number = Positions.eventHash(engine.sources().fingerprint(event.source), event.sequence);
       Verdict draft = draft(event, Binding.EMPTY, timeNs, ~number, failure, "");
       List<Stretch> gaps = List.of(gap);
-      sink.accept(draft.decidedAt(event.placeNs).doubted(draft.id(), RuleGaps.reason(gaps), RuleGaps.describe(gaps), true));
+      sink.accept(
+          draft
+              .decidedAt(event.placeNs)
+              .doubted(draft.id(), RuleGaps.reason(gaps), RuleGaps.describe(gaps), true));
     }
   }
 
@@ -128,7 +131,8 @@ final class LookupReports {
     sink.accept(draft(event, binding, event.placeNs, number, message, reason));
   }
 
-  private Verdict draft(JoinedEvent event, Binding binding, long timeNs, long number, String message, String reason) {
+  private Verdict draft(
+      JoinedEvent event, Binding binding, long timeNs, long number, String message, String reason) {
     RuleVersion version = engine.program().rule(rule);
     EventSchema own = event.layout.type.schema();
     Map<String, String> keys = new LinkedHashMap<>();
@@ -140,20 +144,23 @@ final class LookupReports {
         keys.put(field.name(), Keys.unpack(event.cells[cell], 0));
       }
     }
-    
+
     Evidence shown =
         new Evidence.Event(
             own.name(), engine.sources().name(event.source), timeNs, "", "", keys, "");
     return new Verdict(
-            Verdicts.id(binding, version, timeNs, number),
-            Verdict.Kind.INCONCLUSIVE,
-            Verdicts.rule(engine.program(), version, timeNs),
-            binding.toMap(version),
-            timeNs,
-            timeNs,
-            message,
-            List.of(shown),
-            reason, reason.equals(unsureReason) && version.isAtSecondLevel(timeNs) ? List.of(RuleGaps.unsure(version, timeNs)) : List.of());
+        Verdicts.id(binding, version, timeNs, number),
+        Verdict.Kind.INCONCLUSIVE,
+        Verdicts.rule(engine.program(), version, timeNs),
+        binding.toMap(version),
+        timeNs,
+        timeNs,
+        message,
+        List.of(shown),
+        reason,
+        reason.equals(unsureReason) && version.isAtSecondLevel(timeNs)
+            ? List.of(RuleGaps.unsure(version, timeNs))
+            : List.of());
   }
 
   void write(ByteWriter out) {

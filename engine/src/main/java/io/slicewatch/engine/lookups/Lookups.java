@@ -1,6 +1,5 @@
 package io.slicewatch.engine.lookups;
 
-import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.EngineCore;
@@ -9,6 +8,7 @@ import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.IndirectDoubt;
 import io.slicewatch.engine.Lookahead;
 import io.slicewatch.engine.PositionRange;
+import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.gaps.Doubts;
 import io.slicewatch.engine.gaps.Gap;

@@ -1,7 +1,5 @@
 package io.slicewatch.engine.lookups;
 
-import io.slicewatch.engine.gaps.RuleGaps;
-import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -9,11 +7,13 @@ import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.IndirectDoubt;
 import io.slicewatch.engine.Times;
+import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.gaps.Doubts;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.engine.gaps.Room;
+import io.slicewatch.engine.gaps.RuleGaps;
 import io.slicewatch.engine.gaps.SpillingMap;
 import io.slicewatch.engine.windows.WindowPlan;
 import io.slicewatch.rules.ast.Lookup;
@@ -240,7 +240,12 @@ final class MatchDoubts {
     RuleVersion version = engine.program().rule(rule);
     long endNs = version.prolongedNs(Long.MIN_VALUE, mark.untilNs);
     return isRenewed
-        ? gapDoubts.of(rule).renewedUntilNs(endNs, stepNs -> version.prolongedNs(Long.MIN_VALUE, Times.plus(stepNs, effectNs)), nowNs)
+        ? gapDoubts
+            .of(rule)
+            .renewedUntilNs(
+                endNs,
+                stepNs -> version.prolongedNs(Long.MIN_VALUE, Times.plus(stepNs, effectNs)),
+                nowNs)
         : endNs;
   }
 
@@ -304,7 +309,8 @@ final class MatchDoubts {
   }
 
   private Verdict.Gap unsure(Mark mark, long nowNs) {
-    return RuleGaps.unsure(engine.program().rule(rule), mark.unsureNs > dismissedNs ? mark.unsureNs : nowNs);
+    return RuleGaps.unsure(
+        engine.program().rule(rule), mark.unsureNs > dismissedNs ? mark.unsureNs : nowNs);
   }
 
   /** See {@link Lookups#gapsDoubting}. */

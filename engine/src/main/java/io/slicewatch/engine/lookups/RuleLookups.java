@@ -235,7 +235,9 @@ final class RuleLookups {
                   || doubts.mayHaveHiddenMatch(dropped))) {
             Stretch gap = gapOf(dropped);
             doubts.notice(gap, () -> gapDoubts.notice(rule, gap));
- if (dropped.input.appliesAt(dropped.placeNs)) { reports.tellLate(dropped, gap); }
+            if (dropped.input.appliesAt(dropped.placeNs)) {
+              reports.tellLate(dropped, gap);
+            }
           } else if (dropped.fields == null && dropped.input.appliesAt(dropped.placeNs)) {
             gapDoubts.lost(dropped.input, alone, 0);
           }

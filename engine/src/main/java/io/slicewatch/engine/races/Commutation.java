@@ -338,14 +338,17 @@ final class Commutation {
     return true;
   }
 
-  /** A sum's lines as they would be with no threshold, with the literals that are in force at a time. */
+  /**
+   * A sum's lines as they would be with no threshold, with the literals that are in force at a
+   * time.
+   */
   List<Transition> additions(int trigger, int state, long timeNs) {
     return additions(lines(rule.textAt(timeNs).getValue(), trigger, state));
   }
 
   private static List<Transition> additions(List<Transition> lines) {
     List<Transition> additions = new ArrayList<>();
- for (Transition line : lines) {
+    for (Transition line : lines) {
       if (line.failure() == null || Formulas.isOfEvent(line.guard())) {
         Expr guard = Formulas.conditionOnEvent(line.guard());
         additions.add(

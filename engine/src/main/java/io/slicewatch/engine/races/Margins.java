@@ -147,7 +147,10 @@ final class Margins {
     SliceEvent event = slice.get(index);
     boolean isSum = steps.commutation.isSum(event.trigger(), met.state());
     boolean isObserver = steps.commutation.isObserver(event.trigger());
-    if ((isSum || isObserver) && steps.rule.isAtSecondLevel(event.timeNs()) && !followsFromEvent(event, failed) && mayFollowLostSum(index, met)) {
+    if ((isSum || isObserver)
+        && steps.rule.isAtSecondLevel(event.timeNs())
+        && !followsFromEvent(event, failed)
+        && mayFollowLostSum(index, met)) {
       return new Ruling(false, earlier.alsoAt(event.span().lastNs()));
     }
     // The races of any other event have been replayed in every order.
@@ -176,13 +179,18 @@ final class Margins {
         remembered(race, racers, failed, isCertain, earlier));
   }
 
-  /** Whether a dropped sum, whose amount is not known, is later in the trace and may have come first. */
+  /**
+   * Whether a dropped sum, whose amount is not known, is later in the trace and may have come
+   * first.
+   */
   private boolean mayFollowLostSum(int index, InstanceState met) {
     int trigger = slice.get(index).trigger();
     Predicate<SliceEvent> isLostSum =
-        other -> other.isLost() && steps.commutation.isSum(other.trigger(), met.state())
-            && !steps.commutation.isObserver(other.trigger())
-            && !steps.commutation.alwaysCommute(trigger, other.trigger());
+        other ->
+            other.isLost()
+                && steps.commutation.isSum(other.trigger(), met.state())
+                && !steps.commutation.isObserver(other.trigger())
+                && !steps.commutation.alwaysCommute(trigger, other.trigger());
     return unordered(index, isLostSum, Integer.MAX_VALUE).stream().anyMatch(i -> i > index);
   }
 
@@ -581,8 +589,20 @@ final class Margins {
       SliceEvent event = slice.get(index);
       Line[] lines =
           additions.computeIfAbsent(
-              new Added(event.route(), met.state(), steps.rule.textAt(steps.rule.isAtSecondLevel(event.timeNs()) ? event.timeNs() : Long.MIN_VALUE).getKey()),
-              a -> a.route.compile(a.state, steps.commutation.additions(event.trigger(), a.state, a.textFromNs)));
+              new Added(
+                  event.route(),
+                  met.state(),
+                  steps
+                      .rule
+                      .textAt(
+                          steps.rule.isAtSecondLevel(event.timeNs())
+                              ? event.timeNs()
+                              : Long.MIN_VALUE)
+                      .getKey()),
+              a ->
+                  a.route.compile(
+                      a.state,
+                      steps.commutation.additions(event.trigger(), a.state, a.textFromNs)));
       // From the initial values, since the amounts need not fit twice into the present totals.
       amounts =
           event.isLost()

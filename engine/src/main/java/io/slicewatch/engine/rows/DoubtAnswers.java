@@ -1,19 +1,19 @@
 package io.slicewatch.engine.rows;
 
-import io.slicewatch.engine.Verdict;
-import java.util.List;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.IndirectDoubt;
 import io.slicewatch.engine.OtherDoubts;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.RaceFacts;
+import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.lookups.Lookups;
 import io.slicewatch.engine.races.Races;
 import io.slicewatch.engine.windows.Windows;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
+import java.util.List;
 
 /** Answers the questions of {@code gaps} about one engine's races, windows and look-ups. */
 record DoubtAnswers(Races races, Windows windows, Lookups lookups) implements OtherDoubts {

@@ -85,7 +85,7 @@ public final class RowEngine implements Engine {
     this.earlyStops = new EarlyStops(this, verdicts);
     this.caveats = new Caveats(this, earlyStops);
     this.windows = new Windows(this, this::gaps, earlyStops);
- this.races = new Races(this, windows, caveats);
+    this.races = new Races(this, windows, caveats);
     this.watchedRules = new WatchedRules(new Doubts(this, range, races));
     this.lookups = new Lookups(this, watchedRules.hooks, races, earlyStops);
     this.others = new DoubtAnswers(races, windows, lookups);
@@ -389,7 +389,8 @@ public final class RowEngine implements Engine {
   public boolean holdsNothing(int rule) {
     return (runs[rule] == null || runs[rule].digest() == 0)
         && (store.rings == null || !store.rings.reader().hasInstances(rule))
-        && !windows.lingers(rule) && watchedRules.hooks.holdsNothing(rule);
+        && !windows.lingers(rule)
+        && watchedRules.hooks.holdsNothing(rule);
   }
 
   @Override

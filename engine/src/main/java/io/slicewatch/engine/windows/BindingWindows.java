@@ -1,13 +1,13 @@
 package io.slicewatch.engine.windows;
 
-import io.slicewatch.rules.program.RuleVersion;
-import io.slicewatch.engine.gaps.RuleGaps;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.Times;
+import io.slicewatch.engine.gaps.RuleGaps;
 import io.slicewatch.engine.gaps.SpillingMap;
 import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.rules.program.Timer;
 import io.slicewatch.wire.Keys;
 import java.util.ArrayList;
@@ -66,8 +66,10 @@ final class BindingWindows implements OpenEntries.Opened, Series.ChunkStore {
     this.head = head;
     headDueNs = in.readLong();
     doubt.read(in);
- for (WindowLog log : logs) { log.read(in); }
- doubt.readTail(in);
+    for (WindowLog log : logs) {
+      log.read(in);
+    }
+    doubt.readTail(in);
   }
 
   /** Call this at each step or cut, before the logs reach it. */
@@ -76,7 +78,8 @@ final class BindingWindows implements OpenEntries.Opened, Series.ChunkStore {
     if (timeNs >= editNs && rule.windowsLingerUntilNs() != NO_TIME) {
       for (WindowLog log : logs) {
         long lastNs = log.applied == 0 ? NO_TIME : log.timeNs(log.applied - 1);
-        doubt.wasLiveAtEdit |= lastNs < editNs && Times.plus(lastNs, log.window.durationNs()) >= editNs;
+        doubt.wasLiveAtEdit |=
+            lastNs < editNs && Times.plus(lastNs, log.window.durationNs()) >= editNs;
       }
     }
   }
@@ -84,7 +87,10 @@ final class BindingWindows implements OpenEntries.Opened, Series.ChunkStore {
   /** Stores what can still matter after a cut, or removes the binding. This ends its use. */
   void save(WindowPlan plan, RuleGaps gaps, long cutNs, ByteWriter out) {
     noteEdit(plan.version, cutNs);
-    long dueNs = Math.max(doubt.dueNs(plan, gaps, cutNs), doubt.wasLiveAtEdit ? plan.version.windowsLingerUntilNs() : NO_TIME);
+    long dueNs =
+        Math.max(
+            doubt.dueNs(plan, gaps, cutNs),
+            doubt.wasLiveAtEdit ? plan.version.windowsLingerUntilNs() : NO_TIME);
     for (WindowLog log : logs) {
       long lastNs = log.lastNs();
       dueNs = lastNs == NO_TIME ? dueNs : Math.max(dueNs, Times.plus(lastNs, log.keptNs()));
@@ -100,15 +106,15 @@ final class BindingWindows implements OpenEntries.Opened, Series.ChunkStore {
     out.clear();
     out.writeLong(dueNs);
     doubt.write(out);
- for (WindowLog log : logs) { log.save(out, Times.plus(cutNs, -log.keptNs())); }
- doubt.writeTail(out);
+    for (WindowLog log : logs) {
+      log.save(out, Times.plus(cutNs, -log.keptNs()));
+    }
+    doubt.writeTail(out);
     int needed = out.size() + PackedRows.SPARE_BYTES;
     head = needed <= head.length ? head : new byte[needed + head.length / 2];
     System.arraycopy(out.array(), 0, head, 0, out.size());
     map.put(binding, head, dueNs);
   }
-
-  
 
   /** Adds the keys of the chunks that the next step is likely to read. */
   void addFarChunks(List<Binding> keys) {

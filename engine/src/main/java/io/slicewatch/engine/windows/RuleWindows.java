@@ -1,18 +1,17 @@
 package io.slicewatch.engine.windows;
 
-import io.slicewatch.engine.gaps.RuleShape;
-import io.slicewatch.engine.gaps.RuleGaps;
-import io.slicewatch.engine.gaps.Doubts;
-import io.slicewatch.engine.VerdictSink;
-import io.slicewatch.engine.Verdict;
-import java.util.Optional;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.IndirectDoubt;
 import io.slicewatch.engine.Times;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.VerdictSink;
+import io.slicewatch.engine.gaps.Doubts;
 import io.slicewatch.engine.gaps.Room;
+import io.slicewatch.engine.gaps.RuleGaps;
+import io.slicewatch.engine.gaps.RuleShape;
 import io.slicewatch.engine.gaps.SpillingMap;
 import io.slicewatch.rules.ast.Window;
 import io.slicewatch.rules.program.Condition;
@@ -24,6 +23,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,8 +36,8 @@ final class RuleWindows {
 
   private final EngineCore engine;
   private final Doubts gapDoubts;
- private final VerdictSink sink;
- private final int rule;
+  private final VerdictSink sink;
+  private final int rule;
   private final Frame frame;
   private final ByteWriter fields = new ByteWriter(64);
   private WindowPlan plan;
@@ -52,11 +52,12 @@ final class RuleWindows {
   private @Nullable WindowStep current;
   private int[] offsets = {};
 
-  RuleWindows(EngineCore engine, Doubts gapDoubts, VerdictSink sink, int rule, Room room, Frame scratch) {
+  RuleWindows(
+      EngineCore engine, Doubts gapDoubts, VerdictSink sink, int rule, Room room, Frame scratch) {
     this.engine = engine;
     this.gapDoubts = gapDoubts;
- this.sink = sink;
- this.rule = rule;
+    this.sink = sink;
+    this.rule = rule;
     this.frame = scratch;
     this.map = new SpillingMap(room, engine.program(), new int[0], engine.spillSpace());
     this.plan = new WindowPlan(engine.program().rule(rule));
@@ -267,7 +268,9 @@ final class RuleWindows {
     if (isLarge && !step.isDropped && new StepRanges(plan, step).withoutDrops().mayFreeze()) {
       doubt.frozenNs = step.timeNs;
     }
-    if (doubt.wasLiveAtEdit && !step.isDropped && step.timeNs <= plan.version.windowsLingerUntilNs()) {
+    if (doubt.wasLiveAtEdit
+        && !step.isDropped
+        && step.timeNs <= plan.version.windowsLingerUntilNs()) {
       LingeringWindows.judge(engine, plan, step, block, event, sink);
     }
   }
@@ -289,10 +292,16 @@ final class RuleWindows {
       doubt.unsettledUntilNs = Math.max(doubt.unsettledUntilNs, step.latestNs);
     }
     // A late event may have been in the windows of steps that have been taken.
-    boolean isOpen = step.isDropped ? isLate && step.mayHaveEntered != 0 : !isSettled && ranges.leavesInstanceOpen();
+    boolean isOpen =
+        step.isDropped
+            ? isLate && step.mayHaveEntered != 0
+            : !isSettled && ranges.leavesInstanceOpen();
     if (plan.steers && (isOpen || ranges.mayWrite())) {
       doubt.extendRun(plan, gaps, step.timeNs, isOpen);
-      doubt.racedNs = isOpen && !step.isDropped && (hasRaced || doubt.drops.isEmpty()) ? step.timeNs : doubt.racedNs;
+      doubt.racedNs =
+          isOpen && !step.isDropped && (hasRaced || doubt.drops.isEmpty())
+              ? step.timeNs
+              : doubt.racedNs;
     }
   }
 
@@ -307,7 +316,10 @@ final class RuleWindows {
     BindingWindows owner = step != null ? step.owner : open.get(binding);
     RuleGaps gaps = gapDoubts.of(rule);
     WindowDoubt doubt = owner.doubt;
-    boolean isOverdue = now.version.isAtSecondLevel(timeNs) && owner.reached > 0 && owner.steps.get(owner.reached - 1).timeNs > timeNs;
+    boolean isOverdue =
+        now.version.isAtSecondLevel(timeNs)
+            && owner.reached > 0
+            && owner.steps.get(owner.reached - 1).timeNs > timeNs;
     if (step == null && !isOverdue) {
       doubt.review(now, gaps, owner.logs, timeNs);
     }
@@ -339,7 +351,8 @@ final class RuleWindows {
   /** The earliest time of an event that bears, through a window, on the steps from a time on. */
   private long reachNs(WindowDoubt doubt, RuleGaps gaps, long fromNs, long nowNs) {
     long lifeNs = Times.plus(plan.quietLifeNs, plan.version.addedWaitNs(Long.MIN_VALUE, nowNs));
-    long stepNs = plan.steers ? gaps.renewedFromNs(fromNs, Times.plus(lifeNs, WindowPlan.SLACK_NS)) : fromNs;
+    long stepNs =
+        plan.steers ? gaps.renewedFromNs(fromNs, Times.plus(lifeNs, WindowPlan.SLACK_NS)) : fromNs;
     return Math.max(doubt.mintedNs, Times.plus(stepNs, -plan.longestNs));
   }
 
@@ -363,7 +376,8 @@ final class RuleWindows {
       Window window = plan.windows.get(index);
       if (plan.shows(step.route.trigger(), window)) {
         List<String> fed = window.feeds().stream().map(feed -> feed.trigger().event()).toList();
-        long fromNs = Math.max(step.owner.doubt.mintedNs, Times.plus(step.earliestNs, -window.durationNs()));
+        long fromNs =
+            Math.max(step.owner.doubt.mintedNs, Times.plus(step.earliestNs, -window.durationNs()));
         if (new StepRanges(plan, step).isUnknown(index)
             || (gaps != null && !gaps.hiding(fed, fromNs, step.latestNs).isEmpty())) {
           unknown.add(window);

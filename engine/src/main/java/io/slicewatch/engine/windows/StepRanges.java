@@ -1,25 +1,24 @@
 package io.slicewatch.engine.windows;
 
-import io.slicewatch.rules.ast.Rule;
-import java.util.Arrays;
-
-import io.slicewatch.rules.ast.State;
-import java.util.stream.Collectors;
-import java.util.Objects;
-import java.util.function.LongPredicate;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.gaps.Reckoner;
 import io.slicewatch.engine.gaps.Value;
 import io.slicewatch.rules.ast.Expr;
+import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.ast.State;
 import io.slicewatch.rules.ast.Transition;
 import io.slicewatch.rules.ast.Window;
 import io.slicewatch.wire.EventSchema;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +35,7 @@ final class StepRanges {
   private final Value[] variables;
   private final Map<String, Value> fields;
   private boolean mayOverflow;
- private boolean heedsDrops = true;
+  private boolean heedsDrops = true;
 
   StepRanges(WindowPlan plan, WindowStep step) {
     this.plan = plan;
@@ -84,13 +83,18 @@ final class StepRanges {
     return mayHaveDrop(window) || (excess != null && !excess.equals(Value.of(0)));
   }
 
-  /** The message of a line that the stamped windows lead to fail, in any state, with the initial variables. */
+  /**
+   * The message of a line that the stamped windows lead to fail, in any state, with the initial
+   * variables.
+   */
   @Nullable String failureByWindow() {
     Rule text = plan.version.textAt(step.timeNs).getValue();
-    Arrays.setAll(variables, i -> Objects.requireNonNull(valueOf(text.variables().get(i).initial())));
+    Arrays.setAll(
+        variables, i -> Objects.requireNonNull(valueOf(text.variables().get(i).initial())));
     for (State state : text.states()) {
       boolean hasRead = false;
-      for (Transition line : WindowPlan.lines(state, text.triggers().get(step.route.trigger())).toList()) {
+      for (Transition line :
+          WindowPlan.lines(state, text.triggers().get(step.route.trigger())).toList()) {
         hasRead |= plan.windows.stream().anyMatch(window -> window.isReadIn(line.guard()));
         Value holds = line.guard() == null ? Value.TRUE : valueOf(line.guard());
         List<Expr> parts = line.failure();
@@ -252,12 +256,13 @@ final class StepRanges {
         place--) {
       WindowStep earlier = owner.steps.get(place);
       if (earlier.hasEntered(window) && earlier.precedes(step)) {
- provedEarlier.add(earlier.ends[window] - 1);
+        provedEarlier.add(earlier.ends[window] - 1);
       }
     }
     long own = step.ends[window] - (step.hasEntered(window) ? 1 : 0);
     // An entry has no step here if it was judged before this one's source was known.
-    LongPredicate isEarlier = entry -> log.latestNs(entry) <= step.earliestNs || provedEarlier.contains(entry);
+    LongPredicate isEarlier =
+        entry -> log.latestNs(entry) <= step.earliestNs || provedEarlier.contains(entry);
     LongStream.concat(LongStream.range(first, sureFrom), LongStream.range(sureEnd, own))
         .filter(entry -> mayBeInside(log, entry, step.earliestNs))
         .forEach(entry ->

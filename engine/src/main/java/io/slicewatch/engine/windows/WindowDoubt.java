@@ -29,13 +29,17 @@ final class WindowDoubt {
 
     /** When its effect ends, as far as can be told at a time. */
     long endNs(WindowPlan plan, RuleGaps gaps, long nowNs) {
-      return untilNs == NO_TIME ? NO_TIME : gaps.renewedUntilNs(plan.quietByNs(untilNs), plan::quietByNs, nowNs);
+      return untilNs == NO_TIME
+          ? NO_TIME
+          : gaps.renewedUntilNs(plan.quietByNs(untilNs), plan::quietByNs, nowNs);
     }
   }
 
   Run run = Run.NONE;
 
-  /** The run before the last step. An instance that only a drop made has its deadlines judged late. */
+  /**
+   * The run before the last step. An instance that only a drop made has its deadlines judged late.
+   */
   Run runBefore = Run.NONE;
 
   /** The dropped events that may be in a window, or have put the run in doubt. */
@@ -72,7 +76,10 @@ final class WindowDoubt {
     }
     long dropNs = NO_TIME;
     for (WindowLog log : logs) {
-      dropNs = timeNs < Times.plus(log.lastDropNs, log.keptNs()) ? Math.max(dropNs, log.lastDropNs) : dropNs;
+      dropNs =
+          timeNs < Times.plus(log.lastDropNs, log.keptNs())
+              ? Math.max(dropNs, log.lastDropNs)
+              : dropNs;
     }
     if (dropNs != NO_TIME && drops.isEmpty()) {
       drops = List.of(gaps.unnamedDrop(dropNs));
@@ -83,8 +90,9 @@ final class WindowDoubt {
       }
     }
     long throughNs = gaps.dismissedThroughNs(timeNs);
-    
-    drops = gaps.undismissed(drops, timeNs).stream().filter(drop -> drop.atNs() > throughNs).toList();
+
+    drops =
+        gaps.undismissed(drops, timeNs).stream().filter(drop -> drop.atNs() > throughNs).toList();
     for (WindowLog log : logs) {
       log.lastDropNs = drops.isEmpty() ? NO_TIME : log.lastDropNs;
     }
@@ -107,9 +115,11 @@ final class WindowDoubt {
 
   /** The time after which none of this matters. */
   long dueNs(WindowPlan plan, RuleGaps gaps, long cutNs) {
-    long runNs = run.isInDoubt || plan.quietLifeNs != Timer.NEVER ? run.endNs(plan, gaps, cutNs) : NO_TIME;
+    long runNs =
+        run.isInDoubt || plan.quietLifeNs != Timer.NEVER ? run.endNs(plan, gaps, cutNs) : NO_TIME;
     long mintNs = mintedNs == NO_TIME ? NO_TIME : Times.plus(mintedNs, plan.mintKeptNs());
-    long raceNs = unsettledUntilNs == NO_TIME ? NO_TIME : Times.plus(unsettledUntilNs, WindowPlan.SLACK_NS);
+    long raceNs =
+        unsettledUntilNs == NO_TIME ? NO_TIME : Times.plus(unsettledUntilNs, WindowPlan.SLACK_NS);
     return frozenNs != NO_TIME ? Timer.NEVER : Math.max(runNs, Math.max(mintNs, raceNs));
   }
 
@@ -118,7 +128,8 @@ final class WindowDoubt {
     hasTail =
         !drops.isEmpty()
             || wasLiveAtEdit
-            || racedNs != impliedRacedNs() || Math.max(unsettledUntilNs, Math.max(frozenNs, mintedNs)) != NO_TIME;
+            || racedNs != impliedRacedNs()
+            || Math.max(unsettledUntilNs, Math.max(frozenNs, mintedNs)) != NO_TIME;
     out.writeVarint(run.fromNs - NO_TIME);
     out.writeVarint(run.untilNs - NO_TIME);
     out.writeByte((run.isInDoubt ? IN_DOUBT : 0) | (hasTail ? HAS_TAIL : 0));
@@ -147,9 +158,10 @@ final class WindowDoubt {
 
   void readTail(ByteReader in) {
     if (hasTail) {
-      drops = in.readAll(ByteReader::readBytes).stream()
-          .map(bytes -> (Stretch) GapNotice.decode(bytes, 0, bytes.length))
-          .toList();
+      drops =
+          in.readAll(ByteReader::readBytes).stream()
+              .map(bytes -> (Stretch) GapNotice.decode(bytes, 0, bytes.length))
+              .toList();
       racedNs = in.readVarint() + NO_TIME;
       unsettledUntilNs = in.readVarint() + NO_TIME;
       frozenNs = in.readVarint() + NO_TIME;

@@ -48,7 +48,7 @@ public final class WindowPlan {
   final boolean steers;
 
   private final boolean countsLikeEvents;
- private final boolean firstTextCountsLikeEvents;
+  private final boolean firstTextCountsLikeEvents;
 
   /**
    * The longest that an instance lasts without an event of its own binding that changes it, by the
@@ -79,11 +79,13 @@ public final class WindowPlan {
     }
     this.keepsInstances = !rule.openingTriggers().isEmpty();
     this.steers = keepsInstances && !steered.isEmpty();
-    this.firstTextCountsLikeEvents = windows.size() == 1
+    this.firstTextCountsLikeEvents =
+        windows.size() == 1
             && windows.getFirst().kind() == Window.Kind.COUNT
             && (rule.triggers().size() == 1 || rule.outline() != null)
             && onlyCounts(rule);
- this.countsLikeEvents = firstTextCountsLikeEvents && version.texts().stream().allMatch(this::onlyCounts);
+    this.countsLikeEvents =
+        firstTextCountsLikeEvents && version.texts().stream().allMatch(this::onlyCounts);
     boolean isFlat =
         rule.triggers().stream().allMatch(trigger -> rule.mask(trigger) == rule.fullMask());
     long[] livesNs = new long[rule.states().size()];
@@ -139,7 +141,10 @@ public final class WindowPlan {
     return line.target() != Transition.STAY || !line.assignments().isEmpty();
   }
 
-  /** Whether its one window counts events that its lines cannot tell apart. Their order among themselves then makes no difference. */
+  /**
+   * Whether its one window counts events that its lines cannot tell apart. Their order among
+   * themselves then makes no difference.
+   */
   boolean countsLikeEvents(long timeNs) {
     return version.isAtSecondLevel(timeNs) ? countsLikeEvents : firstTextCountsLikeEvents;
   }
@@ -148,13 +153,16 @@ public final class WindowPlan {
     return rule.triggers().stream().allMatch(trigger -> isOnlyCounted(text, trigger));
   }
 
-  /** Whether a text's lines take only the trigger's counted events, and read nothing else of them. */
+  /**
+   * Whether a text's lines take only the trigger's counted events, and read nothing else of them.
+   */
   private boolean isOnlyCounted(Rule text, Trigger trigger) {
     Window window = windows.getFirst();
     Window.Feed feed = window.feedOf(trigger);
     List<Expr> counted = HandoverSteps.conditions(feed == null ? null : feed.condition());
     List<Expr> read = new ArrayList<>();
-    for (Transition line : text.states().stream().flatMap(state -> lines(state, trigger)).toList()) {
+    for (Transition line :
+        text.states().stream().flatMap(state -> lines(state, trigger)).toList()) {
       List<Expr> tests = new ArrayList<>(HandoverSteps.conditions(line.guard()));
       if (!tests.containsAll(counted)) {
         return false;
@@ -231,12 +239,14 @@ public final class WindowPlan {
   long quietByNs(long timeNs) {
     return quietLifeNs == Timer.NEVER
         ? Timer.NEVER
-        : version.prolongedNs(Long.MIN_VALUE, Times.plus(timeNs, Times.plus(quietLifeNs, SLACK_NS)));
+        : version.prolongedNs(
+            Long.MIN_VALUE, Times.plus(timeNs, Times.plus(quietLifeNs, SLACK_NS)));
   }
 
   /** For how long it is worth knowing when a key was minted. */
   long mintKeptNs() {
-    return Times.plus(Times.plus(longestNs, SLACK_NS), steers && quietLifeNs != Timer.NEVER ? quietLifeNs : 0);
+    return Times.plus(
+        Times.plus(longestNs, SLACK_NS), steers && quietLifeNs != Timer.NEVER ? quietLifeNs : 0);
   }
 
   /** Whether a message of one of a trigger's lines shows a window. */

@@ -1,16 +1,14 @@
 package io.slicewatch.engine.windows;
 
-import io.slicewatch.engine.gaps.Doubts;
-import io.slicewatch.engine.VerdictSink;
-import io.slicewatch.engine.Verdict;
-import java.util.function.Supplier;
-import java.util.List;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.IndirectDoubt;
 import io.slicewatch.engine.PositionRange;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.VerdictSink;
+import io.slicewatch.engine.gaps.Doubts;
 import io.slicewatch.engine.gaps.Room;
 import io.slicewatch.engine.gaps.SavedEntries;
 import io.slicewatch.rules.program.Frame;
@@ -18,9 +16,11 @@ import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,16 +38,16 @@ import org.jspecify.annotations.Nullable;
 public final class Windows {
   private final EngineCore engine;
   private final Supplier<Doubts> gaps;
- private final VerdictSink sink;
- private final Room room = new Room();
+  private final VerdictSink sink;
+  private final Room room = new Room();
   private final Map<Integer, RuleWindows> byRule = new TreeMap<>();
   private final BitSet windowed = new BitSet();
   private int rulesSeen;
   private @Nullable Frame frame;
 
   public Windows(EngineCore engine, Supplier<Doubts> gaps, VerdictSink sink) {
- this.gaps = gaps;
- this.sink = sink;
+    this.gaps = gaps;
+    this.sink = sink;
     this.engine = engine;
   }
 
@@ -119,13 +119,17 @@ public final class Windows {
   /** Some of what puts a binding in doubt through its windows, at its rule's cut. */
   public List<Verdict.Gap> gapsDoubting(int rule, Binding binding) {
     RuleVersion version = engine.program().rule(rule);
-    return version.hasWindows() && engine.cutNs(rule) < version.untilNs() ? of(rule).gapsDoubting(binding) : List.of();
+    return version.hasWindows() && engine.cutNs(rule) < version.untilNs()
+        ? of(rule).gapsDoubting(binding)
+        : List.of();
   }
 
   /** Whether a replaced text still follows keys whose windows were in use at the edit. */
   public boolean lingers(int rule) {
     RuleWindows windows = byRule.get(rule);
-    return windows != null && windows.map.size() > 0 && engine.cutNs(rule) < engine.program().rule(rule).windowsLingerUntilNs();
+    return windows != null
+        && windows.map.size() > 0
+        && engine.cutNs(rule) < engine.program().rule(rule).windowsLingerUntilNs();
   }
 
   /** Hears that a rule's cut has moved. No address of a row may be held. */

@@ -1,6 +1,5 @@
 package io.slicewatch.engine.races;
 
-import java.util.function.Function;
 import static io.slicewatch.reference.UncertainSlice.TICK_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,7 +38,11 @@ final class EveryHistoryTest {
     FORMS,
     MACHINES,
     ANY,
- WINDOWS, LOOKUPS, WINDOWS_OF_LOOKUPS, ADJUSTED }
+    WINDOWS,
+    LOOKUPS,
+    WINDOWS_OF_LOOKUPS,
+    ADJUSTED
+  }
 
   /** The last column is the share of certain failures, in percent, that were violations so far. */
   @ParameterizedTest
@@ -132,7 +136,8 @@ final class EveryHistoryTest {
       for (ToldSlice told :
           List.of(
               new ToldSlice(slice, seed).withEmptySilence(),
-              new ToldSlice(slice, seed).withMassLosses(), new ToldSlice(slice, seed).withDropsLate(),
+              new ToldSlice(slice, seed).withMassLosses(),
+              new ToldSlice(slice, seed).withDropsLate(),
               new ToldSlice(slice, seed).withFirstGapLate())) {
         List<Long> violationsNs = told.violationsNs();
         List<Long> certainNs = histories.certainAmong(violationsNs);
@@ -160,7 +165,8 @@ final class EveryHistoryTest {
       List<Verdict> ifLost = new ToldSlice(slice, seed).verdicts();
       List<Long> ifLateNs = failuresNs(new ToldSlice(slice, seed).withDropsLate().verdicts());
       if (!failuresNs(ifLost).containsAll(acceptedNs)
-          || !trueNs.stream().allMatch(ns -> ifLost.stream().anyMatch(told -> told.timeNs() <= ns))) {
+          || !trueNs.stream()
+              .allMatch(ns -> ifLost.stream().anyMatch(told -> told.timeNs() <= ns))) {
         misses.add(describe(seed, slice, failuresNs(ifLost), trueNs));
       } else if (!ifLateNs.containsAll(acceptedNs)
           || !trueNs.stream().allMatch(ns -> ifLateNs.stream().anyMatch(toldNs -> toldNs <= ns))) {
@@ -171,7 +177,10 @@ final class EveryHistoryTest {
   }
 
   private static List<Long> failuresNs(List<Verdict> verdicts) {
-    return verdicts.stream().filter(verdict -> verdict.isViolation() || verdict.suspect()).map(Verdict::timeNs).toList();
+    return verdicts.stream()
+        .filter(verdict -> verdict.isViolation() || verdict.suspect())
+        .map(Verdict::timeNs)
+        .toList();
   }
 
   @ParameterizedTest
@@ -203,7 +212,8 @@ final class EveryHistoryTest {
       case ANY -> of.apply(slices.anyRule());
       case WINDOWS -> of.apply(slices.indirect(/* hasWindows= */ true, /* hasLookups= */ false));
       case LOOKUPS -> of.apply(slices.indirect(/* hasWindows= */ false, /* hasLookups= */ true));
-      case WINDOWS_OF_LOOKUPS -> of.apply(slices.indirect(/* hasWindows= */ true, /* hasLookups= */ true));
+      case WINDOWS_OF_LOOKUPS ->
+          of.apply(slices.indirect(/* hasWindows= */ true, /* hasLookups= */ true));
       case ADJUSTED -> slices.adjustedSlice(mishap, MOST_EVENTS);
     };
   }

@@ -18,9 +18,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Where windows, look-ups and edits meet races, gaps and dismissals. */
 final class IndirectDoubtTest extends StampedScenarios {
-  private static final String EVENTS = "event a(k: key, j: key, n: int) event b(k: key, n: int) event c(k: key) event d(k: key)"
-      + " event asks(j: key) with k, n as m from last a by j within 1h ";
-  private static final String LIMIT = rule("window w = sum(a.n) in any 1h state s { on a if w > 100 fail \"x\" }");
+  private static final String EVENTS =
+      "event a(k: key, j: key, n: int) event b(k: key, n: int) event c(k: key) event d(k: key)"
+          + " event asks(j: key) with k, n as m from last a by j within 1h ";
+  private static final String LIMIT =
+      rule("window w = sum(a.n) in any 1h state s { on a if w > 100 fail \"x\" }");
 
   private static String rule(String body) {
     return EVENTS + "rule r per k { " + body + " }";
@@ -37,9 +39,12 @@ final class IndirectDoubtTest extends StampedScenarios {
   @Test
   void aRuleWithALookupHearsOfAGapOfItsDeclaration() {
     Program program = Program.of(RuleSet.compile(rule("expect b followed by asks within 2s")));
-    List<String> types = program.rule(0).arrivals().stream().map(route -> Gap.ofDeclaration(route.type())).toList();
+    List<String> types =
+        program.rule(0).arrivals().stream().map(route -> Gap.ofDeclaration(route.type())).toList();
     emit(1000, 0, "x", "b");
-    notice(new GapNotice.Stretch(at(2000), new Gap(1, "y", types, at(2000), Gap.Reason.MALFORMED), at(2001)));
+    notice(
+        new GapNotice.Stretch(
+            at(2000), new Gap(1, "y", types, at(2000), Gap.Reason.MALFORMED), at(2001)));
 
     assertThat(failures(program)).containsExactly("suspect 3000");
   }
@@ -49,8 +54,9 @@ final class IndirectDoubtTest extends StampedScenarios {
     emit(1500, 0, "x", "a", 1);
     emit(3000, 50, "x", "b", 20);
     emit(3001, 50, "y", "a", 30);
-    String body = "var t: int = 0 state s { on a if n > %s fail \"large\" on a set t = t + n"
-        + " on b if n > t set t = t - n fail \"short\" on b set t = t - n }";
+    String body =
+        "var t: int = 0 state s { on a if n > %s fail \"large\" on a set t = t + n"
+            + " on b if n > t set t = t - n fail \"short\" on b set t = t - n }";
 
     assertThat(failures(edited(body, 10, 50))).containsExactly("suspect 3000");
   }
@@ -59,7 +65,8 @@ final class IndirectDoubtTest extends StampedScenarios {
   void eventsThatAnAdjustedLimitTellsApartDoNotRaceFreely() {
     emit(3000, 50, "x", "a", 2);
     emit(3001, 50, "y", "a", 6);
-    String body = "window w = count(a if n > 1) in any 1h state s { on a if n > %s and w > 1 fail \"x\" }";
+    String body =
+        "window w = count(a if n > 1) in any 1h state s { on a if n > %s and w > 1 fail \"x\" }";
 
     assertThat(failures(edited(body, 1, 5))).containsExactly("suspect 3001");
   }
@@ -70,7 +77,9 @@ final class IndirectDoubtTest extends StampedScenarios {
     emit(3010, 20, "y", "a", 1);
     lost();
 
-    assertThat(failures(rule("var t: int = 0 state s { on a set t = t + n on b if t < 2 fail \"x\" }")))
+    assertThat(
+            failures(
+                rule("var t: int = 0 state s { on a set t = t + n on b if t < 2 fail \"x\" }")))
         .containsExactly("suspect 3000");
   }
 
@@ -79,13 +88,17 @@ final class IndirectDoubtTest extends StampedScenarios {
     emit(3000, 50, "x", "b", 100);
     emit(3001, 50, "y", "a", 100);
 
-    assertThat(failures(rule("window w = sum(a.n) in any 1d state s { on a -> paid on b -> sent }"
-        + " state paid { on b if w < n fail \"x\" after 1d -> done } state sent { on a fail \"y\" after 1d -> done }")))
+    assertThat(
+            failures(
+                rule(
+                    "window w = sum(a.n) in any 1d state s { on a -> paid on b -> sent }"
+                        + " state paid { on b if w < n fail \"x\" after 1d -> done } state sent { on a fail \"y\" after 1d -> done }")))
         .containsExactly("suspect 3001");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"state s { on asks", "window w = count(a) in any 1s state s { on b if w > 0"})
+  @ValueSource(
+      strings = {"state s { on asks", "window w = count(a) in any 1s state s { on b if w > 0"})
   void hiddenEventsRenewADoubt(String start) {
     emit(1000, 0, "x", "a");
     lost();
@@ -94,7 +107,11 @@ final class IndirectDoubtTest extends StampedScenarios {
     gap("c", 2000, 20_000);
     emit(20_500, 0, "x", "d");
 
-    assertThat(failures(rule(start + " -> live on d fail \"x\" } state live { on c -> live after 1s -> done }")))
+    assertThat(
+            failures(
+                rule(
+                    start
+                        + " -> live on d fail \"x\" } state live { on c -> live after 1s -> done }")))
         .containsExactly("suspect 20500");
   }
 
@@ -107,8 +124,11 @@ final class IndirectDoubtTest extends StampedScenarios {
     emit(1200, 0, "x", "b");
     emit(20_000, 0, "x", "c");
 
-    assertThat(failures(rule("window w = count(a) in any 1s state s { on c -> t }"
-        + " state t { on b if w == 0 -> u after 1s -> done } state u { after 1s fail \"x\" -> done }")))
+    assertThat(
+            failures(
+                rule(
+                    "window w = count(a) in any 1s state s { on c -> t }"
+                        + " state t { on b if w == 0 -> u after 1s -> done } state u { after 1s fail \"x\" -> done }")))
         .containsExactly("suspect 2200");
   }
 
@@ -117,7 +137,11 @@ final class IndirectDoubtTest extends StampedScenarios {
     emit(500, 0, "x", "a");
     emit(1500, 0, "x", "a");
 
-    assertThat(failures(edited("window w = count(a) in any %s state s { on a if w > 1 fail \"x\" }", "2s", "3s")))
+    assertThat(
+            failures(
+                edited(
+                    "window w = count(a) in any %s state s { on a if w > 1 fail \"x\" }",
+                    "2s", "3s")))
         .containsExactly("suspect 1500");
   }
 
@@ -126,13 +150,15 @@ final class IndirectDoubtTest extends StampedScenarios {
   void alsoWhereTheWindowOnlyStartsTheInstanceThatFails() {
     emit(500, 0, "x", "a");
     emit(1500, 0, "x", "a");
-    String body = "window w = count(a) in any %s state s { on a if w > 1 -> t } state t { after 1s fail \"x\" -> done }";
+    String body =
+        "window w = count(a) in any %s state s { on a if w > 1 -> t } state t { after 1s fail \"x\" -> done }";
 
     assertThat(failures(edited(body, "2s", "3s"))).isNotEmpty();
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"state s { on asks", "window w = count(a) in any 1h state s { on b if w > 0"})
+  @ValueSource(
+      strings = {"state s { on asks", "window w = count(a) in any 1h state s { on b if w > 0"})
   void aLateEventWithNoLineIsASuspect(String start) {
     emit(5000, 0, "x", "a");
     lateFrom(1000);
@@ -158,8 +184,10 @@ final class IndirectDoubtTest extends StampedScenarios {
     emit(1000, 50, "x", "a");
     emit(1001, 50, "y", "asks");
 
-    assertThat(verdicts(rule("expect asks at most once"))).isNotEmpty()
-        .allSatisfy(told -> assertThat(told.gaps()).anyMatch(gap -> told.reason().contains(gap.id())));
+    assertThat(verdicts(rule("expect asks at most once")))
+        .isNotEmpty()
+        .allSatisfy(
+            told -> assertThat(told.gaps()).anyMatch(gap -> told.reason().contains(gap.id())));
   }
 
   @Test
@@ -168,8 +196,12 @@ final class IndirectDoubtTest extends StampedScenarios {
     emit(5000, 0, "x", "made");
     emit(6000, 0, "x", "a", 500);
 
-    assertThat(failures("event made(k: new key) " + rule("window w = sum(a.n) in any 1h state s { on made -> t }"
-        + " state t { on a if w > 100 fail \"x\" after 1d -> done }")))
+    assertThat(
+            failures(
+                "event made(k: new key) "
+                    + rule(
+                        "window w = sum(a.n) in any 1h state s { on made -> t }"
+                            + " state t { on a if w > 100 fail \"x\" after 1d -> done }")))
         .containsExactly("violation 6000");
   }
 
@@ -184,8 +216,13 @@ final class IndirectDoubtTest extends StampedScenarios {
     }
     emit(2000, 0, "x", "a", 9);
 
-    assertThat(verdicts(rule("window w = sum(a.n) in any 1h state s { on a if n > 8 fail f\"{n} of {w}\" }")))
-        .filteredOn(Verdict::isViolation).extracting(Verdict::message).containsExactly("9 of ?");
+    assertThat(
+            verdicts(
+                rule(
+                    "window w = sum(a.n) in any 1h state s { on a if n > 8 fail f\"{n} of {w}\" }")))
+        .filteredOn(Verdict::isViolation)
+        .extracting(Verdict::message)
+        .containsExactly("9 of ?");
   }
 
   @Test
@@ -195,7 +232,8 @@ final class IndirectDoubtTest extends StampedScenarios {
     emit(1201, 50, "y", "a", 5);
     emit(20_000, 0, "x", "a", 1);
 
-    assertThat(failures(rule("window w = sum(a.n) in any 1s state s { on a if w == 1 fail \"x\" }")))
+    assertThat(
+            failures(rule("window w = sum(a.n) in any 1s state s { on a if w == 1 fail \"x\" }")))
         .containsExactly("suspect 20000");
   }
 
@@ -221,8 +259,10 @@ final class IndirectDoubtTest extends StampedScenarios {
 
   @Test
   void aFieldThatOnlyAnOriginsConditionReadsIsUsed() {
-    RuleSet rules = RuleSet.compile("event a(k: key, j: key, n: int) if n > 0"
-        + " event asks(j: key) with k from last a by j within 1h rule r per k { expect asks at most once }");
+    RuleSet rules =
+        RuleSet.compile(
+            "event a(k: key, j: key, n: int) if n > 0"
+                + " event asks(j: key) with k from last a by j within 1h rule r per k { expect asks at most once }");
 
     assertThat(rules.rules().getFirst().fieldsUsed("a")).contains("n");
   }
@@ -232,7 +272,10 @@ final class IndirectDoubtTest extends StampedScenarios {
     emit(1000, 0, "x", "a", Long.MAX_VALUE);
     emit(2000, 0, "x", "a", 1);
 
-    assertThat(verdicts(rule("window w = sum(a.n) in any 1h state s { on a if n == 1 fail f\"{w}\" }")))
-        .extracting(Verdict::message).doesNotContain(Long.toString(Long.MAX_VALUE));
+    assertThat(
+            verdicts(
+                rule("window w = sum(a.n) in any 1h state s { on a if n == 1 fail f\"{w}\" }")))
+        .extracting(Verdict::message)
+        .doesNotContain(Long.toString(Long.MAX_VALUE));
   }
 }

@@ -1,8 +1,5 @@
 package io.slicewatch.engine.races;
 
-import io.slicewatch.reference.TraceEvent;
-import io.slicewatch.rules.program.AppliedRules;
-import java.util.Set;
 import static io.slicewatch.reference.UncertainSlice.END_NS;
 import static io.slicewatch.reference.UncertainSlice.START_NS;
 import static io.slicewatch.reference.UncertainSlice.TICK_NS;
@@ -10,14 +7,17 @@ import static io.slicewatch.reference.UncertainSlice.TICK_NS;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.reference.UncertainSlice;
 import io.slicewatch.rules.ast.Trigger;
+import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.wire.Tags;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 
 /** An {@link UncertainSlice} as the events and notices that tell an engine of it. */
@@ -87,7 +87,9 @@ final class ToldSlice {
   ToldSlice withDropsLate() {
     for (Stamped drop : events.stream().filter(dropped::containsKey).toList()) {
       TraceEvent event = drop.event();
-      TraceEvent moved = TraceEvent.of(event.type(), "late" + event.timeNs(), later(event.timeNs()), event.fields());
+      TraceEvent moved =
+          TraceEvent.of(
+              event.type(), "late" + event.timeNs(), later(event.timeNs()), event.fields());
       Stamped late = new Stamped(moved, drop.earlyNs(), drop.lateNs(), Tags.NONE);
       events.set(events.indexOf(drop), late);
       dropped.put(late, dropped.remove(drop));
@@ -131,7 +133,11 @@ final class ToldSlice {
 
   @Override
   public String toString() {
-    List<Long> placesMs = events.stream().filter(dropped::containsKey).map(drop -> UncertainSlice.ms(drop.timeNs())).toList();
+    List<Long> placesMs =
+        events.stream()
+            .filter(dropped::containsKey)
+            .map(drop -> UncertainSlice.ms(drop.timeNs()))
+            .toList();
     return slice + "\n  told as " + notices + ", with drops at " + placesMs;
   }
 }

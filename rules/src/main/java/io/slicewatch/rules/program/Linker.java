@@ -58,14 +58,18 @@ final class Linker {
   private boolean isPastFirstRelease;
   private long secondLevelFromNs = Long.MAX_VALUE;
 
-  /** Whether a new field that a team's rules read, if only in the {@code if} of an event that they look up, is needed by that team alone. */
+  /**
+   * Whether a new field that a team's rules read, if only in the {@code if} of an event that they
+   * look up, is needed by that team alone.
+   */
   private boolean needsFieldsByTeam;
 
   void apply(AppliedRules change) {
     long timeNs = change.fromNs();
     int firstNew = versions.size();
     needsFieldsByTeam = change.isAtSecondLevel();
-    secondLevelFromNs = change.isAtSecondLevel() ? Math.min(secondLevelFromNs, timeNs) : secondLevelFromNs;
+    secondLevelFromNs =
+        change.isAtSecondLevel() ? Math.min(secondLevelFromNs, timeNs) : secondLevelFromNs;
     if (change.adjusts() && !isPastFirstRelease) {
       isPastFirstRelease = true;
       versions.forEach(version -> version.firstReleaseUntilNs = timeNs);
@@ -128,7 +132,7 @@ final class Linker {
   /** Compiles every version, by index, and gives each event type its routes. */
   List<RuleVersion> finish() {
     versions.forEach(version -> version.secondLevelFromNs = secondLevelFromNs);
- List<RuleVersion> compiled = versions.stream().map(RuleVersion::new).toList();
+    List<RuleVersion> compiled = versions.stream().map(RuleVersion::new).toList();
     List<List<Route>> routesByType = new ArrayList<>();
     types.forEach(_ -> routesByType.add(new ArrayList<>()));
     for (RuleVersion version : compiled) {

@@ -1,8 +1,8 @@
 package io.slicewatch.rules.program;
 
-import io.slicewatch.rules.ast.Durations;
 import io.slicewatch.rules.HandoverSteps;
 import io.slicewatch.rules.LingeringStates;
+import io.slicewatch.rules.ast.Durations;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.Trigger;
 import java.lang.ref.WeakReference;
@@ -223,11 +223,17 @@ public final class RuleVersion {
     if (next == null || next.getValue().pastGapTypes.isEmpty() || !isAtSecondLevel(drainFromNs)) {
       return Long.MIN_VALUE;
     }
-    long longestNs = Math.max(Durations.longestNs(written), Durations.longestNs(next.getValue().texts.firstEntry().getValue()));
+    long longestNs =
+        Math.max(
+            Durations.longestNs(written),
+            Durations.longestNs(next.getValue().texts.firstEntry().getValue()));
     return drainFromNs > Long.MAX_VALUE - longestNs ? Long.MAX_VALUE : drainFromNs + longestNs;
   }
 
-  /** Whether the cluster is at level 2 or above at a time. Before that, twins of release 0.2.0 must get the same verdicts. */
+  /**
+   * Whether the cluster is at level 2 or above at a time. Before that, twins of release 0.2.0 must
+   * get the same verdicts.
+   */
   public boolean isAtSecondLevel(long timeNs) {
     return timeNs >= history.secondLevelFromNs;
   }
