@@ -135,7 +135,7 @@ public final class Interpreter {
   /** The ways in which an event reaches the rule, each of which acts as an event of its own. */
   public List<Trigger> triggersOf(TraceEvent event) {
     List<Trigger> found = new ArrayList<>(2);
-    for (Trigger trigger : rule.triggers()) {
+    for (Trigger trigger : rule.turns()) {
       if (trigger.event().equals(event.type())
           && !LookupValues.hides(event, rule)
           && (slice == null || contains(slice, event.binding(trigger)))) {

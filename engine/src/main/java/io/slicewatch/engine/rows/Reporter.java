@@ -77,7 +77,7 @@ final class Reporter {
       long timeNs,
       Line line,
       Frame frame) {
-    Map<String, String> shown = frame.shownBefore(line, table.run.rule.variables());
+    Map<String, String> shown = frame.shownBefore(line, table.run.rule.variables(), row.state == 0);
     report(
         table,
         keys,

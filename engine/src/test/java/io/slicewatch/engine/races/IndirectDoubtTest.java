@@ -1,5 +1,6 @@
 package io.slicewatch.engine.races;
 
+import io.slicewatch.engine.gaps.RuleGaps;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.Verdict;
@@ -250,7 +251,7 @@ final class IndirectDoubtTest extends StampedScenarios {
   }
 
   @Test
-  @KnownBug("N2806")
+  
   void aFormTakesAnEventsBindingsInTheOrderOfItsSentence() {
     emit(1000, 0, "x", "a", Map.of("k", "same", "j", "same", "n", 0L));
 
@@ -277,5 +278,45 @@ final class IndirectDoubtTest extends StampedScenarios {
                 rule("window w = sum(a.n) in any 1h state s { on a if n == 1 fail f\"{w}\" }")))
         .extracting(Verdict::message)
         .doesNotContain(Long.toString(Long.MAX_VALUE));
+  }
+
+
+  @Test
+  void aFieldThatNoArrowHasCopiedIsNotShown() {
+    emit(1000, 0, "x", "b", 7);
+    emit(2000, 0, "x", "c");
+    String body = "show n, seen var seen: int = 0 state s { on b set seen = 1 on a -> t on c fail \"x\" } state t { after 1s -> done }";
+
+    assertThat(verdicts(rule(body)).getFirst().evidence().getLast().variables()).isEqualTo(Map.of("seen", "1"));
+  }
+
+  @Test
+  void aRunningFormKeepsTheOrderOfItsMachineUntilLevelTwo() {
+    emit(1000, 0, "x", "a", Map.of("k", "one", "j", "one", "n", 0L));
+    emit(3000, 0, "x", "a", Map.of("k", "two", "j", "two", "n", 0L));
+
+    assertThat(failures(upgradedAt(2000, rule("expect no a after a(k = j) for 1h")))).containsExactly("violation 1000");
+  }
+
+  @Test
+  void aDropFromBeforeLevelTwoOutlastsTheDismissalOfALaterOne() {
+    emit(1000, 0, "x", "a");
+    lost();
+    emit(3000, 0, "x", "a");
+    lost();
+    emit(3500, 0, "x", "a", 500);
+    String laterId = gapsDoubting(LIMIT, Map.of("k", "k1")).getLast().id();
+    notice(new GapNotice.Dismissed(at(4000), Gap.parseId(laterId)));
+    emit(5000, 0, "x", "a", 500);
+    notice(new GapNotice.Dismissed(at(6000), RuleGaps.unsureId(upgradedAt(2000, LIMIT).rule(0))));
+    emit(7000, 0, "x", "a", 500);
+
+    assertThat(failures(upgradedAt(2000, LIMIT))).containsExactly("suspect 3500", "suspect 5000", "violation 7000");
+  }
+
+  private static Program upgradedAt(long ms, String text) {
+    RuleSet rules = RuleSet.compile(text);
+    AppliedRules first = new AppliedRules(rules, Long.MIN_VALUE, Set.of(), Set.of(), Map.of(), Map.of(), null, true, false, false, /* isAtSecondLevel= */ false);
+    return Program.of(List.of(first, new AppliedRules(rules, at(ms), Set.of())), 0);
   }
 }

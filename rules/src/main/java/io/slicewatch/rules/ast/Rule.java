@@ -1,5 +1,6 @@
 package io.slicewatch.rules.ast;
 
+import java.util.ArrayList;
 import io.slicewatch.wire.EventSchema;
 import java.util.Collection;
 import java.util.HashSet;
@@ -19,13 +20,13 @@ import org.jspecify.annotations.Nullable;
  * @param lookups those that lead to fields that the rule uses, for only those fields, each after
  *     the ones that it needs
  * @param triggers every trigger that a window or a line names, once each, in order of first
- *     appearance
+ *     appearance in the machine. Their numbers are in verdict IDs and checkpoints
  * @param conditions by event, the {@code if} of its declaration. Every line for that event has it
  *     at the start of its guard, so a dropped event may turn out to have been none
  * @param states the first is the state of a fresh instance
  * @param text the rule as it was written, with its comments
  * @param outline null unless the rule is a one-line form. Then it is the simpler machine from which
- *     the version's key is made, and which has the same variables, triggers and first states
+ *     the version's key is made, and which has the same variables and first states. It has the same triggers, in their {@link #turns}
  */
 public record Rule(
     String name,
@@ -130,8 +131,23 @@ public record Rule(
     return outline != null && outline.states.getLast().name().equals("counting");
   }
 
-  /** The one-line form that has these states, and this rule for its outline. */
-  public Rule asOutlineOf(List<State> exact) {
+  /** The triggers in the order in which an event that has several takes them, which is that in which the text names them. */
+  public List<Trigger> turns() {
+    return outline == null ? triggers : outline.triggers;
+  }
+
+  /**
+   * The one-line form that has these states, and this rule for its outline.
+   *
+   * @param named the triggers in the order of its sentence
+   */
+  public Rule asOutlineOf(List<State> exact, List<Trigger> named) {
+    List<Trigger> waiting = new ArrayList<>(named);
+    List<Trigger> turns = new ArrayList<>();
+    for (Trigger numbered : triggers) {
+      turns.add(waiting.stream().filter(each -> each.event().equals(numbered.event())).findFirst().orElseThrow());
+      waiting.remove(turns.getLast());
+    }
     return new Rule(
         name,
         parameters,
@@ -144,7 +160,7 @@ public record Rule(
         exact,
         text,
         place,
-        this);
+ new Rule(name, parameters, info, variables, windows, lookups, List.copyOf(turns), conditions, states, text, place, null));
   }
 
   /** The parameters that a trigger binds: bit i stands for parameter i. */

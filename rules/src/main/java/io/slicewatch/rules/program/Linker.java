@@ -59,15 +59,15 @@ final class Linker {
   private long secondLevelFromNs = Long.MAX_VALUE;
 
   /**
-   * Whether a new field that a team's rules read, if only in the {@code if} of an event that they
+   * From level 2 on, a new field that a team's rules read, if only in the {@code if} of an event that they
    * look up, is needed by that team alone.
    */
-  private boolean needsFieldsByTeam;
+  private boolean isAtSecondLevel;
 
   void apply(AppliedRules change) {
     long timeNs = change.fromNs();
     int firstNew = versions.size();
-    needsFieldsByTeam = change.isAtSecondLevel();
+    isAtSecondLevel = change.isAtSecondLevel();
     secondLevelFromNs =
         change.isAtSecondLevel() ? Math.min(secondLevelFromNs, timeNs) : secondLevelFromNs;
     if (change.adjusts() && !isPastFirstRelease) {
@@ -211,22 +211,20 @@ final class Linker {
     for (VersionHistory version : current.values()) {
       version.connect(
           event -> Objects.requireNonNull(typeByUsers.get(usersOf(event, version))),
-          this::joined,
-          timeNs);
+          this::joined, timeNs, isAtSecondLevel);
     }
     for (VersionHistory version : draining) {
       Map<String, RoutedType> present = version.presentTypes();
       version.connect(
           event ->
               typeFor(Objects.requireNonNull(present.get(event)).declaration(), List.of(version)),
-          this::joined,
-          timeNs);
+          this::joined, timeNs, isAtSecondLevel);
     }
   }
 
   private Users usersOf(String event, VersionHistory version) {
     return new Users(
-        event, needsFieldsByTeam ? TeamNames.teamOf(version.latest.name()) : TeamNames.NONE);
+        event, isAtSecondLevel ? TeamNames.teamOf(version.latest.name()) : TeamNames.NONE);
   }
 
   /** Adds a type that no source sends, and that is not found by its name. */
@@ -247,7 +245,7 @@ final class Linker {
     }
     if (!dispensable.isEmpty()) {
       users.forEach(
-          version -> dispensable.removeAll(version.fieldsUsed(event.name(), needsFieldsByTeam)));
+          version -> dispensable.removeAll(version.fieldsUsed(event.name(), isAtSecondLevel)));
     }
     List<RoutedType> named = typesByName.computeIfAbsent(event.name(), _ -> new ArrayList<>());
     for (RoutedType type : named) {

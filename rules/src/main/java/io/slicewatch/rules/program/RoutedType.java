@@ -147,7 +147,7 @@ public final class RoutedType {
   }
 
   /**
-   * The routes, by rule version and then by trigger: the order in which to apply them. Empty if no
+   * The routes, by rule version and then by turn: the order in which to apply them. Empty if no
    * rule names this type. The caller must not change the array.
    */
   public Route[] routes() {

@@ -83,7 +83,8 @@ final class VersionHistory {
 
   long secondLevelFromNs = Long.MAX_VALUE;
 
-  private final List<Connection> openByTrigger = new ArrayList<>();
+  private final Map<Integer, Connection> openByTrigger = new TreeMap<>();
+ private List<Trigger> turns = List.of();
   private final Map<String, Input> openInputs = new HashMap<>();
 
   VersionHistory(int index, long key, Rule rule, AppliedRules change, Set<String> pastGapTypes) {
@@ -130,8 +131,7 @@ final class VersionHistory {
    */
   void connect(
       Function<String, RoutedType> typeOf,
-      BiFunction<RoutedType, List<Field>, RoutedType> joiner,
-      long timeNs) {
+      BiFunction<RoutedType, List<Field>, RoutedType> joiner, long timeNs, boolean isAtSecondLevel) {
     for (String event : latest.lookups().isEmpty() ? List.<String>of() : latest.eventNames()) {
       RoutedType type = typeOf.apply(event);
       Input open = openInputs.get(event);
@@ -148,31 +148,36 @@ final class VersionHistory {
         }
       }
     }
-    for (int trigger = 0; trigger < triggers().size(); trigger++) {
-      String event = triggers().get(trigger).event();
+    // An event takes a version's routes in the order in which they were made.
+    List<Trigger> next = isAtSecondLevel ? texts.firstEntry().getValue().turns() : triggers();
+    if (!next.equals(turns)) {
+      openByTrigger.values().forEach(open -> open.untilNs = timeNs);
+      openByTrigger.clear();
+      turns = next;
+    }
+    for (Trigger trigger : turns) {
+      String event = trigger.event();
       Input input = openInputs.get(event);
-      connect(
-          trigger,
-          input == null ? typeOf.apply(event) : Objects.requireNonNull(input.joined),
+      connect(triggers().indexOf(trigger), input == null ? typeOf.apply(event) : Objects.requireNonNull(input.joined),
           timeNs);
     }
   }
 
   private void connect(int trigger, RoutedType type, long timeNs) {
-    Connection next = new Connection(trigger, type, timeNs);
-    if (trigger == openByTrigger.size()) {
-      openByTrigger.add(next);
-      connections.add(next);
-    } else if (openByTrigger.get(trigger).type.index() != type.index()) {
-      openByTrigger.set(trigger, next).untilNs = timeNs;
-      connections.add(next);
+    Connection open = openByTrigger.get(trigger);
+    if (open == null || open.type.index() != type.index()) {
+      connections.add(new Connection(trigger, type, timeNs));
+      openByTrigger.put(trigger, connections.getLast());
+      if (open != null) {
+        open.untilNs = timeNs;
+      }
     }
   }
 
   /** By event, the declared type through which it arrives now. */
   Map<String, RoutedType> presentTypes() {
     Map<String, RoutedType> present = new HashMap<>();
-    openByTrigger.forEach(open -> present.put(open.type.name(), open.type));
+    openByTrigger.values().forEach(open -> present.put(open.type.name(), open.type));
     openInputs.forEach((event, open) -> present.put(event, open.type));
     return present;
   }

@@ -170,7 +170,7 @@ final class RuleChecker {
     checkName("variable ", name);
     add(
         new Variable(
-            name.text(), type, initialValue(type, variable.initial()), shown.includes(name)));
+            name.text(), type, initialValue(type, variable.initial()), shown.includes(name), false));
   }
 
   private void declareWindow(Syntax.WindowDecl window) {
@@ -227,7 +227,7 @@ final class RuleChecker {
           String name = "_entered_" + fixed.since().text();
           entryTimes.computeIfAbsent(
               stateIndex(fixed.since()),
-              _ -> add(new Variable(name, FieldType.INT, new Expr.IntLiteral(0), false)));
+              _ -> add(new Variable(name, FieldType.INT, new Expr.IntLiteral(0), false, false)));
         }
       }
     }

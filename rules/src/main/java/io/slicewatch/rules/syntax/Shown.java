@@ -41,7 +41,7 @@ final class Shown {
       FieldType type = isVariable ? null : typeOfField(name);
       if (type != null) {
         fields.put(name, new Expr.VariableRef(variables.size(), name.text(), type));
-        variables.add(new Variable(name.text(), type, zero(type), true));
+        variables.add(new Variable(name.text(), type, zero(type), true, true));
       }
     }
   }

@@ -17,7 +17,8 @@ final class Triggers {
   /** Each trigger and where it is first named, in that order. */
   final Map<Trigger, Token> firstUse = new LinkedHashMap<>();
 
-  private final List<String> parameters;
+  private final Map<Trigger, Integer> firstOffsets = new LinkedHashMap<>();
+private final List<String> parameters;
   private final Map<String, EventSchema> events;
   private final Set<String> brokenEvents;
   private final Errors errors;
@@ -37,6 +38,11 @@ final class Triggers {
   /** Whether every event that was named resolved, so that checks of the whole rule make sense. */
   boolean isComplete() {
     return complete;
+  }
+
+  /** The triggers in the order in which the file first names them. A form's machine has another. */
+  List<Trigger> asWritten() {
+    return firstOffsets.entrySet().stream().sorted(Map.Entry.comparingByValue()).map(Map.Entry::getKey).toList();
   }
 
   @Nullable EventSchema schema(EventRef ref) {
@@ -71,6 +77,7 @@ final class Triggers {
     }
     Trigger trigger = new Trigger(event.name(), bound);
     firstUse.putIfAbsent(trigger, name);
+ firstOffsets.merge(trigger, name.start(), Math::min);
     return trigger;
   }
 
