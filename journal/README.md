@@ -27,6 +27,7 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [cluster-time](cluster-time.md): Cluster time and its error
 - [tags](tags.md): What a tag carries
 - [frontiers](frontiers.md): Frontiers and admission at the lane
+- [doubt-and-levels](doubt-and-levels.md): Changing verdicts while twins run two releases
 - [ordering](ordering.md): Putting a shard's input in order
 
 ## Lanes and logs

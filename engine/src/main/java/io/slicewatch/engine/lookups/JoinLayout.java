@@ -1,5 +1,6 @@
 package io.slicewatch.engine.lookups;
 
+import io.slicewatch.wire.Varints;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.EventBlock;
@@ -68,7 +69,8 @@ final class JoinLayout {
   private final int[] ownFields;
 
   private final List<Field> lookedUpFields;
-  private final int[] offsets;
+  private final int[] usedFields;
+private final int[] offsets;
 
   JoinLayout(RuleVersion version, RoutedType type) {
     Rule rule = version.written();
@@ -83,7 +85,8 @@ final class JoinLayout {
     this.ownFields = cellNames.stream().mapToInt(type.schema()::indexOf).toArray();
     this.lookedUpFields = rule.lookedUpFields(type.name());
     this.lookedUp = lookedUpFields.stream().map(Field::name).mapToInt(cellNames::indexOf).toArray();
-    this.offsets = new int[type.fieldTypes().length];
+    this.usedFields = rule.fieldsUsed(type.name()).stream().mapToInt(type.schema()::indexOf).filter(field -> field >= 0).toArray();
+this.offsets = new int[type.fieldTypes().length];
     this.asks = bitsOf(rule, lookup -> lookup.event().equals(type.name()));
     this.answers = bitsOf(rule, lookup -> lookup.origin().equals(type.name()));
     for (Trigger trigger : rule.triggers()) {
@@ -156,7 +159,23 @@ final class JoinLayout {
             Arrays.copyOfRange(bytes, at, at + Values.length(type.fieldTypes()[field], bytes, at));
       }
     }
-    return new JoinedEvent(this, input, block, event, sources, cells, end - block.offset(event));
+    JoinedEvent joined = new JoinedEvent(this, input, block, event, sources, cells, end - block.offset(event));
+    for (int field : usedFields) {
+      joined.largest = Math.max(joined.largest, size(type.fieldTypes()[field], bytes, offsets[field]));
+    }
+    return joined;
+  }
+
+  /** The size of the largest number that the rule's steps get of some cells. */
+  double largestLookedUp(byte[][] cells) {
+    return IntStream.range(0, lookedUp.length)
+        .filter(i -> Cells.isValue(cells[lookedUp[i]]))
+        .mapToDouble(i -> size(lookedUpFields.get(i).type(), cells[lookedUp[i]], 0))
+        .reduce(0, Math::max);
+  }
+
+  private static double size(FieldType field, byte[] bytes, int offset) {
+    return offset >= 0 && (field == FieldType.INT || field == FieldType.DECIMAL) ? OverflowRisk.size(Varints.readSigned(bytes, offset), field) : 0;
   }
 
   /**

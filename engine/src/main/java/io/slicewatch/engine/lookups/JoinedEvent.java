@@ -42,6 +42,9 @@ final class JoinedEvent {
   /** No event before this time, of those that a gap may hide, can bear on its cells. */
   long sinceNs = Long.MAX_VALUE;
 
+  /** The size of the largest of its own numbers that the rule uses. */
+  double largest;
+
   /** Its encoding as the joined type, if the rule's steps get it. */
   byte @Nullable [] fields;
 
@@ -93,6 +96,11 @@ final class JoinedEvent {
       }
     }
     return false;
+  }
+
+  /** The size of the largest number that the rule uses of it, or of any of its possible matches. */
+  double largestWithMatches() {
+    return others.stream().mapToDouble(layout::largestLookedUp).reduce(largest, Math::max);
   }
 
   /** What is left of its bindings that it can change, if all that it looks up is unknown. */

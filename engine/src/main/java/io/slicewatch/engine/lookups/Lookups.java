@@ -1,5 +1,8 @@
 package io.slicewatch.engine.lookups;
 
+import io.slicewatch.wire.Protocol;
+import io.slicewatch.rules.ast.Durations;
+import io.slicewatch.engine.Times;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.EngineCore;
@@ -69,9 +72,16 @@ public final class Lookups implements Lookahead {
 
   /** Whether late events could have spared a failure through a look-up or a window. */
   public static boolean couldSpare(RuleVersion rule, GapNotice.Stretch news, long failedNs) {
-    return couldChangeMatch(rule.written(), news.gap())
-        || (rule.hasWindows()
+    return (couldChangeMatch(rule.written(), news.gap()) && failedNs <= lastMatchedEffectNs(rule, news))
+ || (rule.hasWindows()
             && new WindowPlan(rule).couldSpare(news.gap().types(), news.untilNs(), failedNs));
+  }
+
+  /** By when another match has no more effect. Steps may renew that on an instance for ever. */
+  private static long lastMatchedEffectNs(RuleVersion rule, GapNotice.Stretch news) {
+    Rule text = rule.written();
+    boolean isBounded = text.openingTriggers().isEmpty() && rule.isAtSecondLevel(news.atNs());
+    return isBounded ? Times.plus(Times.plus(news.untilNs(), Durations.longestNs(text)), 2L * Protocol.MAX_ERROR_NS) : Long.MAX_VALUE;
   }
 
   /** Whether the events that a gap may hide, or may have moved, can change a match of a rule's. */

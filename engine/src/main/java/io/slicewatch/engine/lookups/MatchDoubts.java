@@ -87,6 +87,7 @@ final class MatchDoubts {
   private final long effectNs;
 
   private final boolean isRenewed;
+ private final double riskySize;
 
   private final ArrayDeque<JoinedEvent> coming = new ArrayDeque<>();
   private final Set<Integer> markedMasks = new TreeSet<>();
@@ -101,6 +102,9 @@ final class MatchDoubts {
   private long lastAskedNs = NO_TIME;
   private long dismissedNs = NO_TIME;
 
+  /** From when the rule has had numbers with which a wrong match may hide an overflow. */
+  private long riskyFromNs = Timer.NEVER;
+
   MatchDoubts(EngineCore engine, Doubts gapDoubts, int rule, Room room, LookupReports reports) {
     RuleVersion version = engine.program().rule(rule);
     WindowPlan plan = new WindowPlan(version);
@@ -113,6 +117,7 @@ final class MatchDoubts {
     this.reports = reports;
     this.marks = new SpillingMap(room, engine.program(), new int[0], engine.spillSpace());
     this.effectNs = plan.effectNs();
+ this.riskySize = OverflowRisk.leastSize(text);
     this.isRenewed = effectNs != Timer.NEVER && !text.openingTriggers().isEmpty();
   }
 
@@ -157,6 +162,9 @@ final class MatchDoubts {
   private void takeNext() {
     JoinedEvent event = coming.remove();
     current = event;
+    if (riskyFromNs == Timer.NEVER && event.largestWithMatches() >= riskySize && engine.program().rule(rule).isAtSecondLevel(event.placeNs)) {
+      riskyFromNs = event.placeNs;
+    }
     if (isRenewed && marks.size() > 0) {
       for (Binding binding : event.possibleBindings(JoinLayout.BoundCells::writes)) {
         mark(binding, markOf(binding, event.placeNs), event.placeNs);
@@ -168,6 +176,9 @@ final class MatchDoubts {
       Mark own = markOf(event);
       if (own != null) {
         bindingsInDoubt(event, own).forEach(binding -> mark(binding, own, event.placeNs));
+      }
+      if (own != null && mayHideOverflow(own, event.placeNs)) {
+        event.possibleBindings(_ -> true).forEach(binding -> mark(binding, own, event.placeNs));
       }
     }
   }
@@ -194,6 +205,16 @@ final class MatchDoubts {
   boolean mayHaveHiddenMatch(JoinedEvent event) {
     return event.needsMatch()
         && lastGapNs(event.sinceNs, event.time.latestNs(), event.placeNs) != NO_TIME;
+  }
+
+  /** The start of a gap of late events that covers a stretch and ends with it, or else the stretch's own. */
+  long lateGapFromNs(String source, String type, long fromNs, long untilNs) {
+    return gapDoubts.gapsKnown(rule, Long.MAX_VALUE)
+        .filter(known -> known.untilNs() == untilNs)
+        .map(Stretch::gap)
+        .filter(gap -> gap.reason() == Gap.Reason.LATE && gap.source().equals(source) && gap.types().equals(List.of(type)))
+        .mapToLong(Gap::fromNs)
+        .reduce(fromNs, Math::min);
   }
 
   /** The place of the last gap that meets a stretch, of those placed by its end or by now. */
@@ -225,7 +246,7 @@ final class MatchDoubts {
   }
 
   private void mark(Binding binding, @Nullable Mark why, long timeNs) {
-    if (why != null && effectNs > 0) {
+    if (why != null && (effectNs > 0 || mayHideOverflow(why, timeNs))) {
       long untilNs = effectNs == Timer.NEVER ? Timer.NEVER : Times.plus(timeNs, effectNs);
       Mark mark =
           new Mark(why.unsureNs, why.sinceNs, why.lastNs, untilNs)
@@ -239,14 +260,15 @@ final class MatchDoubts {
   private long endNs(Mark mark, long nowNs) {
     RuleVersion version = engine.program().rule(rule);
     long endNs = version.prolongedNs(Long.MIN_VALUE, mark.untilNs);
-    return isRenewed
-        ? gapDoubts
-            .of(rule)
-            .renewedUntilNs(
-                endNs,
-                stepNs -> version.prolongedNs(Long.MIN_VALUE, Times.plus(stepNs, effectNs)),
-                nowNs)
-        : endNs;
+    if (isRenewed) {
+      endNs = gapDoubts.of(rule).renewedUntilNs(endNs, stepNs -> version.prolongedNs(Long.MIN_VALUE, Times.plus(stepNs, effectNs)), nowNs);
+    }
+    return mayHideOverflow(mark, endNs) ? Timer.NEVER : endNs;
+  }
+
+  /** A gap is taken to hold nothing that overflows, so only an open choice of matches counts. */
+  private boolean mayHideOverflow(Mark mark, long untilNs) {
+    return mark.unsureNs > dismissedNs && untilNs >= riskyFromNs;
   }
 
   /** Joins the marks of a binding and of its parts. */
@@ -382,11 +404,15 @@ final class MatchDoubts {
     out.writeLong(lastAskedNs);
     out.writeLong(dismissedNs);
     out.writeAll(markedMasks, (mask, to) -> to.writeVarint(mask));
+    if (riskyFromNs != Timer.NEVER) {
+      out.writeLong(riskyFromNs);
+    }
   }
 
   void read(ByteReader in) {
     lastAskedNs = in.readLong();
     dismissedNs = in.readLong();
     markedMasks.addAll(in.readAll(ByteReader::readCount));
+ riskyFromNs = in.hasMore() ? in.readLong() : Timer.NEVER;
   }
 }

@@ -246,13 +246,17 @@ final class RuleLookups {
 
   /**
    * Which events a late one would have matched is no longer known, so it is a gap with unknown
-   * keys. That covers whole seconds, so that many late events make few gaps.
+   * keys. That lasts to the end of its second, and serves for later ones, so that many late events make few gaps.
    */
   private Stretch gapOf(JoinedEvent late) {
     long fromNs = Math.floorDiv(late.time.earliestNs(), SECOND_NS) * SECOND_NS;
     long untilNs =
         Times.plus(Math.floorDiv(late.time.latestNs(), SECOND_NS) * SECOND_NS, SECOND_NS - 1);
     String type = late.layout.type.name();
+    String source = engine.sources().name(late.source);
+    if (engine.program().rule(rule).isAtSecondLevel(late.placeNs)) {
+      fromNs = doubts.lateGapFromNs(source, type, late.time.earliestNs(), untilNs);
+    }
     long id =
         Hashing.komihash5_0()
             .hashStream()
@@ -263,7 +267,7 @@ final class RuleLookups {
             .getAsLong();
     return new Stretch(
         late.placeNs,
-        new Gap(id | 1, engine.sources().name(late.source), List.of(type), fromNs, Gap.Reason.LATE),
+        new Gap(id | 1, source, List.of(type), fromNs, Gap.Reason.LATE),
         untilNs);
   }
 

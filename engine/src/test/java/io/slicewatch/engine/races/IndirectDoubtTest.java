@@ -1,5 +1,6 @@
 package io.slicewatch.engine.races;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import io.slicewatch.engine.gaps.RuleGaps;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -239,7 +240,7 @@ final class IndirectDoubtTest extends StampedScenarios {
   }
 
   @Test
-  @KnownBug("N2911")
+  
   void soDoesOneThatAnotherMatchFreezes() {
     emit(1000, 50, "x", "a", Long.MAX_VALUE);
     emit(1001, 50, "y", "a", 1);
@@ -250,8 +251,20 @@ final class IndirectDoubtTest extends StampedScenarios {
         .containsExactly("suspect 20000");
   }
 
+  @ParameterizedTest
+  @CsvSource({"1000000, violation", "9000000000000000000, suspect"})
+  void doubtAboutAMatchOutlastsTheTimersOnlyIfATotalMayOverflow(long amount, String kind) {
+    emit(1000, 50, "x", "a", amount);
+    emit(1001, 50, "y", "a", 1);
+    emit(2000, 0, "x", "asks");
+    emit(2001, 0, "x", "asks");
+    emit(20_000, 0, "x", "b");
+
+    assertThat(failures(rule("var t: int = 0 state s { on asks set t = m -> u on b fail \"y\" } state u { on asks set t = t + m after 1s -> done }")))
+        .containsExactly(kind + " 20000");
+  }
+
   @Test
-  
   void aFormTakesAnEventsBindingsInTheOrderOfItsSentence() {
     emit(1000, 0, "x", "a", Map.of("k", "same", "j", "same", "n", 0L));
 
@@ -318,5 +331,29 @@ final class IndirectDoubtTest extends StampedScenarios {
     RuleSet rules = RuleSet.compile(text);
     AppliedRules first = new AppliedRules(rules, Long.MIN_VALUE, Set.of(), Set.of(), Map.of(), Map.of(), null, true, false, false, /* isAtSecondLevel= */ false);
     return Program.of(List.of(first, new AppliedRules(rules, at(ms), Set.of())), 0);
+  }
+
+
+  @Test
+  void anEntryThatWasJudgedStillRacesWithAStepWhoseBoundReachesIt() {
+    emit(1000, 0, "x", "a");
+    emit(1300, 0, "x", "c");
+    emit(1500, 600, "new", "b");
+    unforeseenUntil(1400);
+
+    assertThat(failures(rule("window w = count(a) in any 1h state s { on b if w > 0 fail \"x\" }"), 1)).containsExactly("suspect 1500");
+  }
+
+
+  @Test
+  void aLateOriginWithdrawsNoViolationFromBeforeItOrBeyondItsReach() {
+    for (long ms : List.of(1200, 2500, 9000)) {
+      emit(ms - 100, 0, "x", "a", 5);
+      emit(ms, 0, "x", "asks");
+    }
+    emit(15_000, 0, "new", "a");
+    lateFrom(1800);
+
+    assertThat(withdrawnMs(rule("state s { on asks if m > 0 fail \"x\" }").replace("1h", "2s"), 1)).containsExactly(2500L);
   }
 }

@@ -47,6 +47,7 @@ final class RacingShards {
   private final List<Stamped> events;
   private final List<Entry> log = new ArrayList<>();
   private final List<String> sources;
+ private final Map<Stamped, Long> loggedAfterNs;
   private Map<Stamped, Long> refusedNs = Map.of();
   private List<GapNotice> notices = List.of();
   private boolean hasSieve = true;
@@ -59,6 +60,12 @@ final class RacingShards {
 
   /** Logs events, in each source's order, as entries of up to {@code entryEvents}. */
   RacingShards(Program program, List<Stamped> events, long endNs, int entryEvents) {
+    this(program, events, endNs, entryEvents, Map.of());
+  }
+
+  /** Does the same, with frontiers that pass into some events' bounds, as far as these times. */
+  RacingShards(Program program, List<Stamped> events, long endNs, int entryEvents, Map<Stamped, Long> loggedAfterNs) {
+    this.loggedAfterNs = loggedAfterNs;
     this.program = program;
     this.events = events;
     this.sources = events.stream().map(each -> each.event().source()).distinct().toList();
@@ -118,7 +125,8 @@ final class RacingShards {
   }
 
   private long earliestNs(int event) {
-    return events.get(event).timeNs() - events.get(event).earlyNs();
+    Stamped stamped = events.get(event);
+ return loggedAfterNs.getOrDefault(stamped, stamped.timeNs() - stamped.earlyNs());
   }
 
   /** Runs one engine on everything. */

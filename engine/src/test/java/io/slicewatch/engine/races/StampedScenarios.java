@@ -29,7 +29,8 @@ abstract class StampedScenarios {
 
   private final List<Stamped> events = new ArrayList<>();
   private final Map<Stamped, Long> refusedNs = new HashMap<>();
-  private final List<GapNotice> notices = new ArrayList<>();
+  private final Map<Stamped, Long> loggedAfterNs = new HashMap<>();
+private final List<GapNotice> notices = new ArrayList<>();
 
   static long at(long ms) {
     return START_NS + ms * MS;
@@ -53,6 +54,11 @@ abstract class StampedScenarios {
   void lifted(int byMs) {
     Stamped last = events.removeLast();
     events.add(new Stamped(last.event(), byMs * MS, last.lateNs(), last.after()));
+  }
+
+  /** Has the last event logged only once a time within its bound has been judged. */
+  void unforeseenUntil(long ms) {
+    loggedAfterNs.put(events.getLast(), at(ms));
   }
 
   /** Has the last event dropped. */
@@ -147,7 +153,7 @@ abstract class StampedScenarios {
   }
 
   private RacingShards shards(Program program, int entryEvents) {
-    return new RacingShards(program, events, at(endMs + 5000), entryEvents)
+    return new RacingShards(program, events, at(endMs + 5000), entryEvents, loggedAfterNs)
         .withGaps(refusedNs, notices);
   }
 
