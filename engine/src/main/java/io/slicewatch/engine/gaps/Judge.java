@@ -407,8 +407,10 @@ final class Judge implements Case.TimerListener {
     String why = decided.kind() == Ruling.Kind.DOUBTFUL ? Verdicts.PERHAPS_EARLIER : "";
     Verdict violation = draft.reworded(decision.message(), draft.evidence(), why);
     if (unsettled != null) {
+      // By another match, a dropped event may not be this binding's. So show how its row fails.
+      boolean showsRow = rule().hasLookups() && !draft.message().isEmpty() && !decision.drops().isEmpty() && rule().isAtSecondLevel(step.timeNs());
       sink.accept(
-          violation.doubted(
+          (showsRow ? draft : violation).doubted(
               Verdicts.gapSuspectId(draft, binding, rule()),
               unsettled,
               doubt.gaps(),

@@ -356,4 +356,17 @@ final class IndirectDoubtTest extends StampedScenarios {
 
     assertThat(withdrawnMs(rule("state s { on asks if m > 0 fail \"x\" }").replace("1h", "2s"), 1)).containsExactly(2500L);
   }
+
+
+  @Test
+  void aDropThatMayBeAnotherBindingsDoesNotChangeASuspectsMessage() {
+    emit(1000, 50, "x", "a", Map.of("k", "k2", "j", "j1", "n", 0L));
+    emit(1001, 50, "y", "a");
+    emit(2000, 0, "x", "asks");
+    lost();
+    emit(2200, 0, "x", "b");
+
+    assertThat(verdicts(rule("state s { on asks -> t on b fail \"first\" } state t { on b fail \"second\" after 1s -> done }")))
+        .filteredOn(Verdict::suspect).extracting(Verdict::message).containsExactly("first");
+  }
 }
