@@ -14,4 +14,4 @@ For the same reason, a gap renews a doubt by the level at which that doubt would
 
 Two fixes hold at every level. [N2808](bugs/N2808-window-misses-a-race-with-a-judged-event.md) already differed between twins, and a field that [was never copied](bugs/N2817-wrong-values-in-alerts.md) is only left out of evidence.
 
-**The check.** The engine of c0e276ff and the new one ran 24,000 slices of `EveryHistoryTest` at level 1, with restarts. Their encoded verdicts and their digests were compared.
+**The check.** The engine of c0e276ff and the new one ran 24,000 slices of `EveryHistoryTest` at level 1, with restarts. Their encoded verdicts and their digests were all equal.

@@ -44,6 +44,9 @@ public interface RaceFacts {
   /** Whether a failing step or a dropped event meets another instance in some other order. */
   boolean meetsOthers(VerdictId step);
 
+  /** Whether some other order avoids a step's failure, so that it is a suspect with no gap too. */
+  boolean isAvoidable(VerdictId step);
+
   /**
    * How late another order may have the failure that stands for a step's. It is the beginning of
    * time if that is always the step's own.

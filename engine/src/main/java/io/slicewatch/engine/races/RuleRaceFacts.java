@@ -73,7 +73,11 @@ final class RuleRaceFacts implements RaceFacts {
 
   @Override
   public boolean meetsOthers(VerdictId step) {
-    return races != null && races.failures.meetsOthers(step);
+    return races != null && races.failures.meetsOthers(step); }
+
+  @Override
+  public boolean isAvoidable(VerdictId step) {
+    return races != null && races.failures.isSuspect(step);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.races;
 
+import io.slicewatch.engine.Verdict;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.gaps.Gap;
@@ -450,5 +451,24 @@ final class GapsInRacesTest extends StampedScenarios {
                 rule r per k { expect never both capture and release }
                 """))
         .containsExactly("suspect 1000", "violation 2000");
+  }
+
+
+  /** The gap ended before the hold began, and no dismissal could make this a violation. */
+  @Test
+  void aFailureThatARaceAloneLeavesOpenIsNotBlamedOnAGap() {
+    gap("capture", 1000, 1005);
+    emit(3900, 5, "x", "hold");
+    emit(3901, 5, "y", "close");
+    String rules = """
+        event hold(k: key, j: key) event capture(j: key) event close(k: key)
+        rule ends_with_account per k, j {
+          state start   { on hold -> open }
+          state open    { on capture -> done  on close -> closing  after 3s -> done }
+          state closing { on capture -> done  after 1s fail "open after the close" -> done }
+        }
+        """;
+
+    assertThat(verdicts(rules)).filteredOn(Verdict::suspect).extracting(Verdict::reason).containsExactly(Races.REASON);
   }
 }
