@@ -133,10 +133,6 @@ final class MatchDoubts {
     coming.add(event);
   }
 
-  int queued() {
-    return coming.size();
-  }
-
   void forgetAfter(long timeNs) {
     while (!coming.isEmpty() && coming.getLast().placeNs > timeNs) {
       coming.removeLast();
