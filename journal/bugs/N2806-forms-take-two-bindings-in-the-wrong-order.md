@@ -13,3 +13,5 @@ State: fixed
 **Options that lost.** Renumbering the triggers would change verdict IDs and checkpoints. Doing that only for new versions would leave running rules wrong for ever.
 
 **Tests.** `IndirectDoubtTest.aFormTakesAnEventsBindingsInTheOrderOfItsSentence` and `aRunningFormKeepsTheOrderOfItsMachineUntilLevelTwo`. The reference interpreter shares the compiler, and so had the same mistake. **Cost.** None.
+
+**Three floors of `EveryHistoryTest` moved by 0.1 or 0.2.** Its seed 175 has such a rule, and so gained a failure that the brute force calls certain. Under a gap that is a suspect. The floors demand the same 544, 507 and 468 violations as before.
