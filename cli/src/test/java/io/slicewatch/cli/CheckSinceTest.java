@@ -27,8 +27,19 @@ class CheckSinceTest {
   }
 
   private Processes.Ended check(int since) throws IOException {
-    Path rules = Files.writeString(folder.resolve("a.rules"), "event hold(id: key) event capture(id: key) rule held per id { expect capture only after hold within 1m }");
-    Path events = Files.writeString(folder.resolve("a.csv"), "event,id,time\ncapture,a," + (since + 5) + "\n");
-    return slicewatch("check", rules.toString(), "--events=" + events, "--time-unit=s", "--since=" + since, "--json");
+    Path rules =
+        Files.writeString(
+            folder.resolve("a.rules"),
+            "event hold(id: key) event capture(id: key) rule held per id { expect capture only after hold within 1m }");
+    Path events =
+        Files.writeString(
+            folder.resolve("a.csv"), "event,id,time\ncapture,a," + (since + 5) + "\n");
+    return slicewatch(
+        "check",
+        rules.toString(),
+        "--events=" + events,
+        "--time-unit=s",
+        "--since=" + since,
+        "--json");
   }
 }

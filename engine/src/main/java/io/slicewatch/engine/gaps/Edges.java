@@ -366,7 +366,9 @@ final class Edges {
     Cause cause = null;
     if (cases.marker.isNeeded() && races().meetsOthers(step.id(VIOLATION, binding))) {
       // What a gap did to another order is no reason for a suspect that the race makes anyway.
-      boolean isMoot = races().isAvoidable(step.id(VIOLATION, binding)) && cases.shape().version.isAtSecondLevel(timeNs);
+      boolean isMoot =
+          races().isAvoidable(step.id(VIOLATION, binding))
+              && cases.shape().version.isAtSecondLevel(timeNs);
       cause = isMoot ? null : bearingOnOtherOrders(binding, timeNs);
     } else if (cases.marker.isNeeded() && hasRaced(binding, step)) {
       cause = bearingOn(binding, timeNs);

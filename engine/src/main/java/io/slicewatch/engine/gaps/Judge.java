@@ -408,13 +408,18 @@ final class Judge implements Case.TimerListener {
     Verdict violation = draft.reworded(decision.message(), draft.evidence(), why);
     if (unsettled != null) {
       // By another match, a dropped event may not be this binding's. So show how its row fails.
-      boolean showsRow = rule().hasLookups() && !draft.message().isEmpty() && !decision.drops().isEmpty() && rule().isAtSecondLevel(step.timeNs());
+      boolean showsRow =
+          rule().hasLookups()
+              && !draft.message().isEmpty()
+              && !decision.drops().isEmpty()
+              && rule().isAtSecondLevel(step.timeNs());
       sink.accept(
-          (showsRow ? draft : violation).doubted(
-              Verdicts.gapSuspectId(draft, binding, rule()),
-              unsettled,
-              doubt.gaps(),
-              decision.isSuspect()));
+          (showsRow ? draft : violation)
+              .doubted(
+                  Verdicts.gapSuspectId(draft, binding, rule()),
+                  unsettled,
+                  doubt.gaps(),
+                  decision.isSuspect()));
     } else if (decision.kind() == Ruling.Kind.VIOLATION
         || (decision.kind() == Ruling.Kind.HELD_BACK
             && coming.isEmpty()

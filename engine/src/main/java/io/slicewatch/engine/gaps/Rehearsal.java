@@ -85,9 +85,11 @@ public final class Rehearsal {
     List<Evidence> evidence = recollections.evidence();
     Occasion occasion = occasion(question);
     Evidence last = occasion.evidence(outcome.inRow());
-Variables variables = shape.version.variables();
+    Variables variables = shape.version.variables();
     Map<String, String> shown =
-        variables.shown(i -> outcome.inRow().before()[i].show(variables.type(i)), last.from().equals(shape.version.stateName(0)));
+        variables.shown(
+            i -> outcome.inRow().before()[i].show(variables.type(i)),
+            last.from().equals(shape.version.stateName(0)));
     evidence.add(last.withVariables(shown));
     return new Verdict(
         occasion.id(Verdict.Kind.VIOLATION, binding),

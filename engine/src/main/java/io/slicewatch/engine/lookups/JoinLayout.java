@@ -1,6 +1,5 @@
 package io.slicewatch.engine.lookups;
 
-import io.slicewatch.wire.Varints;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.EventBlock;
@@ -18,6 +17,7 @@ import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.wire.EventSchema.Field;
 import io.slicewatch.wire.FieldType;
 import io.slicewatch.wire.Values;
+import io.slicewatch.wire.Varints;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -70,7 +70,7 @@ final class JoinLayout {
 
   private final List<Field> lookedUpFields;
   private final int[] usedFields;
-private final int[] offsets;
+  private final int[] offsets;
 
   JoinLayout(RuleVersion version, RoutedType type) {
     Rule rule = version.written();
@@ -85,8 +85,12 @@ private final int[] offsets;
     this.ownFields = cellNames.stream().mapToInt(type.schema()::indexOf).toArray();
     this.lookedUpFields = rule.lookedUpFields(type.name());
     this.lookedUp = lookedUpFields.stream().map(Field::name).mapToInt(cellNames::indexOf).toArray();
-    this.usedFields = rule.fieldsUsed(type.name()).stream().mapToInt(type.schema()::indexOf).filter(field -> field >= 0).toArray();
-this.offsets = new int[type.fieldTypes().length];
+    this.usedFields =
+        rule.fieldsUsed(type.name()).stream()
+            .mapToInt(type.schema()::indexOf)
+            .filter(field -> field >= 0)
+            .toArray();
+    this.offsets = new int[type.fieldTypes().length];
     this.asks = bitsOf(rule, lookup -> lookup.event().equals(type.name()));
     this.answers = bitsOf(rule, lookup -> lookup.origin().equals(type.name()));
     for (Trigger trigger : rule.triggers()) {
@@ -159,9 +163,11 @@ this.offsets = new int[type.fieldTypes().length];
             Arrays.copyOfRange(bytes, at, at + Values.length(type.fieldTypes()[field], bytes, at));
       }
     }
-    JoinedEvent joined = new JoinedEvent(this, input, block, event, sources, cells, end - block.offset(event));
+    JoinedEvent joined =
+        new JoinedEvent(this, input, block, event, sources, cells, end - block.offset(event));
     for (int field : usedFields) {
-      joined.largest = Math.max(joined.largest, size(type.fieldTypes()[field], bytes, offsets[field]));
+      joined.largest =
+          Math.max(joined.largest, size(type.fieldTypes()[field], bytes, offsets[field]));
     }
     return joined;
   }
@@ -175,7 +181,9 @@ this.offsets = new int[type.fieldTypes().length];
   }
 
   private static double size(FieldType field, byte[] bytes, int offset) {
-    return offset >= 0 && (field == FieldType.INT || field == FieldType.DECIMAL) ? OverflowRisk.size(Varints.readSigned(bytes, offset), field) : 0;
+    return offset >= 0 && (field == FieldType.INT || field == FieldType.DECIMAL)
+        ? OverflowRisk.size(Varints.readSigned(bytes, offset), field)
+        : 0;
   }
 
   /**

@@ -1,8 +1,5 @@
 package io.slicewatch.engine.lookups;
 
-import io.slicewatch.wire.Protocol;
-import io.slicewatch.rules.ast.Durations;
-import io.slicewatch.engine.Times;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.EngineCore;
@@ -11,6 +8,7 @@ import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.IndirectDoubt;
 import io.slicewatch.engine.Lookahead;
 import io.slicewatch.engine.PositionRange;
+import io.slicewatch.engine.Times;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.gaps.Doubts;
@@ -22,10 +20,12 @@ import io.slicewatch.engine.gaps.SavedEntries;
 import io.slicewatch.engine.races.Races;
 import io.slicewatch.engine.windows.WindowPlan;
 import io.slicewatch.engine.windows.Windows;
+import io.slicewatch.rules.ast.Durations;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
+import io.slicewatch.wire.Protocol;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -75,8 +75,9 @@ public final class Lookups implements Lookahead {
 
   /** Whether late events could have spared a failure through a look-up or a window. */
   public static boolean couldSpare(RuleVersion rule, GapNotice.Stretch news, long failedNs) {
-    return (couldChangeMatch(rule.written(), news.gap()) && failedNs <= lastMatchedEffectNs(rule, news))
- || (rule.hasWindows()
+    return (couldChangeMatch(rule.written(), news.gap())
+            && failedNs <= lastMatchedEffectNs(rule, news))
+        || (rule.hasWindows()
             && new WindowPlan(rule).couldSpare(news.gap().types(), news.untilNs(), failedNs));
   }
 
@@ -84,7 +85,10 @@ public final class Lookups implements Lookahead {
   private static long lastMatchedEffectNs(RuleVersion rule, GapNotice.Stretch news) {
     Rule text = rule.written();
     boolean isBounded = text.openingTriggers().isEmpty() && rule.isAtSecondLevel(news.atNs());
-    return isBounded ? Times.plus(Times.plus(news.untilNs(), Durations.longestNs(text)), 2L * Protocol.MAX_ERROR_NS) : Long.MAX_VALUE;
+    return isBounded
+        ? Times.plus(
+            Times.plus(news.untilNs(), Durations.longestNs(text)), 2L * Protocol.MAX_ERROR_NS)
+        : Long.MAX_VALUE;
   }
 
   /** Whether the events that a gap may hide, or may have moved, can change a match of a rule's. */

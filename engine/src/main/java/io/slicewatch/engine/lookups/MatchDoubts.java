@@ -87,7 +87,7 @@ final class MatchDoubts {
   private final long effectNs;
 
   private final boolean isRenewed;
- private final double riskySize;
+  private final double riskySize;
 
   private final ArrayDeque<JoinedEvent> coming = new ArrayDeque<>();
   private final Set<Integer> markedMasks = new TreeSet<>();
@@ -117,7 +117,7 @@ final class MatchDoubts {
     this.reports = reports;
     this.marks = new SpillingMap(room, engine.program(), new int[0], engine.spillSpace());
     this.effectNs = plan.effectNs();
- this.riskySize = OverflowRisk.leastSize(text);
+    this.riskySize = OverflowRisk.leastSize(text);
     this.isRenewed = effectNs != Timer.NEVER && !text.openingTriggers().isEmpty();
   }
 
@@ -158,7 +158,9 @@ final class MatchDoubts {
   private void takeNext() {
     JoinedEvent event = coming.remove();
     current = event;
-    if (riskyFromNs == Timer.NEVER && event.largestWithMatches() >= riskySize && engine.program().rule(rule).isAtSecondLevel(event.placeNs)) {
+    if (riskyFromNs == Timer.NEVER
+        && event.largestWithMatches() >= riskySize
+        && engine.program().rule(rule).isAtSecondLevel(event.placeNs)) {
       riskyFromNs = event.placeNs;
     }
     if (isRenewed && marks.size() > 0) {
@@ -203,12 +205,19 @@ final class MatchDoubts {
         && lastGapNs(event.sinceNs, event.time.latestNs(), event.placeNs) != NO_TIME;
   }
 
-  /** The start of a gap of late events that covers a stretch and ends with it, or else the stretch's own. */
+  /**
+   * The start of a gap of late events that covers a stretch and ends with it, or else the stretch's
+   * own.
+   */
   long lateGapFromNs(String source, String type, long fromNs, long untilNs) {
-    return gapDoubts.gapsKnown(rule, Long.MAX_VALUE)
+    return gapDoubts
+        .gapsKnown(rule, Long.MAX_VALUE)
         .filter(known -> known.untilNs() == untilNs)
         .map(Stretch::gap)
-        .filter(gap -> gap.reason() == Gap.Reason.LATE && gap.source().equals(source) && gap.types().equals(List.of(type)))
+        .filter(gap ->
+            gap.reason() == Gap.Reason.LATE
+                && gap.source().equals(source)
+                && gap.types().equals(List.of(type)))
         .mapToLong(Gap::fromNs)
         .reduce(fromNs, Math::min);
   }
@@ -257,7 +266,13 @@ final class MatchDoubts {
     RuleVersion version = engine.program().rule(rule);
     long endNs = version.prolongedNs(Long.MIN_VALUE, mark.untilNs);
     if (isRenewed) {
-      endNs = gapDoubts.of(rule).renewedUntilNs(endNs, stepNs -> version.prolongedNs(Long.MIN_VALUE, Times.plus(stepNs, effectNs)), nowNs);
+      endNs =
+          gapDoubts
+              .of(rule)
+              .renewedUntilNs(
+                  endNs,
+                  stepNs -> version.prolongedNs(Long.MIN_VALUE, Times.plus(stepNs, effectNs)),
+                  nowNs);
     }
     return mayHideOverflow(mark, endNs) ? Timer.NEVER : endNs;
   }
@@ -409,6 +424,6 @@ final class MatchDoubts {
     lastAskedNs = in.readLong();
     dismissedNs = in.readLong();
     markedMasks.addAll(in.readAll(ByteReader::readCount));
- riskyFromNs = in.hasMore() ? in.readLong() : Timer.NEVER;
+    riskyFromNs = in.hasMore() ? in.readLong() : Timer.NEVER;
   }
 }

@@ -57,7 +57,10 @@ final class OverflowRisk {
     for (int step = 0; step < STEPS && hasGrown; step++) {
       double[] next = variables.clone();
       for (Transition line : lines) {
-        line.assignments().forEach(set -> next[set.variable().index()] = Math.max(next[set.variable().index()], size(set.value())));
+        line.assignments()
+            .forEach(set ->
+                next[set.variable().index()] =
+                    Math.max(next[set.variable().index()], size(set.value())));
       }
       hasGrown = !Arrays.equals(next, variables);
       System.arraycopy(next, 0, variables, 0, next.length);
@@ -84,9 +87,13 @@ final class OverflowRisk {
 
   /** A product of two decimals may have too many places, whatever its size. */
   private boolean fits(Expr part) {
-    boolean addsPlaces = part instanceof Expr.Binary product && product.operator() == Operator.MULTIPLY
-        && product.left().type() == FieldType.DECIMAL && product.right().type() == FieldType.DECIMAL;
-    return !addsPlaces && size(part) < (part.type() == FieldType.DECIMAL ? MILLION * MILLION : Long.MAX_VALUE);
+    boolean addsPlaces =
+        part instanceof Expr.Binary product
+            && product.operator() == Operator.MULTIPLY
+            && product.left().type() == FieldType.DECIMAL
+            && product.right().type() == FieldType.DECIMAL;
+    return !addsPlaces
+        && size(part) < (part.type() == FieldType.DECIMAL ? MILLION * MILLION : Long.MAX_VALUE);
   }
 
   private static boolean canOverflow(Expr part) {
@@ -109,15 +116,23 @@ final class OverflowRisk {
       case Expr.Abs abs -> size(abs.operand());
       case Expr.Negate negate -> size(negate.operand());
       case Expr.Round round -> size(round.operand()) + 1;
-      case Expr.Binary binary when binary.operator() == Operator.MULTIPLY -> size(binary.left()) * size(binary.right());
+      case Expr.Binary binary when binary.operator() == Operator.MULTIPLY ->
+          size(binary.left()) * size(binary.right());
       case Expr.Binary binary when binary.operator() == Operator.DIVIDE ->
-          binary.right() instanceof Expr.Literal ? size(binary.left()) / size(binary.right()) : Double.POSITIVE_INFINITY;
-      case Expr.Binary binary when binary.type() != FieldType.BOOL -> size(binary.left()) + size(binary.right());
+          binary.right() instanceof Expr.Literal
+              ? size(binary.left()) / size(binary.right())
+              : Double.POSITIVE_INFINITY;
+      case Expr.Binary binary when binary.type() != FieldType.BOOL ->
+          size(binary.left()) + size(binary.right());
       default -> 0;
     };
   }
 
   private double sizeOfField(Expr.FieldRef field) {
-    return Window.isExcess(field) ? 0 : rule.windows().stream().anyMatch(window -> window.isReadIn(field)) ? STEPS * largest : largest;
+    return Window.isExcess(field)
+        ? 0
+        : rule.windows().stream().anyMatch(window -> window.isReadIn(field))
+            ? STEPS * largest
+            : largest;
   }
 }

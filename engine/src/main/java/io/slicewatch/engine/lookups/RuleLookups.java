@@ -249,7 +249,8 @@ final class RuleLookups {
 
   /**
    * Which events a late one would have matched is no longer known, so it is a gap with unknown
-   * keys. That lasts to the end of its second, and serves for later ones, so that many late events make few gaps.
+   * keys. That lasts to the end of its second, and serves for later ones, so that many late events
+   * make few gaps.
    */
   private Stretch gapOf(JoinedEvent late) {
     long fromNs = Math.floorDiv(late.time.earliestNs(), SECOND_NS) * SECOND_NS;
@@ -269,9 +270,7 @@ final class RuleLookups {
             .putString(type)
             .getAsLong();
     return new Stretch(
-        late.placeNs,
-        new Gap(id | 1, source, List.of(type), fromNs, Gap.Reason.LATE),
-        untilNs);
+        late.placeNs, new Gap(id | 1, source, List.of(type), fromNs, Gap.Reason.LATE), untilNs);
   }
 
   /** Forgets what no event after a cut can match. No address of a row may be held. */

@@ -73,7 +73,8 @@ final class RuleRaceFacts implements RaceFacts {
 
   @Override
   public boolean meetsOthers(VerdictId step) {
-    return races != null && races.failures.meetsOthers(step); }
+    return races != null && races.failures.meetsOthers(step);
+  }
 
   @Override
   public boolean isAvoidable(VerdictId step) {

@@ -22,7 +22,8 @@ final class Slices {
   /** An event of the block, as it reaches a rule. */
   record Match(int event, Route route) {
     static final Comparator<Match> TRACE_ORDER =
-        Comparator.comparingInt(Match::event).thenComparingInt(match -> match.route.rule().routes().indexOf(match.route));
+        Comparator.comparingInt(Match::event)
+            .thenComparingInt(match -> match.route.rule().routes().indexOf(match.route));
   }
 
   private record Key(int rule, Binding binding) {}

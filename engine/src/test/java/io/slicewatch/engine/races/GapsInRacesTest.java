@@ -1,8 +1,8 @@
 package io.slicewatch.engine.races;
 
-import io.slicewatch.engine.Verdict;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.testing.KnownBug;
@@ -453,14 +453,14 @@ final class GapsInRacesTest extends StampedScenarios {
         .containsExactly("suspect 1000", "violation 2000");
   }
 
-
   /** The gap ended before the hold began, and no dismissal could make this a violation. */
   @Test
   void aFailureThatARaceAloneLeavesOpenIsNotBlamedOnAGap() {
     gap("capture", 1000, 1005);
     emit(3900, 5, "x", "hold");
     emit(3901, 5, "y", "close");
-    String rules = """
+    String rules =
+        """
         event hold(k: key, j: key) event capture(j: key) event close(k: key)
         rule ends_with_account per k, j {
           state start   { on hold -> open }
@@ -469,6 +469,9 @@ final class GapsInRacesTest extends StampedScenarios {
         }
         """;
 
-    assertThat(verdicts(rules)).filteredOn(Verdict::suspect).extracting(Verdict::reason).containsExactly(Races.REASON);
+    assertThat(verdicts(rules))
+        .filteredOn(Verdict::suspect)
+        .extracting(Verdict::reason)
+        .containsExactly(Races.REASON);
   }
 }

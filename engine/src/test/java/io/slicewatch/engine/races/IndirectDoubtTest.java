@@ -1,12 +1,11 @@
 package io.slicewatch.engine.races;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import io.slicewatch.engine.gaps.RuleGaps;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.engine.gaps.RuleGaps;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Where windows, look-ups and edits meet races, gaps and dismissals. */
@@ -240,7 +240,6 @@ final class IndirectDoubtTest extends StampedScenarios {
   }
 
   @Test
-  
   void soDoesOneThatAnotherMatchFreezes() {
     emit(1000, 50, "x", "a", Long.MAX_VALUE);
     emit(1001, 50, "y", "a", 1);
@@ -260,7 +259,10 @@ final class IndirectDoubtTest extends StampedScenarios {
     emit(2001, 0, "x", "asks");
     emit(20_000, 0, "x", "b");
 
-    assertThat(failures(rule("var t: int = 0 state s { on asks set t = m -> u on b fail \"y\" } state u { on asks set t = t + m after 1s -> done }")))
+    assertThat(
+            failures(
+                rule(
+                    "var t: int = 0 state s { on asks set t = m -> u on b fail \"y\" } state u { on asks set t = t + m after 1s -> done }")))
         .containsExactly(kind + " 20000");
   }
 
@@ -293,14 +295,15 @@ final class IndirectDoubtTest extends StampedScenarios {
         .doesNotContain(Long.toString(Long.MAX_VALUE));
   }
 
-
   @Test
   void aFieldThatNoArrowHasCopiedIsNotShown() {
     emit(1000, 0, "x", "b", 7);
     emit(2000, 0, "x", "c");
-    String body = "show n, seen var seen: int = 0 state s { on b set seen = 1 on a -> t on c fail \"x\" } state t { after 1s -> done }";
+    String body =
+        "show n, seen var seen: int = 0 state s { on b set seen = 1 on a -> t on c fail \"x\" } state t { after 1s -> done }";
 
-    assertThat(verdicts(rule(body)).getFirst().evidence().getLast().variables()).isEqualTo(Map.of("seen", "1"));
+    assertThat(verdicts(rule(body)).getFirst().evidence().getLast().variables())
+        .isEqualTo(Map.of("seen", "1"));
   }
 
   @Test
@@ -308,7 +311,8 @@ final class IndirectDoubtTest extends StampedScenarios {
     emit(1000, 0, "x", "a", Map.of("k", "one", "j", "one", "n", 0L));
     emit(3000, 0, "x", "a", Map.of("k", "two", "j", "two", "n", 0L));
 
-    assertThat(failures(upgradedAt(2000, rule("expect no a after a(k = j) for 1h")))).containsExactly("violation 1000");
+    assertThat(failures(upgradedAt(2000, rule("expect no a after a(k = j) for 1h"))))
+        .containsExactly("violation 1000");
   }
 
   @Test
@@ -324,15 +328,27 @@ final class IndirectDoubtTest extends StampedScenarios {
     notice(new GapNotice.Dismissed(at(6000), RuleGaps.unsureId(upgradedAt(2000, LIMIT).rule(0))));
     emit(7000, 0, "x", "a", 500);
 
-    assertThat(failures(upgradedAt(2000, LIMIT))).containsExactly("suspect 3500", "suspect 5000", "violation 7000");
+    assertThat(failures(upgradedAt(2000, LIMIT)))
+        .containsExactly("suspect 3500", "suspect 5000", "violation 7000");
   }
 
   private static Program upgradedAt(long ms, String text) {
     RuleSet rules = RuleSet.compile(text);
-    AppliedRules first = new AppliedRules(rules, Long.MIN_VALUE, Set.of(), Set.of(), Map.of(), Map.of(), null, true, false, false, /* isAtSecondLevel= */ false);
+    AppliedRules first =
+        new AppliedRules(
+            rules,
+            Long.MIN_VALUE,
+            Set.of(),
+            Set.of(),
+            Map.of(),
+            Map.of(),
+            null,
+            true,
+            false,
+            false,
+            /* isAtSecondLevel= */ false);
     return Program.of(List.of(first, new AppliedRules(rules, at(ms), Set.of())), 0);
   }
-
 
   @Test
   void anEntryThatWasJudgedStillRacesWithAStepWhoseBoundReachesIt() {
@@ -341,9 +357,10 @@ final class IndirectDoubtTest extends StampedScenarios {
     emit(1500, 600, "new", "b");
     unforeseenUntil(1400);
 
-    assertThat(failures(rule("window w = count(a) in any 1h state s { on b if w > 0 fail \"x\" }"), 1)).containsExactly("suspect 1500");
+    assertThat(
+            failures(rule("window w = count(a) in any 1h state s { on b if w > 0 fail \"x\" }"), 1))
+        .containsExactly("suspect 1500");
   }
-
 
   @Test
   void aLateOriginWithdrawsNoViolationFromBeforeItOrBeyondItsReach() {
@@ -354,9 +371,9 @@ final class IndirectDoubtTest extends StampedScenarios {
     emit(15_000, 0, "new", "a");
     lateFrom(1800);
 
-    assertThat(withdrawnMs(rule("state s { on asks if m > 0 fail \"x\" }").replace("1h", "2s"), 1)).containsExactly(2500L);
+    assertThat(withdrawnMs(rule("state s { on asks if m > 0 fail \"x\" }").replace("1h", "2s"), 1))
+        .containsExactly(2500L);
   }
-
 
   @Test
   void aDropThatMayBeAnotherBindingsDoesNotChangeASuspectsMessage() {
@@ -366,7 +383,12 @@ final class IndirectDoubtTest extends StampedScenarios {
     lost();
     emit(2200, 0, "x", "b");
 
-    assertThat(verdicts(rule("state s { on asks -> t on b fail \"first\" } state t { on b fail \"second\" after 1s -> done }")))
-        .filteredOn(Verdict::suspect).extracting(Verdict::message).containsExactly("first");
+    assertThat(
+            verdicts(
+                rule(
+                    "state s { on asks -> t on b fail \"first\" } state t { on b fail \"second\" after 1s -> done }")))
+        .filteredOn(Verdict::suspect)
+        .extracting(Verdict::message)
+        .containsExactly("first");
   }
 }

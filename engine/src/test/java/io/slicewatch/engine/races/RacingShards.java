@@ -47,7 +47,7 @@ final class RacingShards {
   private final List<Stamped> events;
   private final List<Entry> log = new ArrayList<>();
   private final List<String> sources;
- private final Map<Stamped, Long> loggedAfterNs;
+  private final Map<Stamped, Long> loggedAfterNs;
   private Map<Stamped, Long> refusedNs = Map.of();
   private List<GapNotice> notices = List.of();
   private boolean hasSieve = true;
@@ -64,7 +64,12 @@ final class RacingShards {
   }
 
   /** Does the same, with frontiers that pass into some events' bounds, as far as these times. */
-  RacingShards(Program program, List<Stamped> events, long endNs, int entryEvents, Map<Stamped, Long> loggedAfterNs) {
+  RacingShards(
+      Program program,
+      List<Stamped> events,
+      long endNs,
+      int entryEvents,
+      Map<Stamped, Long> loggedAfterNs) {
     this.loggedAfterNs = loggedAfterNs;
     this.program = program;
     this.events = events;
@@ -126,7 +131,7 @@ final class RacingShards {
 
   private long earliestNs(int event) {
     Stamped stamped = events.get(event);
- return loggedAfterNs.getOrDefault(stamped, stamped.timeNs() - stamped.earlyNs());
+    return loggedAfterNs.getOrDefault(stamped, stamped.timeNs() - stamped.earlyNs());
   }
 
   /** Runs one engine on everything. */

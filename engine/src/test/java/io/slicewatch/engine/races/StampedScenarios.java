@@ -30,7 +30,7 @@ abstract class StampedScenarios {
   private final List<Stamped> events = new ArrayList<>();
   private final Map<Stamped, Long> refusedNs = new HashMap<>();
   private final Map<Stamped, Long> loggedAfterNs = new HashMap<>();
-private final List<GapNotice> notices = new ArrayList<>();
+  private final List<GapNotice> notices = new ArrayList<>();
 
   static long at(long ms) {
     return START_NS + ms * MS;

@@ -1,7 +1,7 @@
 package io.slicewatch.rules.ast;
 
-import java.util.ArrayList;
 import io.slicewatch.wire.EventSchema;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param states the first is the state of a fresh instance
  * @param text the rule as it was written, with its comments
  * @param outline null unless the rule is a one-line form. Then it is the simpler machine from which
- *     the version's key is made, and which has the same variables and first states. It has the same triggers, in their {@link #turns}
+ *     the version's key is made, and which has the same variables and first states. It has the same
+ *     triggers, in their {@link #turns}
  */
 public record Rule(
     String name,
@@ -131,7 +132,10 @@ public record Rule(
     return outline != null && outline.states.getLast().name().equals("counting");
   }
 
-  /** The triggers in the order in which an event that has several takes them, which is that in which the text names them. */
+  /**
+   * The triggers in the order in which an event that has several takes them, which is that in which
+   * the text names them.
+   */
   public List<Trigger> turns() {
     return outline == null ? triggers : outline.triggers;
   }
@@ -145,7 +149,11 @@ public record Rule(
     List<Trigger> waiting = new ArrayList<>(named);
     List<Trigger> turns = new ArrayList<>();
     for (Trigger numbered : triggers) {
-      turns.add(waiting.stream().filter(each -> each.event().equals(numbered.event())).findFirst().orElseThrow());
+      turns.add(
+          waiting.stream()
+              .filter(each -> each.event().equals(numbered.event()))
+              .findFirst()
+              .orElseThrow());
       waiting.remove(turns.getLast());
     }
     return new Rule(
@@ -160,7 +168,19 @@ public record Rule(
         exact,
         text,
         place,
- new Rule(name, parameters, info, variables, windows, lookups, List.copyOf(turns), conditions, states, text, place, null));
+        new Rule(
+            name,
+            parameters,
+            info,
+            variables,
+            windows,
+            lookups,
+            List.copyOf(turns),
+            conditions,
+            states,
+            text,
+            place,
+            null));
   }
 
   /** The parameters that a trigger binds: bit i stands for parameter i. */

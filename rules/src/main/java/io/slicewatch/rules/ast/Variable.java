@@ -8,4 +8,5 @@ import io.slicewatch.wire.FieldType;
  * @param isShown whether the evidence of a failure has its value
  * @param isField whether {@code show} made it, for a field that the first state's arrows copy
  */
-public record Variable(String name, FieldType type, Expr.Literal initial, boolean isShown, boolean isField) {}
+public record Variable(
+    String name, FieldType type, Expr.Literal initial, boolean isShown, boolean isField) {}

@@ -240,14 +240,18 @@ public final class Frame {
 
   /** The variables that a rule shows, as they were before the last line taken, which failed. */
   public Map<String, String> shownBefore(Line line, Variables variables, boolean mayLackFields) {
-    return variables.shown(variable -> {
-      int set = line.assignmentOf(variable);
-      long number = set < 0 ? numbers[variable] : stagedNumbers[set];
-      return switch (variables.type(variable)) {
-        case KEY, TEXT -> (set < 0 ? texts[variable] : stagedTexts[set]).toString();
-        case INT -> Long.toString(number);
-        case DECIMAL -> RuleText.decimal(number);
-        case BOOL -> Boolean.toString(number != 0); }; }, mayLackFields);
+    return variables.shown(
+        variable -> {
+          int set = line.assignmentOf(variable);
+          long number = set < 0 ? numbers[variable] : stagedNumbers[set];
+          return switch (variables.type(variable)) {
+            case KEY, TEXT -> (set < 0 ? texts[variable] : stagedTexts[set]).toString();
+            case INT -> Long.toString(number);
+            case DECIMAL -> RuleText.decimal(number);
+            case BOOL -> Boolean.toString(number != 0);
+          };
+        },
+        mayLackFields);
   }
 
   /** The new deadline or {@link Timer#NEVER}, if the last line taken entered a state. */

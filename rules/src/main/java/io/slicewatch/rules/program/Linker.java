@@ -59,8 +59,8 @@ final class Linker {
   private long secondLevelFromNs = Long.MAX_VALUE;
 
   /**
-   * From level 2 on, a new field that a team's rules read, if only in the {@code if} of an event that they
-   * look up, is needed by that team alone.
+   * From level 2 on, a new field that a team's rules read, if only in the {@code if} of an event
+   * that they look up, is needed by that team alone.
    */
   private boolean isAtSecondLevel;
 
@@ -211,14 +211,18 @@ final class Linker {
     for (VersionHistory version : current.values()) {
       version.connect(
           event -> Objects.requireNonNull(typeByUsers.get(usersOf(event, version))),
-          this::joined, timeNs, isAtSecondLevel);
+          this::joined,
+          timeNs,
+          isAtSecondLevel);
     }
     for (VersionHistory version : draining) {
       Map<String, RoutedType> present = version.presentTypes();
       version.connect(
           event ->
               typeFor(Objects.requireNonNull(present.get(event)).declaration(), List.of(version)),
-          this::joined, timeNs, isAtSecondLevel);
+          this::joined,
+          timeNs,
+          isAtSecondLevel);
     }
   }
 

@@ -46,7 +46,8 @@ public final class Variables {
   /**
    * The names and values of those that the rule asks to show, given how to write one.
    *
-   * @param mayLackFields whether the instance may have taken no arrow, so that a field at its initial value may never have been copied
+   * @param mayLackFields whether the instance may have taken no arrow, so that a field at its
+   *     initial value may never have been copied
    */
   public Map<String, String> shown(IntFunction<String> text, boolean mayLackFields) {
     if (shown.length == 0) {
@@ -57,7 +58,7 @@ public final class Variables {
       String value = text.apply(variable);
       String initial = isText(variable) ? "" : types[variable] == FieldType.BOOL ? "false" : "0";
       if (!(mayLackFields && declared.get(variable).isField() && value.equals(initial))) {
-      values.put(declared.get(variable).name(), value);
+        values.put(declared.get(variable).name(), value);
       }
     }
     return values;

@@ -84,7 +84,7 @@ final class VersionHistory {
   long secondLevelFromNs = Long.MAX_VALUE;
 
   private final Map<Integer, Connection> openByTrigger = new TreeMap<>();
- private List<Trigger> turns = List.of();
+  private List<Trigger> turns = List.of();
   private final Map<String, Input> openInputs = new HashMap<>();
 
   VersionHistory(int index, long key, Rule rule, AppliedRules change, Set<String> pastGapTypes) {
@@ -131,7 +131,9 @@ final class VersionHistory {
    */
   void connect(
       Function<String, RoutedType> typeOf,
-      BiFunction<RoutedType, List<Field>, RoutedType> joiner, long timeNs, boolean isAtSecondLevel) {
+      BiFunction<RoutedType, List<Field>, RoutedType> joiner,
+      long timeNs,
+      boolean isAtSecondLevel) {
     for (String event : latest.lookups().isEmpty() ? List.<String>of() : latest.eventNames()) {
       RoutedType type = typeOf.apply(event);
       Input open = openInputs.get(event);
@@ -158,7 +160,9 @@ final class VersionHistory {
     for (Trigger trigger : turns) {
       String event = trigger.event();
       Input input = openInputs.get(event);
-      connect(triggers().indexOf(trigger), input == null ? typeOf.apply(event) : Objects.requireNonNull(input.joined),
+      connect(
+          triggers().indexOf(trigger),
+          input == null ? typeOf.apply(event) : Objects.requireNonNull(input.joined),
           timeNs);
     }
   }

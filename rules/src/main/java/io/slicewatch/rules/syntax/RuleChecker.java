@@ -170,7 +170,11 @@ final class RuleChecker {
     checkName("variable ", name);
     add(
         new Variable(
-            name.text(), type, initialValue(type, variable.initial()), shown.includes(name), false));
+            name.text(),
+            type,
+            initialValue(type, variable.initial()),
+            shown.includes(name),
+            false));
   }
 
   private void declareWindow(Syntax.WindowDecl window) {

@@ -197,7 +197,10 @@ public final class RuleCompiler {
               FormMachine.exact(
                   declared.form(), checker.triggers(), typesOf(declared.form().sentence())));
       Rule machine = new RuleChecker(exact, events, joined, brokenEvents, errors).check();
-      rule = machine == null ? null : rule.asOutlineOf(machine.states(), checker.triggers().asWritten());
+      rule =
+          machine == null
+              ? null
+              : rule.asOutlineOf(machine.states(), checker.triggers().asWritten());
     }
     if (rule != null) {
       rules.add(lookups.addTo(rule));

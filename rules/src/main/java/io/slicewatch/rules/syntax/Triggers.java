@@ -18,7 +18,7 @@ final class Triggers {
   final Map<Trigger, Token> firstUse = new LinkedHashMap<>();
 
   private final Map<Trigger, Integer> firstOffsets = new LinkedHashMap<>();
-private final List<String> parameters;
+  private final List<String> parameters;
   private final Map<String, EventSchema> events;
   private final Set<String> brokenEvents;
   private final Errors errors;
@@ -42,7 +42,10 @@ private final List<String> parameters;
 
   /** The triggers in the order in which the file first names them. A form's machine has another. */
   List<Trigger> asWritten() {
-    return firstOffsets.entrySet().stream().sorted(Map.Entry.comparingByValue()).map(Map.Entry::getKey).toList();
+    return firstOffsets.entrySet().stream()
+        .sorted(Map.Entry.comparingByValue())
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   @Nullable EventSchema schema(EventRef ref) {
@@ -77,7 +80,7 @@ private final List<String> parameters;
     }
     Trigger trigger = new Trigger(event.name(), bound);
     firstUse.putIfAbsent(trigger, name);
- firstOffsets.merge(trigger, name.start(), Math::min);
+    firstOffsets.merge(trigger, name.start(), Math::min);
     return trigger;
   }
 
