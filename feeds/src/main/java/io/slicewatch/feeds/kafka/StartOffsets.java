@@ -271,7 +271,8 @@ final class StartOffsets {
               List.of(),
               false,
               kept.bookmark(),
-              true);
+              true,
+              null);
       try (KafkaConsumer<byte[], byte[]> consumer = consumers.alone("earliest")) {
         ids.recall(
             consumer,
