@@ -41,29 +41,6 @@ final class Margins {
     static final Ruling STANDS = new Ruling(true, null);
   }
 
-  /** The least and the greatest that each variable could be, less what it is. */
-  private record Box(long[] low, long[] high) {
-    void include(long[] amounts, int sign) {
-      for (int i = 0; i < low.length; i++) {
-        long amount = Math.multiplyExact(amounts[i], sign);
-        low[i] = Math.addExact(low[i], Math.min(0, amount));
-        high[i] = Math.addExact(high[i], Math.max(0, amount));
-      }
-    }
-
-    boolean isOpen(int variable) {
-      return low[variable] != high[variable];
-    }
-
-    /** This box, if one of its sums has yet to add its amounts. */
-    Box without(long[] amounts) {
-      Box box = new Box(low.clone(), high.clone());
-      Arrays.setAll(box.low, i -> low[i] - Math.min(0, amounts[i]));
-      Arrays.setAll(box.high, i -> high[i] - Math.max(0, amounts[i]));
-      return box;
-    }
-  }
-
   /**
    * A failing event among its racers.
    *
@@ -536,15 +513,15 @@ final class Margins {
       long[] shift,
       Box box,
       Predicate<@Nullable Line> outcome) {
-    int totals = (int) IntStream.range(0, box.low.length).filter(box::isOpen).count();
+    int totals = (int) IntStream.range(0, box.low().length).filter(box::isOpen).count();
     long signs = 0;
     for (int corner = 0; corner < 1 << Math.min(totals, MOST_TOTALS); corner++) {
-      long[] at = Arrays.copyOf(shift, box.low.length);
+      long[] at = Arrays.copyOf(shift, box.low().length);
       for (int i = 0, total = 0; i < at.length; i++) {
         at[i] +=
             box.isOpen(i) && (corner >>> (total++ % MOST_TOTALS) & 1) != 0
-                ? box.high[i]
-                : box.low[i];
+                ? box.high()[i]
+                : box.low()[i];
       }
       frame.takeDivisorSigns();
       if (outcome.test(line(event, met, at, 0))) {
@@ -587,18 +564,12 @@ final class Margins {
     long[] amounts = knownAmounts[index];
     if (amounts == null) {
       SliceEvent event = slice.get(index);
-      Line[] lines =
-          additions.computeIfAbsent(
+      long textNs = steps.rule.isAtSecondLevel(event.timeNs()) ? event.timeNs() : Long.MIN_VALUE;
+Line[] lines = additions.computeIfAbsent(
               new Added(
                   event.route(),
                   met.state(),
-                  steps
-                      .rule
-                      .textAt(
-                          steps.rule.isAtSecondLevel(event.timeNs())
-                              ? event.timeNs()
-                              : Long.MIN_VALUE)
-                      .getKey()),
+                  steps.rule.textAt(textNs).getKey()),
               a ->
                   a.route.compile(
                       a.state,
