@@ -2,27 +2,26 @@ package io.slicewatch.engine.races;
 
 import java.util.Arrays;
 
-  /** The least and the greatest that each variable could be, less what it is. */
-  @SuppressWarnings("ArrayRecordComponent")
+/** The least and the greatest that each variable could be, less what it is. */
+@SuppressWarnings("ArrayRecordComponent")
 record Box(long[] low, long[] high) {
-    void include(long[] amounts, int sign) {
-      for (int i = 0; i < low.length; i++) {
-        long amount = Math.multiplyExact(amounts[i], sign);
-        low[i] = Math.addExact(low[i], Math.min(0, amount));
-        high[i] = Math.addExact(high[i], Math.max(0, amount));
-      }
-    }
-
-    boolean isOpen(int variable) {
-      return low[variable] != high[variable];
-    }
-
-    /** This box, if one of its sums has yet to add its amounts. */
-    Box without(long[] amounts) {
-      Box box = new Box(low.clone(), high.clone());
-      Arrays.setAll(box.low, i -> low[i] - Math.min(0, amounts[i]));
-      Arrays.setAll(box.high, i -> high[i] - Math.max(0, amounts[i]));
-      return box;
+  void include(long[] amounts, int sign) {
+    for (int i = 0; i < low.length; i++) {
+      long amount = Math.multiplyExact(amounts[i], sign);
+      low[i] = Math.addExact(low[i], Math.min(0, amount));
+      high[i] = Math.addExact(high[i], Math.max(0, amount));
     }
   }
 
+  boolean isOpen(int variable) {
+    return low[variable] != high[variable];
+  }
+
+  /** This box, if one of its sums has yet to add its amounts. */
+  Box without(long[] amounts) {
+    Box box = new Box(low.clone(), high.clone());
+    Arrays.setAll(box.low, i -> low[i] - Math.min(0, amounts[i]));
+    Arrays.setAll(box.high, i -> high[i] - Math.max(0, amounts[i]));
+    return box;
+  }
+}

@@ -565,11 +565,9 @@ final class Margins {
     if (amounts == null) {
       SliceEvent event = slice.get(index);
       long textNs = steps.rule.isAtSecondLevel(event.timeNs()) ? event.timeNs() : Long.MIN_VALUE;
-Line[] lines = additions.computeIfAbsent(
-              new Added(
-                  event.route(),
-                  met.state(),
-                  steps.rule.textAt(textNs).getKey()),
+      Line[] lines =
+          additions.computeIfAbsent(
+              new Added(event.route(), met.state(), steps.rule.textAt(textNs).getKey()),
               a ->
                   a.route.compile(
                       a.state,
