@@ -435,7 +435,7 @@ final class RuleWindows {
     forgetStretch();
     int reviewed = 0;
     for (Binding due; (due = map.firstDueBy(Math.min(cutNs, Timer.NEVER - 1))) != null; ) {
-      open.peek(due).save(plan(cutNs), cutNs, fields);
+      open.peek(due).save(plan(cutNs), gapDoubts.of(rule), cutNs, fields);
       if (++reviewed % REVIEWS_BETWEEN_RELIEFS == 0) {
         relieve();
       }
