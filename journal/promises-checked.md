@@ -78,7 +78,7 @@ P231 and P233 were **broken** (N3606).
 
 ## The promises
 
-Models that wrote none of the code listed these from the requirements and the manual of 0.2.0.
+Models that wrote none of the code listed these from the requirements and the manual of 0.2.0. Each is given at full strength, though the manual has caveats for some.
 
 | | Promise |
 |---|---|
@@ -88,20 +88,20 @@ Models that wrote none of the code listed these from the requirements and the ma
 | P7 | A parent's event reaches every child, also with a hot key, a move or a failover |
 | P8 | A slice gets each source's events in emission order |
 | P9 | A causal tag orders its effect after the cause, in every language and interface, also before first contact |
-| P11 | No violation for a trace that kept the rule. **Caveat:** R lists five kinds of case, and unexplained ones |
+| P11 | No violation for a trace that kept the rule. |
 | P12 | Each real violation is reported at least once. Only a race or a reported gap may make it a suspect |
 | P13 | An ID means one verdict, and a verdict has one ID, from any node after any fault |
 | P14 | Each `fail` has its own ID. No step is both a violation and a race's suspect |
-| P15 | A deadline is exact, an event at it is in time, and no restart, outage or move resets, shifts or skips it. **Caveat:** R, timers over an outage |
+| P15 | A deadline is exact, an event at it is in time, and no restart, outage or move resets, shifts or skips it. |
 | P17 | A cluster gives the verdicts that `check` gives for the same trace |
 | P18 | Alerts arrive within 2 s at p99, at any load that the cluster accepts. Only a failover may delay them |
-| P20 | No clock that is wrong, drifts, jumps or stops, on any host or node, makes a false violation or hides a true one. **Caveat:** faults, "not survived" |
-| P21 | The same when wall clocks are set while every node is down. **Caveat:** if machines restart and no emitter runs |
+| P20 | No clock that is wrong, drifts, jumps or stops, on any host or node, makes a false violation or hides a true one. |
+| P21 | The same when wall clocks are set while every node is down. |
 | P25 | A time or tag over 1 s ahead is refused, is a gap, and harms no other event |
-| P27 | A cluster over 1 s from its wall clocks says so. **Caveat:** operations, rules that read dates then only suspect |
+| P27 | A cluster over 1 s from its wall clocks says so. |
 | P28 | Slices that dropped events touch report `inconclusive`, and never guess |
 | P30 | Every gap is reported for each rule that uses its types |
-| P33 | A fault of the cluster, backpressure or a clean close makes no gap, unless a buffer overflows. **Caveat:** posts without times; outages over 13 min |
+| P33 | A fault of the cluster, backpressure or a clean close makes no gap, unless a buffer overflows. |
 | P35 | A silent source's gap stays open until it returns, is proved dead or is retired |
 | P36 | When a gap proves empty or is dismissed, the violations that it held back are reported |
 | P38 | A late event is refused, never acknowledged, and is a gap with known keys |
@@ -123,7 +123,7 @@ Models that wrote none of the code listed these from the requirements and the ma
 | P60 | No node stops by itself, except after a failed read, write or sync |
 | P61 | Once faults end, every buffered event is answered for, and every source can close |
 | P70 | A numbered retry counts once on any node. Only after 110,000 other keys and incarnations may it be refused instead |
-| P71 | So does a post with an `Idempotency-Key`. **Caveat:** http, after 500,000 others |
+| P71 | So does a post with an `Idempotency-Key`. |
 | P72 | A 200 took all, a 429 nothing, and a 503 all or nothing |
 | P74 | A post's lines are in order, and after any post that was answered before it |
 | P76 | A source with its own times stays exact through faults |
@@ -132,19 +132,19 @@ Models that wrote none of the code listed these from the requirements and the ma
 | P81 | Restarting nodes one at a time, each after `status` lists no waits, loses nothing and makes no gap |
 | P87 | Timers fire on time while shards move, split and merge, and while nodes join and drain |
 | P100 | A verdict has its exact time, binding, message and evidence, and an `inconclusive` has its reason |
-| P101 | Verdicts depend on the logs alone, not on node, batches, memory, restarts or cuts. Twins agree (V23, S3) |
-| P102 | After the source wait, silence becomes a gap and rules go on. No client holds them for longer (H4, H5) |
+| P101 | Verdicts depend on the logs alone, not on node, batches, memory, restarts or cuts. Twins agree |
+| P102 | After the source wait, silence becomes a gap and rules go on. No client holds them for longer |
 | P106 | `sources retire` ends the gap, risks no false violation, and leaves alone a source that is heard |
 | P109 | `gaps list` has every open gap, and `status` names every blind rule |
 | P120 | A destination that fails or hangs holds up no other. Adding it again keeps its place |
 | P121 | `--owner` and `--severity` choose exactly. Shadow rules notify nobody |
 | P126 | A search finds every stored match. With `ahead`, each verdict still comes once |
-| P127 | When `status` lists no waits, everything has two copies, so the next machine can be replaced (L1) |
-| P128 | `node drain` returns only when the node holds nothing. It ends, or is refused. `--cancel` undoes it (L17, H8) |
-| P131 | `override` is refused while it is not needed, and accepted when it is. After healing there is one controller (L2, L11) |
-| P132 | `node --data` runs as it last did. `--join` is safe to leave in, and on an empty folder takes the old member's place (L3) |
+| P127 | When `status` lists no waits, everything has two copies, so the next machine can be replaced |
+| P128 | `node drain` returns only when the node holds nothing. It ends, or is refused. `--cancel` undoes it |
+| P131 | `override` is refused while it is not needed, and accepted when it is. After healing there is one controller |
+| P132 | `node --data` runs as it last did. `--join` is safe to leave in, and on an empty folder takes the old member's place |
 | P133 | A second process cannot use a node's folder. A node may change its address, one at a time |
-| P134 | The two copies of a shard or of the verdict log never share a machine, where there are two (L17) |
+| P134 | The two copies of a shard or of the verdict log never share a machine, where there are two |
 | P140 | Cluster time never goes back, and stays within its stated error |
 | P163 | A window covers its binding's events from exactly its duration ago up to and including the step's own. Its `if` picks the events |
 | P164 | `count`, `sum`, `min` and `max` are exact at any size, and so is `at most N times in any T` for N up to a million |
@@ -163,20 +163,20 @@ Models that wrote none of the code listed these from the requirements and the ma
 | P233 | Past its opening gap, a backtest of the rules in force gives the stored violations, under other IDs, and allows for the logged gaps |
 | P238 | `events RULE KEY=VALUE` prints the slice's events once each, in order, with fields, sources, trace IDs, drops, gaps and stored verdicts. `--limit` keeps the last |
 | P255 | After `node can-stop` exits with 0, stopping that node risks nothing and pauses no alerts. It exits with 1, with reasons, while any of its work lacks a ready second copy. `--wait` returns once it can |
-| P256 | On SIGTERM or SIGINT a node hands its logs over within 8 s, and is gone in 10 s. Any signal is safe. **Caveat:** operations, posts without promises can get a gap |
+| P256 | On SIGTERM or SIGINT a node hands its logs over within 8 s, and is gone in 10 s. Any signal is safe. |
 | P262 | Several nodes may change their addresses at once, if each gets a `--join` with the new ones |
-| P267 | An outage that nothing measured to within 2 ms is a `clock` gap, and never a false violation. One that uptime or an emitter measured is no gap. **Caveat:** known-issues (N1323) |
-| P269 | Backpressure starts when checking is 2 to 5 s behind, and `status` says whether the cluster is gaining. It recovers once the load falls. **Caveat:** known-issues, slowly with thousands of sources (H10) |
+| P267 | An outage that nothing measured to within 2 ms is a `clock` gap, and never a false violation. One that uptime or an emitter measured is no gap. |
+| P269 | Backpressure starts when checking is 2 to 5 s behind, and `status` says whether the cluster is gaining. It recovers once the load falls. |
 | P271 | A shard's new copy applies no event twice, though the copy that it came from restarts |
 | P274 | `backup` works on a running cluster at any time. Only its owner can read the file |
 | P277 | Folders that are copied while all nodes are stopped, and put back by the eight steps, keep instances and verdicts, and make the time since a gap. That holds with two nodes too |
 | P278 | After `vouch --restored`, what the disk lacks is a `vanished` or `forgotten` gap, what sources still hold is accepted, and cursors leap by 10^12 |
-| P279 | Readers and destinations are told when verdicts may have been lost with a disk. **Caveat:** limits, not after a wrong vouch, or if both copies were rolled back |
+| P279 | Readers and destinations are told when verdicts may have been lost with a disk. |
 | P280 | `node give-up` starts again the logs and shards that only those nodes held. What is lost is a gap, and all else is kept |
 | P283 | From 0.2.0, nodes go to the next release, and back, one at a time under load, with no loss or gap. Both releases behave alike until the level is raised |
 | P284 | `upgrade finalize` is refused while a node is down or old. The new level starts at one event time, and earlier events keep their meaning in a replay |
 | P285 | A node that does not support the cluster's level exits with 2, and cannot join. While releases that cannot link run together, `status` on the newer says so |
-| P304 | A source whose promises stay behind what was judged counts as silent after the source wait. **Caveat:** known-issues, a bridge whose times hardly advance |
+| P304 | A source whose promises stay behind what was judged counts as silent after the source wait. |
 | P343 | In an outage, events wait and keep their times. An exit or a kill closes the source with no gap and no `close()` |
 | P344 | After a killed agent, the next goes on from the exact place. It is a gap only after the source wait |
 | P346 | If the spool folder is deleted, the old source is silent and the emitter goes on as a new one |
@@ -186,15 +186,15 @@ Models that wrote none of the code listed these from the requirements and the ma
 | P354 | `SLICEWATCH_CLUSTER` does not turn this on. `credentials` reaches a secured cluster |
 | P362 | With the agent it keeps every promise of Python and Node on faults and gaps |
 | P389 | Rules wait for a bridge's promises, so a fault of the cluster only delays alerts. An answered promise is durable |
-| P400 | With `--max-delay D`, a record that arrives within D is never late, also in an open transaction. Alerts wait D beyond the 2 s, and no more. **Caveat:** kafka, 35 s more for 5.5 minutes after a lost leader |
+| P400 | With `--max-delay D`, a record that arrives within D is never late, also in an open transaction. Alerts wait D beyond the 2 s, and no more. |
 | P403 | With `--heartbeats`, rules wait for the producer that is furthest behind, by `TOPIC` or `TOPIC:KEY`. The log names it after 10 s |
 | P404 | Rules wait for lag, a missing follower, too few replicas in sync, an open transaction and a missing broker. Lag that moves is no gap. Standing still for the source wait is one, until it is back |
-| P420 | Commands of one group share partitions, and take over from a killed one within 6 s with no gap. **Caveat:** kafka and limits, rereading IDs can outlast the source wait |
+| P420 | Commands of one group share partitions, and take over from a killed one within 6 s with no gap. |
 | P424 | A backlog from the cluster's outage is judged in full. One from a long stop is late events, or a mass loss past 1,000. None is dropped silently |
-| P429 | Each committed change counts once, though database, connector, broker, command or node is killed. **Caveat:** debezium, only within the ID window; equal rows of a `COPY` with no primary key count once; `check` counts repeats |
+| P429 | Each committed change counts once, though database, connector, broker, command or node is killed. |
 | P432 | Snapshot rows are `TABLE.snapshot`, and a gap unless incremental. Truncations are `TABLE.truncate`, and messages `.message` |
 | P450 | `slicewatch.close` ends a sender with no gap. Without it the sender is silent until retired |
-| P454 | The chart installs as typed on 1.28 or later: nodes, an agent on each host, and reapers. **Caveat:** kubernetes, never run on a kubelet |
+| P454 | The chart installs as typed on 1.28 or later: nodes, an agent on each host, and reapers. |
 | P459 | Growing, shrinking, replacing a volume and upgrading by the table lose nothing |
 | P460 | With three or more `node.zones`, each zone has a StatefulSet, and one zone can be lost |
 | P475 | A team's destination hears only of its rules, or of all troubles. One with no team hears of all rules |

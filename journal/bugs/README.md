@@ -65,7 +65,7 @@ N was found while those were being fixed, and some of those came from a fix. Mos
 | [V22](V22-doubt-that-never-ends.md) | partly fixed | doubt never ended in a rule that rounds, or whose parent renews a timer |
 | [V23](V23-violation-or-suspect-by-chance.md) | partly fixed | whether a step was a violation or a suspect depended on batches, restarts and the scout |
 | [V24](V24-types-names-a-removed-event.md) | fixed | a source that named a removed type got 400 for every post |
-| [V25](V25-required-violations-were-suspects.md) | partly fixed | violations that the contract requires were only suspects |
+| [V25](V25-required-violations-were-suspects.md) | partly fixed | violations that the semantics require were only suspects |
 | [V26](V26-wrong-exit-statuses.md) | fixed | `check` read part of a gzip file, `alerts --from` skipped verdicts, and `rules test` failed a right test |
 | [V27](V27-failover-joins-firing-alert.md) | fixed | after a failover, new violations joined an alert that already fired |
 | [V28](V28-held-back-and-restored-vouch.md) | fixed | a held-back violation was forgotten, and a vouch for a restored disk made no gap |
@@ -386,7 +386,7 @@ N was found while those were being fixed, and some of those came from a fix. Mos
 | [N1021](N1021-stated-error-on-a-slow-link.md) | fixed | on a slow link, an emitter stated an error of 4 ms while its events had bounds of hundreds |
 | [N1160](N1160-late-event-lost-its-wide-bound.md) | fixed | a refused event lost its wide bound |
 | [N1200](N1200-stopped-text-is-not-withdrawn.md) | fixed | a replaced text's false violation was not withdrawn |
-| [N1230](N1230-a-drop-between-two-guesses.md) | fixed | the oracle looks for a drop's gap at the wrong time, after several guesses of the time |
+| [N1230](N1230-a-drop-between-two-guesses.md) | fixed | the oracle looks for a drop's gap at the wrong time, after a guess of the time |
 | [N1022](N1022-a-vote-with-a-negative-trip.md) | fixed | one voter's jump of 30 s gave the cluster's time an error of 15 s |
 | [N1060](N1060-alert-missing-after-a-kill.md) | open | one alert never came, in a run of the whole load with a node killed |
 | [N1082](N1082-clock-gap-after-nodes-jump.md) | fixed | a source with a good clock gets a `clock` gap when nodes' clocks jump |
@@ -409,20 +409,124 @@ N was found while those were being fixed, and some of those came from a fix. Mos
 | [N1326](N1326-oracle-and-a-zone-that-returns.md) | fixed | the simulator demanded two zones in the moment in which a second one returned |
 | [N1327](N1327-late-event-withdraws-an-earlier-violation.md) | fixed | a late event withdrew a violation of its key from up to 3 s before it |
 | [N1360](N1360-upgrade-makes-a-poster-late.md) | fixed | the upgrade made a poster's first events partly late |
-| [N1470](N1470-virtual-hook-is-late.md) | fixed. It was in no release | a shutdown hook on a virtual thread caused a false violation |
+| [N1470](N1470-virtual-hook-is-late.md) | fixed | a shutdown hook on a virtual thread caused a false violation |
 | [N1328](N1328-a-childs-replay-doubts-more-than-its-parents.md) | open | one twin calls a step a violation and the other a suspect, after a parent's race with dropped events |
 | [X14](X14-founded-with-fast-clocks.md) | open | after a founding with fast clocks, a missed date is only a suspect |
 | [N1329](N1329-replaced-origin-with-an-unknown-key.md) | fixed | an origin with an unknown key left later matches open, though a sure one had replaced it |
 | [N1330](N1330-partly-late-event-races-only-in-a-replay.md) | open | a partly late event races with an earlier step only in a copy that replays |
 | [N1361](N1361-doubt-takes-no-turns.md) | open | work on bindings in doubt is not cut into turns |
-| [N1471](N1471-inspect-shows-the-old-deadline.md) | fixed. It was in no release | `inspect` showed the old deadline after a timer was lengthened |
-| [N1472](N1472-takeover-never-ends.md) | fixed. It was in no release | `kafka` never finished taking over partitions with full windows of IDs |
+| [N1471](N1471-inspect-shows-the-old-deadline.md) | fixed | `inspect` showed the old deadline after a timer was lengthened |
+| [N1472](N1472-takeover-never-ends.md) | fixed | `kafka` never finished taking over partitions with full windows of IDs |
 | [N1500](N1500-demo-ends-with-an-error.md) | fixed | the demo ended with an error message |
 | [N1520](N1520-leader-that-loses-packets.md) | open | alerts are late while the controller's leader loses packets |
 | [N1521](N1521-every-node-reports-to-each-lane.md) | open | under posts without times, every node reports to each lane that takes them |
 | [N1522](N1522-a-parents-set-steps-each-child.md) | open | a parent's `set` costs a step for each child |
-| [N1523](N1523-doubt-from-look-ups.md) | open | doubt from a look-up is wider than it need be, and `inspect` does not show it |
+| [N1523](N1523-doubt-from-look-ups.md) | partly fixed | doubt from a look-up is wider than it need be, and `inspect` does not show it |
 | [N1570](N1570-sources-start-on-too-little-cpu.md) | open | thousands of sources that start together on half a core do not all connect |
 | [N1590](N1590-waiting-shards-are-cut.md) | fixed | shards that only waited were cut, and the hot one was cut late |
 | [N1591](N1591-leader-changes-every-second.md) | fixed | a large cluster's leader changed every second |
 | [N1592](N1592-lanes-return-to-a-slow-node.md) | fixed | lanes kept returning to a slow node |
+| [N2101](N2101-kafka-backlog-counts-as-silence.md) | fixed | a Kafka backlog that took over 30 s to read was refused as late |
+| [N2103](N2103-kafka-records-promise-too-much.md) | fixed | records and heartbeats promised more than they proved |
+| [N2104](N2104-default-group-by-name.md) | partly fixed | naming the default group counted records twice |
+| [N2105](N2105-debezium-recipe.md) | open | the recipe of `docs/debezium.md` gives wrong verdicts |
+| [N2106](N2106-kafka-keys-that-look-like-schema-ids.md) | open | records or keys that seem to name many schemas stop their partition for ever |
+| [N2107](N2107-protobufs-usual-imports.md) | open | Protobuf's usual imports read as empty |
+| [N2108](N2108-kafka-times-in-seconds-or-without-zone.md) | open | Kafka times in seconds or without a zone are taken at face value |
+| [N2109](N2109-kafka-records-taken-for-repeats.md) | open | distinct Kafka records are dropped as repeats, and some repeats count twice |
+| [N2110](N2110-schema-registry-contexts-and-faults.md) | open | a schema registry's contexts and faults misread or stop records |
+| [N2111](N2111-large-or-expired-verdicts-in-kafka-alerts.md) | open | `kafka-alerts` stops at a large verdict, and misses others in silence |
+| [N2113](N2113-kafka-promises-stand-still.md) | fixed | healthy Kafka partitions promised nothing |
+| [N2115](N2115-small-export-in-check-debezium.md) | open | `check --debezium` reads a small export backwards |
+| [N2116](N2116-two-runs-of-kafkas-formats-under-faults.md) | open | two runs of Kafka's formats under faults failed, and were not traced |
+| [N2205](N2205-log-files-use-up-open-files.md) | fixed | log files used up a node's open files, and it stopped |
+| [N2208](N2208-slow-disk.md) | open | logs keep returning to a slow disk |
+| [N2304](N2304-overflow-before-agent-starts.md) | open | the gap for an overflow is cut short if the agent started after the application |
+| [N2305](N2305-flushasync-confirms-refused-event.md) | open | `flushAsync` says `ACCEPTED` of a refused event |
+| [N2306](N2306-drops-of-source-that-acts-once-accepted.md) | open | a source that acts once accepted can close with drops that are no gap |
+| [N2307](N2307-mayrelayanytype.md) | open | `mayRelayAnyType()` relays no type that was not declared |
+| [N2308](N2308-agent-follows-links.md) | fixed | an agent that ran as root followed users' symbolic links |
+| [N2309](N2309-host-suspended-while-cut-off.md) | open | without an agent, a suspension during a cut misdates events |
+| [N2310](N2310-containers-own-monotonic-clock.md) | open | the agent takes another monotonic clock for its own |
+| [N2311](N2311-second-emit-of-one-event.md) | open | a second `emit()` of one `Event` is lost with no gap |
+| [N2312](N2312-deleted-spool-in-go.md) | open | Go never notices that its spool was deleted, if `Tag()` comes before `Emit` |
+| [N2313](N2313-tag-made-under-fast-wall-clock.md) | open | a tag from before the first reading proves a false order |
+| [N2314](N2314-reboot-before-java-source-was-heard.md) | open | after a reboot, the gap for a Java source that was never heard misses its events |
+| [N2315](N2315-awaitroom-on-tight-volume.md) | open | on a tight volume, `awaitRoom` never waits |
+| [N2316](N2316-worker-that-gives-up-root.md) | open | a worker that gives up root drops everything after its first MiB |
+| [N2317](N2317-node-emitter-in-preloaded-module.md) | open | Node starts workers without end if its emitter is made in a preloaded module |
+| [N2318](N2318-applications-start-on-full-spool-volume.md) | open | a full spool volume stops a Python or Node application at its start |
+| [N2319](N2319-second-close-without-agent.md) | open | without an agent, a second `close()` never waits |
+| [N2320](N2320-container-with-its-own-boot-id.md) | open | the agent deletes the live spool of a container with its own boot ID |
+| [N2321](N2321-field-named-time.md) | open | a field named `@time` becomes the event's time |
+| [N2322](N2322-problem-while-cluster-is-down.md) | open | with an agent, nothing says that the cluster is down while one node lives |
+| [N2323](N2323-sources-with-spool-path-of-76-bytes-stay-open.md) | open | with a spool path of 76 bytes, no source ever closes |
+| [N2402](N2402-otlp-discards-overtaken-records.md) | fixed | `otlp` answered 200 for records that it discarded |
+| [N2403](N2403-dismissed-sampling.md) | fixed | dismissing the `sampled` gap by its ID gave false violations for ten minutes |
+| [N2406](N2406-otlp-repeats.md) | fixed | OTLP's repeats counted twice, and new records passed for repeats |
+| [N2407](N2407-first-batch-across-rule-change.md) | open | a new or changed rule gets no `past` gap for a sender's first batch |
+| [N2408](N2408-otlp-receiver-delays.md) | fixed | the OTLP receiver's own delays made records and alerts late |
+| [N2410](N2410-posts-without-times-during-fault.md) | open | posts without times are blamed for faults |
+| [N2411](N2411-field-named-source-after-or-lost.md) | open | a field that is spelt like a reserved member is misread |
+| [N2412](N2412-announced-delay-in-failover.md) | open | an announced delay is lost in a failover |
+| [N2413](N2413-stray-quotes-nulls-and-cut-rows-in-check.md) | open | `check` misreads three kinds of table without a word |
+| [N2415](N2415-record-of-two-events-at-deadline-and-four-smaller.md) | open | a record of two events moves the next past its deadline, and four smaller faults |
+| [N2502](N2502-kafka-after-a-restore.md) | fixed | after a restore, a running `kafka` never relayed again |
+| [N2511](N2511-sidecars-rebooted-host.md) | open | the reaper never retires a sidecar's sources after a short reboot of their host |
+| [N2514](N2514-backup-setting-stops-nodes.md) | fixed | a mistyped backup stopped nodes, and a backup lost suspensions |
+| [N2516](N2516-source-wait-and-drain-through-tunnel.md) | open | `--source-wait` cannot be raised, and a drain through a tunnel fails |
+| [N2606](N2606-late-origin-withdraws-too-much.md) | fixed | a late event of a look-up withdrew violations from before it, or beyond its reach |
+| [N2701](N2701-one-rule-stops-all-checking.md) | partly fixed | one accepted rule stopped all checking for minutes |
+| [N2702](N2702-old-change-recompiled.md) | partly fixed | an old change was compiled from a misprint, and every node stopped |
+| [N2704](N2704-one-team-harms-another.md) | fixed | one team could make another's rule fail, or undo an operator's suspension |
+| [N2707](N2707-edit-of-a-suspended-rule.md) | fixed | an edit of a suspended rule was misreported, and with --fresh failed falsely |
+| [N2709](N2709-dry-run-kills-nodes.md) | fixed | a dry run of 28 KB ran nodes out of heap |
+| [N2710](N2710-unsafe-edit-slips-past.md) | partly fixed | an unsafe edit slipped past the check for instances |
+| [N2711](N2711-one-team-blinds-another.md) | partly fixed | one team's file got another's posts refused |
+| [N2719](N2719-revoked-token-on-paused-node.md) | open | a node that was paused accepts events with a revoked token |
+| [N2725](N2725-instances-quota-misses-windows.md) | open | the `instances` quota does not see windows |
+| [N2727](N2727-long-group-interval-in-alertmanager.md) | open | a violation that joins an Alertmanager group may page nobody |
+| [N2801](N2801-windows-fill-the-heap.md) | fixed | rules with windows or look-ups ran nodes out of heap, and again at each restart |
+| [N2803](N2803-look-up-rules-ignore-keyless-gaps.md) | fixed | a rule with a look-up never heard of an event that lacked a key |
+| [N2804](N2804-races-weighed-with-the-first-limits.md) | fixed | after an adjustment, races were weighed with the first text's limits |
+| [N2805](N2805-other-orders-tried-with-stamped-windows.md) | fixed | other orders of a race were tried with the stamped order's windows |
+| [N2806](N2806-forms-take-two-bindings-in-the-wrong-order.md) | fixed | one-line rules took an event's two bindings in the wrong order |
+| [N2808](N2808-window-misses-a-race-with-a-judged-event.md) | fixed | a window missed a race with an event that had been judged |
+| [N2809](N2809-doubt-ends-during-a-gap.md) | fixed | doubt about a match or a window ran out during a gap that could have renewed it |
+| [N2810](N2810-window-doubt-reset-before-a-deadline.md) | fixed | a window's doubt was reset before a deadline in doubt was judged |
+| [N2811](N2811-check-since-zero.md) | fixed | `check --since 0` reported its gap, and ignored it |
+| [N2812](N2812-edit-forgets-a-full-window.md) | partly fixed | an edit forgot a full window, so a burst across it had no verdict |
+| [N2813](N2813-late-window-event-is-no-suspect.md) | fixed | a late event that only enters a window, or is looked up, was never a suspect |
+| [N2814](N2814-window-doubt-survives-dismissal.md) | fixed | the doubt of a window or a match could not be dismissed, and `inspect` did not show it |
+| [N2816](N2816-window-ignores-new-key.md) | partly fixed | a window ignored `new key` |
+| [N2817](N2817-wrong-values-in-alerts.md) | fixed | alerts stated values that were not known |
+| [N2818](N2818-check-with-drop-and-long-timer.md) | open | one drop costs `check` a second for each day of a timer |
+| [N2901](N2901-small-nodes-that-fall-behind.md) | open | small nodes that fall behind run out of heap, and keep doing so after restarts |
+| [N2911](N2911-another-match-overflows.md) | partly fixed | a violation of an instance that the true match had stopped by an overflow |
+| [N2912](N2912-suspect-with-another-failures-message.md) | fixed | a look-up's suspect had the message of another failure |
+| [N2921](N2921-suspended-rule-seems-judged.md) | open | `inspect` and the console call a suspended rule judged |
+| [N2922](N2922-mutes-do-not-show.md) | open | the console shows no mute |
+| [N2923](N2923-invalid-post-is-called-late.md) | open | an invalid post is called late |
+| [N2924](N2924-trends-count-withdrawn-violations.md) | open | trends count withdrawn violations |
+| [N2925](N2925-trends-miss-peak.md) | open | trends miss a peak of events |
+| [N2926](N2926-false-wait-for-source.md) | open | the console says that every rule waits for a source |
+| [N2927](N2927-example-hides-amount.md) | open | the example's alert lacks the amount that was held |
+| [N2928](N2928-axis-without-dates.md) | open | the axis of a day's trends has no dates |
+| [N2929](N2929-overprinted-text-on-phones.md) | open | a label overprints its value at phone width |
+| [N2930](N2930-lost-focus.md) | open | submitting a look-up drops the focus |
+| [N3040](N3040-dropped-sum-stamped-later.md) | fixed | a failure was a violation though a dropped sum may have come first |
+| [N3104](N3104-old-rules-from-cut-off-node.md) | open | a paused or cut-off node gives old rules as the present ones |
+| [N3105](N3105-expired-verdict-stored-again.md) | open | a replay stores an expired verdict again |
+| [N3201](N3201-lost-debezium-slot.md) | open | a new Debezium slot loses changes with no gap |
+| [N3202](N3202-snapshots-with-event-column.md) | open | with `--debezium --event-column`, a snapshot's rows count as events |
+| [N3203](N3203-wall-clock-far-behind-credentials.md) | open | a wall clock over 30 days behind the credentials locks Node out of a secured cluster |
+| [N3205](N3205-cleaner-of-old-spool-files.md) | open | Python never leaves a spool whose old files a cleaner has deleted |
+| [N3301](N3301-debezium-during-batch-job.md) | open | Debezium by the recipe loses changes during a batch job |
+| [N3302](N3302-long-kafka-transaction.md) | open | a Kafka transaction that is written for over 30 s is refused whole |
+| [N3303](N3303-restart-with-seldom-heartbeats.md) | open | a prompt restart loses records if heartbeats are over about 15 s apart |
+| [N3304](N3304-agent-all-users-after-application.md) | open | `agent --all-users` does not start if an application was first |
+| [N3305](N3305-old-times-in-topic.md) | open | old times in a topic hold rules up, with no gap |
+| [N3401](N3401-race-blamed-on-a-harmless-gap.md) | fixed | a race's suspect named a gap that made no difference |
+| [N3605](N3605-drain-after-stalled-disk.md) | open | with kept events on, a drain hangs after the node's disk has stalled |
+| [N3606](N3606-backtest-after-upgrade.md) | open | a backtest after a rolling upgrade gives violations that the model lacks |
+| [N3690](N3690-unconfirmed-sightings.md) | open | sightings that were not repeated |

@@ -1,0 +1,16 @@
+# N2208: logs keep returning to a slow disk
+
+State: open
+
+**Found by** a tester, which is a model, at commit c0e276ff, with `finds/durability/logs_keep_returning_to_a_slow_disk.py`. This is its account. No fix has been merged.
+
+`logs_keep_returning_to_a_slow_disk.py`. **Late alerts. One ordinary fault.**
+
+One node of three takes 0.4 s for each `fdatasync`. In 3 of 3 runs, logs left it 18 or 19 times in 100 s, and alerts took about 1.8 s at the median
+and 2.5 to 2.7 s at p99. In the two runs that watched `status`, it held a log 97% of the time from the 30th second on. The control had 0.8 s at p99.
+
+**Cause.** `Handover.leavesBadDisk` tells the controller nothing. `LogSpreader` moves a log back within a second if no emitter is connected to it, which is every log of a cluster
+that is fed over HTTP. The move does not test the disk, and `FailoverBackoff.patienceWithDisks` then keeps the log there for up to 9.6 s. With syncs of 2 s the moves fail, but are tried every
+two seconds for ever. Each move of the verdict log adds a segment to the map for 30 days, and two open files (N2205).
+
+**Fix.** Report a slow disk in the heartbeat, and treat it like `latelySlow`. `LogSpreader` should also ask `isTrusted`, as the other spreaders do.
