@@ -8,6 +8,8 @@ import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.IndirectDoubt;
 import io.slicewatch.engine.Lookahead;
 import io.slicewatch.engine.PositionRange;
+import io.slicewatch.engine.Times;
+import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.gaps.Doubts;
 import io.slicewatch.engine.gaps.Gap;
@@ -18,10 +20,12 @@ import io.slicewatch.engine.gaps.SavedEntries;
 import io.slicewatch.engine.races.Races;
 import io.slicewatch.engine.windows.WindowPlan;
 import io.slicewatch.engine.windows.Windows;
+import io.slicewatch.rules.ast.Durations;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
+import io.slicewatch.wire.Protocol;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -71,9 +75,20 @@ public final class Lookups implements Lookahead {
 
   /** Whether late events could have spared a failure through a look-up or a window. */
   public static boolean couldSpare(RuleVersion rule, GapNotice.Stretch news, long failedNs) {
-    return couldChangeMatch(rule.written(), news.gap())
+    return (couldChangeMatch(rule.written(), news.gap())
+            && failedNs <= lastMatchedEffectNs(rule, news))
         || (rule.hasWindows()
             && new WindowPlan(rule).couldSpare(news.gap().types(), news.untilNs(), failedNs));
+  }
+
+  /** By when another match has no more effect. Steps may renew that on an instance for ever. */
+  private static long lastMatchedEffectNs(RuleVersion rule, GapNotice.Stretch news) {
+    Rule text = rule.written();
+    boolean isBounded = text.openingTriggers().isEmpty() && rule.isAtSecondLevel(news.atNs());
+    return isBounded
+        ? Times.plus(
+            Times.plus(news.untilNs(), Durations.longestNs(text)), 2L * Protocol.MAX_ERROR_NS)
+        : Long.MAX_VALUE;
   }
 
   /** Whether the events that a gap may hide, or may have moved, can change a match of a rule's. */
@@ -252,6 +267,12 @@ public final class Lookups implements Lookahead {
   public IndirectDoubt doubt(int rule, Binding binding, long deadlineNs, long latestNs) {
     of(rule).doubts.reach(deadlineNs);
     return of(rule).doubts.doubt(binding, false, deadlineNs, latestNs);
+  }
+
+  /** Some of what puts a binding in doubt through a match, at its rule's cut. */
+  public List<Verdict.Gap> gapsDoubting(int rule, Binding binding) {
+    RuleLookups lookups = byRule.get(rule);
+    return lookups == null ? List.of() : lookups.doubts.gapsDoubting(binding);
   }
 
   /** Hears that a rule's cut is about to move. No address of a row may be held. */

@@ -41,29 +41,6 @@ final class Margins {
     static final Ruling STANDS = new Ruling(true, null);
   }
 
-  /** The least and the greatest that each variable could be, less what it is. */
-  private record Box(long[] low, long[] high) {
-    void include(long[] amounts, int sign) {
-      for (int i = 0; i < low.length; i++) {
-        long amount = Math.multiplyExact(amounts[i], sign);
-        low[i] = Math.addExact(low[i], Math.min(0, amount));
-        high[i] = Math.addExact(high[i], Math.max(0, amount));
-      }
-    }
-
-    boolean isOpen(int variable) {
-      return low[variable] != high[variable];
-    }
-
-    /** This box, if one of its sums has yet to add its amounts. */
-    Box without(long[] amounts) {
-      Box box = new Box(low.clone(), high.clone());
-      Arrays.setAll(box.low, i -> low[i] - Math.min(0, amounts[i]));
-      Arrays.setAll(box.high, i -> high[i] - Math.max(0, amounts[i]));
-      return box;
-    }
-  }
-
   /**
    * A failing event among its racers.
    *
@@ -72,7 +49,7 @@ final class Margins {
    */
   private record Race(int index, InstanceState met, long[] slack, BitSet added) {}
 
-  private record Added(Route route, int state) {}
+  private record Added(Route route, int state, long textFromNs) {}
 
   private final ScenarioSteps steps;
   private final Frame frame;
@@ -147,6 +124,12 @@ final class Margins {
     SliceEvent event = slice.get(index);
     boolean isSum = steps.commutation.isSum(event.trigger(), met.state());
     boolean isObserver = steps.commutation.isObserver(event.trigger());
+    if ((isSum || isObserver)
+        && steps.rule.isAtSecondLevel(event.timeNs())
+        && !followsFromEvent(event, failed)
+        && mayFollowLostSum(index, met)) {
+      return new Ruling(false, earlier.alsoAt(event.span().lastNs()));
+    }
     // The races of any other event have been replayed in every order.
     List<Integer> racers = isSum || isObserver ? racers(index, met) : List.of();
     if (tried != null && racers.stream().allMatch(i -> tried.contains(slice.get(i).timeNs()))) {
@@ -171,6 +154,21 @@ final class Margins {
     return new Ruling(
         isCertain || (isSum && isFirst && anotherFailsInstead(race, racers)),
         remembered(race, racers, failed, isCertain, earlier));
+  }
+
+  /**
+   * Whether a dropped sum, whose amount is not known, is later in the trace and may have come
+   * first.
+   */
+  private boolean mayFollowLostSum(int index, InstanceState met) {
+    int trigger = slice.get(index).trigger();
+    Predicate<SliceEvent> isLostSum =
+        other ->
+            other.isLost()
+                && steps.commutation.isSum(other.trigger(), met.state())
+                && !steps.commutation.isObserver(other.trigger())
+                && !steps.commutation.alwaysCommute(trigger, other.trigger());
+    return unordered(index, isLostSum, Integer.MAX_VALUE).stream().anyMatch(i -> i > index);
   }
 
   /** Adds a failure to those that later ones must allow for. */
@@ -515,15 +513,15 @@ final class Margins {
       long[] shift,
       Box box,
       Predicate<@Nullable Line> outcome) {
-    int totals = (int) IntStream.range(0, box.low.length).filter(box::isOpen).count();
+    int totals = (int) IntStream.range(0, box.low().length).filter(box::isOpen).count();
     long signs = 0;
     for (int corner = 0; corner < 1 << Math.min(totals, MOST_TOTALS); corner++) {
-      long[] at = Arrays.copyOf(shift, box.low.length);
+      long[] at = Arrays.copyOf(shift, box.low().length);
       for (int i = 0, total = 0; i < at.length; i++) {
         at[i] +=
             box.isOpen(i) && (corner >>> (total++ % MOST_TOTALS) & 1) != 0
-                ? box.high[i]
-                : box.low[i];
+                ? box.high()[i]
+                : box.low()[i];
       }
       frame.takeDivisorSigns();
       if (outcome.test(line(event, met, at, 0))) {
@@ -566,10 +564,14 @@ final class Margins {
     long[] amounts = knownAmounts[index];
     if (amounts == null) {
       SliceEvent event = slice.get(index);
+      long textNs = steps.rule.isAtSecondLevel(event.timeNs()) ? event.timeNs() : Long.MIN_VALUE;
       Line[] lines =
           additions.computeIfAbsent(
-              new Added(event.route(), met.state()),
-              a -> a.route.compile(a.state, steps.commutation.additions(event.trigger(), a.state)));
+              new Added(event.route(), met.state(), steps.rule.textAt(textNs).getKey()),
+              a ->
+                  a.route.compile(
+                      a.state,
+                      steps.commutation.additions(event.trigger(), a.state, a.textFromNs)));
       // From the initial values, since the amounts need not fit twice into the present totals.
       amounts =
           event.isLost()
