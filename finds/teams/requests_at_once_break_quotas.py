@@ -45,10 +45,11 @@ def main():
             )
         if CASE == "destinations":
             body = {"kind": "webhook", "urls": [hook.url], "secret": "s" * 16}
+            path = "/v1/destinations/add?team=cards"  # Only an operator may name loopback.
             together(
                 c,
                 [
-                    ("cards", "POST", "/v1/destinations/add", {"name": f"d{n}", **body})
+                    ("admin", "POST", path, {"name": f"d{n}", **body})
                     for n in range(30)
                 ],
             )

@@ -19,7 +19,7 @@ def main():
             'event bad(id: key)\nrule sound per id { state start { on bad fail "bad" } }',
             who="cards",
         )
-        c.must("destinations", "add", "pager", "--webhook", hook.url, who="cards")
+        c.must("destinations", "add", "pager", "--webhook", hook.url, "--team", "cards")
         hook.status = 503
         c.send({"event": "bad", "id": "before"})
         need(until(lambda: hook.calls, 20), "the webhook was never called")

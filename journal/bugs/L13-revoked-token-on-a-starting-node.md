@@ -17,4 +17,4 @@ also asks the controller for its newest map, and checks the token again. That co
 
 **Cost.** On a secured cluster each admin's request takes one more round trip to the controller, and 3 s more while there is none.
 
-**Left.** A node that cannot reach the controller cannot know of a revocation. Those five requests trust what it last heard.
+**Later.** Those five requests trusted what the node last heard. Since [N2719](N2719-paused-node-obeys-revoked-token.md), the three orders take the cluster's key.

@@ -13,4 +13,4 @@ five requests that bring a controller back to go on, and had tested only a start
 
 **Test.** `SecuredClusterTest.aNodeThatCannotAskTheControllerTakesNoOrderThatCouldBeCarriedOutLater`.
 
-**Cost.** A secured cluster with no controller cannot retire a source or dismiss a gap. `join`, `vouch` and `override` still trust what the node last heard, as they must work with no controller.
+**Cost.** A secured cluster with no controller cannot retire a source or dismiss a gap. `join`, `vouch` and `override` must work with no controller, and since [N2719](N2719-paused-node-obeys-revoked-token.md) take the cluster's key then.

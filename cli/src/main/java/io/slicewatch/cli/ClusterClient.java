@@ -2,6 +2,7 @@ package io.slicewatch.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.slicewatch.server.security.AccessToken;
 import io.netty.util.NetUtil;
 import io.slicewatch.cluster.control.OperatorReply;
 import io.slicewatch.emitter.host.ClusterEndpoint;
@@ -160,7 +161,7 @@ final class ClusterClient {
   /** A client for a joining node, which signs its own token, and waits for the others to start. */
   static ClusterClient ofNode(List<String> endpoints, @Nullable ClusterKey key) throws IOException {
     Credentials own =
-        key == null ? null : Credentials.parse(key.clientFile(ClusterKey.newToken(Role.ADMIN)));
+        key == null ? null : Credentials.parse(key.clientFile(new AccessToken(Role.ADMIN, AccessToken.KEYS_ID, "", "", List.of())));
     Login login = own == null ? null : new Login(() -> own);
     return new ClusterClient(endpoints, login, Duration.ofMinutes(1));
   }

@@ -179,7 +179,7 @@ final class MemberCommands {
 
     @Override
     public void run() {
-      cluster.client().order("/v1/nodes/vouch", Map.of("node", node, "restored", restored));
+      cluster.clientThatMayHaveKey().order("/v1/nodes/vouch", Map.of("node", node, "restored", restored));
     }
   }
 
@@ -251,7 +251,7 @@ final class MemberCommands {
 
     @Override
     public void run() {
-      cluster.client().order("/v1/nodes/override", Map.of("nodes", nodes));
+      cluster.clientThatMayHaveKey().order("/v1/nodes/override", Map.of("nodes", nodes));
     }
   }
 }

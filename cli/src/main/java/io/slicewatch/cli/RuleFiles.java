@@ -67,9 +67,9 @@ final class RuleFiles {
     }
   }
 
-  /** The rules that a cluster has in force. */
+  /** The rules in force, as far as the node that answers knows. It needs no controller. */
   static RuleSet inForce(ClusterOption cluster) {
-    return compile(cluster.client().call("GET", "/v1/rules", null));
+    return compile(cluster.client().call("GET", "/v1/rules?unconfirmed=true", null));
   }
 
   /** Compiles the files in an answer to {@code GET /v1/rules}. */

@@ -41,7 +41,7 @@ final class MachineRoutes {
   }
 
   List<HttpRoute> routes() {
-    return List.of(HttpRoute.read("/v1/machine", this::describe));
+    return List.of(HttpRoute.read("/v1/machine", cluster.whenCurrent(this::describe)));
   }
 
   private Answer describe(Call call) {

@@ -52,7 +52,7 @@ final class RetentionRoutes {
 
   List<HttpRoute> routes() {
     return List.of(
-        HttpRoute.read("/v1/retention", _ -> report()),
+        HttpRoute.read("/v1/retention", cluster.whenCurrent(_ -> report())),
         HttpRoute.admin("/v1/retention", call -> change(call.json(Change.class))));
   }
 

@@ -55,8 +55,8 @@ final class RuleListRoutes {
 
   List<HttpRoute> routes() {
     return List.of(
-        HttpRoute.read("/v1/rules/list", this::list),
-        HttpRoute.read("/v1/rules/history", this::history));
+        HttpRoute.read("/v1/rules/list", cluster.whenCurrent(this::list)),
+        HttpRoute.read("/v1/rules/history", cluster.whenCurrent(this::history)));
   }
 
   private Answer list(Call call) {

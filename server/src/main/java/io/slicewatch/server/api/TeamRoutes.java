@@ -51,7 +51,7 @@ final class TeamRoutes {
 
   List<HttpRoute> routes() {
     return List.of(
-        HttpRoute.read("/v1/teams", _ -> list()),
+        HttpRoute.read("/v1/teams", cluster.whenCurrent(_ -> list())),
         HttpRoute.admin("/v1/teams/set", call -> set(call.json(SetTeam.class))),
         HttpRoute.admin("/v1/teams/remove", call -> remove(call.json(RemoveTeam.class))));
   }

@@ -112,7 +112,7 @@ final class Alertmanager implements Receiver {
                     url.toString()
                         .replaceFirst("/*(/api/v2/alerts/?)?(?=[?#]|$)", "/api/v2/alerts")))
             .toList();
-    this.poster = new JsonPoster(urls, destination.authorization());
+    this.poster = new JsonPoster(urls, destination.authorization(), destination.isConfined());
   }
 
   @Override

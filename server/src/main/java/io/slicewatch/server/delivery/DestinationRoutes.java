@@ -1,5 +1,8 @@
 package io.slicewatch.server.delivery;
 
+import io.slicewatch.cluster.map.Release;
+import io.slicewatch.server.security.Role;
+import io.slicewatch.server.security.AccessToken;
 import io.slicewatch.cluster.control.OperatorReply;
 import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.map.Settings;
@@ -65,10 +68,10 @@ public final class DestinationRoutes {
 
   public List<HttpRoute> routes() {
     return List.of(
-        HttpRoute.read("/v1/destinations", call -> list(TeamScope.toRead(call))),
+        HttpRoute.read("/v1/destinations", cluster.whenCurrent(call -> list(TeamScope.toRead(call)))),
         HttpRoute.team(
             "/v1/destinations/add",
-            call -> add(call.json(Add.class), TeamScope.toChange(call, cluster))),
+            call -> add(call.json(Add.class), TeamScope.toChange(call, cluster), call.token())),
         HttpRoute.team(
             "/v1/destinations/remove",
             call -> remove(call.json(Remove.class), TeamScope.toChange(call, cluster))));
@@ -96,7 +99,7 @@ public final class DestinationRoutes {
   }
 
   /** A destination that is replaced keeps its cursor, so mending a wrong URL loses nothing. */
-  private Answer add(Add add, TeamScope scope) {
+  private Answer add(Add add, TeamScope scope, @Nullable AccessToken token) {
     String name = scope.own(Call.required(add.name(), "name"));
     Destination.Kind kind = Call.required(add.kind(), "kind");
     List<URI> urls =
@@ -119,7 +122,12 @@ public final class DestinationRoutes {
     require(
         old.isPresent() || all().size() < MAX_DESTINATIONS,
         "a cluster has at most " + MAX_DESTINATIONS + " destinations");
-    long from = old.map(Destination::from).orElseGet(log::end);
+    // A team may mend the rest of a destination whose URLs an operator has chosen.
+boolean isConfined = token != null && token.role() == Role.TEAM && old.filter(one -> !one.isConfined() && one.urls().equals(urls)).isEmpty();
+for (URI url : urls) {
+  require(!isConfined || !LocalAddresses.isKnownAs(url), Destination.shown(url) + " " + LocalAddresses.REFUSAL);
+}
+long from = old.map(Destination::from).orElseGet(log::end);
     Destination.Topic topic = Objects.requireNonNullElse(add.topic(), Destination.Topic.VIOLATIONS);
     require(
         !add.violationsOnly() || topic == Destination.Topic.VIOLATIONS,
@@ -136,7 +144,7 @@ public final class DestinationRoutes {
             add.authorization(),
             from,
             add.violationsOnly(),
-            old.map(replaced -> replaced.revision() + 1).orElse(0));
+            old.map(replaced -> replaced.revision() + 1).orElse(0), isConfined && cluster.map().level() >= Release.SECOND_LEVEL ? Boolean.TRUE : null);
     String stored = Answer.JSON.writeValueAsString(destination);
     if (!scope.team().isEmpty()) {
       checkQuota(scope, name, stored);

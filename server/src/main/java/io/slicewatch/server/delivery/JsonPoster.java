@@ -2,6 +2,7 @@ package io.slicewatch.server.delivery;
 
 import static java.time.format.DateTimeFormatter.RFC_1123_DATE_TIME;
 
+import java.net.InetAddress;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.UnknownHostException;
@@ -50,10 +51,13 @@ final class JsonPoster {
 
   private final List<URI> urls;
   private final @Nullable String authorization;
+ private final boolean isConfined;
   private volatile Duration receiverIsAhead = Duration.ZERO;
   private volatile long quietUntilNs = System.nanoTime();
 
-  JsonPoster(List<URI> urls, @Nullable String authorization) {
+  /** If it is confined, it posts to none of the {@link LocalAddresses}. */
+ JsonPoster(List<URI> urls, @Nullable String authorization, boolean isConfined) {
+ this.isConfined = isConfined;
     this.urls = urls;
     this.authorization = authorization;
   }
@@ -73,12 +77,18 @@ final class JsonPoster {
     for (URI url : urls) {
       HttpRequest.Builder request;
       try {
-        request = UnderscoredHosts.requestTo(url).header("Content-Type", "application/json");
+        InetAddress[] checked = isConfined ? UnderscoredHosts.addressesOf(url) : new InetAddress[0];
+if (LocalAddresses.include(checked)) {
+  outcomes.add(Optional.of(new PostFailure(Destination.shown(url) + " " + LocalAddresses.REFUSAL, PostFailure.UNREACHABLE)));
+  continue;
+}
+request = isConfined ? UnderscoredHosts.requestTo(url, checked[0]) : UnderscoredHosts.requestTo(url);
       } catch (UnknownHostException e) {
         outcomes.add(failure(url, new CompletionException(e)));
         continue;
       }
-      headers.forEach(request::header);
+      request.header("Content-Type", "application/json");
+ headers.forEach(request::header);
       Optional.ofNullable(authorization).ifPresent(value -> request.header("Authorization", value));
       // The head decides, whatever becomes of the body.
       CompletableFuture<Optional<PostFailure>> outcome = new CompletableFuture<>();

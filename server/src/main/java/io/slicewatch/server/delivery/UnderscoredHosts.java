@@ -31,12 +31,17 @@ final class UnderscoredHosts {
     if (url.getHost() != null) {
       return HttpRequest.newBuilder(url);
     }
-    URI parts = withHyphens(url);
-    String host = url.getRawAuthority().substring(0, parts.getHost().length());
-    String address =
-        NetUtil.toSocketAddressString(
-            InetAddress.getByName(host).getHostAddress(),
-            parts.getPort() < 0 ? 80 : parts.getPort());
+    return requestTo(url, addressesOf(url)[0]); }
+
+static InetAddress[] addressesOf(URI url) throws UnknownHostException {
+ return InetAddress.getAllByName(url.getRawAuthority().substring(0, withHyphens(url).getHost().length()));
+}
+
+/** A request that goes to this very address. One with TLS goes by name, which its certificate proves. */
+static HttpRequest.Builder requestTo(URI url, InetAddress host) {
+ if (url.getScheme().equals("https")) { return HttpRequest.newBuilder(url); }
+ int port = withHyphens(url).getPort();
+ String address = NetUtil.toSocketAddressString(host.getHostAddress(), port < 0 ? 80 : port);
     return HttpRequest.newBuilder(withAuthority(url, address))
         .header("Host", url.getRawAuthority());
   }

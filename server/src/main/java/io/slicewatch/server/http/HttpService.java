@@ -1,5 +1,6 @@
 package io.slicewatch.server.http;
 
+import java.util.function.BiConsumer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -39,7 +40,7 @@ public final class HttpService {
 
   private final List<HttpRoute> routes;
   private final @Nullable Guard guard;
-  private final Consumer<HttpRoute> catchUp;
+  private final BiConsumer<HttpRoute, @Nullable AccessToken> catchUp;
   private final HttpBudget budget;
   private final Arrivals arrivals;
   private final CallCosts costs = new CallCosts();
@@ -52,7 +53,7 @@ public final class HttpService {
   public HttpService(
       List<HttpRoute> routes,
       @Nullable Guard guard,
-      Consumer<HttpRoute> catchUp,
+      BiConsumer<HttpRoute, @Nullable AccessToken> catchUp,
       HttpBudget budget,
       Arrivals arrivals) {
     this.routes = List.copyOf(routes);
@@ -110,7 +111,7 @@ public final class HttpService {
   private Answer answer(HttpRoute route, Call call) {
     try {
       if (route.role() != null) {
-        catchUp.accept(route);
+        catchUp.accept(route, checkToken(call.headers(), route.role()));
       }
       call.setToken(checkToken(call.headers(), route.role()));
       Answer answer = handle(route, call);

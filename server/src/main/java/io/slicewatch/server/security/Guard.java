@@ -1,5 +1,6 @@
 package io.slicewatch.server.security;
 
+import java.util.Collections;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSsl;
@@ -87,7 +88,10 @@ public final class Guard {
     return revoked.contains(token.id());
   }
 
-  /** Refuses these tokens from now on, and tells whether any of them was good until now. */
+  /** The IDs of the revoked tokens, as a view that follows them. */
+ public Set<String> revoked() { return Collections.unmodifiableSet(revoked); }
+
+/** Refuses these tokens from now on, and tells whether any of them was good until now. */
   public boolean revoke(Set<String> ids) {
     return revoked.addAll(ids);
   }

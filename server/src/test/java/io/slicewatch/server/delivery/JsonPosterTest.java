@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.net.SocketTimeoutException;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -33,7 +34,7 @@ class JsonPosterTest {
       URI url = URI.create("http://127.0.0.1:" + server.getLocalPort());
       FutureTask<Boolean> posting =
           new FutureTask<>(() -> {
-            new JsonPoster(List.of(url), null).post(Map.of(), new byte[] {'~'});
+            new JsonPoster(List.of(url), null, false).post(Map.of(), new byte[] {'~'});
             return true;
           });
       Thread.startVirtualThread(posting);
@@ -72,7 +73,7 @@ class JsonPosterTest {
     try {
       JsonPoster poster =
           new JsonPoster(
-              List.of(URI.create("http://127.0.0.1:" + server.getAddress().getPort())), null);
+              List.of(URI.create("http://127.0.0.1:" + server.getAddress().getPort())), null, false);
       assertThatThrownBy(() -> poster.post(Map.of(), new byte[0])).hasMessageContaining("429");
       poster.post(Map.of(), new byte[0]);
     } finally {
@@ -81,4 +82,16 @@ class JsonPosterTest {
 
     assertThat(callsNs.get(1) - callsNs.get(0)).isGreaterThanOrEqualTo(1_000_000_000);
   }
+
+@ParameterizedTest
+@ValueSource(strings = {"127.0.0.1", "localhost"})
+void oneThatIsConfinedDoesNotCallItsOwnMachine(String host) throws IOException {
+  try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+    JsonPoster poster = new JsonPoster(List.of(URI.create("http://" + host + ":" + server.getLocalPort())), null, true);
+
+    assertThatThrownBy(() -> poster.post(Map.of(), new byte[0])).hasMessageContaining("Only an operator");
+    server.setSoTimeout(100);
+    assertThatThrownBy(server::accept).isInstanceOf(SocketTimeoutException.class);
+  }
+}
 }

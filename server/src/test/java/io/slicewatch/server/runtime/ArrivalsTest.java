@@ -126,7 +126,7 @@ class ArrivalsTest {
       HttpRoute events = new HttpRoute("POST", "/v1/events", null, 100, this::take);
       HttpService http =
           new HttpService(
-              List.of(events), null, _ -> {}, new HttpBudget(TestNode.HTTP_BYTES), ticking);
+              List.of(events), null, (_, _) -> {}, new HttpBudget(TestNode.HTTP_BYTES), ticking);
       ticking.start(port.loop(), port.openedNs());
       send(client, POST);
       long beganNs = pauseFromTheMiddle();

@@ -85,7 +85,7 @@ final class TestNode implements AutoCloseable {
               sweptNs = swept.untilNs();
             });
     HttpService http =
-        new HttpService(routes, guard, _ -> {}, new HttpBudget(HTTP_BYTES), arrivals);
+        new HttpService(routes, guard, (_, _) -> {}, new HttpBudget(HTTP_BYTES), arrivals);
     arrivals.start(port.loop(), port.openedNs());
     port.serve(new Port.Services(runtime.peers(), runtime.listeners(), http::install, guard));
   }
