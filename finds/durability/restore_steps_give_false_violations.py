@@ -1,15 +1,11 @@
 #!/usr/bin/env python3
-"""Folders that are copied while all nodes are stopped, and put back by the eight steps of
-operations.md, make the time since the copy a gap, so deadlines that were met since are only
-suspects.
+"""Folders that are copied while all nodes are stopped, and put back by the steps of operations.md,
+make the time since the copy a gap, so deadlines that were met since are only suspects.
 
-Step 2 leaves empty a node that `status` listed as holding a lane. But a node that is stopped
-with SIGTERM first hands its lanes over, so in the copy it holds none. No lane then waits for it,
-there is no gap, and met deadlines are violations.
+A node that is stopped with SIGTERM first hands its lanes over, so in the copy it holds none.
 
-  (no argument)  Five nodes. `status` asks for the vouches, and every step goes as written.
-  four           Four nodes, of which the empty one is no voter. `status` never asks, and the
-                 vouches do nothing.
+  (no argument)  Five nodes.
+  four           Four nodes, of which the first to stop is no voter.
 
 With `control` the nodes are stopped for the copy all at once, by SIGKILL.
 """
@@ -58,22 +54,22 @@ def scenario(lab):
 
     if not (chosen := until(choose, 40)):
         raise CannotRun("the last node was given no lane")
-    empty = int(chosen[0]["endpoint"].split(":")[1]) - PORT
+    first = int(chosen[0]["endpoint"].split(":")[1]) - PORT
     ids = {
         int(node["endpoint"].split(":")[1]) - PORT: node["id"] for node in lab.status(0)["nodes"]
     }
-    rest = [node for node in range(NODES) if node != empty]
+    rest = [node for node in range(NODES) if node != first]
     opened = time.time()
     post("open")
     say(
         f"status lists the lanes on {[lane['nodes'] for lane in lab.status(0)['lanes']]}. "
-        f"Node {ids[empty]} will be left empty"
+        f"Node {ids[first]} will stop first"
     )
 
     if CONTROL:
-        lab.kill(empty, *rest)
+        lab.kill(first, *rest)
     else:
-        for node in (empty, *rest):
+        for node in (first, *rest):
             lab.kill(node, how=signal.SIGTERM)
     for node in range(NODES):
         sh(f"cp -a '{lab.data(node)}' '{lab.data(node)}.copy'")
@@ -87,18 +83,12 @@ def scenario(lab):
     lab.kill(*range(NODES), how=signal.SIGTERM)  # Step 1
     for node in range(NODES):  # Step 2
         shutil.rmtree(lab.data(node))
-    for node in rest:
+    for node in range(NODES):
         sh(f"cp -a '{lab.data(node)}.copy' '{lab.data(node)}'")
+        sh(f"'{lab.home}/bin/slicewatch' node mark-restored '{lab.data(node)}'")  # Step 3
     time.sleep(max(0, opened + 41 - time.time()))
-    for node in rest:  # Step 3
+    for node in range(NODES):  # Step 4
         lab.start(node)
-    asked = until(
-        lambda: any("vouch" in wait for wait in lab.waits(rest[0])), 12
-    )  # Step 4, even if status never asks for it
-    say("status:", lab.waits(rest[0]))
-    for node in rest:
-        say(lab.cli("node", "vouch", ids[node], "--restored", nodes=rest))
-    lab.start(empty, "--join", lab.addresses(rest))  # Step 5
 
     def failures():
         return [v for v in lab.verdicts(rest[0]) if v["binding"]]
@@ -112,7 +102,7 @@ def scenario(lab):
     return not false, (
         f"{len(false)} violations and {sum(bool(v.get('suspect')) for v in verdicts)} "
         f"suspects for {COUNT} deadlines that were met. "
-        f"{gaps} gaps were reported. Status {'asked' if asked else 'never asked'} for a vouch"
+        f"{gaps} gaps were reported."
     )
 
 

@@ -1,14 +1,13 @@
-"""After the eight steps for a copy of the data folders, the time since the copy is a gap, so no
+"""After a copy of the data folders is put back, the time since the copy is a gap, so no
 false violation follows.
 
 A rule file with new event types is applied after the copy, and 20 orders are approved. The
-copies are put back by the eight steps, of which the sixth applies that file again. The 20 orders
+copies are put back by the manual, whose fifth step applies that file again. The 20 orders
 are then shipped.
 Control: the file is applied before the copy.
 """
 
 import json
-import os
 import subprocess
 import time
 
@@ -54,16 +53,7 @@ def test(lab):
 
     lab.kill()
     lab.wipe(0, 1, 2)
-    for node in (1, 2):
-        os.rename(lab.folder / f"copy{node}", lab.folder / str(node))
-        lab.start(node)
-    need(
-        until(lambda: any("vouch" in wait for wait in lab.waits()), 40),
-        "status never waited for the missing node",
-    )
-    for node in (1, 2):
-        need(lab.cli("node", "vouch", node, "--restored")[0] == 0, "the vouch failed")
-    lab.start(0, "--join", lab.address())
+    lab.put_back(0, 1, 2)
     need(lab.calm(), lab.waits())
     time.sleep(3)
     say(lab.apply(ORDERS, name="orders.rules"))

@@ -1,13 +1,12 @@
-"""After the eight steps for a copy of the data folders, running emitters are heard again.
+"""After a copy of the data folders is put back, running emitters are heard again.
 
 After the copy, two machines are replaced in the usual way (join, then drain), which leaves the
-cluster with two more lanes. Applications start. The copies are then put back by the eight steps,
+cluster with two more lanes. Applications start. The copies are then put back by the manual,
 with the applications running.
 Control: no machine is replaced between the copy and the restore.
 """
 
 import collections
-import os
 import subprocess
 import time
 
@@ -36,16 +35,7 @@ def test(lab):
 
     lab.stop()
     lab.wipe(0, 1, 2, 3, 4)
-    for node in (1, 2):
-        os.rename(lab.folder / f"copy{node}", lab.folder / str(node))
-        lab.start(node)
-    need(
-        until(lambda: any("vouch" in wait for wait in lab.waits()), 40),
-        "status never waited for the missing node",
-    )
-    for node in (1, 2):
-        need(lab.cli("node", "vouch", node, "--restored")[0] == 0, "the vouch failed")
-    lab.start(0, "--join", lab.address())
+    lab.put_back(0, 1, 2)
     need(lab.calm(), lab.waits())
     since = time.time() + 8
     time.sleep(30)

@@ -1,14 +1,12 @@
-"""Folders that are copied while all nodes are stopped, and put back by the eight steps, make the
+"""Folders that are copied while all nodes are stopped, and put back by the manual, make the
 time since a gap.
 
 Four nodes are stopped one after another with SIGTERM, as `systemctl stop` on each machine does.
-The node that is left empty in step 2 held a lane in the last `status`. 100 holds are open at the
-copy, and all are captured in time afterwards.
+100 holds are open at the copy, and all are captured in time afterwards.
 Control: the nodes are killed together for the copy, so that none hands its lanes over.
 """
 
 import json
-import os
 import subprocess
 import time
 
@@ -56,26 +54,14 @@ def test(lab):
 
     lab.kill()
     lab.wipe(0, 1, 2, 3)
-    for node in (0, 1, 2):
-        os.rename(lab.folder / f"copy{node}", lab.folder / str(node))
-        lab.start(node)
-    need(
-        until(lambda: any("node 3" in wait and "[slicewatch" in wait for wait in lab.waits()), 40),
-        "status never named the missing node",
-    )
-    say(lab.waits())
-    for node in (0, 1, 2):
-        code, text = lab.cli("node", "vouch", node, "--restored")
-        if code == 2:
-            return True, "the vouch was refused: " + text
-    lab.start(3, "--join", lab.address())
+    lab.put_back(0, 1, 2, 3)
     need(lab.calm(), lab.waits())
     time.sleep(max(3, held + 55 - time.time()))
     verdicts = lab.verdicts()
     lab.cli("gaps", "list")
     false = sum(v["verdict"] == "violation" for v in verdicts)
     return (
-        not false,
+        not false and sum(bool(v.get("suspect")) for v in verdicts) == 100,
         f"{false} false violations, {sum(bool(v.get('suspect')) for v in verdicts)} "
         f"suspects, {len(lab.get('/v1/gaps')['gaps'])} gaps",
     )
