@@ -63,6 +63,9 @@ public final class Protocol {
 
   private static final int FIRST_STANDBY = 1 << 16;
 
+  /** See {@link #driftNs}. */
+  public static final long DRIFT_DIVISOR = 800;
+
   private Protocol() {}
 
   /**
@@ -70,7 +73,7 @@ public final class Protocol {
    * 1,250 parts in a million. That is 500 for it, 500 for the leader's, and some to spare.
    */
   public static long driftNs(long elapsedNs) {
-    return Math.abs(elapsedNs) / 800;
+    return Math.abs(elapsedNs) / DRIFT_DIVISOR;
   }
 
   /** Returns whether a connection's first four bytes are those of an emitter that nodes take. */

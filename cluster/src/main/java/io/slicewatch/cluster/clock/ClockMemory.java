@@ -55,9 +55,8 @@ public final class ClockMemory {
       long elapsedNs = now.elapsedNs() - uptime.elapsedNs();
       long passedNs = context.monotonicNs() - monotonicNs;
       long driftNs = Protocol.driftNs(elapsedNs);
-      // The monotonic clock is more exact, unless the uptime shows that it has stopped. It is read
-      // a
-      // moment later, so it may be ahead by more than the uptime's rounding.
+      // The monotonic clock is more exact, unless the uptime shows that it has stopped. It is
+      // read a moment later, so it may be ahead by more than the uptime's rounding.
       long aheadNs = passedNs - elapsedNs;
       if (-Uptime.GRAIN_NS < aheadNs && aheadNs < 2 * Uptime.GRAIN_NS) {
         return Optional.of(new Witness(clusterNs + passedNs, driftNs, 0));
@@ -163,7 +162,8 @@ public final class ClockMemory {
           context.wallNs(),
           clock.guess(),
           isRecent ? witnessedNs + sinceNs : 0,
-          isRecent && leastNs - nowNs - errorNs > SlewedClock.AGREEING_NS);
+          isRecent && leastNs - nowNs - errorNs > SlewedClock.AGREEING_NS,
+ 0);
     }
     ClockVote vote = voteFromMemory();
     witnessedAtNs = context.monotonicNs();
@@ -198,6 +198,8 @@ public final class ClockMemory {
     if (!witnesses.stream().allMatch(Witness::mayHaveSlept)) {
       witnesses.removeIf(Witness::mayHaveSlept);
     }
+    long newestNs = witnesses.stream().mapToLong(Witness::setNs).max().orElse(0);
+    witnesses.removeIf(witness -> Witness.isStale(witness.setNs(), newestNs));
     if (witnesses.isEmpty()) {
       return saved == null
           ? new ClockVote(Basis.WALL, byWallNs, 0, floorNs, wallNs, guess)
@@ -215,12 +217,12 @@ public final class ClockMemory {
       boolean isWitnessBetter = witness.isExact() && wallErrorNs > ClockElection.NEGLIGIBLE_NS;
       long nowNs = isWitnessBetter ? witness.nowNs() : byWallNs;
       return new ClockVote(Basis.CONFIRMED, nowNs, ERROR_NS, floorNs, wallNs, guess)
-          .measuredWithin(isWitnessBetter ? witness.measuredErrorNs() : wallErrorNs);
+          .measuredWithin(isWitnessBetter ? witness.measuredErrorNs() : wallErrorNs, witness.setNs());
     }
     boolean isSure = middle.measuredErrorNs() <= ERROR_NS && !middle.mayHaveSlept();
     Basis basis = isSure ? Basis.CORRECTED : Basis.ROUGH;
     return new ClockVote(basis, middle.nowNs(), middle.errorNs(), floorNs, wallNs, guess)
-        .measuredWithin(middle.measuredErrorNs());
+        .measuredWithin(middle.measuredErrorNs(), middle.setNs());
   }
 
   /**

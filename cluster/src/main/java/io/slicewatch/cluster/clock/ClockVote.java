@@ -10,6 +10,7 @@ package io.slicewatch.cluster.clock;
  * @param witnessedNs for a clock that was set only lately, the time now by the witnessed vote that
  *     the node cast before that. Otherwise 0
  * @param isBehindWitness whether the time that the node was given is provably earlier than that
+ * @param witnessSetNs when its witness was last set by the cluster. 0 from release 0.2.0
  */
 public record ClockVote(
     Basis basis,
@@ -20,16 +21,25 @@ public record ClockVote(
     long wallNs,
     TimeGuess guess,
     long witnessedNs,
-    boolean isBehindWitness) {
+    boolean isBehindWitness,
+ long witnessSetNs) {
   /** Makes the vote of a node whose clock is not set. */
   ClockVote(Basis basis, long nowNs, long errorNs, long floorNs, long wallNs, TimeGuess guess) {
-    this(basis, nowNs, errorNs, 0, floorNs, wallNs, guess, 0, false);
+    this(basis, nowNs, errorNs, 0, floorNs, wallNs, guess, 0, false, 0);
   }
 
   /** The same vote, by a witness that was set and read this exactly. */
-  ClockVote measuredWithin(long withinNs) {
-    return new ClockVote(
-        basis, nowNs, errorNs, withinNs, floorNs, wallNs, guess, witnessedNs, isBehindWitness);
+  ClockVote measuredWithin(long withinNs, long setNs) {
+    return new ClockVote(basis, nowNs, errorNs, withinNs, floorNs, wallNs, guess, 0, false, setNs);
+  }
+
+  /** The same vote, but only a rough one if its witness missed the time that others remember. */
+  ClockVote roughIfStale(long knownNs) {
+    return basis.compareTo(Basis.CORRECTED) >= 0
+            && Witness.isStale(witnessSetNs == 0 ? floorNs : witnessSetNs, knownNs)
+        ? new ClockVote(Basis.ROUGH, nowNs, errorNs, floorNs, wallNs, guess)
+            .measuredWithin(measuredErrorNs, witnessSetNs)
+        : this;
   }
 
   /**
@@ -41,7 +51,7 @@ public record ClockVote(
     WALL,
     /** The wall clock, and how far that was from cluster time before the node stopped. */
     REMEMBERED,
-    /** Witnesses that contradict the wall clock, but may have slept or be over 20 ms off. */
+    /** Witnesses that may have slept, be over 20 ms off, or have been set too long ago. */
     ROUGH,
     /** A better witness that contradicts the wall clock. */
     CORRECTED,

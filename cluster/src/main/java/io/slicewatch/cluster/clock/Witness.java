@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.clock;
 
+import java.time.Duration;
 import io.slicewatch.wire.Protocol;
 
 /**
@@ -12,6 +13,8 @@ import io.slicewatch.wire.Protocol;
  *     emitters do
  */
 record Witness(long nowNs, long errorNs, long measuredErrorNs, boolean mayHaveSlept) {
+  private static final long STALE_NS = Duration.ofSeconds(10).toNanos();
+
   Witness(long nowNs, long errorNs, long measuredErrorNs) {
     this(nowNs, errorNs, measuredErrorNs, false);
   }
@@ -23,6 +26,19 @@ record Witness(long nowNs, long errorNs, long measuredErrorNs, boolean mayHaveSl
 
   boolean agreesWith(Witness other) {
     return Math.abs(nowNs - other.nowNs) <= errorNs + other.errorNs;
+  }
+
+  /** The cluster's time when this clock was last set by it, going by the allowance for drift. */
+  long setNs() {
+    return nowNs - Protocol.DRIFT_DIVISOR * Math.max(0, errorNs - measuredErrorNs);
+  }
+
+  /**
+   * Whether a clock that was last set then has missed too much. Cluster time drifts and leans while
+   * it runs, so such a clock measures more than the outage.
+   */
+  static boolean isStale(long setNs, long knownNs) {
+    return knownNs - setNs > STALE_NS;
   }
 
   /** What the same clock says after some more time. */

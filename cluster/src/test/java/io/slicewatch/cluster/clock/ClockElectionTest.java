@@ -103,7 +103,7 @@ class ClockElectionTest {
   void aTimeThatMayBeOffByMoreThanIsNegligibleIsAGuess(int tripMs, int withinMs, boolean isGuess) {
     ClockElection election = new ClockElection(0, -2000 * MS);
     election.count(0, vote(Basis.REMEMBERED, 900, 20), 0, 0);
-    election.count(1, vote(Basis.CORRECTED, 0, 20).measuredWithin(withinMs * MS), -tripMs * MS, 0);
+    election.count(1, vote(Basis.CORRECTED, 0, 20).measuredWithin(withinMs * MS, 0), -tripMs * MS, 0);
     assertThat(Objects.requireNonNull(election.result(List.of(0, 1), 0)).isGuess())
         .isEqualTo(isGuess);
   }
@@ -111,12 +111,33 @@ class ClockElectionTest {
   @Test
   void aDelayedOrCoarseVoteWaitsForAnExactOne() {
     ClockElection election = new ClockElection(0, 0);
-    election.count(0, vote(Basis.CORRECTED, -9, 10).measuredWithin(10 * MS), 0, 0);
+    election.count(0, vote(Basis.CORRECTED, -9, 10).measuredWithin(10 * MS, 0), 0, 0);
     election.count(1, vote(Basis.CORRECTED, 0, 1), -8 * MS, 0);
     assertThat(election.result(List.of(0, 1), 0)).isNull();
     election.count(1, vote(Basis.CORRECTED, 0, 1), 0, 0);
     assertThat(election.result(List.of(0, 1), 0))
         .isEqualTo(new ClockElection.Result(OFFSET_NS, MS, false));
+  }
+
+  @Test
+  void aWitnessThatMissedTheLastMinutesMakesOnlyAGuess() {
+    assertThat(isGuessWithAWitnessSet(120_000 * MS)).isTrue();
+    assertThat(isGuessWithAWitnessSet(2000 * MS)).isFalse();
+  }
+
+  /** Two machines have rebooted. The third's clock was set this long before their last save. */
+  private static boolean isGuessWithAWitnessSet(long earlierNs) {
+    long floorNs = 1_000_000 * MS;
+    long nowNs = floorNs + 5000 * MS;
+    ClockElection election = new ClockElection(0, 0);
+    ClockVote rebooted =
+        new ClockVote(Basis.REMEMBERED, nowNs, 20 * MS, floorNs, nowNs, TimeGuess.NONE);
+    ClockVote absent =
+        new ClockVote(Basis.CONFIRMED, nowNs, 20 * MS, floorNs - earlierNs, nowNs, TimeGuess.NONE);
+    election.count(0, rebooted, 0, 0);
+    election.count(1, rebooted, 0, 0);
+    election.count(2, absent.measuredWithin(0, floorNs - earlierNs), 0, 0);
+    return Objects.requireNonNull(election.result(List.of(0, 1, 2), 2000 * MS)).isGuess();
   }
 
   private static long mistakeOf(ClockVote own, ClockVote other) {
