@@ -127,8 +127,8 @@ final class ClockElection {
       return byRunningClocks(running, nowNs);
     }
     long floorNs = floorNs();
-    votes.replaceAll(
-        (_, c) -> new Counted(c.vote().roughIfStale(floorNs), c.result(), c.wallOffsetNs(), c.atNs()));
+    votes.replaceAll((_, c) ->
+        new Counted(c.vote().roughIfStale(floorNs), c.result(), c.wallOffsetNs(), c.atNs()));
     List<Counted> possible =
         votes.values().stream().filter(c -> nowNs + c.offsetNs() >= floorNs).toList();
     List<Counted> confirmed = with(Basis.CONFIRMED, possible);

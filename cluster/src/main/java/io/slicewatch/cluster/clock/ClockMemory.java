@@ -163,7 +163,7 @@ public final class ClockMemory {
           clock.guess(),
           isRecent ? witnessedNs + sinceNs : 0,
           isRecent && leastNs - nowNs - errorNs > SlewedClock.AGREEING_NS,
- 0);
+          0);
     }
     ClockVote vote = voteFromMemory();
     witnessedAtNs = context.monotonicNs();
@@ -217,7 +217,8 @@ public final class ClockMemory {
       boolean isWitnessBetter = witness.isExact() && wallErrorNs > ClockElection.NEGLIGIBLE_NS;
       long nowNs = isWitnessBetter ? witness.nowNs() : byWallNs;
       return new ClockVote(Basis.CONFIRMED, nowNs, ERROR_NS, floorNs, wallNs, guess)
-          .measuredWithin(isWitnessBetter ? witness.measuredErrorNs() : wallErrorNs, witness.setNs());
+          .measuredWithin(
+              isWitnessBetter ? witness.measuredErrorNs() : wallErrorNs, witness.setNs());
     }
     boolean isSure = middle.measuredErrorNs() <= ERROR_NS && !middle.mayHaveSlept();
     Basis basis = isSure ? Basis.CORRECTED : Basis.ROUGH;

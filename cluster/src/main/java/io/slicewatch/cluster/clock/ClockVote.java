@@ -22,7 +22,7 @@ public record ClockVote(
     TimeGuess guess,
     long witnessedNs,
     boolean isBehindWitness,
- long witnessSetNs) {
+    long witnessSetNs) {
   /** Makes the vote of a node whose clock is not set. */
   ClockVote(Basis basis, long nowNs, long errorNs, long floorNs, long wallNs, TimeGuess guess) {
     this(basis, nowNs, errorNs, 0, floorNs, wallNs, guess, 0, false, 0);

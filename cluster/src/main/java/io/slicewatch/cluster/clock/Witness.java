@@ -1,7 +1,7 @@
 package io.slicewatch.cluster.clock;
 
-import java.time.Duration;
 import io.slicewatch.wire.Protocol;
+import java.time.Duration;
 
 /**
  * The cluster's time now, by a clock that ran on while this node was down.

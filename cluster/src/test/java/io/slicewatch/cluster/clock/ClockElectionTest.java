@@ -103,7 +103,8 @@ class ClockElectionTest {
   void aTimeThatMayBeOffByMoreThanIsNegligibleIsAGuess(int tripMs, int withinMs, boolean isGuess) {
     ClockElection election = new ClockElection(0, -2000 * MS);
     election.count(0, vote(Basis.REMEMBERED, 900, 20), 0, 0);
-    election.count(1, vote(Basis.CORRECTED, 0, 20).measuredWithin(withinMs * MS, 0), -tripMs * MS, 0);
+    election.count(
+        1, vote(Basis.CORRECTED, 0, 20).measuredWithin(withinMs * MS, 0), -tripMs * MS, 0);
     assertThat(Objects.requireNonNull(election.result(List.of(0, 1), 0)).isGuess())
         .isEqualTo(isGuess);
   }
