@@ -2,7 +2,6 @@ package io.slicewatch.cli;
 
 import io.slicewatch.cluster.kept.Backtest;
 import io.slicewatch.cluster.kept.KeptCatalog;
-import io.slicewatch.engine.VerdictJson;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.ast.Rule;
@@ -16,7 +15,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -48,22 +46,13 @@ final class BacktestCommand implements Callable<Integer> {
       description = "Print only the violations that these rules add to those in force, or remove.")
   boolean diff;
 
-  // This and --emitted make more of a backtest conclusive. They are off because each gives false
-  // violations if it is untrue. Use this one if every key is new after the start, and that one for
-  // types that only Java emitters send. See journal/switches.md.
+  // This makes more of a backtest conclusive. It is off because it gives false violations if it is
+  // untrue. Use it if every key is new after the start. See journal/switches.md.
   @Option(
       names = "--fresh",
       description =
           "Take it that nothing happened before the start. This can give false violations.")
   boolean fresh;
-
-  @Option(
-      names = "--emitted",
-      paramLabel = "TYPE",
-      split = ",",
-      description =
-          "Event types that only Java emitters send, and that are kept whole even if undeclared.")
-  List<String> emitted = List.of();
 
   @Option(names = "--json", description = "Print verdicts only, one line of JSON each.")
   boolean json;
@@ -114,8 +103,7 @@ final class BacktestCommand implements Callable<Integer> {
       runs.add(
           new Backtest(replaced, verdict -> difference.take(ViolationDiff.Side.REMOVED, verdict)));
     }
-    KeptEventOptions.Played played =
-        kept.play(client, catalog, startNs(runs, inForce, catalog), fresh, runs);
+    KeptEventOptions.Played played = kept.play(client, catalog, inForce, fresh, runs);
     difference.printTo(output);
     output.flush();
     String summary =
@@ -166,38 +154,5 @@ final class BacktestCommand implements Callable<Integer> {
   private static boolean isReplaced(Rule rule, RuleSet tried) {
     return tried.rule(rule.name()).isPresent()
         || tried.files().stream().anyMatch(file -> file.name().equals(rule.place().file()));
-  }
-
-  /**
-   * Nodes keep only what is declared of an event that comes as JSON. A rule that waited for an
-   * event that was thrown away would fail falsely, so no rule starts before its declarations did.
-   */
-  private long startNs(List<Backtest> runs, RuleSet inForce, KeptCatalog catalog) {
-    Map<String, Long> declaredNs = new TreeMap<>();
-    for (Backtest run : runs) {
-      for (String type :
-          run.rules().rules().stream()
-              .flatMap(rule -> rule.eventNames().stream())
-              .filter(name -> !emitted.contains(name))
-              .toList()) {
-        EventDeclaration stored = inForce.declarations().get(type);
-        if (stored == null || !run.rules().declaration(type).canReadWhatWasStoredFor(stored)) {
-          throw CommandFailure.badInput(
-              ("the cluster does not declare %1$s in this way, so it has not kept what was sent of it as JSON."
-                      + " If only Java emitters send it, add --emitted %1$s. Otherwise apply its declaration now, and backtest later")
-                  .formatted(type));
-        }
-        declaredNs.put(type, catalog.declaredSinceNs().getOrDefault(type, catalog.nowNs()));
-      }
-    }
-    long startNs = declaredNs.values().stream().reduce(kept.sinceNs(), Math::max);
-    declaredNs.values().removeIf(timeNs -> timeNs < startNs);
-    if (!declaredNs.isEmpty()
-        && catalog.files().stream().anyMatch(file -> file.startNs() < startNs)) {
-      TraceFileOptions.note(
-          "nothing before %s is tried, when the cluster got its declaration of %s"
-              .formatted(VerdictJson.time(startNs), String.join(", ", declaredNs.keySet())));
-    }
-    return startNs;
   }
 }

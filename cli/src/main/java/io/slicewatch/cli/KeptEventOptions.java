@@ -4,11 +4,15 @@ import io.slicewatch.cluster.kept.KeptCatalog;
 import io.slicewatch.cluster.kept.Playback;
 import io.slicewatch.cluster.runtime.Codec;
 import io.slicewatch.engine.VerdictJson;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.traces.FileSpill;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -25,6 +29,7 @@ final class KeptEventOptions {
   /**
    * What was played.
    *
+   * @param untilNs every rule got this far
    * @param isWhole whether nothing is missing after its start
    */
   record Played(long fromNs, long untilNs, long events, boolean isWhole) {
@@ -59,12 +64,22 @@ final class KeptEventOptions {
       description = "Where events wait for a slow source, if they do not fit in memory.")
   Path tempDir = Path.of(System.getProperty("java.io.tmpdir"));
 
+  // This lets a run start before the declarations did. It is off because it gives false violations
+  // for a type that anything else sends too. See journal/switches.md.
+  @Option(
+      names = "--emitted",
+      paramLabel = "TYPE",
+      split = ",",
+      description =
+          "Event types that only Java emitters send, and that are kept whole even if undeclared.")
+  List<String> emitted = List.of();
+
   static KeptCatalog catalog(ClusterClient client) {
     return Codec.decode(
         client.bytes("/v1/kept-events", null, KeptPages.TIMEOUT_MS), KeptCatalog.class);
   }
 
-  long sinceNs() {
+  private long sinceNs() {
     return since == null ? 0 : nanos(since);
   }
 
@@ -72,11 +87,14 @@ final class KeptEventOptions {
     return TimeUnit.NANOSECONDS.convert(Duration.between(Instant.EPOCH, time));
   }
 
-  /** Plays the events from a time on. Progress, and what is missing, go to standard error. */
+  /**
+   * Plays the events that were kept as the rules need them. Progress, and what is missing, go to
+   * standard error.
+   */
   Played play(
       ClusterClient client,
       KeptCatalog catalog,
-      long fromNs,
+      RuleSet inForce,
       boolean isFresh,
       List<? extends Playback.Audience> audiences) {
     long untilNs = Math.min(catalog.nowNs(), until == null ? Long.MAX_VALUE : nanos(until));
@@ -86,6 +104,7 @@ final class KeptEventOptions {
     } else if (sinceNs() > untilNs) {
       throw CommandFailure.badInput("--since is later than " + (until == null ? "now" : "--until"));
     }
+    long fromNs = startNs(audiences, inForce, catalog);
     catalog.silentNodes().forEach(KeptPages::noteSilent);
     try (FileSpill spill = new FileSpill(tempDir);
         ScheduledExecutorService progress = Executors.newSingleThreadScheduledExecutor()) {
@@ -96,7 +115,7 @@ final class KeptEventOptions {
                   "read "
                       + CheckCommand.count(playback.events(), "event")
                       + ": "
-                      + playback.percentOfWayTo(untilNs)
+                      + playback.percent()
                       + "%");
       var _ =
           progress.scheduleWithFixedDelay(
@@ -117,7 +136,7 @@ final class KeptEventOptions {
       }
       return new Played(
           played.getFirst().fromNs(),
-          played.getLast().untilNs(),
+          Math.max(played.getLast().fromNs(), played.getLast().allRulesUntilNs()),
           playback.events(),
           noteHoles(played, untilNs) && !lacksStart);
     }
@@ -147,5 +166,41 @@ final class KeptEventOptions {
     TraceFileOptions.note(
         "skipped the time from %s to %s, since no node that answers has all its events"
             .formatted(VerdictJson.time(fromNs), VerdictJson.time(untilNs)));
+  }
+
+  /**
+   * Nodes keep only what is declared of an event that comes as JSON. A rule that waited for an
+   * event that was thrown away would fail falsely, so no rule starts before its declarations did.
+   */
+  private long startNs(
+      List<? extends Playback.Audience> runs, RuleSet inForce, KeptCatalog catalog) {
+    Map<String, Long> declaredNs = new TreeMap<>();
+    for (Playback.Audience run : runs) {
+      for (String type :
+          run.rules().rules().stream()
+              .flatMap(rule -> rule.eventNames().stream())
+              .filter(name -> !emitted.contains(name))
+              .toList()) {
+        EventDeclaration stored = inForce.declarations().get(type);
+        if (stored == null || !run.rules().declaration(type).canReadWhatWasStoredFor(stored)) {
+          throw CommandFailure.badInput(
+              ("the cluster does not declare %1$s in this way, so it has not kept what was sent of it as JSON."
+                      + " If only Java emitters send it, add --emitted %1$s. Otherwise apply its declaration now, and backtest later")
+                  .formatted(type));
+        }
+        List<String> used =
+            run.rules().rules().stream().flatMap(rule -> rule.fieldsUsed(type).stream()).toList();
+        declaredNs.merge(type, catalog.declared(type).sinceNs(used), Math::max);
+      }
+    }
+    long startNs = declaredNs.values().stream().reduce(sinceNs(), Math::max);
+    declaredNs.values().removeIf(timeNs -> timeNs < startNs);
+    if (!declaredNs.isEmpty()
+        && catalog.files().stream().anyMatch(file -> file.startNs() < startNs)) {
+      TraceFileOptions.note(
+          "nothing before %s is tried, when the cluster got its declaration of %s"
+              .formatted(VerdictJson.time(startNs), String.join(", ", declaredNs.keySet())));
+    }
+    return startNs;
   }
 }

@@ -4,17 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.kept.Backtest;
+import io.slicewatch.cluster.kept.Declared;
 import io.slicewatch.cluster.kept.EventKeeper;
 import io.slicewatch.cluster.kept.EventRetention;
 import io.slicewatch.cluster.kept.KeptCatalog;
 import io.slicewatch.cluster.kept.KeptFile;
 import io.slicewatch.cluster.kept.Playback;
+import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
@@ -43,6 +46,9 @@ class KeptEventsTest extends ClusterScenario {
   private final List<Verdict> found = new ArrayList<>();
   private final Application shop;
   private int bills;
+  private String tried = RULES;
+  private long untilNs = Long.MAX_VALUE;
+  private Map<String, Long> addedNs = Map.of();
 
   KeptEventsTest() {
     super(Shape.PLAIN, RULES);
@@ -209,11 +215,11 @@ class KeptEventsTest extends ClusterScenario {
   @Test
   void soDoesASampledFeedWhoseGapWasLoggedBeforeTheStart() {
     Application desk = connect("desk", "hold");
-    long untilNs = shop.clusterTimeNs() + Duration.ofMinutes(10).toNanos();
+    long endNs = shop.clusterTimeNs() + Duration.ofMinutes(10).toNanos();
     long sinceNs = world.trueTimeNs() + Duration.ofSeconds(40).toNanos();
     for (int second = 0; second < 55; second++) {
       operator.ask(
-          PostDesk.address(0), SampledFeedTest.batch(shop.clusterTimeNs(), untilNs), _ -> {});
+          PostDesk.address(0), SampledFeedTest.batch(shop.clusterTimeNs(), endNs), _ -> {});
       run(1000);
       if (second == 48) {
         desk.emit("hold", Map.of("case", "sampled"));
@@ -226,7 +232,7 @@ class KeptEventsTest extends ClusterScenario {
   }
 
   @Test
-  void aNewcomersLateEventWithdrawsAViolation() {
+  void aNewcomersLateEventWithdrawsAViolationThoughItComesAfterTheEnd() {
     Application bank =
         new Application(
             cluster, "bank", List.of(RuleSet.compile(RULES).event("pay")), 1 << 20, 100);
@@ -234,13 +240,53 @@ class KeptEventsTest extends ClusterScenario {
     trade(1);
     run(1000);
     bank.emit("pay", Map.of("bill", "b0"));
-    run(6000);
+    run(3000);
+    untilNs = world.trueTimeNs();
+    // Reading stops a megabyte late in any case.
+    for (int i = 0; i < 3000; i++) {
+      shop.emit("bill", Map.of("bill", "later" + i, "note", "x".repeat(1000)));
+      run(2);
+    }
     world.network().healAll();
     run(10_000);
 
     backtest(0);
     Verdict violation = found.stream().filter(Verdict::isViolation).findFirst().orElseThrow();
-    assertThat(found).anyMatch(each -> violation.id().equals(each.withdraws()));
+    assertThat(found)
+        .anyMatch(each -> violation.id().equals(each.withdraws()))
+        .allMatch(each -> each.timeNs() <= untilNs);
+  }
+
+  @Test
+  void aFieldThatWasAddedLaterAndThatNoRuleReadsSpoilsNoEvent() {
+    trade(20);
+    run(4000);
+    tried = RULES.replace("note: text", "note: text, channel: text");
+    addedNs = Map.of("channel", world.trueTimeNs());
+
+    backtest(0);
+    assertThat(violated(found)).containsExactly("b0", "b10");
+  }
+
+  @Test
+  void aDismissalOfAllGapsLeavesTheOpeningOne() {
+    tried += "rule billed per bill { expect pay only after bill within 1h }";
+    shop.emit("bill", Map.of("bill", "early", "note", ""));
+    run(10_000);
+    long sinceNs = world.trueTimeNs();
+    run(2000);
+    for (LogChain lane : cluster.map().lanes()) {
+      operator
+          .await(lane.primary(), new LaneMessage.Dismiss(Gap.ALL), Duration.ofSeconds(3))
+          .orElseThrow();
+    }
+    run(2000);
+    shop.emit("pay", Map.of("bill", "early"));
+    run(3000);
+
+    backtest(sinceNs);
+    assertThat(violated(found)).isEmpty();
+    assertThat(found).anyMatch(Verdict::suspect);
   }
 
   /** Every tenth bill is not paid. */
@@ -266,11 +312,16 @@ class KeptEventsTest extends ClusterScenario {
         .forEach(node ->
             files.addAll(((EventKeeper.Holdings) ask(node.id(), new EventKeeper.Query())).files()));
     List<Integer> lanes = cluster.map().lanes().stream().map(LogChain::id).toList();
-    KeptCatalog catalog = new KeptCatalog(nowNs, lanes, files, 0, List.of(), Map.of(), 0);
+    Map<String, Declared> declared = Map.of("bill", new Declared(0, addedNs));
+    KeptCatalog catalog = new KeptCatalog(nowNs, lanes, files, 0, List.of(), Map.of(), declared, 0);
     Playback.Pages pages =
         (file, at) -> ((EventKeeper.Page) ask(file.node(), new EventKeeper.Read(file, at))).bytes();
     return new Playback(catalog, pages, null)
-        .play(sinceNs, nowNs, false, List.of(new Backtest(RuleSet.compile(RULES), found::add)));
+        .play(
+            sinceNs,
+            Math.min(untilNs, nowNs),
+            false,
+            List.of(new Backtest(RuleSet.compile(tried), found::add)));
   }
 
   private Message ask(int node, Message question) {

@@ -41,6 +41,8 @@ public final class Conversion {
   /** By field of the source, that which says whether it is present, or -1. */
   private final int[] fromPresences;
 
+  private final int[] presencesByField;
+
   /** By field of the rules, the optional one whose presence it tells, or -1. */
   private final int[] presenceSubjects;
 
@@ -57,6 +59,11 @@ public final class Conversion {
     this.fromFields = fields.stream().mapToInt(field -> from.indexOf(field.name())).toArray();
     this.offsets = new int[fromTypes.length];
     this.fromPresences = IntStream.range(0, fromTypes.length).map(from::presenceOf).toArray();
+    this.presencesByField =
+        fields.stream()
+            .map(field -> Field.presenceOf(field.name()))
+            .mapToInt(from.fields()::indexOf)
+            .toArray();
     this.presenceSubjects =
         fields.stream()
             .mapToInt(
@@ -94,7 +101,7 @@ public final class Conversion {
             type.isDispensable(field)
                 || presenceSubjects[field] >= 0
                 || (fromFields[field] < 0
-                    ? isOptional[field]
+                    ? isOptional[field] && presencesByField[field] < 0
                     : fromTypes[fromFields[field]] == type.fieldTypes()[field]
                         && (isOptional[field] || fromPresences[fromFields[field]] < 0)));
   }
@@ -132,9 +139,10 @@ public final class Conversion {
         continue;
       }
       int given = fromFields[field];
-      boolean isAbsent = given < 0 || isAbsent(given, bytes);
+      boolean isAbsent = given < 0 ? !wasLeftOut(field, bytes) : isAbsent(given, bytes);
       isWritten[field] =
           !isAbsent
+              && given >= 0
               && offsets[given] >= 0
               && write(fromTypes[given], types[field], bytes, offsets[given], target);
       if (isAbsent && isOptional[field]) {
@@ -149,6 +157,12 @@ public final class Conversion {
       }
     }
     return true;
+  }
+
+  /** Whether the source had a value for a field, but logged only that fact. */
+  private boolean wasLeftOut(int field, byte[] bytes) {
+    int presence = presencesByField[field];
+    return presence >= 0 && offsets[presence] >= 0 && bytes[offsets[presence]] != 0;
   }
 
   /**

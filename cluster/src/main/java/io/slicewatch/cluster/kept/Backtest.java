@@ -1,10 +1,12 @@
 package io.slicewatch.cluster.kept;
 
+import io.slicewatch.cluster.clock.CalendarSkew;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.gaps.LateNews;
+import io.slicewatch.engine.gaps.Skews;
 import io.slicewatch.engine.gaps.Withdrawer;
 import io.slicewatch.engine.lookups.Lookups;
 import io.slicewatch.engine.order.TraceSink;
@@ -42,9 +44,17 @@ public final class Backtest implements Playback.Audience {
   }
 
   @Override
-  public TraceSink begin(Program program, Sources sources) {
-    Engine started =
-        Engine.create(program, PositionRange.ALL, sources, verdict -> report(program, verdict));
+  public TraceSink begin(Program program, Sources sources, long untilNs) {
+    Skews skews = new Skews();
+    VerdictSink judged =
+        verdict -> {
+          if (verdict.timeNs() <= untilNs) {
+            report(program, CalendarSkew.judge(verdict, program, skews));
+          }
+        };
+    Engine started = Engine.create(program, PositionRange.ALL, sources, judged);
+    started.gaps().keepSkewsIn(skews);
+    started.gaps().keepPasts();
     started.useSieve();
     started.gaps().onLateNews(lateNews::add);
     engine = started;

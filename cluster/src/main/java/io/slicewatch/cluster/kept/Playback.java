@@ -40,8 +40,11 @@ public final class Playback {
   public interface Audience {
     RuleSet rules();
 
-    /** Begins a stretch, for a program whose rules take effect at its start. */
-    TraceSink begin(Program program, Sources sources);
+    /**
+     * Begins a stretch, for a program whose rules take effect at its start. The sink is played on
+     * past {@code untilNs}, since news of an earlier time may be logged at any later one.
+     */
+    TraceSink begin(Program program, Sources sources, long untilNs);
 
     default void end() {}
   }
@@ -91,7 +94,9 @@ public final class Playback {
         boolean isFirst = firstNs == 0;
         firstNs = isFirst ? startNs : firstNs;
         List<Input> inputs =
-            audiences.stream().map(each -> new Input(each, startNs, isFresh && isFirst)).toList();
+            audiences.stream()
+                .map(each -> new Input(each, startNs, untilNs, isFresh && isFirst))
+                .toList();
         Stretch stretch = playStretch(inputs, startNs, untilNs);
         audiences.forEach(Audience::end);
         if (stretch.untilNs >= startNs) {
@@ -107,10 +112,13 @@ public final class Playback {
     return events.get();
   }
 
-  /** How far it is on the way to a time, from 0 to 100. For any thread. */
-  public int percentOfWayTo(long untilNs) {
+  /** How far it has read, from 0 to 100. For any thread. */
+  public int percent() {
     return Math.clamp(
-        (long) (100.0 * (double) (reachedNs - firstNs) / (double) Math.max(1, untilNs - firstNs)),
+        (long)
+            (100.0
+                * (double) (reachedNs - firstNs)
+                / (double) Math.max(1, catalog.nowNs() - firstNs)),
         0,
         100);
   }
@@ -119,18 +127,19 @@ public final class Playback {
     // A lane places late drops by the frontiers of the rules in force, which may not be these. So
     // no rule passes the slowest type while there is more to read.
     boolean hasMore = true;
-    while (hasMore && leastCutNs(inputs) < untilNs && frontier().commonNs() <= catalog.nowNs()) {
-      hasMore = readSlowestLane(inputs);
+    while (hasMore && frontier().commonNs() <= catalog.nowNs()) {
+      hasMore = readSlowestLane(inputs, leastCutNs(inputs) < untilNs);
       long leastNs = frontier().leastNs();
-      inputs.forEach(input -> input.advance(untilNs, _ -> leastNs));
+      inputs.forEach(input -> input.advance(_ -> leastNs));
       reachedNs = leastNs;
     }
     LaneFrontier last = frontier();
     for (Input input : inputs) {
-      input.advance(untilNs, rule -> last.ofAll(input.program.rule(rule).eventNames()));
+      input.advance(rule -> last.ofAll(input.program.rule(rule).eventNames()));
       input.inbox.clear();
     }
-    return new Stretch(fromNs, Math.min(untilNs, last.commonNs()), leastCutNs(inputs));
+    return new Stretch(
+        fromNs, Math.min(untilNs, last.commonNs()), Math.min(untilNs, leastCutNs(inputs)));
   }
 
   private static long leastCutNs(List<Input> inputs) {
@@ -149,7 +158,7 @@ public final class Playback {
   }
 
   /** Returns false if that lane's next entry is not kept. */
-  private boolean readSlowestLane(List<Input> inputs) {
+  private boolean readSlowestLane(List<Input> inputs, boolean counts) {
     KeptLane lane =
         Collections.min(
             lanes, Comparator.comparingLong(each -> each.state().frontier().commonNs()));
@@ -165,7 +174,7 @@ public final class Playback {
     for (Input input : inputs) {
       byte[] batch = input.routers.get(index).take();
       int count = batch == null ? 0 : input.inbox.add(index, 0, batch);
-      events.addAndGet(input.equals(inputs.getFirst()) ? count : 0);
+      events.addAndGet(counts && input.equals(inputs.getFirst()) ? count : 0);
     }
     if (bytes == 0) {
       lane.passHole();
@@ -180,12 +189,15 @@ public final class Playback {
     final Inbox inbox;
     final TraceSink sink;
 
-    Input(Audience audience, long fromNs, boolean isFresh) {
+    Input(Audience audience, long fromNs, long untilNs, boolean isFresh) {
       Sources sources = new Sources();
-      program = Program.of(AppliedRules.startingAt(audience.rules(), fromNs, !isFresh), 0);
+      program =
+          Program.ofPastEvents(
+              AppliedRules.startingAt(audience.rules(), fromNs, !isFresh),
+              event -> catalog.declared(event).addedNs().keySet());
       routers = lanes.stream().map(_ -> new RangeRouter(program, PositionRange.ALL)).toList();
       inbox = new Inbox(program, sources, spill);
-      sink = audience.begin(program, sources);
+      sink = audience.begin(program, sources, untilNs);
       BitSet rules = new BitSet();
       rules.set(0, program.rules().size());
       for (KeptLane lane : lanes) {
@@ -193,11 +205,11 @@ public final class Playback {
       }
     }
 
-    void advance(long untilNs, IntToLongFunction frontierNs) {
+    void advance(IntToLongFunction frontierNs) {
       for (boolean more = true; more; ) {
         more =
             inbox.advance(
-                sink, rule -> Math.min(untilNs, frontierNs.applyAsLong(rule)), frontierNs);
+                sink, rule -> Math.min(catalog.nowNs(), frontierNs.applyAsLong(rule)), frontierNs);
         inbox.release(sink::cutNs, INBOX_BYTES);
       }
       if (inbox.isDamaged()) {

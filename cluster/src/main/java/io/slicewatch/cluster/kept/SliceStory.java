@@ -10,6 +10,7 @@ import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.order.TraceSink;
 import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.ast.Trigger;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.wire.FieldType;
@@ -21,6 +22,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 
 /**
  * Picks one slice's events out of a {@link Playback}: those of a rule that have one of some keys,
@@ -53,20 +55,22 @@ public final class SliceStory implements Playback.Audience {
   }
 
   @Override
-  public TraceSink begin(Program program, Sources sources) {
-    return new Picker(program, sources);
+  public TraceSink begin(Program program, Sources sources, long untilNs) {
+    return new Picker(program, sources, untilNs);
   }
 
   private final class Picker implements TraceSink {
     private final Program program;
     private final Sources sources;
     private final long fromNs;
+    private final long untilNs;
     private final Map<Long, Gap> openGaps = new HashMap<>();
     private final List<GapNotice.Opened> untold = new ArrayList<>();
     private final int[] offsets = new int[Protocol.MAX_FIELDS];
     private long cutNs = Engine.BEGINNING;
 
-    Picker(Program program, Sources sources) {
+    Picker(Program program, Sources sources, long untilNs) {
+      this.untilNs = untilNs;
       this.program = program;
       this.sources = sources;
       this.fromNs = program.rule(0).fromNs();
@@ -87,7 +91,9 @@ public final class SliceStory implements Playback.Audience {
     public void apply(EventBlock block, BitSet rules) {
       for (int event = 0; event < block.size(); event++) {
         RoutedType type = program.type(block.type(event));
-        if (block.timeNs(event) >= fromNs && isInSlice(type, block, event)) {
+        if (block.timeNs(event) >= fromNs
+            && block.timeNs(event) <= untilNs
+            && isInSlice(type, block, event)) {
           listener.event(
               Verdicts.evidence(type, sources, block, event, "", ""), block.flags(event) == 0);
         }
@@ -97,6 +103,9 @@ public final class SliceStory implements Playback.Audience {
     @Override
     public void apply(GapNotice notice, BitSet rules) {
       tellOpenGaps(notice.atNs());
+      if (startNs(notice) > untilNs) {
+        return;
+      }
       switch (notice) {
         case GapNotice.Opened opened when concernsRule(opened.gap()) -> {
           openGaps.put(opened.gapId(), opened.gap());
@@ -116,6 +125,15 @@ public final class SliceStory implements Playback.Audience {
       }
     }
 
+    /** A gap that is told late starts before its place. */
+    private static long startNs(GapNotice notice) {
+      return switch (notice) {
+        case GapNotice.Opened opened -> Math.min(opened.atNs(), opened.gap().fromNs());
+        case GapNotice.Stretch stretch -> Math.min(stretch.atNs(), stretch.gap().fromNs());
+        default -> notice.atNs();
+      };
+    }
+
     /** Those that end before the story starts are never told. */
     private void tellOpenGaps(long nowNs) {
       if (nowNs >= fromNs) {
@@ -132,11 +150,27 @@ public final class SliceStory implements Playback.Audience {
 
     private boolean isInSlice(RoutedType type, EventBlock block, int event) {
       type.locateFields(block.bytes(event), block.offset(event), block.flags(event) != 0, offsets);
+      List<Trigger> triggers =
+          rule.rules().getFirst().triggers().stream()
+              .filter(trigger -> trigger.event().equals(type.name()))
+              .toList();
+      // An event that is only looked up has no trigger, and its fields stand for themselves.
+      return triggers.isEmpty()
+          ? matches(type, block.bytes(event), key -> key)
+          : triggers.stream()
+              .anyMatch(trigger ->
+                  matches(
+                      type,
+                      block.bytes(event),
+                      key -> trigger.fieldByParameter().getOrDefault(key, "")));
+    }
+
+    private boolean matches(RoutedType type, byte[] bytes, UnaryOperator<String> fieldOfKey) {
       boolean sharesKey = keys.isEmpty();
       for (Map.Entry<String, String> key : keys.entrySet()) {
-        int field = type.schema().indexOf(key.getKey());
+        int field = type.schema().indexOf(fieldOfKey.apply(key.getKey()));
         if (field >= 0 && type.fieldTypes()[field] == FieldType.KEY) {
-          if (!Keys.unpack(block.bytes(event), offsets[field]).equals(key.getValue())) {
+          if (!Keys.unpack(bytes, offsets[field]).equals(key.getValue())) {
             return false;
           }
           sharesKey = true;

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How one set of rules differs from the one before. It links to the same program as the whole
@@ -19,12 +20,20 @@ import java.util.Set;
  *
  * @param text a rule file with the new and changed rules, their events, and new declarations
  * @param removed the names of the rules that are gone
+ * @param removedEvents those of the events that are gone. They are listed from level 2 on
  */
-public record RuleEdit(String text, List<String> removed) {
+public record RuleEdit(String text, List<String> removed, List<String> removedEvents) {
   /** The edit of a change that leaves the rules alone. */
-  public static final RuleEdit NONE = new RuleEdit("", List.of());
+  public static final RuleEdit NONE = new RuleEdit("", List.of(), List.of());
 
-  public static RuleEdit between(RuleSet before, RuleSet after) {
+  /** An edit that release 0.2.0 stored has no list of events. */
+  public RuleEdit(String text, List<String> removed, @Nullable List<String> removedEvents) {
+    this.text = text;
+    this.removed = removed;
+    this.removedEvents = removedEvents == null ? List.of() : removedEvents;
+  }
+
+  public static RuleEdit between(RuleSet before, RuleSet after, int level) {
     Map<String, String> textsBefore = new HashMap<>();
     before.rules().forEach(rule -> textsBefore.put(rule.name(), rule.text()));
     List<RuleChange> changes = RuleChange.between(before, after);
@@ -60,7 +69,12 @@ public record RuleEdit(String text, List<String> removed) {
             .filter(c -> c.kind() == RuleChange.Kind.REMOVED)
             .map(RuleChange::rule)
             .toList();
-    return new RuleEdit(text.append(rules).toString(), removed);
+    List<String> removedEvents =
+        before.declarations().keySet().stream()
+            .filter(
+                name -> level >= Release.SECOND_LEVEL && !after.declarations().containsKey(name))
+            .toList();
+    return new RuleEdit(text.append(rules).toString(), removed, removedEvents);
   }
 
   /** A declaration compiles only with those of the events that it looks up. */

@@ -72,6 +72,7 @@ public final class Doubts implements GapHooks {
   private final LateNewsMaker newsMaker;
   private final BitSet started = new BitSet();
   private final Set<Told> told = new HashSet<>();
+  private boolean keepsPasts;
   private @Nullable Tracker[] trackers = {};
 
   /** Reasons for an engine, which it does not call before the engine calls it. */
@@ -152,6 +153,11 @@ public final class Doubts implements GapHooks {
   /** Sets who hears of events in a stretch that was judged without them. At first nobody does. */
   public void onLateNews(Consumer<LateNews> listener) {
     newsMaker.listener = listener;
+  }
+
+  /** Has no dismissal cover a rule's past. An operator who gave one never saw a backtest's. */
+  public void keepPasts() {
+    keepsPasts = true;
   }
 
   /** Has a new engine add the skews that it hears of or restores to these, and save them all. */
@@ -251,7 +257,10 @@ public final class Doubts implements GapHooks {
       case Stretch stretch -> open(rule, stretch);
       case Ended ended when tracker != null -> tracker.end(ended);
       case Dismissed word when tracker != null ->
-          tracker.dismiss(word.covering(rule.eventNames()), word.atNs());
+          tracker.dismiss(
+              word.covering(rule.eventNames())
+                  .and(gap -> !keepsPasts || gap.gap().reason() != Gap.Reason.PAST),
+              word.atNs());
       case Ended _, Dismissed _ -> {}
     }
   }

@@ -124,13 +124,18 @@ public record EventDeclaration(
    * unawares. A missing field is noticed, unless it is optional.
    */
   public boolean canReadWhatWasStoredFor(EventDeclaration stored) {
-    return !respells(stored)
-        && (stored.condition == null
-            || (condition != null
-                && RuleText.expr(condition).equals(RuleText.expr(stored.condition))))
+    return takesNoMoreRecordsThan(stored)
         && schema.fields().stream()
             .noneMatch(
                 field -> field.isPresence() && stored.schema.indexOf(field.declaredName()) < 0);
+  }
+
+  /** Whether every record that is this event was stored, under the same spellings, for another. */
+  public boolean takesNoMoreRecordsThan(EventDeclaration stored) {
+    return !respells(stored)
+        && (stored.condition == null
+            || (condition != null
+                && RuleText.expr(condition).equals(RuleText.expr(stored.condition))));
   }
 
   /** The same event without the fields of these names. */

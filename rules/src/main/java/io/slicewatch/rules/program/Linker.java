@@ -55,8 +55,15 @@ final class Linker {
   /** By event, the fields that are in every declaration that it has had. */
   private final Map<String, Set<EventSchema.Field>> commonFields = new HashMap<>();
 
+  /** By event, the fields that a declaration from before the history lacked. */
+  private final Function<String, Set<String>> addedFields;
+
   private boolean isPastFirstRelease;
   private boolean needsFieldsByTeam;
+
+  Linker(Function<String, Set<String>> addedFields) {
+    this.addedFields = addedFields;
+  }
 
   void apply(AppliedRules change) {
     long timeNs = change.fromNs();
@@ -229,7 +236,8 @@ final class Linker {
   }
 
   private RoutedType typeFor(EventDeclaration event, Collection<VersionHistory> users) {
-    Set<String> dispensable = new TreeSet<>();
+    Set<String> dispensable = new TreeSet<>(addedFields.apply(event.name()));
+    dispensable.removeIf(field -> event.schema().indexOf(field) < 0);
     for (EventSchema.Field field : event.schema().fields()) {
       if (!field.isPresence()
           && !Objects.requireNonNull(commonFields.get(event.name())).contains(field)) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
@@ -32,11 +33,12 @@ public final class Program {
   private final Map<String, RoutedType> latestTypes;
   private final Map<String, List<RuleVersion>> rulesByName;
 
-  private Program(List<AppliedRules> history, long seed) {
+  private Program(
+      List<AppliedRules> history, long seed, Function<String, Set<String>> addedFields) {
     this.seed = seed;
     this.hasher = Hashing.komihash5_0(seed);
     this.history = List.copyOf(history);
-    Linker linker = new Linker();
+    Linker linker = new Linker(addedFields);
     history.forEach(linker::apply);
     this.rules = linker.finish();
     this.stoppedEarly =
@@ -54,7 +56,17 @@ public final class Program {
    * @param seed the cluster's seed for positions
    */
   public static Program of(List<AppliedRules> history, long seed) {
-    return new Program(history, seed);
+    return new Program(history, seed, _ -> Set.of());
+  }
+
+  /**
+   * The program for events that were logged under earlier declarations, with seed 0.
+   *
+   * @param addedFields by event, the fields that one of those lacked
+   */
+  public static Program ofPastEvents(
+      List<AppliedRules> history, Function<String, Set<String>> addedFields) {
+    return new Program(history, 0, addedFields);
   }
 
   /** The program for rules that have always been in force, with seed 0. */

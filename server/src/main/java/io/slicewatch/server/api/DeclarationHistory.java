@@ -226,11 +226,32 @@ final class DeclarationHistory {
           .forEach(tries::add);
     }
     return tries.stream()
+        .map(type -> notingLeftOut(type, event))
         .filter(type -> type.schema().fields().size() <= Protocol.MAX_FIELDS)
         .map(type -> type.schema().fields().isEmpty() ? withMark(type) : type)
         .map(spelt)
         .distinct()
         .toList();
+  }
+
+  /** Records whether a line has each field that is not read, so that none is taken for absent. */
+  private static EventDeclaration notingLeftOut(EventDeclaration type, EventDeclaration whole) {
+    List<EventSchema.Field> fields = new ArrayList<>(type.schema().fields());
+    List<String> spellings = new ArrayList<>(type.fieldSpellings());
+    for (EventSchema.Field field : whole.schema().declaredFields()) {
+      int index = whole.schema().indexOf(field.name());
+      if (type.schema().indexOf(field.name()) < 0 && !whole.isSum(index)) {
+        fields.add(EventSchema.Field.presenceOf(field.name()));
+        spellings.add(whole.spelling(index));
+      }
+    }
+    return new EventDeclaration(
+        new EventSchema(type.name(), fields),
+        type.spelling(),
+        spellings,
+        type.newKeys(),
+        type.sums(),
+        type.condition());
   }
 
   /**

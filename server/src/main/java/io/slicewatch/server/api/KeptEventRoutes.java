@@ -1,5 +1,6 @@
 package io.slicewatch.server.api;
 
+import io.slicewatch.cluster.kept.Declared;
 import io.slicewatch.cluster.kept.EventKeeper;
 import io.slicewatch.cluster.kept.EventRetention;
 import io.slicewatch.cluster.kept.KeptCatalog;
@@ -10,8 +11,6 @@ import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.runtime.Codec;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.cluster.services.NodeServices;
-import io.slicewatch.rules.ast.EventDeclaration;
-import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Call;
@@ -20,7 +19,6 @@ import io.slicewatch.server.http.HttpRoute;
 import io.slicewatch.server.security.Role;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -85,24 +83,10 @@ final class KeptEventRoutes {
     List<Integer> lanes = map.lanes().stream().map(LogChain::id).toList();
     Program program = services.programs().of(map, map.inForce().number());
     long dueFromNs = isFull ? 0 : EventRetention.of(map.settings()).dueFromNs(files, nowNs);
-    return new KeptCatalog(nowNs, lanes, files, bytes, silent, declaredSinceNs(program), dueFromNs);
-  }
-
-  private static Map<String, Long> declaredSinceNs(Program program) {
-    Map<String, EventDeclaration> declared = new HashMap<>();
+    Map<String, Declared> declared = Declared.of(map.changes(), program);
     Map<String, Long> sinceNs = new TreeMap<>();
-    for (AppliedRules change : program.history()) {
-      if (change.removed() == null) {
-        declared.keySet().retainAll(change.rules().declarations().keySet());
-      }
-      for (EventDeclaration event : change.rules().declarations().values()) {
-        EventDeclaration before = declared.put(event.name(), event);
-        if (before == null || !event.canReadWhatWasStoredFor(before)) {
-          sinceNs.put(event.name(), change.fromNs());
-        }
-      }
-    }
-    return sinceNs;
+    declared.forEach((event, each) -> sinceNs.put(event, each.sinceNs(each.addedNs().keySet())));
+    return new KeptCatalog(nowNs, lanes, files, bytes, silent, sinceNs, declared, dueFromNs);
   }
 
   private Answer read(Call call) {
