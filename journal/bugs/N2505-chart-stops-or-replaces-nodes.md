@@ -15,3 +15,8 @@ State: fixed
 
 **Cost.** An operator deletes the pods one by one to update them. `helm template` cannot look up what is installed, so a
 tool that applies its output has no guard.
+
+**What the first fix got wrong** (`finds/stores/chart_changes.py`). Helm 4 could not upgrade from the chart of 0.2.0, since
+applying on the server cannot remove the defaults of a rolling update. `rollingUpdate: null` helps only Helm 3, so the
+chart now names the one `kubectl patch` that is needed. And `node.replicas=1` beside the new zones shrank the old set to
+one node. That set now keeps its size.

@@ -1,6 +1,6 @@
 # N356: a voter that was drained while it was cut off left its troubles firing
 
-State: partly fixed
+State: fixed
 
 **Found by** a model that followed the runbooks on real processes. The fix of [N220](N220-troubles-of-a-voter-that-was-cut-off.md) had missed it.
 
@@ -8,12 +8,8 @@ State: partly fixed
 
 **Cause.** The node's first map after healing stopped its courier, with no last word.
 
-**Fix.** Its courier goes on, and sends one empty list. A drained node cannot know the true list, so the leader repeats one that is not empty to a webhook every 5 minutes.
+**Fix.** Its courier goes on, and sends one empty list. A drained node cannot know the true list, so the leader repeats its own to a webhook every 5 minutes. At first it repeated none that was empty, which left the old list standing if the node was stopped before the cut healed.
 
 **Test.** `TroubleWatchTest.oneThatWasDrainedEndsItsTroublesOnce`, and `CouriersTest`. `WebhookTest` has the repeat.
 
 **Cost.** If other troubles last then, a webhook's list lacks them for up to 5 minutes.
-
-**Left.** If the node is stopped before the cut heals, nothing ends its list until the leader's changes.
-
-`WebhookTest.orThatItHasNone` is expected to fail: the leader does not repeat an empty list.

@@ -14,6 +14,10 @@
 {{- if and (eq .spec.serviceName $.Release.Name) (not (hasKey $wanted .metadata.name)) }}
 {{- fail (printf "this node.zones would delete the StatefulSet %s, and its nodes' data would be lost to the cluster. Keep its zone in the list, or \"\" if it has none, until you have drained its nodes and deleted it. See 'Running the nodes' in docs/kubernetes.md" .metadata.name) }}
 {{- end }}
+{{- /* Helm 4 applies on the server, which cannot remove the defaults of a rolling update. */}}
+{{- if and (eq .spec.serviceName $.Release.Name) (ne .spec.updateStrategy.type "OnDelete") (not (hasPrefix "v3" $.Capabilities.HelmVersion.Version)) }}
+{{- fail (printf "nodes are no longer updated in a rolling way. First run: kubectl -n %s patch statefulset %s -p '%s'" $.Release.Namespace .metadata.name `{"spec":{"updateStrategy":{"type":"OnDelete","rollingUpdate":null}}}`) }}
+{{- end }}
 {{- end }}
 {{- end }}
 

@@ -31,11 +31,13 @@ metadata:
   labels: {{- $labels | nindent 4 }}
 spec:
   serviceName: {{ .Release.Name }}
-  replicas: {{ .Values.node.replicas }}
+  {{- /* Beside zones, node.replicas counts each zone's. The nodes that have none stay until drained. */}}
+  {{- $installed := and (not $zone) .Values.node.zones (lookup "apps/v1" "StatefulSet" .Release.Namespace $set) }}
+  replicas: {{ if $installed }}{{ $installed.spec.replicas }}{{ else }}{{ .Values.node.replicas }}{{ end }}
   # No node is ready until the others run.
   podManagementPolicy: Parallel
   # A rolling update heeds no disruption budget, and would stop a node while another is down.
-  updateStrategy: {type: OnDelete}
+  updateStrategy: {type: OnDelete, rollingUpdate: null}
   selector:
     matchLabels:
       {{- $labels | nindent 6 }}

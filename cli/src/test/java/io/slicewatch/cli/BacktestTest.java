@@ -27,6 +27,7 @@ class BacktestTest {
       """
       event hold(account: key, hold: key, amount: int)
       event capture(hold: key)
+      event refund(order: key, hold: key)
 
       rule settled per hold { expect hold followed by capture within 300ms }
       rule held_first per hold {
@@ -36,6 +37,7 @@ class BacktestTest {
                      after 500ms -> done }
       }
       rule small per account { state start { on hold if amount > 95 fail "too large" } }
+      rule renamed per hold { expect refund(hold = order) at most once in any 1h }
       """;
 
   private static ScratchCluster scratch;
@@ -166,6 +168,22 @@ class BacktestTest {
             "hold{\"account\":\"a0\",\"hold\":\"h40\",\"amount\":\"40\"}",
             "violation",
             "capture{\"hold\":\"h40\"}");
+  }
+
+  @Test
+  void aStoryGoesByTheFieldThatBindsTheKey() throws IOException {
+    String refunds =
+        save(
+            "refunds.jsonl",
+            """
+            {"event":"refund","time":"2027-01-04T10:00:00Z","order":"a","hold":"b"}
+            {"event":"refund","time":"2027-01-04T10:00:00Z","order":"b","hold":"a"}
+            """);
+    run("send", refunds, "--live").outIfOk();
+    Processes.Ended ended =
+        eventually(
+            () -> run("events", "renamed", "hold=a", "--json"), each -> !each.out().isEmpty());
+    assertThat(parse(ended).map(each -> each.at("/fields/order").asString())).containsExactly("a");
   }
 
   /** Some captures are slow, some have no hold, and some are dropped. */

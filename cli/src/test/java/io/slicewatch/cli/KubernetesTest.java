@@ -119,12 +119,20 @@ class KubernetesTest {
   void anUpgradeDropsNoNodesAndRestartsNone() {
     String values = "image=slicewatch,kubernetesName=test";
     kubernetes.helm("install", "moved", CHART, "--set", values).outIfOk();
+    setUpdateStrategy("moved", "RollingUpdate");
+    assertThat(kubernetes.helm("upgrade", "moved", CHART, "--set", values).err())
+        .contains("patch statefulset moved");
+    setUpdateStrategy("moved", "OnDelete");
     assertThat(
             kubernetes
                 .helm("upgrade", "moved", CHART, "--set", values + ",node.zones={a,b,c}")
                 .err())
         .contains("would delete the StatefulSet moved");
-    kubernetes.helm("upgrade", "moved", CHART, "--set", values + ",node.zones={,a,b,c}").outIfOk();
+    kubernetes
+        .helm("upgrade", "moved", CHART, "--set", values + ",node.zones={,a,b,c},node.replicas=1")
+        .outIfOk();
+    assertThat(api.apps().statefulSets().withName("moved").require().getSpec().getReplicas())
+        .isEqualTo(3);
     for (String set : List.of("moved", "moved-a")) {
       var spec = api.apps().statefulSets().withName(set).require().getSpec();
       assertThat(spec.getUpdateStrategy().getType()).isEqualTo("OnDelete");
@@ -423,5 +431,14 @@ class KubernetesTest {
         .valueStream()
         .map(source -> source.path("name").asString())
         .toList();
+  }
+
+  private void setUpdateStrategy(String set, String type) {
+    api.apps()
+        .statefulSets()
+        .withName(set)
+        .patch(
+            "{\"spec\":{\"updateStrategy\":{\"type\":\"%s\",\"rollingUpdate\":null}}}"
+                .formatted(type));
   }
 }

@@ -35,6 +35,7 @@ final class ProcessKeeper implements Actor {
   private final Consumer<ClusterMap> onMap;
   private final long startNs = System.nanoTime();
   private @Nullable NodeServices services;
+  private long mapVersion = -1;
 
   ProcessKeeper(
       Context context,
@@ -60,6 +61,7 @@ final class ProcessKeeper implements Actor {
   public void receive(Address from, Message message) {
     if (message instanceof MapUpdate(ClusterMap map)) {
       onMap.accept(map);
+      mapVersion = map.version();
       membership.follow(map);
       if (services == null) {
         context.send(Address.agent(runtime.node()), new OperatorRequest.GetView());
@@ -97,6 +99,7 @@ final class ProcessKeeper implements Actor {
         port.turnsSourcesAway(),
         traffic.sentBytes(),
         traffic.receivedBytes(),
-        runtime.droppedMessages());
+        runtime.droppedMessages(),
+        mapVersion);
   }
 }

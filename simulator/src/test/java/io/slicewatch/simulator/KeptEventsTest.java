@@ -192,7 +192,7 @@ class KeptEventsTest extends ClusterScenario {
     assertThat(backtest(0).getFirst().fromNs())
         .isBetween(wantedNs - Duration.ofSeconds(10).toNanos(), wantedNs);
 
-    assertThat(operator.await(new OperatorRequest.SetValue(EventRetention.AGE_KEY, null)))
+    assertThat(operator.await(OperatorRequest.SetValue.of(EventRetention.AGE_KEY, null)))
         .isPresent();
     run(5000);
     assertThat(keptPaths()).isEmpty();
@@ -340,10 +340,10 @@ class KeptEventsTest extends ClusterScenario {
     EventRetention.of(cluster.map().settings())
         .beforeChangeAt(world.trueTimeNs())
         .forEach(
-            (key, value) -> operator.await(new OperatorRequest.SetValue(key, value.toString())));
+            (key, value) -> operator.await(OperatorRequest.SetValue.of(key, value.toString())));
     assertThat(
             operator.await(
-                new OperatorRequest.SetValue(EventRetention.AGE_KEY, Long.toString(age.toNanos()))))
+                OperatorRequest.SetValue.of(EventRetention.AGE_KEY, Long.toString(age.toNanos()))))
         .isPresent();
   }
 

@@ -1,12 +1,16 @@
 package io.slicewatch.cluster.control;
 
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.cluster.map.Author;
+import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Revision;
 import io.slicewatch.cluster.map.RuleEdit;
 import io.slicewatch.cluster.map.Settings;
 import io.slicewatch.cluster.runtime.Message;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -165,8 +169,25 @@ public sealed interface OperatorRequest extends Message {
    */
   record FinalizeUpgrade() implements OperatorRequest {}
 
-  /** Sets one of the settings' values, or removes it. Answered with {@link OperatorReply.Done}. */
-  record SetValue(String key, @Nullable String value) implements OperatorRequest {}
+  /**
+   * Sets one of the settings' values, or removes it. Answered with {@link OperatorReply.Done}, or
+   * with {@link OperatorReply.Overtaken} if it has a basis that no longer holds.
+   *
+   * @param basis stands for the settings and rules on which it was decided, or is 0 for any
+   */
+  record SetValue(String key, @Nullable String value, long basis) implements OperatorRequest {
+    public static SetValue of(String key, @Nullable String value) {
+      return new SetValue(key, value, 0);
+    }
+
+    /** The same, but only while the settings and the rules are still as in a map. */
+    public SetValue basedOn(ClusterMap map) {
+      HashStream64 hash = Hashing.komihash5_0().hashStream().putInt(map.changes().size());
+      new TreeMap<>(map.settings().values())
+          .forEach((name, text) -> hash.putString(name).putString(text));
+      return new SetValue(key, value, hash.getAsLong() | 1);
+    }
+  }
 
   /**
    * Makes one move that the balancer has not asked for, to test moves. Answered with {@link

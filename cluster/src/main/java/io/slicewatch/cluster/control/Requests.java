@@ -22,6 +22,8 @@ import io.slicewatch.cluster.map.Voucher;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.shard.ShardLoad;
+import io.slicewatch.cluster.teams.TeamSettings;
+import io.slicewatch.rules.syntax.TeamNames;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -161,6 +163,13 @@ final class Requests {
       return new OperatorReply.InForce(change.number(), change.effectiveNs(), past);
     } else if (change.number() > rules.after() || Changes.suspendsSince(map, rules.after())) {
       return new OperatorReply.Overtaken();
+    }
+    for (String file : rules.ruleFiles().keySet()) {
+      String team = TeamNames.teamOfFile(file);
+      boolean isNew = !team.isEmpty() && !change.ruleFiles().containsKey(file);
+      if (isNew && TeamSettings.find(map.settings(), team) == null) {
+        return refuse("the cluster has no team " + team);
+      }
     }
     draft.set(Changes.changeRules(map, rules, history.drainedEverywhere(map)));
     return changeRules(draft.map(), rules);
@@ -343,11 +352,17 @@ final class Requests {
     Settings old = map.settings();
     Map<String, String> values = new TreeMap<>(old.values());
     values.compute(set.key(), (_, _) -> set.value());
+    // A request that is sent again after a change of leader may find its own work.
+    if (set.basis() != 0 && !values.equals(old.values()) && !set.equals(set.basedOn(map))) {
+      return new OperatorReply.Overtaken();
+    }
     long chars =
         values.entrySet().stream()
             .mapToLong(e -> e.getKey().length() + e.getValue().length())
             .sum();
-    if (chars > MOST_VALUE_CHARS) {
+    // Teams cannot use up the room for revocations, whose values are empty.
+    boolean isEmpty = set.value() == null || set.value().isEmpty();
+    if (chars > MOST_VALUE_CHARS + (isEmpty ? MOST_VALUE_CHARS / 4 : 0)) {
       return refuse("the cluster's settings may hold " + MOST_VALUE_CHARS + " characters in all");
     }
     draft.set(map.with(old.withValues(values)));

@@ -12,6 +12,7 @@ import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.LogPlacement;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.VoterSeat;
+import io.slicewatch.cluster.services.DiskBudget;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -38,7 +39,8 @@ final class Upkeep {
   private final LoadHistory history;
   private final QuotaReview quotas = new QuotaReview();
   private final ArrayDeque<String> notes = new ArrayDeque<>();
-  private final Map<Integer, Boolean> holdsKeptEvents = new HashMap<>();
+  private final Map<Integer, ControlMessage.Health> healths = new HashMap<>();
+  private Set<Integer> cramped = Set.of();
   private List<Member> tendedFor = List.of();
   private int tendedLogs;
   private int roundsShortOfLanes;
@@ -59,7 +61,7 @@ final class Upkeep {
   }
 
   void record(int node, ControlMessage.Health health) {
-    holdsKeptEvents.put(node, health.holdsKeptEvents());
+    healths.put(node, health);
   }
 
   ClusterMap run(ClusterMap before) {
@@ -106,7 +108,28 @@ final class Upkeep {
   }
 
   LogChain tend(ClusterMap map, LogChain log) {
-    return LogPlacement.tend(log, usable(map), staying(map));
+    return LogPlacement.tend(log, usable(map), staying(map), crampedFor(log));
+  }
+
+  private Set<Integer> crampedFor(LogChain log) {
+    return log.id() == LogChain.VERDICTS ? cramped : Set.of();
+  }
+
+  /**
+   * The nodes with under half the room of the roomiest. A node stops copying verdicts once they
+   * have taken half of its room, so one that was the roomiest is not given up before then.
+   */
+  private Set<Integer> findCramped(List<Member> usable) {
+    Map<Integer, Long> room = new HashMap<>();
+    for (Member member : usable) {
+      ControlMessage.Health health = healths.get(member.id());
+      if (health != null && member.up()) {
+        room.put(member.id(), health.roomBytes() - DiskBudget.VERDICT_RESERVE_BYTES);
+      }
+    }
+    long mostBytes = room.values().stream().reduce(0L, Math::max);
+    room.values().removeIf(bytes -> bytes >= mostBytes / 2);
+    return room.keySet();
   }
 
   /**
@@ -139,14 +162,18 @@ final class Upkeep {
     List<Member> staying = staying(before);
     List<Member> basis = new ArrayList<>(usable);
     basis.addAll(staying);
-    if (basis.equals(tendedFor) && before.logs().size() == tendedLogs) {
+    Set<Integer> wereCramped = cramped;
+    cramped = findCramped(usable);
+    if (basis.equals(tendedFor)
+        && cramped.equals(wereCramped)
+        && before.logs().size() == tendedLogs) {
       return before;
     }
     tendedFor = basis;
     tendedLogs = before.logs().size();
     ClusterMap map = before;
     for (LogChain log : before.logs()) {
-      map = map.with(LogPlacement.tend(log, usable, staying));
+      map = map.with(LogPlacement.tend(log, usable, staying, crampedFor(log)));
     }
     return map;
   }
@@ -234,13 +261,13 @@ final class Upkeep {
           && node != self
           && !(member.up()
               && EventKeeper.handsOn(before)
-              && holdsKeptEvents.getOrDefault(node, true))
+              && (!healths.containsKey(node) || healths.get(node).holdsKeptEvents()))
           && !before.voters().contains(node)
           && before.shards().stream().noneMatch(copy -> copy.node() == node)
           && before.logs().stream().noneMatch(log -> log.nodes().contains(node))) {
         note("node " + node + " is drained, and has left the cluster");
         map = map.withoutMember(node);
-        holdsKeptEvents.remove(node);
+        healths.remove(node);
       }
     }
     return map;

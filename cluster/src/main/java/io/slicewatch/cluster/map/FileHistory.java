@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The rule files of earlier changes, which are found by undoing the later ones. */
@@ -42,14 +43,9 @@ public final class FileHistory {
     return files;
   }
 
-  /** Forgets the oldest replaced text of each team that has more than an equal share. */
+  /** Forgets the oldest replaced text of each team that has more than its share. */
   public static ClusterMap trim(ClusterMap before) {
-    long teams =
-        before.inForce().ruleFiles().keySet().stream()
-            .map(TeamNames::teamOfFile)
-            .distinct()
-            .count();
-    long share = Math.min(MOST_CHARS_A_TEAM, MOST_CHARS / Math.max(1, teams));
+    long share = share(before);
     Map<String, Long> charsByTeam = new HashMap<>();
     ClusterMap map = before;
     for (Change change : before.changes().reversed()) {
@@ -73,5 +69,29 @@ public final class FileHistory {
       }
     }
     return map;
+  }
+
+  /** What a team may keep. The room that some teams do not use is shared among the others. */
+  private static long share(ClusterMap map) {
+    Map<String, Long> charsByTeam = new HashMap<>();
+    map.changes().stream()
+        .map(Change::revision)
+        .filter(Objects::nonNull)
+        .flatMap(revision -> revision.undos().stream())
+        .forEach(undo ->
+            charsByTeam.merge(
+                TeamNames.teamOfFile(undo.file()),
+                (long) Objects.requireNonNullElse(undo.middle(), "").length(),
+                Long::sum));
+    long leftChars = MOST_CHARS;
+    int teams = charsByTeam.size();
+    for (long chars : charsByTeam.values().stream().sorted().toList()) {
+      if (chars > leftChars / teams) {
+        return Math.min(MOST_CHARS_A_TEAM, leftChars / teams);
+      }
+      leftChars -= chars;
+      teams--;
+    }
+    return MOST_CHARS_A_TEAM;
   }
 }

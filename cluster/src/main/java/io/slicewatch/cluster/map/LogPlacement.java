@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
@@ -55,6 +56,12 @@ public final class LogPlacement {
    * @param usable the members that may hold a log, also those that have only just gone down
    */
   public static LogChain tend(LogChain chain, List<Member> usable, List<Member> members) {
+    return tend(chain, usable, members, Set.of());
+  }
+
+  /** The same, but these nodes are asked to copy a sealed segment only if no other can. */
+  public static LogChain tend(
+      LogChain chain, List<Member> usable, List<Member> members, Set<Integer> cramped) {
     LogPlacement placement = new LogPlacement(members);
     List<Integer> ranked =
         usable.stream()
@@ -75,13 +82,21 @@ public final class LogPlacement {
     List<Integer> running = usable.stream().filter(Member::up).map(Member::id).toList();
     List<Segment> segments = new ArrayList<>();
     for (Segment sealed : chain.segments().subList(0, chain.segments().size() - 1)) {
-      segments.add(sealed.isLost() ? sealed : placement.tend(sealed, running, candidates));
+      segments.add(
+          sealed.isLost()
+              ? sealed
+              : placement.tend(
+                  sealed,
+                  running,
+                  Stream.concat(candidates.stream(), ranked.stream()).toList(),
+                  cramped));
     }
     segments.add(chain.open());
     return chain.with(chain.trimOffset(), segments, candidates, chain.voucher());
   }
 
-  private Segment tend(Segment sealed, List<Integer> usable, List<Integer> candidates) {
+  private Segment tend(
+      Segment sealed, List<Integer> usable, List<Integer> candidates, Set<Integer> cramped) {
     List<Integer> good = sealed.holders().stream().filter(usable::contains).toList();
     Optional<List<Integer>> enough = pairAmong(good);
     if (enough.isPresent()) {
@@ -91,6 +106,7 @@ public final class LogPlacement {
         Stream.of(good, sealed.joining(), candidates)
             .flatMap(List::stream)
             .filter(usable::contains)
+            .sorted(Comparator.comparing(node -> !good.contains(node) && cramped.contains(node)))
             .toList();
     return pairAmong(preferred)
         .map(pair -> pair.stream().filter(node -> !good.contains(node)).toList())

@@ -25,8 +25,16 @@ public record ProcessStatus(
     boolean turnsSourcesAway,
     long sentBytes,
     long receivedBytes,
-    long droppedMessages)
+    long droppedMessages,
+    long mapVersion)
     implements Message {
+  /**
+   * Whether its couriers go by a map of this version or a later one. Release 0.2.0 does not say.
+   */
+  public boolean hasMap(long version) {
+    return mapVersion == 0 || mapVersion >= version;
+  }
+
   /** Asks a node about its process. */
   public record Query() implements Message {}
 

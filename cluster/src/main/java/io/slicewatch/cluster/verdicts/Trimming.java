@@ -3,6 +3,7 @@ package io.slicewatch.cluster.verdicts;
 import io.slicewatch.cluster.log.Log;
 import io.slicewatch.cluster.log.Log.LogDisk;
 import io.slicewatch.cluster.services.DiskBudget;
+import java.util.Iterator;
 
 /**
  * Decides how much of the verdict log to keep. Beyond the operator's {@link Retention}, verdicts
@@ -49,28 +50,29 @@ final class Trimming {
   }
 
   /**
-   * A disk is charged only for what it holds. The log can lose only its start, so a disk can ask
-   * for no more than it holds of that.
+   * A disk is charged only for what it holds. But the log can lose only its start, so a disk that
+   * holds more than its share also costs the older verdicts that lie elsewhere.
    */
   private long limitBytesOf(LogDisk disk) {
-    long heldBytes = bytesOn(disk, Long.MAX_VALUE);
-    long sharedBytes = DiskBudget.shareOfVerdicts(heldBytes + bytesNotYetFreed, disk.freeBytes());
-    return runs.bytes() - Math.min(heldBytes - sharedBytes, bytesAtStart(disk));
+    long heldBytes = bytesOn(disk);
+    long excessBytes =
+        heldBytes - DiskBudget.shareOfVerdicts(heldBytes + bytesNotYetFreed, disk.freeBytes());
+    long limitBytes = runs.bytes() - excessBytes;
+    for (Iterator<Bundles.Place> places = runs.places().iterator();
+        excessBytes > 0 && places.hasNext(); ) {
+      Bundles.Place place = places.next();
+      if (disk.holdsOffset().test(place.entry())) {
+        excessBytes -= place.span().bytes();
+      } else {
+        limitBytes -= place.span().bytes();
+      }
+    }
+    return limitBytes;
   }
 
-  private long bytesAtStart(LogDisk disk) {
-    return bytesOn(
-        disk,
-        runs.places()
-            .mapToLong(Bundles.Place::entry)
-            .filter(disk.holdsOffset().negate())
-            .min()
-            .orElse(Long.MAX_VALUE));
-  }
-
-  private long bytesOn(LogDisk disk, long beforeOffset) {
+  private long bytesOn(LogDisk disk) {
     return runs.places()
-        .filter(place -> place.entry() < beforeOffset && disk.holdsOffset().test(place.entry()))
+        .filter(place -> disk.holdsOffset().test(place.entry()))
         .mapToLong(place -> place.span().bytes())
         .sum();
   }
@@ -84,8 +86,7 @@ final class Trimming {
     return log.freeBytes() < CROWDED_BYTES
         && log.openDisks().stream()
             .anyMatch(disk ->
-                disk.freeBytes() < CROWDED_BYTES
-                    && bytesAtStart(disk) > Retention.LEAST_BYTES * 3 / 2);
+                disk.freeBytes() < CROWDED_BYTES && bytesOn(disk) > Retention.LEAST_BYTES * 3 / 2);
   }
 
   /** Files are deleted a second or two after a trim, and must not be counted as lost till then. */

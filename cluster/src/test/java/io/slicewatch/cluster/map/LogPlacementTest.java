@@ -3,6 +3,7 @@ package io.slicewatch.cluster.map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -33,6 +34,20 @@ class LogPlacementTest {
 
     LogChain copied = new LogCommand.Copied(0, sealed.epoch(), asked.releases(), 4).applyTo(asked);
     assertThat(tend(copied, 0, 1, 4).segments().getFirst().holders()).containsExactly(0, 4);
+  }
+
+  @Test
+  void aCopyIsBegunAgainOnANodeWithFarMoreRoom() {
+    List<Member> usable = IntStream.of(0, 3, 4).mapToObj(MEMBERS::get).toList();
+    LogChain asked = LogPlacement.tend(CHAIN, usable, MEMBERS);
+    int first = asked.segments().getFirst().joining().getFirst();
+
+    assertThat(
+            LogPlacement.tend(asked, usable, MEMBERS, Set.of(first))
+                .segments()
+                .getFirst()
+                .joining())
+        .containsExactly(first == 3 ? 4 : 3);
   }
 
   @Test

@@ -17,6 +17,9 @@ public final class Dates {
   /** The variables that hold an event's time, plus or minus something. */
   private final BitSet instants = new BitSet();
 
+  /** Those of them that may also hold something else, such as a date or the time until one. */
+  private final BitSet mixed = new BitSet();
+
   private Dates() {}
 
   public static boolean areReadBy(Rule rule) {
@@ -61,6 +64,12 @@ public final class Dates {
   static Dates of(Rule rule) {
     Dates dates = new Dates();
     dates.findInstants(linesOf(rule));
+    linesOf(rule).stream()
+        .flatMap(line -> line.assignments().stream())
+        .filter(
+            each -> dates.shift(each.value()) != 1 && !isUnsetMark(each.value(), each.variable()))
+        .forEach(each -> dates.mixed.set(each.variable().index()));
+    dates.mixed.and(dates.instants);
     return dates;
   }
 
@@ -75,12 +84,19 @@ public final class Dates {
   private boolean areReadAmong(Consumer<Consumer<Expr>> visit) {
     List<Expr> parts = new ArrayList<>();
     visit.accept(parts::add);
-    return parts.stream().anyMatch(part -> comparesWithDate(part) || scalesInstant(part));
+    return parts.stream()
+        .anyMatch(part -> comparesWithDate(part) || scalesInstant(part) || isMixed(part));
+  }
+
+  private boolean isMixed(Expr expr) {
+    return expr instanceof Expr.VariableRef variable && mixed.get(variable.index());
   }
 
   private boolean setDeadlineOf(Rule rule) {
     return rule.states().stream()
-        .anyMatch(s -> s.deadline() instanceof Deadline.At at && shift(at.timeNs()) != 1);
+        .anyMatch(s ->
+            s.deadline() instanceof Deadline.At at
+                && (shift(at.timeNs()) != 1 || areReadAmong(at.timeNs()::forEach)));
   }
 
   /** Whether a rule depends on the times of events at all, and not only on their order. */

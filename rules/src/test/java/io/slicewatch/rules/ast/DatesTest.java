@@ -15,7 +15,10 @@ class DatesTest {
         ENTERS + "n * 1ms -> s } state s { at v fail \"x\" -> done }",
         ENTERS + "n -> s } state s { on b if time > v fail \"x\" }",
         "state start { on a if floor(time / 1s) > n fail \"x\" }",
-        "state start { on a if time - n > 5s fail \"x\" }"
+        "state start { on a if time - n > 5s fail \"x\" }",
+        ENTERS + "n -> s on b set v = time + 1h -> s } state s { at v fail \"x\" -> done }",
+        ENTERS + "n -> s on b set v = time + 1h -> s } state s { on b if time > v fail \"x\" }",
+        ENTERS + "n * 1ms - time -> s } state s { on b if v < 0 fail \"x\" }"
       })
   void aRuleThatComparesTheTimeWithAFieldReadsDates(String body) {
     assertThat(readsDates(body)).isTrue();

@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -168,6 +169,26 @@ public final class ClusterAccess {
   public ClusterMap newestMap() {
     control(new OperatorRequest.CatchUp(), OperatorReply.Done.class);
     return Objects.requireNonNullElseGet(view().map(), this::map);
+  }
+
+  /**
+   * Changes one of the settings' values, provided that nothing changes between the decision and the
+   * change. Otherwise it decides again.
+   *
+   * @param decide may refuse by throwing, and returns null if there is nothing to do
+   * @return whether it changed anything
+   */
+  public boolean changeValue(Function<ClusterMap, OperatorRequest.@Nullable SetValue> decide) {
+    long untilNanos = System.nanoTime() + AGENT_PATIENCE.toNanos();
+    do {
+      ClusterMap map = newestMap();
+      OperatorRequest.SetValue set = decide.apply(map);
+      if (set == null
+          || control(set.basedOn(map), OperatorReply.class) instanceof OperatorReply.Done) {
+        return set != null;
+      }
+    } while (System.nanoTime() - untilNanos < 0);
+    throw HttpFailure.unavailable("other requests keep changing the settings");
   }
 
   /** The newest map that this node has, once the cluster has logs. */

@@ -1,6 +1,8 @@
 package io.slicewatch.server.api;
 
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.map.Settings;
+import io.slicewatch.cluster.verdicts.VerdictBatch;
 import io.slicewatch.server.http.Answer;
 import java.util.List;
 import java.util.Map;
@@ -24,24 +26,46 @@ public record Mute(
 
   /** Those that last, and those that have ended lately. */
   public static List<Mute> allIn(Settings settings) {
-    return settings.values().entrySet().stream()
-        .filter(value -> value.getKey().startsWith(PREFIX))
-        .map(value -> Answer.JSON.readValue(value.getValue(), Mute.class))
-        .toList();
+    return List.copyOf(bySettingsKey(settings).values());
   }
 
-  /** Whether it holds for a verdict of its rule. */
-  public boolean covers(long timeNs, Supplier<Map<String, String>> binding) {
+  static Map<String, Mute> bySettingsKey(Settings settings) {
+    Map<String, Mute> mutes = new TreeMap<>();
+    settings
+        .values()
+        .forEach((name, value) -> {
+          if (name.startsWith(PREFIX)) {
+            mutes.put(name, Answer.JSON.readValue(value, Mute.class));
+          }
+        });
+    return mutes;
+  }
+
+  /** Whether one of a rule's mutes holds for the verdict that a batch is at. */
+  public static boolean anyCovers(List<Mute> mutes, VerdictBatch batch) {
+    for (Mute mute : mutes) {
+      if (mute.covers(batch.timeNs(), () -> batch.verdict().binding())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean covers(long timeNs, Supplier<Map<String, String>> binding) {
     return timeNs >= fromNs
         && timeNs < untilNs
         && (key.isEmpty() || binding.get().entrySet().containsAll(key.entrySet()));
   }
 
-  /** Its key in the settings, which is the same for each mute of one rule and key. */
-  String settingsKey() {
+  /**
+   * The key in the settings for a new mute. Release 0.2.0 could end none but under the key that all
+   * mutes of a rule and key share.
+   */
+  String settingsKey(int level) {
     return PREFIX
         + rule
         + "/"
-        + UUID.nameUUIDFromBytes(Answer.JSON.writeValueAsBytes(new TreeMap<>(key)));
+        + UUID.nameUUIDFromBytes(Answer.JSON.writeValueAsBytes(new TreeMap<>(key)))
+        + (level < Release.SECOND_LEVEL ? "" : "/" + fromNs);
   }
 }

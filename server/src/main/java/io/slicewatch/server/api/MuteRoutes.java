@@ -3,8 +3,12 @@ package io.slicewatch.server.api;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.cluster.control.OperatorReply;
-import io.slicewatch.cluster.control.OperatorRequest;
+import io.slicewatch.cluster.control.OperatorRequest.SetValue;
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.Settings;
+import io.slicewatch.cluster.node.ProcessStatus;
+import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.syntax.TeamNames;
 import io.slicewatch.server.http.Answer;
@@ -16,7 +20,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,9 +41,11 @@ final class MuteRoutes {
 
   private static final Duration LONGEST = Duration.ofDays(30);
 
-  /** A destination that is further behind than this gets what an ended mute had covered. */
+  /** An ended mute is kept for at least this long, and then until its team needs the room. */
   private static final Duration KEPT_AFTER_ITS_END = Duration.ofDays(1);
 
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
+  private static final int MOST_CHARS_A_TEAM = 150_000;
   private static final int MOST_A_TEAM = 100;
   private static final int MOST_CHARS = 1000;
 
@@ -78,21 +85,16 @@ final class MuteRoutes {
     } else if (key.toString().length() + reason.length() > MOST_CHARS) {
       throw HttpFailure.badRequest("the key and the reason may have " + MOST_CHARS + " characters");
     }
-    List<Mute> all = Mute.allIn(cluster.newestMap().settings());
+    cluster.newestMap();
     checkKey(rule, key);
-    long nowNs = nowNs();
-    Optional<Mute> running =
-        all.stream()
-            .filter(
-                old -> old.rule().equals(rule) && old.key().equals(key) && old.untilNs() > nowNs)
-            .findAny();
-    if (running.isEmpty()) {
-      makeRoom(all, TeamNames.teamOf(rule), nowNs);
-    }
-    long untilNs = nowNs + Duration.ofMillis(forMs).toNanos();
-    store(
-        new Mute(
-            rule, key, running.map(Mute::fromNs).orElse(nowNs), untilNs, scope.holder(), reason));
+    long untilNs = nowNs() + Duration.ofMillis(forMs).toNanos();
+    boolean hasForgotten;
+    do {
+      hasForgotten = cluster.changeValue(map -> forgetOne(map, TeamNames.teamOf(rule)));
+    } while (hasForgotten);
+    cluster.changeValue(
+        map -> started(map, new Mute(rule, key, nowNs(), untilNs, scope.holder(), reason)));
+    awaitCouriers();
     return Answer.json(
         Map.of(
             "message",
@@ -104,19 +106,20 @@ final class MuteRoutes {
     End end = call.json(End.class);
     String rule = TeamScope.toChange(call, cluster).own(Call.required(end.rule(), "rule"));
     Map<String, String> key = Objects.requireNonNullElse(end.key(), Map.of());
-    List<Mute> chosen =
-        Mute.allIn(cluster.newestMap().settings()).stream()
-            .filter(mute -> mute.rule().equals(rule) && (key.isEmpty() || mute.key().equals(key)))
-            .toList();
+    Predicate<Mute> isChosen =
+        mute -> mute.rule().equals(rule) && (key.isEmpty() || mute.key().equals(key));
+    Map<String, Mute> chosen = Mute.bySettingsKey(cluster.newestMap().settings());
+    chosen.values().removeIf(isChosen.negate());
     if (chosen.isEmpty()) {
       throw HttpFailure.badRequest("there is no mute of " + describe(rule, key));
     }
     long nowNs = nowNs();
-    for (Mute mute : chosen) {
-      if (mute.untilNs() > nowNs) {
-        store(new Mute(rule, mute.key(), mute.fromNs(), nowNs, mute.by(), mute.reason()));
-      }
-    }
+    chosen.values().removeIf(mute -> mute.untilNs() <= nowNs);
+    chosen.forEach((name, mute) ->
+        cluster.control(
+            stored(name, new Mute(rule, mute.key(), mute.fromNs(), nowNs, mute.by(), "")),
+            OperatorReply.Done.class));
+    awaitCouriers();
     return Answer.json(Map.of("message", "Unmuted " + describe(rule, key) + "."));
   }
 
@@ -134,30 +137,78 @@ final class MuteRoutes {
     });
   }
 
-  /** Forgets a team's mutes that ended long ago, and if it has too many, the first that ended. */
-  private void makeRoom(List<Mute> all, String team, long nowNs) {
-    List<Mute> own =
-        all.stream()
-            .filter(mute -> TeamNames.teamOf(mute.rule()).equals(team))
-            .sorted(Comparator.comparingLong(Mute::untilNs))
-            .toList();
-    int left = own.size();
-    for (Mute mute : own) {
-      if (mute.untilNs() <= nowNs - (left < MOST_A_TEAM ? KEPT_AFTER_ITS_END.toNanos() : 0)) {
-        cluster.control(
-            new OperatorRequest.SetValue(mute.settingsKey(), null), OperatorReply.Done.class);
-        left--;
+  /** Stores a new mute, or gives the one that lasts its end. */
+  static SetValue started(ClusterMap map, Mute mute) {
+    Map<String, Mute> lasting = ofTeam(map, TeamNames.teamOf(mute.rule()));
+    lasting.values().removeIf(old -> old.untilNs() <= mute.fromNs());
+    for (Map.Entry<String, Mute> each : lasting.entrySet()) {
+      Mute old = each.getValue();
+      if (old.rule().equals(mute.rule()) && old.key().equals(mute.key())) {
+        return stored(
+            each.getKey(),
+            new Mute(
+                old.rule(), old.key(), old.fromNs(), mute.untilNs(), mute.by(), mute.reason()));
       }
     }
-    if (left >= MOST_A_TEAM) {
+    if (lasting.size() >= MOST_A_TEAM) {
       throw HttpFailure.badRequest("a team has at most " + MOST_A_TEAM + " mutes at a time");
+    } else if (isFull(map, TeamNames.teamOf(mute.rule()))) {
+      throw HttpFailure.badRequest(
+          "a team's mutes, with those that ended in the last day, may have "
+              + MOST_CHARS_A_TEAM
+              + " characters. Use fewer and longer ones");
     }
+    return stored(mute.settingsKey(map.level()), mute);
   }
 
-  private void store(Mute mute) {
-    cluster.control(
-        new OperatorRequest.SetValue(mute.settingsKey(), Answer.JSON.writeValueAsString(mute)),
-        OperatorReply.Done.class);
+  /** Forgets the mute that ended first, if its team needs the room and that was long ago. */
+  private @Nullable SetValue forgetOne(ClusterMap map, String team) {
+    long oldNs = nowNs() - KEPT_AFTER_ITS_END.toNanos();
+    return ofTeam(map, team).entrySet().stream()
+        .min(Comparator.comparingLong(each -> each.getValue().untilNs()))
+        .filter(first -> first.getValue().untilNs() <= oldNs && isFull(map, team))
+        .map(first -> SetValue.of(first.getKey(), null))
+        .orElse(null);
+  }
+
+  private static boolean isFull(ClusterMap map, String team) {
+    return ofTeam(map, team).keySet().stream()
+            .mapToInt(
+                name -> name.length() + map.settings().values().getOrDefault(name, "").length())
+            .sum()
+        >= MOST_CHARS_A_TEAM;
+  }
+
+  private static Map<String, Mute> ofTeam(ClusterMap map, String team) {
+    Map<String, Mute> mutes = Mute.bySettingsKey(map.settings());
+    mutes.values().removeIf(mute -> !TeamNames.teamOf(mute.rule()).equals(team));
+    return mutes;
+  }
+
+  private static SetValue stored(String name, Mute mute) {
+    return SetValue.of(name, Answer.JSON.writeValueAsString(mute));
+  }
+
+  /** The verdict log's primary delivers by its own map, which a failed link may keep old. */
+  private void awaitCouriers() {
+    long version = cluster.map().version();
+    long untilNanos = System.nanoTime() + PATIENCE.toNanos();
+    int node;
+    do {
+      node = cluster.mapWithLogs().log(LogChain.VERDICTS).primary().node();
+      Message reply =
+          ClusterAccess.await(
+              cluster.ask(
+                  ProcessStatus.address(node), new ProcessStatus.Query(), Duration.ofSeconds(1)));
+      if (reply instanceof ProcessStatus status && status.hasMap(version)) {
+        return;
+      }
+      LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
+    } while (System.nanoTime() - untilNanos < 0);
+    throw HttpFailure.unavailable(
+        "the change is stored, but not yet in force: node "
+            + node
+            + ", which sends notifications, has not heard of it");
   }
 
   private long nowNs() {

@@ -128,6 +128,6 @@ final class RetentionRoutes {
   }
 
   private void set(String key, @Nullable String value) {
-    cluster.control(new OperatorRequest.SetValue(key, value), OperatorReply.Done.class);
+    cluster.control(OperatorRequest.SetValue.of(key, value), OperatorReply.Done.class);
   }
 }

@@ -1,6 +1,5 @@
 package io.slicewatch.server.api;
 
-import io.slicewatch.cluster.control.OperatorReply;
 import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
@@ -132,22 +131,24 @@ final class TeamRoutes {
     if (!TeamNames.isTeam(name)) {
       throw HttpFailure.badRequest(TeamNames.FORM);
     }
-    TeamSettings old = TeamSettings.find(cluster.newestMap().settings(), name);
-    Map<Quota, Long> quotas = new HashMap<>(old == null ? Map.of() : old.quotas());
+    boolean isNew = TeamSettings.find(cluster.newestMap().settings(), name) == null;
+    Map<Quota, Long> given = new HashMap<>();
     Objects.requireNonNullElse(set.quotas(), Map.<String, Long>of())
         .forEach((word, limit) -> {
           if (Call.required(limit, word) < 0 || limit > MOST_OF_A_QUOTA) {
             throw HttpFailure.badRequest(
                 "a quota is a whole number up to 10^15, or 0 for no limit");
           }
-          quotas.put(quotaNamed(word), limit);
+          given.put(quotaNamed(word), limit);
         });
-    cluster.control(
-        new OperatorRequest.SetValue(
-            TeamSettings.key(name), new TeamSettings(name, quotas).value()),
-        OperatorReply.Done.class);
-    return Answer.json(
-        Map.of("message", (old == null ? "Added" : "Updated") + " team " + name + "."));
+    cluster.changeValue(map -> {
+      TeamSettings old = TeamSettings.find(map.settings(), name);
+      Map<Quota, Long> quotas = new HashMap<>(old == null ? Map.of() : old.quotas());
+      quotas.putAll(given);
+      return OperatorRequest.SetValue.of(
+          TeamSettings.key(name), new TeamSettings(name, quotas).value());
+    });
+    return Answer.json(Map.of("message", (isNew ? "Added" : "Updated") + " team " + name + "."));
   }
 
   private static Quota quotaNamed(String word) {
@@ -160,7 +161,13 @@ final class TeamRoutes {
 
   private Answer remove(RemoveTeam remove) {
     String name = Call.required(remove.name(), "name");
-    ClusterMap map = cluster.newestMap();
+    cluster.changeValue(map -> removal(name, map));
+    return Answer.json(
+        Map.of(
+            "message", "Removed team " + name + ". Its tokens can read until they are revoked."));
+  }
+
+  private static OperatorRequest.SetValue removal(String name, ClusterMap map) {
     if (TeamSettings.find(map.settings(), name) == null) {
       throw HttpFailure.badRequest("the cluster has no team " + name);
     } else if (used(name, Quota.TEXT, map, Map.of()) + used(name, Quota.DESTINATIONS, map, Map.of())
@@ -168,10 +175,6 @@ final class TeamRoutes {
       throw HttpFailure.badRequest(
           "remove the rule files and the destinations of team " + name + " first");
     }
-    cluster.control(
-        new OperatorRequest.SetValue(TeamSettings.key(name), null), OperatorReply.Done.class);
-    return Answer.json(
-        Map.of(
-            "message", "Removed team " + name + ". Its tokens can read until they are revoked."));
+    return OperatorRequest.SetValue.of(TeamSettings.key(name), null);
   }
 }

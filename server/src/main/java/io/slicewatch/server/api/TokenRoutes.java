@@ -42,7 +42,7 @@ public final class TokenRoutes {
     if (!id.matches("[0-9a-f]{16}")) {
       throw HttpFailure.badRequest("a token's ID is 16 hex digits");
     }
-    cluster.control(new OperatorRequest.SetValue(REVOKED + id, ""), OperatorReply.Done.class);
+    cluster.control(OperatorRequest.SetValue.of(REVOKED + id, ""), OperatorReply.Done.class);
     return Answer.json(Map.of("message", "Revoked token " + id + "."));
   }
 }

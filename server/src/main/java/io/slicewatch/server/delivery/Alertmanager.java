@@ -2,6 +2,7 @@ package io.slicewatch.server.delivery;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.slicewatch.cluster.verdicts.VerdictBatch;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.VerdictJson;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -101,8 +103,13 @@ final class Alertmanager implements Receiver {
   private int remindersSinceStart;
   private long sentUpTo;
 
-  Alertmanager(Destination destination, VerdictLog log, String cluster, String console) {
-    this.violations = new FiredViolations(log, destination);
+  Alertmanager(
+      Destination destination,
+      VerdictLog log,
+      String cluster,
+      String console,
+      Predicate<VerdictBatch> isMuted) {
+    this.violations = new FiredViolations(log, destination, isMuted);
     this.console = console;
     this.cluster = cluster;
     List<URI> urls =

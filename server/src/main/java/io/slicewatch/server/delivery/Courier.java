@@ -4,7 +4,6 @@ import io.slicewatch.cluster.verdicts.VerdictBatch;
 import io.slicewatch.cluster.verdicts.VerdictMessage;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.server.api.DeliveryProgress;
-import io.slicewatch.server.api.Mute;
 import io.slicewatch.server.api.Trouble;
 import io.slicewatch.server.api.VerdictLog;
 import io.slicewatch.server.delivery.Notification.Loss;
@@ -13,7 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
-import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,7 +46,7 @@ final class Courier implements Runnable {
   private final Destination destination;
   private final Supplier<Receiver> receivers;
   private final Supplier<TroubleWatch.Look> troubles;
-  private final Function<String, List<Mute>> mutesOfRule;
+  private final Predicate<VerdictBatch> isMuted;
   private @Nullable DeliveryProgress saved;
   private long settled;
   private long told;
@@ -66,12 +65,12 @@ final class Courier implements Runnable {
       Destination destination,
       Supplier<Receiver> receivers,
       Supplier<TroubleWatch.Look> troubles,
-      Function<String, List<Mute>> mutesOfRule) {
+      Predicate<VerdictBatch> isMuted) {
     this.log = log;
     this.destination = destination;
     this.receivers = receivers;
     this.troubles = troubles;
-    this.mutesOfRule = mutesOfRule;
+    this.isMuted = isMuted;
   }
 
   @Override
@@ -201,7 +200,7 @@ final class Courier implements Runnable {
       for (VerdictBatch batch = new VerdictBatch(bytes); batch.next(); ) {
         Verdict model = batch.model();
         Subject subject = destination.subjectOf(model);
-        if (subject != null && subject != Subject.WITHDRAWALS && isMuted(batch)) {
+        if (subject != null && subject != Subject.WITHDRAWALS && isMuted.test(batch)) {
           continue;
         }
         any |= subject != null;
@@ -219,15 +218,6 @@ final class Courier implements Runnable {
       backlog.lose(new Loss("unreadable", page.from(), page.next(), null, summary));
     }
     return any;
-  }
-
-  private boolean isMuted(VerdictBatch batch) {
-    for (Mute mute : mutesOfRule.apply(batch.model().rule().name())) {
-      if (mute.covers(batch.timeNs(), () -> batch.verdict().binding())) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** Tries one notification until it is accepted or set aside, and returns how long to rest. */

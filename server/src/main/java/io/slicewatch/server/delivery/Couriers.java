@@ -3,6 +3,7 @@ package io.slicewatch.server.delivery;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.Settings;
+import io.slicewatch.cluster.verdicts.VerdictBatch;
 import io.slicewatch.server.api.ClusterAccess;
 import io.slicewatch.server.api.Mute;
 import io.slicewatch.server.api.VerdictLog;
@@ -93,9 +94,13 @@ public final class Couriers {
         new Courier(
             log,
             destination,
-            () -> Receiver.of(destination, log, clusterId, console),
+            () -> Receiver.of(destination, log, clusterId, console, this::isMuted),
             () -> watch.look(cluster),
-            rule -> mutesByRule.getOrDefault(rule, List.of()));
+            this::isMuted);
     return new Running(Thread.ofVirtual().name("courier-" + destination).start(courier), watch);
+  }
+
+  private boolean isMuted(VerdictBatch batch) {
+    return Mute.anyCovers(mutesByRule.getOrDefault(batch.model().rule().name(), List.of()), batch);
   }
 }

@@ -116,9 +116,7 @@ public final class DestinationRoutes {
     require(
         add.authorization() == null || add.authorization().matches("[ -~]+"),
         "the authorization must be one line of ASCII");
-    require(
-        old.isPresent() || all().size() < MAX_DESTINATIONS,
-        "a cluster has at most " + MAX_DESTINATIONS + " destinations");
+
     long from = old.map(Destination::from).orElseGet(log::end);
     Destination.Topic topic = Objects.requireNonNullElse(add.topic(), Destination.Topic.VIOLATIONS);
     require(
@@ -138,29 +136,33 @@ public final class DestinationRoutes {
             add.violationsOnly(),
             old.map(replaced -> replaced.revision() + 1).orElse(0));
     String stored = Answer.JSON.writeValueAsString(destination);
-    if (!scope.team().isEmpty()) {
-      checkQuota(scope, name, stored);
-    }
-    cluster.control(
-        new OperatorRequest.SetValue(Destination.key(name), stored), OperatorReply.Done.class);
+    cluster.changeValue(map -> {
+      checkRoom(map.settings(), scope, name, stored);
+      return OperatorRequest.SetValue.of(Destination.key(name), stored);
+    });
     return Answer.json(
         Map.of(
             "message",
             (old.isPresent() ? "Replaced" : "Added") + " the destination " + name + "."));
   }
 
-  private void checkQuota(TeamScope scope, String name, String stored) {
-    Settings settings = cluster.newestMap().settings();
-    TeamSettings team = TeamSettings.find(settings, scope.team());
-    long others =
-        Destination.allIn(settings).stream()
-            .filter(one -> scope.includes(one.name()) && !one.name().equals(name))
-            .count();
-    if (team != null && !settings.values().containsKey(Destination.key(name))) {
-      require(
-          team.allows(Quota.DESTINATIONS, others + 1),
-          "one more would be over " + team.describe(Quota.DESTINATIONS));
+  private static void checkRoom(Settings settings, TeamScope scope, String name, String stored) {
+    List<Destination> all = Destination.allIn(settings);
+    boolean exists = settings.values().containsKey(Destination.key(name));
+    require(
+        exists || all.size() < MAX_DESTINATIONS,
+        "a cluster has at most " + MAX_DESTINATIONS + " destinations");
+    if (scope.team().isEmpty()) {
+      return;
     }
+    TeamSettings team = TeamSettings.find(settings, scope.team());
+    if (team == null) {
+      throw HttpFailure.badRequest("the cluster has no team " + scope.team());
+    }
+    long own = all.stream().filter(one -> scope.includes(one.name())).count();
+    require(
+        exists || team.allows(Quota.DESTINATIONS, own + 1),
+        "one more would be over " + team.describe(Quota.DESTINATIONS));
     require(
         stored.length() <= MAX_CHARS_FOR_A_TEAM,
         "a team's destination may have " + MAX_CHARS_FOR_A_TEAM + " characters of settings");
@@ -170,7 +172,7 @@ public final class DestinationRoutes {
     String name = scope.own(Call.required(remove.name(), "name"));
     require(find(name).isPresent(), "there is no destination named " + name);
     cluster.control(
-        new OperatorRequest.SetValue(Destination.key(name), null), OperatorReply.Done.class);
+        OperatorRequest.SetValue.of(Destination.key(name), null), OperatorReply.Done.class);
     log.put(Destination.key(name), null);
     log.put(StoredAlerts.key(name), null);
     return Answer.json(Map.of("message", "Removed the destination " + name + "."));

@@ -1,5 +1,6 @@
 package io.slicewatch.server.delivery;
 
+import io.slicewatch.cluster.verdicts.VerdictBatch;
 import io.slicewatch.engine.VerdictId;
 import io.slicewatch.server.api.VerdictLog;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -65,6 +67,7 @@ final class FiredViolations {
   private final VerdictLog log;
   private final Destination destination;
   private final StoredAlerts stored;
+  private final Predicate<VerdictBatch> isMuted;
 
   /** By their keys, oldest first. */
   private final Map<String, Entry> entries = new LinkedHashMap<>();
@@ -74,7 +77,8 @@ final class FiredViolations {
   private @Nullable CompletableFuture<List<GroupedAlert>> search;
   private boolean isStored = true;
 
-  FiredViolations(VerdictLog log, Destination destination) {
+  FiredViolations(VerdictLog log, Destination destination, Predicate<VerdictBatch> isMuted) {
+    this.isMuted = isMuted;
     this.log = log;
     this.destination = destination;
     this.stored = new StoredAlerts(log, destination.name());
@@ -165,7 +169,7 @@ final class FiredViolations {
         entries.values().stream().filter(entry -> !entry.isInherited && hasNews(entry)).toList();
     if (!due.isEmpty()) {
       due.forEach(entry -> entry.searchedFor = lastWithdrawal(entry));
-      WithdrawalSearch next = new WithdrawalSearch(log, destination, singles.get());
+      WithdrawalSearch next = new WithdrawalSearch(log, destination, singles.get(), isMuted);
       List<WithdrawalSearch.Findings> groups = due.stream().map(entry -> entry.findings).toList();
       search =
           CompletableFuture.supplyAsync(

@@ -1,17 +1,24 @@
 package io.slicewatch.server.delivery;
 
+import io.slicewatch.cluster.verdicts.VerdictBatch;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.server.api.Trouble;
 import io.slicewatch.server.api.VerdictLog;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Speaks one kind of destination's protocol. A call that throws has changed nothing here. */
 interface Receiver {
   /** The console's address has no path. */
-  static Receiver of(Destination destination, VerdictLog log, String cluster, String console) {
+  static Receiver of(
+      Destination destination,
+      VerdictLog log,
+      String cluster,
+      String console,
+      Predicate<VerdictBatch> isMuted) {
     return switch (destination.kind()) {
       case WEBHOOK -> new Webhook(destination, cluster, System::nanoTime);
-      case ALERTMANAGER -> new Alertmanager(destination, log, cluster, console);
+      case ALERTMANAGER -> new Alertmanager(destination, log, cluster, console, isMuted);
     };
   }
 

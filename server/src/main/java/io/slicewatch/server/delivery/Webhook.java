@@ -59,7 +59,7 @@ final class Webhook implements Receiver {
   public void send(List<Trouble> troubles) throws PostFailure, InterruptedException {
     List<String> ids = troubles.stream().map(Trouble::id).toList();
     boolean isOld = nanoTime.getAsLong() - toldNanos > REPEAT_TROUBLES.toNanos();
-    if (!ids.equals(toldTroubles) || (isOld && !ids.isEmpty())) {
+    if (!ids.equals(toldTroubles) || isOld) {
       post(
           "troubles-" + UUID.randomUUID(),
           body("troubles", json -> json.writePOJOProperty("troubles", troubles)));

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +50,7 @@ final class WithdrawalSearch {
   private final VerdictLog log;
   private final Destination destination;
   private final Set<VerdictId> singles;
+  private final Predicate<VerdictBatch> isMuted;
 
   /** The groups with no witness yet, and how far their violations have been read. */
   private final Map<Findings, Long> open = new LinkedHashMap<>();
@@ -60,7 +62,12 @@ final class WithdrawalSearch {
   private long searchFrom = Long.MAX_VALUE;
 
   /** The violations among {@code singles} have alerts of their own, and are in no group. */
-  WithdrawalSearch(VerdictLog log, Destination destination, Set<VerdictId> singles) {
+  WithdrawalSearch(
+      VerdictLog log,
+      Destination destination,
+      Set<VerdictId> singles,
+      Predicate<VerdictBatch> isMuted) {
+    this.isMuted = isMuted;
     this.log = log;
     this.destination = destination;
     this.singles = singles;
@@ -121,7 +128,9 @@ final class WithdrawalSearch {
     }
     for (VerdictBatch batch = new VerdictBatch(bytes); batch.next(); ) {
       VerdictId id = new VerdictId(batch.idHigh(), batch.idLow());
-      if (destination.subjectOf(batch.model()) == Subject.VIOLATIONS && !singles.contains(id)) {
+      if (destination.subjectOf(batch.model()) == Subject.VIOLATIONS
+          && !singles.contains(id)
+          && !isMuted.test(batch)) {
         if (candidates.putIfAbsent(Verdicts.withdrawalId(id), candidate) != null) {
           return false;
         }

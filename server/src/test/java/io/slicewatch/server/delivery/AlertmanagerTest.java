@@ -30,6 +30,7 @@ class AlertmanagerTest {
   private final MemoryLog log = new MemoryLog();
   private final HttpServer server =
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+  private final Set<VerdictId> muted = ConcurrentHashMap.newKeySet();
   private Receiver receiver;
 
   AlertmanagerTest() throws IOException {
@@ -117,6 +118,15 @@ class AlertmanagerTest {
     remindUntilGroupsAre();
 
     assertThat(firing).as("the first ten violations").hasSize(10);
+  }
+
+  @Test
+  void soDoesOneBesideAMutedViolation() throws Exception {
+    storeAndSend(0, 30);
+    muted.add(CourierTest.violation(20).id());
+
+    withdraw(IntStream.range(10, 30).filter(number -> number != 20));
+    remindUntilGroupsAre();
   }
 
   @Test
@@ -239,6 +249,10 @@ class AlertmanagerTest {
 
   private Receiver newReceiver() {
     return Receiver.of(
-        CourierTest.destination("alertmanager", server, ""), log, "c", "http://node");
+        CourierTest.destination("alertmanager", server, ""),
+        log,
+        "c",
+        "http://node",
+        batch -> muted.contains(batch.verdict().id()));
   }
 }

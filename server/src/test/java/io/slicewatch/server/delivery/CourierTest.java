@@ -236,9 +236,9 @@ class CourierTest {
             new Courier(
                 log,
                 to,
-                () -> Receiver.of(to, log, "c", "http://127.0.0.1"),
+                () -> Receiver.of(to, log, "c", "http://127.0.0.1", _ -> false),
                 () -> new TroubleWatch.Look(List.of(), false),
-                _ -> List.of())));
+                _ -> false)));
   }
 
   /** The topics of the next notifications, each of which must hold one verdict. */

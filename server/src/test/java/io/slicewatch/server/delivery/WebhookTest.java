@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
 import io.slicewatch.server.api.Trouble;
-import io.slicewatch.testing.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -32,7 +31,6 @@ class WebhookTest {
   }
 
   @Test
-  @KnownBug("N356")
   void orThatItHasNone() throws IOException, PostFailure, InterruptedException {
     assertThat(lastPostOfAnHour(List.of())).doesNotContain("no leader");
   }

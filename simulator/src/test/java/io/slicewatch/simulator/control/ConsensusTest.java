@@ -237,7 +237,7 @@ class ConsensusTest {
     try (ControlRig rig = ControlRig.started(1, 2, 2)) {
       int follower = 1 - rig.status(0).leader();
       rig.host(follower).disk().setCapacity(0);
-      rig.send(0, new OperatorRequest.SetValue("during", ""), _ -> {});
+      rig.send(0, OperatorRequest.SetValue.of("during", ""), _ -> {});
       rig.run(3_600);
       rig.host(follower).disk().setCapacity(100L << 30);
 

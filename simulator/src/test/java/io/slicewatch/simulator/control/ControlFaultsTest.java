@@ -47,7 +47,7 @@ class ControlFaultsTest {
       for (int step = 0; step < STEPS; step++) {
         for (int node : rig.running()) {
           String key = step + " at " + node;
-          rig.send(node, new OperatorRequest.SetValue(key, ""), reply -> note(key, reply));
+          rig.send(node, OperatorRequest.SetValue.of(key, ""), reply -> note(key, reply));
         }
         rig.run(random.nextBoolean() ? random.nextDouble(0.012) : random.nextDouble(2.5));
         disturb(rig, random, nodes);

@@ -198,7 +198,7 @@ final class ControlRig implements AutoCloseable {
 
   /** Commits a value, which must succeed. */
   void set(int node, String key) {
-    assertThat(ask(node, new OperatorRequest.SetValue(key, "set")))
+    assertThat(ask(node, OperatorRequest.SetValue.of(key, "set")))
         .isInstanceOf(OperatorReply.Done.class);
   }
 

@@ -73,7 +73,7 @@ class PartedHistoriesTest {
 
       for (int node : List.of(3, 4)) {
         assertThat(reasons(rig, node)).singleElement().asString().contains("stood down");
-        assertThat(rig.ask(node, new OperatorRequest.SetValue("late", "")))
+        assertThat(rig.ask(node, OperatorRequest.SetValue.of("late", "")))
             .isInstanceOf(OperatorReply.Refused.class);
         assertThat(rig.map(node).settings().values()).containsKey("minority");
       }
@@ -164,7 +164,7 @@ class PartedHistoriesTest {
     try (ControlRig rig = ControlRig.started(1, 3, 3)) {
       rig.run(5);
       List.of(1, 2).forEach(node -> rig.host(node).losePower());
-      rig.send(0, new OperatorRequest.SetValue("never committed", ""), _ -> {});
+      rig.send(0, OperatorRequest.SetValue.of("never committed", ""), _ -> {});
       rig.run(3);
       rig.host(0).losePower();
       rig.boot(2);

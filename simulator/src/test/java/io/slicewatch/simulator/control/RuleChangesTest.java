@@ -242,8 +242,8 @@ class RuleChangesTest {
   @Test
   void aSettingThatIsNoNumberStopsNoNode() {
     try (ControlRig rig = ControlRig.started(1, 3, 3)) {
-      rig.ask(1, new OperatorRequest.SetValue(EventRetention.AGE_KEY, "7d"));
-      rig.ask(1, new OperatorRequest.SetValue(Retention.SIZE_KEY, "1g"));
+      rig.ask(1, OperatorRequest.SetValue.of(EventRetention.AGE_KEY, "7d"));
+      rig.ask(1, OperatorRequest.SetValue.of(Retention.SIZE_KEY, "1g"));
 
       assertThat(apply(rig, EVENTS, false)).isInstanceOf(OperatorReply.Applied.class);
     }

@@ -22,7 +22,7 @@ class StuckElectionTest {
           from.node() == old
               || to.node() == old
               || (message instanceof RaftWire.Vote vote && !vote.trial()));
-      rig.send(old, new OperatorRequest.SetValue("key", "value"), _ -> {});
+      rig.send(old, OperatorRequest.SetValue.of("key", "value"), _ -> {});
       // A candidate dies just as it is voted for, and the network is perfect from then on.
       network.addObserver((_, to, message) -> {
         if (message instanceof RaftWire.Vote(var header, boolean trial, boolean granted)

@@ -233,6 +233,22 @@ class VerdictLogTest {
   }
 
   @Test
+  void aShortSpareIsNotFilledWithNewVerdicts() {
+    List<Integer> holders = rig.chain().open().holders();
+    int spare =
+        rig.nodes().stream().filter(node -> !holders.contains(node)).findAny().orElseThrow();
+    rig.world.host(spare).disk().setCapacity(450L << 20);
+    publish(shard, "early", 0, 1);
+    awaitPublished();
+    Host away = rig.backup();
+    away.losePower();
+    rig.markUp(away.id(), false);
+    rig.run(5_000);
+    flood(1, 40);
+    assertThat(rig.world.host(spare).disk().usedBytes()).isLessThan(80L << 20);
+  }
+
+  @Test
   void aBundleThatWasGivenUpBlocksNoReader() {
     rig.world.hosts().forEach(host -> host.disk().setCapacity(560L << 20));
     publish(shard, "quiet", 0, 1);

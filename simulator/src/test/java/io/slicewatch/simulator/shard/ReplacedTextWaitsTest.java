@@ -26,7 +26,7 @@ class ReplacedTextWaitsTest {
     try (ShardRig rig = new ShardRig(RULES)) {
       long retentionNs = Duration.ofSeconds(RETENTION_S).toNanos();
       rig.operator.await(
-          new OperatorRequest.SetValue(Retention.AGE_KEY, Long.toString(retentionNs)));
+          OperatorRequest.SetValue.of(Retention.AGE_KEY, Long.toString(retentionNs)));
       Application captures = rig.source("captures", "capture");
       rig.source("holds", "hold").emit("hold", Map.of("id", "h"));
       Map<String, String> edited = Map.of("all", RULES.replace("20s", "10s"));

@@ -106,6 +106,40 @@ class TeamRulesTest {
   }
 
   @Test
+  void aTeamThatHasJustBeenRemovedGetsNoFiles() {
+    assertThat(((OperatorReply.Refused) applyAsIs("gone", PAY, true)).message())
+        .contains("no team gone");
+  }
+
+  @Test
+  void ofTwoChangesThatWereDecidedOnTheSameSettingsOneIsOvertaken() {
+    applied("ledger", PAY);
+    rig.run(1);
+    OperatorRequest first = OperatorRequest.SetValue.of("one", "1").basedOn(rig.cluster.map());
+    OperatorRequest second = OperatorRequest.SetValue.of("two", "2").basedOn(rig.cluster.map());
+
+    assertThat(rig.operator.await(first)).containsInstanceOf(OperatorReply.Done.class);
+    assertThat(rig.operator.await(second)).containsInstanceOf(OperatorReply.Overtaken.class);
+    assertThat(rig.operator.await(first))
+        .as("sent again")
+        .containsInstanceOf(OperatorReply.Done.class);
+  }
+
+  @Test
+  void aTeamsHistoryMayUseTheRoomThatOthersDoNot() {
+    for (int team = 0; team < 30; team++) {
+      applied("t" + team, "event e" + team + "(id: key)");
+    }
+    int large = applied("cards", "event own(id: key) #" + "a".repeat(400_000)).change();
+    for (int edit = 0; edit < 4; edit++) {
+      applied("cards", "event own(id: key) #" + "b".repeat(100_000) + edit);
+    }
+    rig.run(2);
+
+    assertThat(FileHistory.filesAt(rig.cluster.map(), "cards", large)).hasSize(1);
+  }
+
+  @Test
   void oneTeamsEditsPushOutOnlyItsOwnHistory() {
     int small = applied("ledger", PAY).change();
     applied("ledger", PAY + " # edited");
@@ -124,9 +158,9 @@ class TeamRulesTest {
   @ParameterizedTest
   @ValueSource(strings = {"instances=150", "steps=15"})
   void aTeamThatStaysOverItsQuotaLosesOnlyItsDearestRule(String quota) {
-    rig.operator.await(new OperatorRequest.SetValue(TeamSettings.key("cards"), quota));
+    rig.operator.await(OperatorRequest.SetValue.of(TeamSettings.key("cards"), quota));
     rig.operator.await(
-        new OperatorRequest.SetValue(TeamSettings.key("ledger"), "instances=2000 steps=60"));
+        OperatorRequest.SetValue.of(TeamSettings.key("ledger"), "instances=2000 steps=60"));
     applied(
         "cards",
         SETTLED.formatted("1h") + "rule once per id { expect capture at most once in any 1h }");
@@ -250,6 +284,15 @@ class TeamRulesTest {
   }
 
   private Message apply(String team, String text, boolean isFresh) {
+    if (!team.isEmpty() && TeamSettings.find(rig.cluster.map().settings(), team) == null) {
+      rig.operator.await(
+          OperatorRequest.SetValue.of(
+              TeamSettings.key(team), new TeamSettings(team, Map.of()).value()));
+    }
+    return applyAsIs(team, text, isFresh);
+  }
+
+  private Message applyAsIs(String team, String text, boolean isFresh) {
     Map<String, String> files = Map.of(TeamNames.fileOf(team, "main.rules"), text);
     return rig.operator
         .await(
