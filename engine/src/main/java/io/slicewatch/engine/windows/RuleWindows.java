@@ -13,6 +13,7 @@ import io.slicewatch.rules.program.Condition;
 import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
+import io.slicewatch.rules.program.Timer;
 import io.slicewatch.wire.Varints;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -25,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 final class RuleWindows {
   private static final String UNSETTLED =
       "window: error bounds or dropped events leave open which events a window held, and the rule may not be broken by all that it could have";
+
+  private static final int REVIEWS_BETWEEN_RELIEFS = 4096;
 
   final SpillingMap map;
 
@@ -250,7 +253,7 @@ final class RuleWindows {
       long latestNs,
       @Nullable Integer source) {
     WindowPlan now = plan(timeNs);
-    BindingWindows owner = step != null ? step.owner : open.get(binding);
+    BindingWindows owner = step != null ? step.owner : open.peek(binding);
     boolean isInRun = now.steers && owner.isInRunAt(timeNs, now);
     boolean isSettled =
         !(isInRun && owner.isRunInDoubt) && !mayBeOvertaken(owner, step, latestNs, source);
@@ -301,17 +304,31 @@ final class RuleWindows {
 
     save(cutNs);
     forgetStretch();
-    for (long doneNs = Long.MIN_VALUE; doneNs < cutNs && map.size() > 0; ) {
-      List<Binding> due = new ArrayList<>();
-      doneNs = map.forEachDue(doneNs, cutNs, due::add);
-      for (int from = 0; from < due.size(); from += OpenEntries.BATCH_EVENTS) {
-        due.subList(from, Math.min(due.size(), from + OpenEntries.BATCH_EVENTS)).forEach(open::add);
-        open.readAdded();
-        save(cutNs);
+    int reviewed = 0;
+    for (Binding due; (due = map.firstDueBy(Math.min(cutNs, Timer.NEVER - 1))) != null; ) {
+      open.peek(due).save(plan(cutNs), cutNs, fields);
+      if (++reviewed % REVIEWS_BETWEEN_RELIEFS == 0) {
+        relieve();
       }
+    }
+    relieve();
+    map.trim();
+  }
+
+  /** Does the same for a rule that has had part of the instant after its cut. */
+  void storeSteps() {
+    if (current != null) {
+      WindowPlan now = plan(current.timeNs);
+      open.close(owner -> owner.save(now, engine.cutNs(rule), fields));
+      forgetStretch();
       relieve();
     }
-    map.trim();
+  }
+
+  void forgetUnapplied() {
+    if (current == null && !engine.isInterrupted(rule)) {
+      forgetStretch();
+    }
   }
 
   private void save(long cutNs) {

@@ -5,6 +5,7 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import io.slicewatch.cluster.runtime.Disk;
 import io.slicewatch.cluster.runtime.DiskFile;
 import io.slicewatch.engine.memory.ColdStore;
+import io.slicewatch.server.process.Machine;
 import io.slicewatch.server.process.Threads;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,6 +21,7 @@ import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -36,6 +38,12 @@ import org.jspecify.annotations.Nullable;
 public final class FileDisk implements AutoCloseable {
   private static final long FREE_SPACE_AGE_NS = 500_000_000;
 
+  /**
+   * Files with descriptors, of which each has two at most, are this part of the process's limit.
+   */
+  private static final int LIMIT_PARTS = 32;
+
+  final OpenFiles openFiles;
   private final Path root;
   private final FileOperations operations;
   private final ColdPages coldPages;
@@ -51,6 +59,12 @@ public final class FileDisk implements AutoCloseable {
    * node go on.
    */
   public FileDisk(Path folder, BiConsumer<String, Throwable> onFailure) throws IOException {
+    this(folder, onFailure, Math.clamp(Machine.openFileLimit() / LIMIT_PARTS, 16, 256));
+  }
+
+  FileDisk(Path folder, BiConsumer<String, Throwable> onFailure, int mostOpenFiles)
+      throws IOException {
+    this.openFiles = new OpenFiles(mostOpenFiles);
     this.root = Files.exists(folder) ? folder.toRealPath() : folder;
     this.operations = new FileOperations(root, onFailure);
     operations.createFolders(root);
@@ -101,6 +115,18 @@ public final class FileDisk implements AutoCloseable {
     return writesDirectly;
   }
 
+  /** Notes that a file is in use, which may take another's descriptors. */
+  void use(OpenFile file) {
+    OpenFile idlest = openFiles.use(file);
+    if (idlest != null) {
+      try {
+        enqueue(idlest.name, _ -> idlest.giveWay());
+      } catch (RejectedExecutionException closing) {
+        // The disk only finishes what was asked before it was closed.
+      }
+    }
+  }
+
   void enqueue(String path, PathQueue.Operation operation) {
     PathQueue queue;
     boolean isNew;
@@ -143,7 +169,12 @@ public final class FileDisk implements AutoCloseable {
     doomed.add(path);
     for (String file : doomed) {
       if (sizes.remove(file) != null) {
-        enqueue(file, _ -> operations.delete(root.resolve(file)));
+        enqueue(
+            file,
+            _ -> {
+              keepOpen(file);
+              operations.delete(root.resolve(file));
+            });
       }
     }
   }
@@ -153,9 +184,17 @@ public final class FileDisk implements AutoCloseable {
     enqueue(
         path,
         queue -> {
+          keepOpen(path);
           operations.replace(root.resolve(path), content);
           queue.callBack(done);
         });
+  }
+
+  /** Whoever has a file open keeps its content when its name goes. */
+  private void keepOpen(String path) throws IOException {
+    for (OpenFile file : openFiles.named(path)) {
+      file.keepOpen();
+    }
   }
 
   private Map<String, AtomicLong> under(String prefix) {
@@ -195,7 +234,7 @@ public final class FileDisk implements AutoCloseable {
           path,
           queue -> {
             Path file = root.resolve(path);
-            byte[] content = Files.exists(file) ? Files.readAllBytes(file) : null;
+            byte[] content = Files.exists(file) ? operations.readAll(file) : null;
             queue.callBack(() -> turns.execute(() -> done.accept(content)));
           });
     }
