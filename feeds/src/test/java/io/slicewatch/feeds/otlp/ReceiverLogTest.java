@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -38,7 +39,7 @@ class ReceiverLogTest implements Nodes {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void thePromiseWaitsForARequestUntilItIsAcceptedOrRefused(boolean isAccepted) throws Exception {
-    OpenExports open = new OpenExports(nowNs::get);
+    OpenExports open = new OpenExports(nowNs::get, () -> 0);
     ReceiverLog log = new ReceiverLog(settings, new Relay(this), nowNs::get, open);
     CountDownLatch held = new CountDownLatch(1);
     CompletableFuture<Boolean> relayed = new CompletableFuture<>();
@@ -50,6 +51,7 @@ class ReceiverLogTest implements Nodes {
             _ -> {
               held.countDown();
               relayed.join();
+              return Outcome.COUNTED;
             });
     HttpServer server = HttpServer.create(address, 0, "/", handler);
     server.start();
@@ -69,6 +71,26 @@ class ReceiverLogTest implements Nodes {
       assertThat(promisedSeconds).endsWith(103L);
     } finally {
       server.stop(0);
+    }
+  }
+
+  @Test
+  void afterAPauseItWaitsForTheRequestsInItsSockets() throws InterruptedException {
+    ReceiverLog log =
+        new ReceiverLog(
+            settings, new Relay(this), nowNs::get, new OpenExports(nowNs::get, nowNs::get));
+    for (long ms : new long[] {100_000, 101_000, 101_500, 102_000}) {
+      nowNs.set(ms * 1_000_000);
+      log.step();
+    }
+    assertThat(promisedSeconds).containsExactly(98L, 98L, 98L, 100L);
+  }
+
+  @Test
+  void oneThatIsAlwaysSlowStillMovesOn() {
+    OpenExports open = new OpenExports(nowNs::get, nowNs::get);
+    for (int i = 0; i < 60; i++) {
+      assertThat(nowNs.addAndGet(SECOND) - open.settledUntilNs()).isLessThan(10 * SECOND);
     }
   }
 
