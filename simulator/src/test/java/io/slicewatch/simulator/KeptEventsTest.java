@@ -87,6 +87,22 @@ class KeptEventsTest extends ClusterScenario {
   }
 
   @Test
+  void aNodeWhoseDiskHasStalledCanBeDrained() {
+    operator.join();
+    trade(50);
+    Host slow = world.host(cluster.map().lanes().getFirst().primary().node());
+    slow.disk().setSyncTime(Duration.ofSeconds(30));
+    trade(200);
+    slow.disk().setSyncTime(Duration.ofMillis(1));
+    trade(400);
+    operator.await(new OperatorRequest.Drain(slow.id(), false));
+
+    assertThat(
+            world.runUntil(() -> cluster.map().member(slow.id()) == null, Duration.ofSeconds(60)))
+        .isTrue();
+  }
+
+  @Test
   void replacingEveryNodeLeavesEveryEventOnTwoNodes() {
     trade(100);
     List<Host> old = List.copyOf(cluster.hosts());
@@ -276,9 +292,10 @@ class KeptEventsTest extends ClusterScenario {
     long sinceNs = world.trueTimeNs();
     run(2000);
     for (LogChain lane : cluster.map().lanes()) {
-      operator
-          .await(lane.primary(), new LaneMessage.Dismiss(Gap.ALL), Duration.ofSeconds(3))
-          .orElseThrow();
+      assertThat(
+              operator.await(
+                  lane.primary(), new LaneMessage.Dismiss(Gap.ALL), Duration.ofSeconds(3)))
+          .isPresent();
     }
     run(2000);
     shop.emit("pay", Map.of("bill", "early"));

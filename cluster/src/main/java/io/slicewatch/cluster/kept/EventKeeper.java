@@ -96,6 +96,7 @@ public final class EventKeeper implements Actor {
         SWEEP_NS,
         () -> {
           sweep();
+          syncLeftFiles();
           handOn();
         });
   }
@@ -134,6 +135,18 @@ public final class EventKeeper implements Actor {
   private boolean isLeaving() {
     Member self = map.member(context.self().node());
     return self != null && self.draining() && handsOn(map) && !keeping.isWriting();
+  }
+
+  private void syncLeftFiles() {
+    for (KeptFile file; (file = keeping.takeUnsynced()) != null; ) {
+      if (bytesByFile.containsKey(file)) {
+        DiskFile open = context.disk().open(file.path());
+        open.sync(() -> keeping.countWriter(false));
+        open.close();
+      } else {
+        keeping.countWriter(false);
+      }
+    }
   }
 
   private void handOn() {

@@ -6,6 +6,7 @@ import io.slicewatch.cluster.runtime.DiskFile;
 import io.slicewatch.cluster.services.NodeServices;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ public final class KeptWriter implements EntryArchive {
   private final Keeping keeping;
   private final List<byte[]> pieces = new ArrayList<>();
   private @Nullable KeptFile file;
+  private @Nullable KeptFile lastFlushed;
   private long nextOffset;
   private long flushedBytes;
   private long fileBytes;
@@ -76,6 +78,14 @@ public final class KeptWriter implements EntryArchive {
     endFile();
   }
 
+  /** Its actor has stopped, and will hear of no more syncs. The keeper waits for them instead. */
+  public void stop() {
+    endFile();
+    if (isBusy) {
+      keeping.leaveUnsynced(Objects.requireNonNull(lastFlushed));
+    }
+  }
+
   private void report() {
     if (isBusy != (isInUse || unwrittenBytes > 0)) {
       isBusy = !isBusy;
@@ -118,6 +128,7 @@ public final class KeptWriter implements EntryArchive {
         flushedBytes += piece.length;
       }
       unwrittenBytes += bytes;
+      lastFlushed = file;
       open.sync(() -> {
         unwrittenBytes -= bytes;
         report();

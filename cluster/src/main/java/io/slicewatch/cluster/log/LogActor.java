@@ -62,6 +62,7 @@ public final class LogActor implements Actor {
   private final SegmentRepair segmentRepair;
   private final LinkedHashMap<Long, OpenCopy> prepared = new LinkedHashMap<>();
   private final List<Runnable> waitingProbes = new ArrayList<>();
+  private Runnable lastTask = () -> {};
   private long epoch = -1;
   private long restoredEpoch = -1;
   private int foundingTicks;
@@ -124,10 +125,17 @@ public final class LogActor implements Actor {
     }
   }
 
+  /** Gives it a last task, which runs once its owner has resigned for good. */
+  public LogActor whenStopped(Runnable task) {
+    lastTask = task;
+    return this;
+  }
+
   @Override
   public void stop() {
     resign();
     leaveSegment();
+    lastTask.run();
     site.folder().close();
   }
 

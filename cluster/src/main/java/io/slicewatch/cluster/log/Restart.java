@@ -79,6 +79,6 @@ final class Restart {
     if (voucher == null || !voucher.missing().contains(site.peer()) || !missesPeer()) {
       return null;
     }
-    return new FencedContents(contents.head(), contents.tail(), voucher.restored());
+    return new FencedContents(contents.head(), contents.tail(), isRestored || voucher.restored());
   }
 }

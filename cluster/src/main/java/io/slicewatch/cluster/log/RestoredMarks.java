@@ -13,18 +13,12 @@ public final class RestoredMarks {
 
   private RestoredMarks() {}
 
-  /** Marks every segment on a disk, or takes the marks back. No log may be running. */
-  public static void set(Disk disk, boolean isRestored) {
+  /** Marks every segment on a disk. No log may be running. */
+  public static void set(Disk disk) {
     for (String log : disk.list("log")) {
       for (String segment : disk.list("log/" + log)) {
-        if (!segment.matches(LogFolder.SEGMENT_NAME)) {
-          continue;
-        }
-        String path = String.join("/", "log", log, segment, NAME);
-        if (isRestored) {
-          disk.replace(path, new byte[1], () -> {});
-        } else {
-          disk.delete(path);
+        if (segment.matches(LogFolder.SEGMENT_NAME)) {
+          disk.replace(String.join("/", "log", log, segment, NAME), new byte[1], () -> {});
         }
       }
     }

@@ -9,7 +9,6 @@ import io.slicewatch.cluster.lane.Lane;
 import io.slicewatch.cluster.lane.ParkedSources;
 import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.cluster.log.LogActor;
-import io.slicewatch.cluster.log.LogOwner;
 import io.slicewatch.cluster.log.RestoredMarks;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
@@ -89,8 +88,8 @@ final class Supervisor {
   /** An operator's word for this disk, which the logs need as they start. */
   void noteVouched(boolean asRestored) {
     restored = asRestored && map == null;
-    if (map == null) {
-      RestoredMarks.set(context.disk(), asRestored);
+    if (restored) {
+      RestoredMarks.set(context.disk());
     }
   }
 
@@ -143,9 +142,7 @@ final class Supervisor {
         int id = log.id();
         boolean isRestored = restored;
         wanted.put(
-            Address.log(self, id),
-            own ->
-                new LogActor(own, services, next, id, owners(own, id)).onRestoredDisk(isRestored));
+            Address.log(self, id), own -> logActor(own, next, id).onRestoredDisk(isRestored));
       }
     }
     for (ShardCopy copy : next.shards()) {
@@ -156,14 +153,21 @@ final class Supervisor {
     return wanted;
   }
 
-  private Function<ClusterMap, LogOwner> owners(Context own, int log) {
+  private LogActor logActor(Context own, ClusterMap first, int log) {
     if (log == LogChain.VERDICTS) {
-      return current -> new VerdictStore(own, services, current);
+      return new LogActor(
+          own, services, first, log, current -> new VerdictStore(own, services, current));
     }
     ParkedSources parked = new ParkedSources();
     var _ = own.listen(Protocol.standbyFor(log), parked);
     KeptWriter writer = new KeptWriter(own, services, log, keeping);
-    return current -> new Lane(own, services, current, log, parked).keepingEventsIn(writer);
+    return new LogActor(
+            own,
+            services,
+            first,
+            log,
+            current -> new Lane(own, services, current, log, parked).keepingEventsIn(writer))
+        .whenStopped(writer::stop);
   }
 
   /** A folder goes at the second sweep that finds it, when its actor has had time to stop. */
