@@ -2,7 +2,8 @@
 
 Each entry records one design decision: the problem, the options, their figures, and what failed. Entries are history,
 so a later one may overrule an earlier, and [classes have been renamed](names-and-layers.md) since some were written.
-[The manual](../docs/README.md) describes the product as it is. Bugs have [their own list](bugs/README.md).
+[The manual](../docs/README.md) describes the product as it is. Bugs have [their own list](bugs/README.md), and so do the
+[promises that testers have checked](promises-checked.md).
 
 ## Emitters and other feeds
 
@@ -27,6 +28,7 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [cluster-time](cluster-time.md): Cluster time and its error
 - [tags](tags.md): What a tag carries
 - [frontiers](frontiers.md): Frontiers and admission at the lane
+- [doubt-and-levels](doubt-and-levels.md): Changing verdicts while twins run two releases
 - [ordering](ordering.md): Putting a shard's input in order
 
 ## Lanes and logs

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Lets sources into a lane, and out of it. */
 final class SourceRegistry {
-  private static final int MAX_OPEN_SOURCES = 50_000;
+  static final int MAX_OPEN_SOURCES = 50_000;
 
   /** The most fields, and types, in all the different declarations of a lane's sources. */
   private static final int MAX_DECLARED_FIELDS = 400_000;
@@ -26,14 +26,21 @@ final class SourceRegistry {
   private final SourceWatch watch;
   private final SourceGaps gaps;
   private final Bridges bridges;
+  private final StandIns standIns;
   private final long termStartNs;
 
-  SourceRegistry(EntryDraft draft, SourceWatch watch, SourceGaps gaps, Bridges bridges) {
+  SourceRegistry(
+      EntryDraft draft, SourceWatch watch, SourceGaps gaps, Bridges bridges, StandIns standIns) {
+    this.standIns = standIns;
     this.draft = draft;
     this.watch = watch;
     this.gaps = gaps;
     this.bridges = bridges;
     this.termStartNs = draft.state().frontier().leastNs();
+  }
+
+  StandIns standIns() {
+    return standIns;
   }
 
   /** Why this hello cannot be taken, or null. */
@@ -107,6 +114,7 @@ final class SourceRegistry {
       watch.promised(source, earliestNs(hello, nowNs) - 1, nowNs);
       gaps.noteArrears(source);
     }
+    standIns.review(source);
     return source;
   }
 
@@ -176,6 +184,7 @@ final class SourceRegistry {
       return source;
     }
     watch.heard(source);
+    standIns.letIn(source);
     return source;
   }
 

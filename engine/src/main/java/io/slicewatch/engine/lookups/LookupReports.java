@@ -11,6 +11,9 @@ import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.Verdicts;
 import io.slicewatch.engine.gaps.Gap;
+import io.slicewatch.engine.gaps.GapNotice.Stretch;
+import io.slicewatch.engine.gaps.LateSuspects;
+import io.slicewatch.engine.gaps.RuleGaps;
 import io.slicewatch.rules.ast.Lookup;
 import io.slicewatch.rules.ast.RuleText;
 import io.slicewatch.rules.program.RuleVersion;
@@ -51,7 +54,7 @@ final class LookupReports {
     this.rule = rule;
     this.tables = tables;
     this.sink = sink;
-    this.doubtId = Positions.eventHash(version.key(), version.fromNs()) | 1;
+    this.doubtId = RuleGaps.unsureId(version);
     this.unsureReason =
         Lookups.UNSURE
             + "a race, a dropped event or the start of a gap leaves open which event was matched. The doubt ends once its effect has timed out, or with `slicewatch gaps dismiss "
@@ -74,6 +77,25 @@ final class LookupReports {
       }
     } else if (event.fields == null) {
       tellMiss(event);
+    }
+  }
+
+  /**
+   * Reports a late event as a suspect, if others look it up or its own match is not known. It may
+   * have made any binding fail, so the suspect has none, and shows the event's keys.
+   */
+  void tellLate(JoinedEvent event, Stretch gap) {
+    RuleVersion version = engine.program().rule(rule);
+    long timeNs = event.time.stampNs();
+    String failure = LateSuspects.anyFailure(version.rule(), timeNs);
+    if (failure != null && timeNs >= version.fromNs() && version.isAtSecondLevel(timeNs)) {
+      long number = Positions.eventHash(engine.sources().fingerprint(event.source), event.sequence);
+      Verdict draft = draft(event, Binding.EMPTY, timeNs, ~number, failure, "");
+      List<Stretch> gaps = List.of(gap);
+      sink.accept(
+          draft
+              .decidedAt(event.placeNs)
+              .doubted(draft.id(), RuleGaps.reason(gaps), RuleGaps.describe(gaps), true));
     }
   }
 
@@ -106,6 +128,11 @@ final class LookupReports {
 
   private void report(
       JoinedEvent event, Binding binding, long number, String message, String reason) {
+    sink.accept(draft(event, binding, event.placeNs, number, message, reason));
+  }
+
+  private Verdict draft(
+      JoinedEvent event, Binding binding, long timeNs, long number, String message, String reason) {
     RuleVersion version = engine.program().rule(rule);
     EventSchema own = event.layout.type.schema();
     Map<String, String> keys = new LinkedHashMap<>();
@@ -117,22 +144,23 @@ final class LookupReports {
         keys.put(field.name(), Keys.unpack(event.cells[cell], 0));
       }
     }
-    long timeNs = event.placeNs;
+
     Evidence shown =
         new Evidence.Event(
             own.name(), engine.sources().name(event.source), timeNs, "", "", keys, "");
-    sink.accept(
-        new Verdict(
-            Verdicts.id(binding, version, timeNs, number),
-            Verdict.Kind.INCONCLUSIVE,
-            Verdicts.rule(engine.program(), version, timeNs),
-            binding.toMap(version),
-            timeNs,
-            timeNs,
-            message,
-            List.of(shown),
-            reason,
-            List.of()));
+    return new Verdict(
+        Verdicts.id(binding, version, timeNs, number),
+        Verdict.Kind.INCONCLUSIVE,
+        Verdicts.rule(engine.program(), version, timeNs),
+        binding.toMap(version),
+        timeNs,
+        timeNs,
+        message,
+        List.of(shown),
+        reason,
+        reason.equals(unsureReason) && version.isAtSecondLevel(timeNs)
+            ? List.of(RuleGaps.unsure(version, timeNs))
+            : List.of());
   }
 
   void write(ByteWriter out) {

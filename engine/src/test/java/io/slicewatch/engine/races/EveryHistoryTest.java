@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,7 +37,11 @@ final class EveryHistoryTest {
     EXAMPLES,
     FORMS,
     MACHINES,
-    ANY
+    ANY,
+    WINDOWS,
+    LOOKUPS,
+    WINDOWS_OF_LOOKUPS,
+    ADJUSTED
   }
 
   /** The last column is the share of certain failures, in percent, that were violations so far. */
@@ -59,9 +64,29 @@ final class EveryHistoryTest {
     "MACHINES, ALL, 62.6",
     "ANY, RACES, 99.0",
     "ANY, DROPS, 98.5",
-    "ANY, CLOSED_GAPS, 89.9",
-    "ANY, OPEN_GAP, 88.7",
-    "ANY, ALL, 86.6"
+    "ANY, CLOSED_GAPS, 89.7",
+    "ANY, OPEN_GAP, 88.6",
+    "ANY, ALL, 86.5",
+    "WINDOWS, RACES, 87.7",
+    "WINDOWS, DROPS, 93.4",
+    "WINDOWS, CLOSED_GAPS, 83.8",
+    "WINDOWS, OPEN_GAP, 55.6",
+    "WINDOWS, ALL, 66.1",
+    "LOOKUPS, RACES, 99.1",
+    "LOOKUPS, DROPS, 91.6",
+    "LOOKUPS, CLOSED_GAPS, 90.6",
+    "LOOKUPS, OPEN_GAP, 76.8",
+    "LOOKUPS, ALL, 84.3",
+    "WINDOWS_OF_LOOKUPS, RACES, 91.2",
+    "WINDOWS_OF_LOOKUPS, DROPS, 84.1",
+    "WINDOWS_OF_LOOKUPS, CLOSED_GAPS, 84.1",
+    "WINDOWS_OF_LOOKUPS, OPEN_GAP, 59.5",
+    "WINDOWS_OF_LOOKUPS, ALL, 74.7",
+    "ADJUSTED, RACES, 96.9",
+    "ADJUSTED, DROPS, 84.7",
+    "ADJUSTED, CLOSED_GAPS, 88.3",
+    "ADJUSTED, OPEN_GAP, 82.0",
+    "ADJUSTED, ALL, 80.3"
   })
   void noViolationIsFalseAndNoFewerCertainFailuresAreViolations(
       Rules rules, Mishap mishap, double leastPercent) {
@@ -112,6 +137,7 @@ final class EveryHistoryTest {
           List.of(
               new ToldSlice(slice, seed).withEmptySilence(),
               new ToldSlice(slice, seed).withMassLosses(),
+              new ToldSlice(slice, seed).withDropsLate(),
               new ToldSlice(slice, seed).withFirstGapLate())) {
         List<Long> violationsNs = told.violationsNs();
         List<Long> certainNs = histories.certainAmong(violationsNs);
@@ -121,6 +147,40 @@ final class EveryHistoryTest {
       }
     }
     assertThat(falsehoods).isEmpty();
+  }
+
+  /**
+   * A step that fails on the accepted events is a violation or a suspect. A failure that needs a
+   * dropped event has some verdict by then, and one that needs a late event has a suspect.
+   */
+  @ParameterizedTest
+  @EnumSource
+  void noFailureGoesWithoutAVerdict(Rules rules) {
+    List<String> misses = new ArrayList<>();
+    for (int seed : RandomCase.seeds(SEEDS).toArray()) {
+      UncertainSlice slice = draw(rules, Mishap.values()[seed % Mishap.values().length], seed);
+      EveryHistory histories = new EveryHistory(slice);
+      List<Long> acceptedNs = histories.failuresAsStamped(false);
+      List<Long> trueNs = histories.failuresAsStamped(true);
+      List<Verdict> ifLost = new ToldSlice(slice, seed).verdicts();
+      List<Long> ifLateNs = failuresNs(new ToldSlice(slice, seed).withDropsLate().verdicts());
+      if (!failuresNs(ifLost).containsAll(acceptedNs)
+          || !trueNs.stream()
+              .allMatch(ns -> ifLost.stream().anyMatch(told -> told.timeNs() <= ns))) {
+        misses.add(describe(seed, slice, failuresNs(ifLost), trueNs));
+      } else if (!ifLateNs.containsAll(acceptedNs)
+          || !trueNs.stream().allMatch(ns -> ifLateNs.stream().anyMatch(toldNs -> toldNs <= ns))) {
+        misses.add(describe(seed, slice + "\n  with drops late", ifLateNs, trueNs));
+      }
+    }
+    assertThat(misses).isEmpty();
+  }
+
+  private static List<Long> failuresNs(List<Verdict> verdicts) {
+    return verdicts.stream()
+        .filter(verdict -> verdict.isViolation() || verdict.suspect())
+        .map(Verdict::timeNs)
+        .toList();
   }
 
   @ParameterizedTest
@@ -144,14 +204,18 @@ final class EveryHistoryTest {
 
   private static UncertainSlice draw(Rules kind, Mishap mishap, int seed) {
     RandomSlices slices = new RandomSlices(new SplittableRandom(seed));
-    RuleSet rules =
-        switch (kind) {
-          case EXAMPLES -> EXAMPLES;
-          case FORMS -> slices.form();
-          case MACHINES -> slices.machine();
-          case ANY -> slices.anyRule();
-        };
-    return slices.slice(rules, mishap, MOST_EVENTS);
+    Function<RuleSet, UncertainSlice> of = rules -> slices.slice(rules, mishap, MOST_EVENTS);
+    return switch (kind) {
+      case EXAMPLES -> of.apply(EXAMPLES);
+      case FORMS -> of.apply(slices.form());
+      case MACHINES -> of.apply(slices.machine());
+      case ANY -> of.apply(slices.anyRule());
+      case WINDOWS -> of.apply(slices.indirect(/* hasWindows= */ true, /* hasLookups= */ false));
+      case LOOKUPS -> of.apply(slices.indirect(/* hasWindows= */ false, /* hasLookups= */ true));
+      case WINDOWS_OF_LOOKUPS ->
+          of.apply(slices.indirect(/* hasWindows= */ true, /* hasLookups= */ true));
+      case ADJUSTED -> slices.adjustedSlice(mishap, MOST_EVENTS);
+    };
   }
 
   private static String describe(

@@ -32,6 +32,7 @@ public final class Program {
   private final Map<String, List<RoutedType>> typesByName;
   private final Map<String, RoutedType> latestTypes;
   private final Map<String, List<RuleVersion>> rulesByName;
+  private final Renames renames;
 
   private Program(
       List<AppliedRules> history, long seed, Function<String, Set<String>> addedFields) {
@@ -47,6 +48,7 @@ public final class Program {
     this.typesByName = linker.typesByName;
     this.latestTypes = linker.inForce;
     this.rulesByName = rules.stream().collect(Collectors.groupingBy(RuleVersion::name));
+    this.renames = new Renames(this.history, latest());
   }
 
   /**
@@ -89,7 +91,7 @@ public final class Program {
             true,
             true,
             true,
-            !history.isEmpty() && history.getLast().needsFieldsByTeam()));
+            !history.isEmpty() && history.getLast().isAtSecondLevel()));
     return of(longer, seed);
   }
 
@@ -104,6 +106,10 @@ public final class Program {
   /** The rules that were applied last. */
   public RuleSet latest() {
     return history.isEmpty() ? RuleSet.EMPTY : history.getLast().rules();
+  }
+
+  public Renames renames() {
+    return renames;
   }
 
   /** Every rule version, by index. */
