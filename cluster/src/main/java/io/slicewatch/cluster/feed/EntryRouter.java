@@ -77,7 +77,21 @@ final class EntryRouter implements LaneRecords {
   private final Frame frame = new Frame();
   private Router router;
   private @Nullable LaneFrontier frontier;
-  private boolean counting;
+  
+// The piece of the entry that is routed, and where its counting starts. See LanePlace.record.
+private int record;
+private int fromRecord;
+private int toRecord;
+private int countedRecords = Integer.MAX_VALUE;
+private long mostBytes = Long.MAX_VALUE;
+
+/** Whether the event at hand is in the piece. */
+private boolean routing;
+
+private boolean counting;
+
+/** Whether its block starts in the piece, which then has the gaps for all the block's events. */
+private boolean ownsBlock;
 
   EntryRouter(Program program, Shared shared) {
     this.program = program;
@@ -100,10 +114,29 @@ final class EntryRouter implements LaneRecords {
     router = new Router(program, ranges, shared.names);
   }
 
-  /** Says whether the next entry is read for the first time, so that its mismatches count. */
-  void setCounting(boolean counting) {
-    this.counting = counting;
-  }
+  /** Says how many records of the next entry have been routed before. Their mismatches count once. */
+void setCounting(int fromRecord) { countedRecords = fromRecord; }
+
+/** Routes the next entry only from a record on, and only until the batches take so much. */
+void startPiece(int from, long bytes) { record = 0; fromRecord = from; toRecord = 0; mostBytes = bytes; }
+
+/** The first record of the entry that there was no room for, or 0 if there was room for all. */
+int endOfPiece() { return toRecord; }
+
+/** See {@link Router#batchBytes}. */
+long batchBytes() { return router.batchBytes(); }
+
+/** Goes on to the entry's next record, and tells whether it is in the piece. */
+private boolean admitsNext() {
+  if (toRecord == 0 && record > fromRecord && router.batchBytes() >= mostBytes) { toRecord = record; }
+  return record++ >= fromRecord && toRecord == 0;
+}
+
+private void startEvent(boolean startsBlock) {
+  routing = admitsNext();
+  counting = routing && record > countedRecords;
+  ownsBlock = startsBlock ? routing : ownsBlock;
+}
 
   @Override
   public void events(
@@ -127,7 +160,7 @@ final class EntryRouter implements LaneRecords {
         // An event follows its source's earlier ones, and so their causes too.
         router.inheritTag(lastTagNs);
       }
-      router.setTagGiver(lastGiver);
+      router.setTagGiver(lastGiver); startEvent(sequence == firstSequence);
       route(
           declarations.plans[cursor.schemaIndex()],
           cursor.kind() == EventCursor.Kind.LOST ? EventBlock.LOST : 0,
@@ -153,7 +186,7 @@ final class EntryRouter implements LaneRecords {
 
   @Override
   public void refused(LaneSource source, RefusedEvent event) {
-    router.setTiming(event.earlyNs(), event.lateNs(), Tags.NONE);
+    router.setTiming(event.earlyNs(), event.lateNs(), Tags.NONE); startEvent(true);
     route(
         declarations(source).plans[event.schemaIndex()],
         event.isInTime() ? EventBlock.REFUSED_IN_TIME : EventBlock.LATE,
@@ -180,15 +213,15 @@ final class EntryRouter implements LaneRecords {
       int offset,
       int length,
       int traceOffset) {
-    if (counting) {
-      for (Counter counter : plan.counters) {
+    if (!routing && !ownsBlock) { return; }
+if (counting) { for (Counter counter : plan.counters) {
         counter.events++;
       }
     }
     for (Conversion conversion : plan.conversions) {
       int type = conversion.type.index();
       if (conversion.verbatim) {
-        if (flags == 0 && isIgnored(conversion, timeNs, bytes, offset)) {
+        if (!routing || (flags == 0 && isIgnored(conversion, timeNs, bytes, offset))) {
           continue;
         }
         sample(conversion.type, flags, timeNs, source, sequence, bytes, offset);
@@ -208,7 +241,7 @@ final class EntryRouter implements LaneRecords {
         }
         newFlags = EventBlock.LOST;
       }
-      if (newFlags == 0 && isIgnored(conversion, timeNs, converted.array(), 0)) {
+      if (!routing || (newFlags == 0 && isIgnored(conversion, timeNs, converted.array(), 0))) {
         continue;
       }
       int size = converted.size();
@@ -252,7 +285,7 @@ final class EntryRouter implements LaneRecords {
    * starts another.
    */
   private void addKeyless(RoutedType type, long sequence, long atNs, long fromNs) {
-    if (!type.mayApplyAt(atNs)) {
+    if (!ownsBlock || !type.mayApplyAt(atNs)) {
       return;
     }
     long changes = program.history().stream().filter(rules -> rules.fromNs() <= atNs).count();
@@ -276,7 +309,7 @@ final class EntryRouter implements LaneRecords {
 
   @Override
   public void gap(GapNotice notice) {
-    router.route(notice);
+    if (admitsNext()) { router.route(notice); }
   }
 
   @Override
@@ -337,7 +370,7 @@ final class EntryRouter implements LaneRecords {
   }
 
   void clear() {
-    router.clear();
+    router.clear(); startPiece(0, Long.MAX_VALUE);
     shared.names.forgetIfMany();
   }
 }

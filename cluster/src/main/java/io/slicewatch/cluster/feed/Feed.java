@@ -1,4 +1,8 @@
 package io.slicewatch.cluster.feed;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import io.slicewatch.cluster.map.Release;
+import java.util.Collections;
 
 import io.slicewatch.cluster.entries.LaneEntries;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
@@ -34,6 +38,9 @@ import org.jspecify.annotations.Nullable;
  * much for one subscriber as for all, so a slow one stays in that group, and its batches queue
  * here. Only when the queues are full does it fall behind, and its input wait in the log.
  *
+ * <p>An entry's batches can be many times its size, since an event may go to every shard, once for
+ * each of its declarations. Such an entry is served in {@linkplain FeedMessage.Piece pieces}.
+ *
  * <p>Those at the end of the log always come first, then those whose entries are still in memory,
  * then the {@linkplain Subscribers#mostUrgent most urgent} of the rest. A group that reaches the
  * next joins it, so the fifty shards of a restarted node cost one pass over the log, not fifty.
@@ -41,12 +48,23 @@ import org.jspecify.annotations.Nullable;
  * the whole cluster is behind, all but the slowest range share a tenth, so that their groups join.
  */
 public final class Feed {
+private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
+
   /** A delivery is routed inside the processor's cache, unless that would make its batches tiny. */
   private static final int MIN_DELIVERY_BYTES = 512 << 10;
 
   private static final int MAX_DELIVERY_BYTES = 4 << 20;
   private static final int DELIVERY_BYTES_PER_SUBSCRIBER = 8 << 10;
-  private static final int READ_BYTES = 2 << 20;
+  
+/** The batches of one delivery take about this much together, by the node's memory. */
+private static final long MIN_PIECE_BYTES = 2 << 20;
+
+private static final long MAX_PIECE_BYTES = 16 << 20;
+
+/** Below the second level entries go whole, if their batches fit this part of the memory. */
+private static final int WHOLE_ENTRY_PARTS = 16;
+
+private static final int READ_BYTES = 2 << 20;
   private static final long MAX_RECENT_BYTES = 12 << 20;
   private static final long IDLE_NS = TimeUnit.MILLISECONDS.toNanos(400);
   private static final long EXPIRY_NS = TimeUnit.SECONDS.toNanos(6);
@@ -80,7 +98,9 @@ public final class Feed {
   /** The end of the log at the last tick. */
   private long liveOffset;
 
-  private long countedOffset;
+  /** The mismatches before this have been counted. */
+private LanePlace counted;
+
   private long takenNs;
   private long takenAtNs;
 
@@ -102,7 +122,7 @@ public final class Feed {
     this.sampler = new RouteSampler(context, lane);
     this.shared = new EntryRouter.Shared(sampler);
     this.liveOffset = log.committedEnd();
-    this.countedOffset = liveOffset;
+    this.counted = LanePlace.before(liveOffset);
     this.recent =
         new RecentEntries(
             liveOffset, Math.min(MAX_RECENT_BYTES, shareOf(HeapShare.RECENT_ENTRIES)));
@@ -130,13 +150,13 @@ public final class Feed {
 
   public void receive(Address from, Message message) {
     switch (message) {
-      case FeedMessage.Subscribe progress when !progress.wantsEntries() ->
-          subscribers.updateFedElsewhere(from, progress.subscriptions(), context.monotonicNs());
-      case FeedMessage.Subscribe subscribe -> {
-        subscribers.update(from, subscribe.subscriptions(), context.monotonicNs());
+      case FeedMessage.Subscribing progress when !progress.wantsEntries() ->
+          subscribers.updateFedElsewhere(from, progress, context.monotonicNs());
+      case FeedMessage.Subscribing subscribe -> {
+        subscribers.update(from, subscribe, context.monotonicNs());
         List<Subscriber> heard = subscribers.of(subscribe.subscriptions());
         send(heard);
-        if (heard.stream().anyMatch(each -> each.nextOffset < liveOffset)) {
+        if (heard.stream().anyMatch(each -> each.nextOffset() < liveOffset)) {
           catchUpAfter(0);
         }
       }
@@ -258,7 +278,7 @@ public final class Feed {
   private void passLoss(long offset, List<Subscriber> group) {
     Loss loss = log.lossAt(offset);
     if (loss != null) {
-      group.forEach(each -> each.queue(new Span(offset, loss.endOffset(), 0, null), null));
+      group.forEach(each -> each.queue(new Span(each.next, LanePlace.before(loss.endOffset()), 0, null), null));
       send(group);
     }
   }
@@ -299,40 +319,60 @@ public final class Feed {
     Long nextGroup = groups.higherKey(fromOffset);
     long limit =
         Math.min(available.size(), nextGroup == null ? Long.MAX_VALUE : nextGroup - fromOffset);
-    long maxBytes =
-        Math.clamp(
-            (long) DELIVERY_BYTES_PER_SUBSCRIBER * subscribers.all().size(),
-            MIN_DELIVERY_BYTES,
-            MAX_DELIVERY_BYTES);
-    int count = 0;
-    long bytes = 0;
-    while (count < limit && bytes < maxBytes) {
-      bytes += available.get(count++).length;
-    }
-    Map<Integer, Map<PositionRange, List<Subscriber>>> byChange = new TreeMap<>();
-    for (Subscriber subscriber : groups.firstEntry().getValue()) {
-      byChange
-          .computeIfAbsent(subscriber.change, _ -> new LinkedHashMap<>())
-          .computeIfAbsent(subscriber.range, _ -> new ArrayList<>(2))
-          .add(subscriber);
-    }
-    for (Map.Entry<Integer, Map<PositionRange, List<Subscriber>>> each : byChange.entrySet()) {
-      EntryRouter router = router(each.getKey(), each.getValue());
-      for (int i = 0; i < count; i++) {
-        router.setCounting(fromOffset + i >= countedOffset);
-        entries.read(available.get(i), router);
-      }
-      countedOffset = Math.max(countedOffset, fromOffset + count);
-      Span span = new Span(fromOffset, fromOffset + count, bytes, router.lastFrontier());
-      each.getValue()
-          .forEach((range, twins) -> {
-            byte[] batch = router.take(range, twins.stream().map(twin -> twin.told).toList());
-            twins.forEach(twin -> twin.queue(span, batch));
-          });
-      router.clear();
-    }
-    send(groups.firstEntry().getValue());
+List<Subscriber> group = groups.firstEntry().getValue();
+LanePlace from = Collections.min(group.stream().map(each -> each.next).toList());
+Map<Integer, Map<PositionRange, List<Subscriber>>> byChange = new TreeMap<>();
+for (Subscriber subscriber : group) {
+  if (subscriber.next.equals(from)) {
+    byChange.computeIfAbsent(subscriber.change, _ -> new LinkedHashMap<>()).computeIfAbsent(subscriber.range, _ -> new ArrayList<>(2)).add(subscriber);
   }
+}
+byChange.forEach((change, byRange) -> {
+  EntryRouter router = router(change, byRange);
+  Span span = route(router, from, available.subList(0, (int) limit));
+  if (span.to().isInsideEntry() && !maySendPieces(from)) {
+    routersByChange.remove(change);
+    awaitSecondLevel(group);
+    return;
+  }
+  byRange.forEach((range, twins) -> {
+    byte[] batch = router.take(range, twins.stream().map(twin -> twin.told).toList());
+    twins.forEach(twin -> twin.queue(span, batch));
+  });
+  router.clear();
+});
+send(group);
+}
+
+/** A copy that has had a piece shows that the level has been raised, whatever this map says. */
+private boolean maySendPieces(LanePlace from) {
+  return map.level() >= Release.SECOND_LEVEL || from.isInsideEntry();
+}
+
+/** Holds back an entry that would stop this node if it were sent whole. */
+private void awaitSecondLevel(List<Subscriber> group) {
+  group.forEach(each -> each.retryNs = context.monotonicNs() + EXPIRY_NS);
+  LOG.warn("Lane {} has an entry that is too large to send to all shards at once. Checking waits until you run 'slicewatch upgrade finalize'.", lane);
+}
+
+/** Routes one delivery. It ends inside an entry if the batches would take too much memory. */
+private Span route(EntryRouter router, LanePlace from, List<byte[]> available) {
+long mostEntryBytes = Math.clamp((long) DELIVERY_BYTES_PER_SUBSCRIBER * subscribers.all().size(), MIN_DELIVERY_BYTES, MAX_DELIVERY_BYTES);
+long pieceBytes = Math.clamp(shareOf(HeapShare.FEED_QUEUES) / 2, MIN_PIECE_BYTES, MAX_PIECE_BYTES);
+long mostBatchBytes = maySendPieces(from) ? pieceBytes : services.memoryBytes() / WHOLE_ENTRY_PARTS;
+LanePlace to = from;
+long entryBytes = 0;
+for (byte[] entry : available) {
+  router.setCounting(to.offset() == counted.offset() ? counted.record() : to.offset() > counted.offset() ? 0 : Integer.MAX_VALUE);
+  router.startPiece(to.record(), mostBatchBytes);
+  entries.read(entry, router);
+  to = router.endOfPiece() > 0 ? new LanePlace(to.offset(), router.endOfPiece()) : LanePlace.before(to.offset() + 1);
+  entryBytes += to.isInsideEntry() ? 0 : entry.length;
+  if (entryBytes >= mostEntryBytes || router.batchBytes() >= pieceBytes / 2) { break; }
+}
+counted = to.compareTo(counted) > 0 ? to : counted;
+return new Span(from, to, entryBytes, router.lastFrontier());
+}
 
   private EntryRouter router(int change, Map<PositionRange, List<Subscriber>> wanted) {
     EntryRouter router =
@@ -350,18 +390,14 @@ public final class Feed {
   }
 
   private void send(Address node, Span span, List<Share> shares) {
-    context.send(
-        node,
-        new Delivery(
-            lane,
-            span.fromOffset(),
-            span.toOffset(),
+    Delivery delivery = new Delivery(lane, span.from().offset(), span.to().offset(),
             recent.endOffset(),
             span.entryBytes(),
             span.frontier(),
             reliefNs.getAsLong(),
-            log.lossAt(span.fromOffset()),
-            shares));
+            log.lossAt(span.from().offset()), shares);
+boolean isPiece = span.from().isInsideEntry() || span.to().isInsideEntry();
+context.send(node, isPiece ? new FeedMessage.Piece(delivery, span.from().record(), span.to().record()) : delivery);
   }
 
   /** Forgets subscribers that have gone, and shows idle ones where the feed thinks they are. */
@@ -380,7 +416,7 @@ public final class Feed {
       if (nowNs - each.sentNs >= idleNs) {
         each.sentNs = nowNs;
         List<Share> share = List.of(new Share(each.copy, each.session, null));
-        send(each.address, new Span(each.unsentOffset(), each.unsentOffset(), 0, null), share);
+        send(each.address, new Span(each.unsent(), each.unsent(), 0, null), share);
       }
     }
     if (subscribers.anyBetween(0, liveOffset)) {

@@ -17,8 +17,8 @@ final class Subscriber {
   /** What a delivery counts for beside its batch, so that empty ones fill a window too. */
   private static final int DELIVERY_BYTES = 256;
 
-  /** Entries that were routed together. */
-  record Span(long fromOffset, long toOffset, long entryBytes, @Nullable LaneFrontier frontier) {}
+  /** A stretch of the log that was routed together. */
+record Span(LanePlace from, LanePlace to, long entryBytes, @Nullable LaneFrontier frontier) {}
 
   record Routed(Span span, Share share) {
     int bytes() {
@@ -27,7 +27,7 @@ final class Subscriber {
     }
   }
 
-  private record Sent(long toOffset, int bytes) {}
+  private record Sent(LanePlace to, int bytes) {}
 
   final long copy;
   final long session;
@@ -46,8 +46,8 @@ final class Subscriber {
   private long unackedBytes;
   private long windowBytes;
 
-  /** The first entry that has not been routed for it. */
-  long nextOffset;
+  /** The end of what has been routed for it. */
+LanePlace next;
 
   long takenNs;
   long heardNs;
@@ -56,22 +56,22 @@ final class Subscriber {
   /** The log could not give its next entry, and is not asked again before this time. */
   long retryNs;
 
-  Subscriber(Address address, Subscription subscription, long nowNs) {
+  Subscriber(Address address, Subscription subscription, LanePlace next, long nowNs) {
     this.address = address;
     this.copy = subscription.copy();
     this.session = subscription.session();
     this.change = subscription.change();
     this.range = new PositionRange(subscription.firstPosition(), subscription.lastPosition());
-    this.nextOffset = subscription.nextOffset();
+    this.next = next;
     this.sentNs = nowNs;
     this.retryNs = nowNs;
   }
 
-  void heard(Subscription subscription, long nowNs) {
+  void heard(Subscription subscription, LanePlace acked, long nowNs) {
     heardNs = nowNs;
     takenNs = subscription.takenNs();
     windowBytes = subscription.windowBytes();
-    while (!unacked.isEmpty() && unacked.getFirst().toOffset <= subscription.ackedOffset()) {
+    while (!unacked.isEmpty() && unacked.getFirst().to.compareTo(acked) <= 0) {
       unackedBytes -= unacked.removeFirst().bytes;
     }
   }
@@ -79,7 +79,7 @@ final class Subscriber {
   void queue(Span span, byte @Nullable [] batch) {
     queued.add(new Routed(span, new Share(copy, session, batch)));
     queuedBytes += queued.getLast().bytes();
-    nextOffset = span.toOffset;
+    next = span.to;
   }
 
   boolean canSend() {
@@ -88,18 +88,16 @@ final class Subscriber {
 
   /** Takes the next batch to send. */
   Routed send(long nowNs) {
-    Routed next = queued.removeFirst();
-    queuedBytes -= next.bytes();
-    unacked.add(new Sent(next.span.toOffset, next.bytes()));
-    unackedBytes += next.bytes();
-    sentNs = nowNs;
-    return next;
+    Routed first = queued.removeFirst(); queuedBytes -= first.bytes(); unacked.add(new Sent(first.span.to, first.bytes())); unackedBytes += first.bytes(); sentNs = nowNs; return first;
   }
 
-  /** The first entry that has not been sent to it. */
-  long unsentOffset() {
-    return queued.isEmpty() ? nextOffset : queued.getFirst().span.fromOffset;
-  }
+  /** The first entry that has not been routed for it in full. */
+long nextOffset() { return next.offset(); }
+
+/** The end of what has been sent to it. */
+LanePlace unsent() { return queued.isEmpty() ? next : queued.getFirst().span.from; }
+
+long unsentOffset() { return unsent().offset(); }
 
   long queuedBytes() {
     return queuedBytes;

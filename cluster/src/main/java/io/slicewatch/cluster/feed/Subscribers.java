@@ -1,4 +1,5 @@
 package io.slicewatch.cluster.feed;
+import io.slicewatch.cluster.feed.FeedMessage.Subscribing;
 
 import static java.util.Objects.requireNonNull;
 
@@ -29,7 +30,7 @@ final class Subscribers {
   private static final int NEAR_ENTRIES = 128;
 
   private static final Comparator<Span> OLDEST_FIRST =
-      Comparator.comparingLong(Span::fromOffset).thenComparingLong(Span::toOffset);
+      Comparator.comparing(Span::from).thenComparing(Span::to);
 
   private final Map<Long, Subscriber> byCopy = new LinkedHashMap<>();
 
@@ -37,14 +38,10 @@ final class Subscribers {
   private final Map<Long, Subscriber> fedElsewhere = new LinkedHashMap<>();
 
   /** Opens, renews or restarts each of a node's subscriptions. */
-  void update(Address from, List<Subscription> subscriptions, long nowNs) {
-    subscriptions.forEach(each -> fedElsewhere.remove(each.copy()));
-    renew(byCopy, from, subscriptions, nowNs);
+  void update(Address from, Subscribing node, long nowNs) { node.subscriptions().forEach(each -> fedElsewhere.remove(each.copy())); renew(byCopy, from, node, nowNs);
   }
 
-  void updateFedElsewhere(Address from, List<Subscription> subscriptions, long nowNs) {
-    subscriptions.forEach(each -> byCopy.remove(each.copy()));
-    renew(fedElsewhere, from, subscriptions, nowNs);
+  void updateFedElsewhere(Address from, Subscribing node, long nowNs) { node.subscriptions().forEach(each -> byCopy.remove(each.copy())); renew(fedElsewhere, from, node, nowNs);
   }
 
   boolean areFedElsewhere() {
@@ -52,14 +49,13 @@ final class Subscribers {
   }
 
   private static void renew(
-      Map<Long, Subscriber> byCopy, Address from, List<Subscription> subscriptions, long nowNs) {
-    for (Subscription subscription : subscriptions) {
+      Map<Long, Subscriber> byCopy, Address from, Subscribing node, long nowNs) { for (Subscription subscription : node.subscriptions()) {
       Subscriber subscriber = byCopy.get(subscription.copy());
       if (subscriber == null || subscriber.session != subscription.session()) {
-        subscriber = new Subscriber(from, subscription, nowNs);
+        subscriber = new Subscriber(from, subscription, node.next(subscription), nowNs);
         byCopy.put(subscriber.copy, subscriber);
       }
-      subscriber.heard(subscription, nowNs);
+      subscriber.heard(subscription, node.acked(subscription), nowNs);
     }
   }
 
@@ -75,7 +71,7 @@ final class Subscribers {
   /** Whether a subscriber needs an entry in [fromOffset, toOffset) routed next. */
   boolean anyBetween(long fromOffset, long toOffset) {
     for (Subscriber each : all()) {
-      if (each.nextOffset >= fromOffset && each.nextOffset < toOffset) {
+      if (each.nextOffset() >= fromOffset && each.nextOffset() < toOffset) {
         return true;
       }
     }
@@ -108,12 +104,12 @@ final class Subscribers {
         queued < queueBytes / 2 ? queueBytes : queueBytes / 2 / Math.max(1, byCopy.size());
     TreeMap<Long, List<Subscriber>> waiting = new TreeMap<>();
     for (Subscriber each : all()) {
-      if (each.nextOffset >= trimOffset
-          && each.nextOffset < endOffset
+      if (each.nextOffset() >= trimOffset
+          && each.nextOffset() < endOffset
           && each.change <= change
           && each.queuedBytes() <= roomBytes
           && nowNs - each.retryNs >= 0) {
-        waiting.computeIfAbsent(each.nextOffset, _ -> new ArrayList<>()).add(each);
+        waiting.computeIfAbsent(each.nextOffset(), _ -> new ArrayList<>()).add(each);
       }
     }
     return waiting;
@@ -154,14 +150,14 @@ final class Subscribers {
 
   /** Whether alerts wait for a subscriber at an offset. */
   boolean leadsAt(long offset) {
-    return all().stream().anyMatch(each -> each.nextOffset == offset && leads(each));
+    return all().stream().anyMatch(each -> each.nextOffset() == offset && leads(each));
   }
 
   /** A new copy of part of a range does not lead while the copy that it replaces is ahead. */
   private boolean leads(Subscriber one) {
     return all().stream()
         .noneMatch(
-            other -> other.unsentOffset() > one.nextOffset && other.range.contains(one.range));
+            other -> other.unsentOffset() > one.nextOffset() && other.range.contains(one.range));
   }
 
   /**

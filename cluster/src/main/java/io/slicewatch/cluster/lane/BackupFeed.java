@@ -43,7 +43,7 @@ final class BackupFeed {
     switch (message) {
       case FeedMessage.OpenLink link -> context.send(from, link);
       case FeedMessage.Relief relief -> reliefNs = relief.reliefNs();
-      case FeedMessage.Subscribe subscribe when subscribe.wantsEntries() -> {
+      case FeedMessage.Subscribing subscribe when subscribe.wantsEntries() -> {
         if (feed == null) {
           feed = new Feed(context, services, map, lane, log, entries, () -> reliefNs);
         }

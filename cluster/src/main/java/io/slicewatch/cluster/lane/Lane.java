@@ -133,7 +133,7 @@ public final class Lane implements LogOwner {
       detoured.receive(from, frame);
     } else if (primary != null) {
       primary.receive(from, message);
-    } else if (resumption != null && message instanceof FeedMessage.Subscribe subscribe) {
+    } else if (resumption != null && message instanceof FeedMessage.Subscribing subscribe) {
       resumption.receive(subscribe, map);
     } else if (backupFeed != null) {
       backupFeed.receive(from, message, map);

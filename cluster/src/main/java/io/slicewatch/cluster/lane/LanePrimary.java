@@ -239,8 +239,8 @@ final class LanePrimary implements ClientListener {
         newSourceWait.heard(from.node(), report.bootId());
       }
       case LogMessage.AtHome _ -> majority.heard(from.node());
-      case FeedMessage.Subscribe subscribe -> {
-        subscribe.subscriptions().forEach(each -> rollback.subscribed(each.nextOffset()));
+      case FeedMessage.Subscribing subscribe -> {
+        subscribe.subscriptions().forEach(each -> rollback.subscribed(subscribe.next(each).untouchedOffset()));
         feed.receive(from, message);
       }
       case MapUpdate update -> {

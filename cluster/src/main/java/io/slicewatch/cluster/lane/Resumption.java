@@ -26,7 +26,7 @@ final class Resumption {
     this.timeout = context.schedule(PATIENCE_NS, () -> done.accept(judgedNs));
   }
 
-  void receive(FeedMessage.Subscribe subscribe, ClusterMap map) {
+  void receive(FeedMessage.Subscribing subscribe, ClusterMap map) {
     for (FeedMessage.Subscription each : subscribe.subscriptions()) {
       heard.add(each.copy());
       judgedNs = Math.max(judgedNs, each.judgedNs());

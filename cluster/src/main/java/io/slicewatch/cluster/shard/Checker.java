@@ -1,4 +1,5 @@
 package io.slicewatch.cluster.shard;
+import io.slicewatch.cluster.feed.FeedMessage.Piece;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
@@ -94,7 +95,7 @@ final class Checker {
     this.lossWaits = new LossWaits(site, intake, parts, this::hasJudgedAll);
   }
 
-  void take(List<Delivery> deliveries) {
+  void take(List<Piece> deliveries) {
     Runnable taking =
         () -> {
           if (scouting.isOut()) {
@@ -118,11 +119,11 @@ final class Checker {
     }
   }
 
-  private void take(Delivery delivery) {
+  private void take(Piece piece) { Delivery delivery = piece.delivery();
     Loss loss = delivery.loss();
-    if (!lossWaits.passesOver(delivery) && intake.take(delivery) && loss != null) {
+    if (!lossWaits.passesOver(delivery) && intake.take(piece) && loss != null) {
       allowFor(delivery.lane(), loss);
-      if (intake.holdsLost(delivery, loss)) {
+      if (intake.holdsLost(piece, loss)) {
         // Their sources may send them again, and the lane cannot tell.
         scouting.close();
         intake.readAgain();

@@ -1,4 +1,7 @@
 package io.slicewatch.cluster.shard;
+import java.util.Optional;
+import io.slicewatch.cluster.feed.FeedMessage.Inside;
+import io.slicewatch.cluster.feed.FeedMessage.Piece;
 
 import io.slicewatch.cluster.feed.FeedMessage;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
@@ -85,7 +88,8 @@ public final class Dispatcher implements Actor {
   public void receive(Address from, Message message) {
     switch (message) {
       case Delivery delivery -> gather(from, delivery);
-      case Following following -> take(following);
+      case Piece piece -> pass(from, piece);
+case Following following -> take(following);
       case ShardStatus.Query _ -> context.send(from, running());
       case MapUpdate update -> follow(update.map());
       default -> {}
@@ -110,14 +114,13 @@ public final class Dispatcher implements Actor {
           boolean news =
               old == null
                   || old.session() != now.session()
-                  || old.ackedOffset() != now.ackedOffset();
+                  || old.ackedOffset() != now.ackedOffset() || following.inside().containsKey(lane);
           subscribeWithin(lane, following.urgent() && news ? URGENT_NS : routineNs);
         });
   }
 
   private void gather(Address from, Delivery delivery) {
-    feeds.put(delivery.lane(), from);
-    unansweredByLane.remove(delivery.lane());
+    heard(from, delivery.lane());
     for (Share share : delivery.shares()) {
       gathered.computeIfAbsent(share.copy(), _ -> new ArrayList<>()).add(delivery.only(share));
     }
@@ -131,7 +134,19 @@ public final class Dispatcher implements Actor {
     }
   }
 
-  private void dispatch() {
+  /** A piece is large, so it waits for no other lane. */
+private void pass(Address from, Piece piece) {
+  Delivery delivery = piece.delivery();
+  heard(from, delivery.lane());
+  dispatch();
+  for (Share share : delivery.shares()) {
+    context.send(Address.shard(context.self().node(), share.copy()), new Piece(delivery.only(share), piece.fromRecord(), piece.toRecord()));
+  }
+}
+
+private void heard(Address feed, int lane) { feeds.put(lane, feed); unansweredByLane.remove(lane); }
+
+private void dispatch() {
     if (gathering != null) {
       gathering.cancel();
       gathering = null;
@@ -187,7 +202,13 @@ public final class Dispatcher implements Actor {
     }
   }
 
-  private void subscribe(LogChain lane) {
+  private FeedMessage.Subscribing subscribing(int lane, List<Subscription> subscriptions, boolean wantsEntries) {
+  Map<Long, Inside> inside = new TreeMap<>();
+  byCopy.forEach((copy, following) -> Optional.ofNullable(following.inside().get(lane)).ifPresent(records -> inside.put(copy, records)));
+  return inside.isEmpty() ? new FeedMessage.Subscribe(subscriptions, wantsEntries) : new FeedMessage.SubscribeInside(subscriptions, wantsEntries, inside);
+}
+
+private void subscribe(LogChain lane) {
     List<Subscription> subscriptions =
         byCopy.values().stream()
             .map(following -> following.byLane().get(lane.id()))
@@ -195,11 +216,11 @@ public final class Dispatcher implements Actor {
             .toList();
     if (!subscriptions.isEmpty()) {
       Address feed = FeedZones.feedOf(map, lane, context.self().node());
-      context.send(feed, new FeedMessage.Subscribe(subscriptions, true));
+      context.send(feed, subscribing(lane.id(), subscriptions, true));
       if (feed.equals(lane.primary())) {
         backupLinks.keepOpen(map, lane);
       } else {
-        context.send(lane.primary(), new FeedMessage.Subscribe(subscriptions, false));
+        context.send(lane.primary(), subscribing(lane.id(), subscriptions, false));
       }
       long nowNs = context.monotonicNs();
       if (nowNs - unansweredByLane.computeIfAbsent(lane.id(), _ -> nowNs) > UNHEARD_NS) {

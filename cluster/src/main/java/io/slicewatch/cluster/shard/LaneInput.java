@@ -1,4 +1,8 @@
 package io.slicewatch.cluster.shard;
+import java.util.Optional;
+import io.slicewatch.cluster.feed.LanePlace;
+import io.slicewatch.cluster.feed.FeedMessage.Inside;
+import io.slicewatch.cluster.feed.FeedMessage.Piece;
 
 import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
@@ -28,8 +32,7 @@ final class LaneInput {
   private final RandomGenerator random;
   private final long beforeFirstNs;
   private long session;
-  private long nextOffset;
-  private long ackedOffset;
+  private LanePlace next; private LanePlace acked;
   private long unackedBytes;
   private long commonNs;
   private Map<String, Long> lagging = Map.of();
@@ -44,35 +47,33 @@ final class LaneInput {
     this.lane = chain.id();
     this.random = random;
     this.beforeFirstNs = Math.max(chain.fromNs(), 0) - 1;
-    rewind(offset);
-  }
+    this.next = LanePlace.before(offset); this.acked = next; rewind(offset); }
 
   /** Reads again from an earlier offset, for a new inbox. */
   void rewind(long offset) {
-    nextOffset = offset;
+    next = LanePlace.before(offset);
     commonNs = beforeFirstNs;
     takenNs = beforeFirstNs;
     lagging = Map.of();
     resubscribe();
   }
 
-  /** Makes the feed start again from the first entry that is missing here. */
+  /** Makes the feed start again from the first thing that is missing here. */
   void resubscribe() {
     session = random.nextLong();
-    ackedOffset = nextOffset;
-    unackedBytes = 0;
+    acked = next; unackedBytes = 0;
     atEnd = false;
     atMarker = false;
     urgent = true;
   }
 
   /** Adds a delivery to the inbox if it is the next, and returns its events or else -1. */
-  int take(Delivery delivery, int change, Inbox inbox) {
+  int take(Piece piece, int change, Inbox inbox) { Delivery delivery = piece.delivery();
     Share share = delivery.shares().getFirst();
     if (share.session() != session || atMarker) {
       return -1;
     }
-    if (delivery.fromOffset() != nextOffset) {
+    if (!piece.from().equals(next)) {
       resubscribe();
       return -1;
     }
@@ -84,15 +85,13 @@ final class LaneInput {
     int events = 0;
     byte[] batch = share.batch();
     if (batch != null) {
-      events = inbox.add(lane, nextOffset, batch);
+      events = inbox.add(lane, next.offset(), batch);
       unackedBytes += batch.length;
     }
-    if (frontier != null) {
-      commonNs = Math.max(beforeFirstNs, frontier.commonNs());
+    if (frontier != null && !piece.to().isInsideEntry()) { commonNs = Math.max(beforeFirstNs, frontier.commonNs());
       lagging = frontier.lagging();
     }
-    nextOffset = delivery.toOffset();
-    atEnd = nextOffset >= delivery.endOffset() && commonNs > beforeFirstNs;
+    next = piece.to(); atEnd = next.offset() >= delivery.endOffset() && commonNs > beforeFirstNs;
     return events;
   }
 
@@ -114,9 +113,8 @@ final class LaneInput {
       leastNs = Math.min(leastNs, frontierNs);
     }
     if (canStore && leastNs <= waitNs && commonNs - takenNs <= AHEAD_NS) {
-      urgent |= ackedOffset < nextOffset && (!atEnd || unackedBytes > windowBytes / 3);
-      ackedOffset = nextOffset;
-    }
+      urgent |= !acked.equals(next) && (!atEnd || unackedBytes > windowBytes / 3);
+      acked = next; }
   }
 
   boolean isUrgent() {
@@ -130,7 +128,7 @@ final class LaneInput {
    */
   Subscription subscription(
       ShardCopy copy, int change, long windowBytes, boolean blocked, long judgedNs) {
-    if (ackedOffset == nextOffset) {
+    if (acked.equals(next)) {
       unackedBytes = 0;
     }
     urgent = false;
@@ -142,8 +140,7 @@ final class LaneInput {
         copy.firstPosition(),
         copy.lastPosition(),
         change,
-        nextOffset,
-        ackedOffset,
+        next.offset(), acked.offset(),
         windowBytes,
         reportedNs,
         judgedNs);
@@ -154,9 +151,11 @@ final class LaneInput {
     return unackedBytes;
   }
 
-  long nextOffset() {
-    return nextOffset;
-  }
+  /** What the subscription cannot say, if either of its places is inside an entry. */
+Optional<Inside> inside() { return next.isInsideEntry() || acked.isInsideEntry() ? Optional.of(new Inside(next.record(), acked.record())) : Optional.empty(); }
+
+/** The first entry that is not here in full. */
+long nextOffset() { return next.offset(); }
 
   long commonNs() {
     return commonNs;

@@ -1,4 +1,6 @@
 package io.slicewatch.cluster.shard;
+import io.slicewatch.cluster.feed.FeedMessage.Inside;
+import io.slicewatch.cluster.feed.FeedMessage.Piece;
 
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.cluster.feed.FeedMessage.Subscription;
@@ -100,14 +102,14 @@ final class ShardIntake {
   }
 
   /** Tells whether the delivery was the next of its lane. */
-  boolean take(Delivery delivery) {
+  boolean take(Piece piece) { Delivery delivery = piece.delivery();
     LaneInput lane = lanes.get(delivery.lane());
     if (lane == null) {
       return false;
     }
     reliefNs = Math.max(reliefNs, delivery.reliefNs());
     long before = inbox.memoryBytes();
-    int taken = lane.take(delivery, change, inbox);
+    int taken = lane.take(piece, change, inbox);
     lane.recent.add(inbox.memoryBytes() - before, site.context.monotonicNs());
     if (taken >= 0) {
       events += taken;
@@ -117,9 +119,7 @@ final class ShardIntake {
   }
 
   /** Whether events are held here that came in entries which their lane has lost. */
-  boolean holdsLost(Delivery delivery, Loss loss) {
-    return delivery.fromOffset() > loss.fromOffset()
-        && inbox.lowestOffset(delivery.lane()) < delivery.fromOffset();
+  boolean holdsLost(Piece piece, Loss loss) { long offset = piece.from().untouchedOffset(); return offset > loss.fromOffset() && inbox.lowestOffset(piece.delivery().lane()) < offset;
   }
 
   /** Lets go of all that is held, and asks the lanes for it again. */
@@ -212,13 +212,13 @@ final class ShardIntake {
     followedNs = site.context.monotonicNs();
     boolean urgent = false;
     long judgedNs = parts.latestCutNs();
-    Map<Integer, Subscription> byLane = new TreeMap<>();
+    Map<Integer, Subscription> byLane = new TreeMap<>(); Map<Integer, Inside> inside = new TreeMap<>();
     for (LaneInput lane : lanes.values()) {
       urgent |= lane.isUrgent();
       byLane.put(
-          lane.lane, lane.subscription(site.copy, change, windowBytes(lane), blocked, judgedNs));
+          lane.lane, lane.subscription(site.copy, change, windowBytes(lane), blocked, judgedNs)); lane.inside().ifPresent(records -> inside.put(lane.lane, records));
     }
-    tell(new ShardMessage.Following(site.copy.id(), byLane, urgent));
+    tell(new ShardMessage.Following(site.copy.id(), byLane, urgent, inside));
   }
 
   private void tell(ShardMessage.Following following) {
@@ -258,6 +258,6 @@ final class ShardIntake {
 
   void close() {
     inbox.clear();
-    tell(new ShardMessage.Following(site.copy.id(), Map.of(), false));
+    tell(new ShardMessage.Following(site.copy.id(), Map.of(), false, Map.of()));
   }
 }

@@ -1,4 +1,5 @@
 package io.slicewatch.cluster.shard;
+import io.slicewatch.cluster.feed.FeedMessage.Inside;
 
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.cluster.feed.FeedMessage.Subscription;
@@ -16,8 +17,8 @@ public interface ShardMessage extends Message {
    * A copy's subscriptions, by lane.
    *
    * @param urgent whether a feed is waiting for them
-   */
-  record Following(long copy, Map<Integer, Subscription> byLane, boolean urgent)
+ * @param inside for the lanes of which it has part of an entry
+ */ record Following(long copy, Map<Integer, Subscription> byLane, boolean urgent, Map<Integer, Inside> inside)
       implements ShardMessage {}
 
   /**

@@ -20,7 +20,7 @@ class SubscribersTest {
     Subscription subscription =
         new Subscription(
             copy, sessions++, range.first(), range.last(), 0, offset, offset, 1000, takenNs, 0);
-    subscribers.update(Address.agent(0), List.of(subscription), 0);
+    subscribers.update(Address.agent(0), new FeedMessage.Subscribe(List.of(subscription), true), 0);
   }
 
   private long mostUrgent() {
@@ -75,8 +75,8 @@ class SubscribersTest {
 
     long offset = 0;
     for (; both.equals(subscribers.waiting(0, 0, END, queueBytes, 0).get(offset)); offset++) {
-      slow.queue(new Subscriber.Span(offset, offset + 1, 0, null), new byte[744]);
-      both.getLast().nextOffset++;
+      slow.queue(new Subscriber.Span(LanePlace.before(offset), LanePlace.before(offset + 1), 0, null), new byte[744]);
+      both.getLast().next = LanePlace.before(offset + 1);
       Subscribers.send(both, END, 0);
     }
 

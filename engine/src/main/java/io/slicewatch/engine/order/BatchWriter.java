@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 final class BatchWriter {
   private static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final int TYPICAL_COLUMN_BYTES = 12;
+  static final int TYPICAL_COLUMN_BYTES = 12;
 
   /** A row up to this long is copied with what follows it, since lengths cannot be predicted. */
   private static final int SHORT_ROW_BYTES = 7 * Long.BYTES;

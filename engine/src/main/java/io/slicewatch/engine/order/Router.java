@@ -30,15 +30,15 @@ public final class Router {
     int size;
     int last = -1;
 
-    void add(int event) {
-      if (size == events.length) {
-        events = Arrays.copyOf(events, size * 2);
-      }
-      // No branch: whether two routes meet in one range cannot be predicted.
-      events[size] = event;
-      size += (last - event) >>> 31;
-      last = event;
-    }
+    /** Returns 1, or 0 if it had the event already. */
+int add(int event) {
+if (size == events.length) { events = Arrays.copyOf(events, size * 2); }
+// No branch: whether two routes meet in one range cannot be predicted.
+events[size] = event;
+int added = (last - event) >>> 31;
+size += added;
+last = event;
+return added; }
   }
 
   private final Program program;
@@ -57,6 +57,11 @@ public final class Router {
   private final BitSet unknown = new BitSet();
   private boolean hasPassing;
   private int lastSource = -1;
+
+/** How many ranges have the event at hand. */
+private int copies;
+
+private long copiedBytes;
 
   public Router(Program program, List<PositionRange> ranges, SourceNames names) {
     this.program = program;
@@ -119,18 +124,18 @@ public final class Router {
       int traceOffset) {
     Destinations destinations = destinationsByType[type];
     destinations = destinations != null ? destinations : addDestinations(type);
-    hasher.hash(destinations.firstField, bytes, offset, flags != 0);
+    hasher.hash(destinations.firstField, bytes, offset, flags != 0); copies = 0;
     boolean wanted = false;
     for (Lead lead = destinations.firstLead; lead != null; lead = lead.next()) {
       int range = index.onlyRangeAround(hasher.hashes[lead.place()]);
       if (range != RangeIndex.SEVERAL_OR_NONE && lead.place() != 0 && timeNs >= lead.openFromNs()) {
-        selections[range].add(writer.count());
+        copies += selections[range].add(writer.count());
         wanted = true;
       } else {
         wanted |= selectEach(lead, flags, timeNs, originalNs, source, sequence);
       }
     }
-    if (wanted) {
+    if (wanted) { copiedBytes += (long) copies * (length + BatchWriter.TYPICAL_COLUMN_BYTES);
       if (source != lastSource) {
         noteSource(source);
       }
@@ -191,7 +196,7 @@ public final class Router {
   private boolean select(int event, int piece) {
     int[] ranges = index.rangesOver(piece);
     for (int range : ranges) {
-      selections[range].add(event);
+      copies += selections[range].add(event);
     }
     return ranges.length > 0;
   }
@@ -206,7 +211,10 @@ public final class Router {
     return writer.sizeBytes() + notices.size();
   }
 
-  /** Returns a range's batch for the one inbox that gets all of them, or null if it is empty. */
+  /** About the memory that what has been routed takes here and in all the ranges' batches. */
+public long batchBytes() { return sizeBytes() + copiedBytes + (long) selections.length * notices.size(); }
+
+/** Returns a range's batch for the one inbox that gets all of them, or null if it is empty. */
   public byte @Nullable [] take(int range) {
     return take(range, List.of(selections[range].toldByDefault));
   }
@@ -250,7 +258,7 @@ public final class Router {
 
   /** Forgets what has been routed. */
   public void clear() {
-    writer.clear();
+    writer.clear(); copiedBytes = 0;
     sources.clear();
     hasPassing = false;
     lastSource = -1;
