@@ -17,7 +17,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Captures come through a feed that may leave any out. */
 class SampledFeedTest extends ClusterScenario {
@@ -34,8 +35,9 @@ class SampledFeedTest extends ClusterScenario {
     super(Shape.PLAIN, RULES);
   }
 
-  @Test
-  void dismissingAllGapsMakesNoTimeoutAViolation() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aDismissalMakesNoLaterTimeoutAViolation(boolean isOfAll) {
     Application shop = connect("shop", "hold", "capture");
     long untilNs = shop.clusterTimeNs() + Duration.ofMinutes(10).toNanos();
     for (int second = 0; second < 20; second++) {
@@ -43,7 +45,12 @@ class SampledFeedTest extends ClusterScenario {
       run(1000);
       switch (second) {
         case 2 -> shop.emit("hold", Map.of("case", "before"));
-        case 8 -> dismissAll();
+        case 8 ->
+            dismiss(
+                isOfAll
+                    ? Gap.ALL
+                    : Long.parseUnsignedLong(
+                        subscriber.verdicts().getFirst().gaps().getFirst().id(), 16));
         case 10 -> shop.emit("hold", Map.of("case", "after"));
         case 12, 13 -> shop.emit("capture", Map.of("case", "planted"));
         default -> {}
@@ -60,13 +67,13 @@ class SampledFeedTest extends ClusterScenario {
   }
 
   /** As the API does it, at a frontier that every lane has reached. */
-  private void dismissAll() {
+  private void dismiss(long gapId) {
     List<LaneStatus> lanes = askLanes(new LaneMessage.Query(false), LaneStatus.class);
     LaneFrontier logged =
         lanes.stream().map(LaneStatus::frontier).reduce(LaneFrontier::and).orElseThrow();
     var _ =
         askLanes(
-            new LaneMessage.Dismiss(Gap.ALL, logged, Long.MAX_VALUE), LaneMessage.Dismissed.class);
+            new LaneMessage.Dismiss(gapId, logged, Long.MAX_VALUE), LaneMessage.Dismissed.class);
   }
 
   private <T> List<T> askLanes(LaneMessage question, Class<T> answer) {

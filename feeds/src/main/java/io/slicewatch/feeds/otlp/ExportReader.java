@@ -6,7 +6,6 @@ import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
-import com.google.protobuf.util.JsonFormat;
 import io.opentelemetry.proto.common.v1.AnyValue;
 import io.opentelemetry.proto.common.v1.KeyValue;
 import io.opentelemetry.proto.logs.v1.LogRecord;
@@ -21,13 +20,13 @@ import io.slicewatch.traces.ExactJson;
 import io.slicewatch.traces.relay.RelayBatch;
 import io.slicewatch.wire.Protocol;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -37,6 +36,7 @@ final class ExportReader {
   static final String SOURCE = "slicewatch.source";
   static final String SEQUENCE = "slicewatch.sequence";
 
+  private static final String START = "slicewatch.start_ms";
   private static final JsonNodeFactory JSON = JsonNodeFactory.instance;
   private static final long MAX_SEQUENCE = 1L << 60;
   private static final int MAX_TYPE_CHARS = 4096;
@@ -71,10 +71,9 @@ final class ExportReader {
 
   private <T extends Message.Builder> T parse(byte[] body, T builder) throws IOException {
     if (isJson) {
-      String text = UTF_8.newDecoder().decode(ByteBuffer.wrap(body)).toString();
-      JsonFormat.parser().ignoringUnknownFields().merge(text, builder);
+      OddValues.mergeJson(body, builder);
     } else {
-      builder.mergeFrom(body);
+      OddValues.mergeProtobuf(body, builder);
     }
     return builder;
   }
@@ -123,21 +122,25 @@ final class ExportReader {
             && sequence < MAX_SEQUENCE;
     byte[] json = ExactJson.MAPPER.writeValueAsBytes(event);
     RelayBatch.Entry entry = new RelayBatch.Entry(timeNs > 0 ? timeNs : arrivedNs, json);
+    HashValue128 hash =
+        Hashing.murmur3_128().hashStream().putLong(resourceHash).putBytes(sent.toByteArray()).get();
+    int copy = copies.merge(hash, 1, Integer::sum);
+    if (copy > 1 && sent instanceof Span span && !span.getSpanId().isEmpty()) {
+      return;
+    }
+
+    HashValue128 id =
+        new HashValue128(hash.getMostSignificantBits(), hash.getLeastSignificantBits() + copy);
+    long startNs = TimeUnit.MILLISECONDS.toNanos(event.path(START).asLong(0));
     OtlpRecord record =
-        new OtlpRecord(type, entry, idOf(sent), isNumbered ? sender : null, sequence);
-    if (timeNs <= 0) {
+        new OtlpRecord(type, entry, id, isNumbered ? sender : null, sequence, startNs);
+    if (copy > 1) {
+      records.add(record.asGap("it may repeat an equal one in its request"));
+    } else if (timeNs <= 0) {
       records.add(record.asGap("it has no time"));
     } else {
       records.add(json.length > OtlpRecord.MAX_BYTES ? record.asGap("it is over 256 KiB") : record);
     }
-  }
-
-  /** Two records that are alike in one request are two events. */
-  private HashValue128 idOf(Message sent) {
-    HashValue128 hash =
-        Hashing.murmur3_128().hashStream().putLong(resourceHash).putBytes(sent.toByteArray()).get();
-    int copy = copies.merge(hash, 1, Integer::sum);
-    return new HashValue128(hash.getMostSignificantBits(), hash.getLeastSignificantBits() + copy);
   }
 
   private static ObjectNode members(List<KeyValue> attributes) {
