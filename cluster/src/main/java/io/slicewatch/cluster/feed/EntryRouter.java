@@ -77,21 +77,21 @@ final class EntryRouter implements LaneRecords {
   private final Frame frame = new Frame();
   private Router router;
   private @Nullable LaneFrontier frontier;
-  
-// The piece of the entry that is routed, and where its counting starts. See LanePlace.record.
-private int record;
-private int fromRecord;
-private int toRecord;
-private int countedRecords = Integer.MAX_VALUE;
-private long mostBytes = Long.MAX_VALUE;
 
-/** Whether the event at hand is in the piece. */
-private boolean routing;
+  // The piece of the entry that is routed, and where its counting starts. See LanePlace.record.
+  private int record;
+  private int fromRecord;
+  private int toRecord;
+  private int countedRecords = Integer.MAX_VALUE;
+  private long mostBytes = Long.MAX_VALUE;
 
-private boolean counting;
+  /** Whether the event at hand is in the piece. */
+  private boolean routing;
 
-/** Whether its block starts in the piece, which then has the gaps for all the block's events. */
-private boolean ownsBlock;
+  private boolean counting;
+
+  /** Whether its block starts in the piece, which then has the gaps for all the block's events. */
+  private boolean ownsBlock;
 
   EntryRouter(Program program, Shared shared) {
     this.program = program;
@@ -114,29 +114,44 @@ private boolean ownsBlock;
     router = new Router(program, ranges, shared.names);
   }
 
-  /** Says how many records of the next entry have been routed before. Their mismatches count once. */
-void setCounting(int fromRecord) { countedRecords = fromRecord; }
+  /**
+   * Says how many records of the next entry have been routed before. Their mismatches count once.
+   */
+  void setCounting(int fromRecord) {
+    countedRecords = fromRecord;
+  }
 
-/** Routes the next entry only from a record on, and only until the batches take so much. */
-void startPiece(int from, long bytes) { record = 0; fromRecord = from; toRecord = 0; mostBytes = bytes; }
+  /** Routes the next entry only from a record on, and only until the batches take so much. */
+  void startPiece(int from, long bytes) {
+    record = 0;
+    fromRecord = from;
+    toRecord = 0;
+    mostBytes = bytes;
+  }
 
-/** The first record of the entry that there was no room for, or 0 if there was room for all. */
-int endOfPiece() { return toRecord; }
+  /** The first record of the entry that there was no room for, or 0 if there was room for all. */
+  int endOfPiece() {
+    return toRecord;
+  }
 
-/** See {@link Router#batchBytes}. */
-long batchBytes() { return router.batchBytes(); }
+  /** See {@link Router#batchBytes}. */
+  long batchBytes() {
+    return router.batchBytes();
+  }
 
-/** Goes on to the entry's next record, and tells whether it is in the piece. */
-private boolean admitsNext() {
-  if (toRecord == 0 && record > fromRecord && router.batchBytes() >= mostBytes) { toRecord = record; }
-  return record++ >= fromRecord && toRecord == 0;
-}
+  /** Goes on to the entry's next record, and tells whether it is in the piece. */
+  private boolean admitsNext() {
+    if (toRecord == 0 && record > fromRecord && router.batchBytes() >= mostBytes) {
+      toRecord = record;
+    }
+    return record++ >= fromRecord && toRecord == 0;
+  }
 
-private void startEvent(boolean startsBlock) {
-  routing = admitsNext();
-  counting = routing && record > countedRecords;
-  ownsBlock = startsBlock ? routing : ownsBlock;
-}
+  private void startEvent(boolean startsBlock) {
+    routing = admitsNext();
+    counting = routing && record > countedRecords;
+    ownsBlock = startsBlock ? routing : ownsBlock;
+  }
 
   @Override
   public void events(
@@ -160,7 +175,8 @@ private void startEvent(boolean startsBlock) {
         // An event follows its source's earlier ones, and so their causes too.
         router.inheritTag(lastTagNs);
       }
-      router.setTagGiver(lastGiver); startEvent(sequence == firstSequence);
+      router.setTagGiver(lastGiver);
+      startEvent(sequence == firstSequence);
       route(
           declarations.plans[cursor.schemaIndex()],
           cursor.kind() == EventCursor.Kind.LOST ? EventBlock.LOST : 0,
@@ -186,7 +202,8 @@ private void startEvent(boolean startsBlock) {
 
   @Override
   public void refused(LaneSource source, RefusedEvent event) {
-    router.setTiming(event.earlyNs(), event.lateNs(), Tags.NONE); startEvent(true);
+    router.setTiming(event.earlyNs(), event.lateNs(), Tags.NONE);
+    startEvent(true);
     route(
         declarations(source).plans[event.schemaIndex()],
         event.isInTime() ? EventBlock.REFUSED_IN_TIME : EventBlock.LATE,
@@ -213,8 +230,11 @@ private void startEvent(boolean startsBlock) {
       int offset,
       int length,
       int traceOffset) {
-    if (!routing && !ownsBlock) { return; }
-if (counting) { for (Counter counter : plan.counters) {
+    if (!routing && !ownsBlock) {
+      return;
+    }
+    if (counting) {
+      for (Counter counter : plan.counters) {
         counter.events++;
       }
     }
@@ -309,7 +329,9 @@ if (counting) { for (Counter counter : plan.counters) {
 
   @Override
   public void gap(GapNotice notice) {
-    if (admitsNext()) { router.route(notice); }
+    if (admitsNext()) {
+      router.route(notice);
+    }
   }
 
   @Override
@@ -370,7 +392,8 @@ if (counting) { for (Counter counter : plan.counters) {
   }
 
   void clear() {
-    router.clear(); startPiece(0, Long.MAX_VALUE);
+    router.clear();
+    startPiece(0, Long.MAX_VALUE);
     shared.names.forgetIfMany();
   }
 }

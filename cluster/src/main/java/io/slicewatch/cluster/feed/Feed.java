@@ -1,8 +1,4 @@
 package io.slicewatch.cluster.feed;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import io.slicewatch.cluster.map.Release;
-import java.util.Collections;
 
 import io.slicewatch.cluster.entries.LaneEntries;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
@@ -13,6 +9,7 @@ import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.Loss;
 import io.slicewatch.cluster.map.MapUpdate;
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
@@ -21,6 +18,7 @@ import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.engine.PositionRange;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +27,8 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Serves a lane's log to the shards that subscribe to it.
@@ -48,23 +48,23 @@ import org.jspecify.annotations.Nullable;
  * the whole cluster is behind, all but the slowest range share a tenth, so that their groups join.
  */
 public final class Feed {
-private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
+  private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
 
   /** A delivery is routed inside the processor's cache, unless that would make its batches tiny. */
   private static final int MIN_DELIVERY_BYTES = 512 << 10;
 
   private static final int MAX_DELIVERY_BYTES = 4 << 20;
   private static final int DELIVERY_BYTES_PER_SUBSCRIBER = 8 << 10;
-  
-/** The batches of one delivery take about this much together, by the node's memory. */
-private static final long MIN_PIECE_BYTES = 2 << 20;
 
-private static final long MAX_PIECE_BYTES = 16 << 20;
+  /** The batches of one delivery take about this much together, by the node's memory. */
+  private static final long MIN_PIECE_BYTES = 2 << 20;
 
-/** Below the second level entries go whole, if their batches fit this part of the memory. */
-private static final int WHOLE_ENTRY_PARTS = 16;
+  private static final long MAX_PIECE_BYTES = 16 << 20;
 
-private static final int READ_BYTES = 2 << 20;
+  /** Below the second level entries go whole, if their batches fit this part of the memory. */
+  private static final int WHOLE_ENTRY_PARTS = 16;
+
+  private static final int READ_BYTES = 2 << 20;
   private static final long MAX_RECENT_BYTES = 12 << 20;
   private static final long IDLE_NS = TimeUnit.MILLISECONDS.toNanos(400);
   private static final long EXPIRY_NS = TimeUnit.SECONDS.toNanos(6);
@@ -99,7 +99,7 @@ private static final int READ_BYTES = 2 << 20;
   private long liveOffset;
 
   /** The mismatches before this have been counted. */
-private LanePlace counted;
+  private LanePlace counted;
 
   private long takenNs;
   private long takenAtNs;
@@ -278,7 +278,8 @@ private LanePlace counted;
   private void passLoss(long offset, List<Subscriber> group) {
     Loss loss = log.lossAt(offset);
     if (loss != null) {
-      group.forEach(each -> each.queue(new Span(each.next, LanePlace.before(loss.endOffset()), 0, null), null));
+      group.forEach(each ->
+          each.queue(new Span(each.next, LanePlace.before(loss.endOffset()), 0, null), null));
       send(group);
     }
   }
@@ -319,60 +320,79 @@ private LanePlace counted;
     Long nextGroup = groups.higherKey(fromOffset);
     long limit =
         Math.min(available.size(), nextGroup == null ? Long.MAX_VALUE : nextGroup - fromOffset);
-List<Subscriber> group = groups.firstEntry().getValue();
-LanePlace from = Collections.min(group.stream().map(each -> each.next).toList());
-Map<Integer, Map<PositionRange, List<Subscriber>>> byChange = new TreeMap<>();
-for (Subscriber subscriber : group) {
-  if (subscriber.next.equals(from)) {
-    byChange.computeIfAbsent(subscriber.change, _ -> new LinkedHashMap<>()).computeIfAbsent(subscriber.range, _ -> new ArrayList<>(2)).add(subscriber);
+    List<Subscriber> group = groups.firstEntry().getValue();
+    LanePlace from = Collections.min(group.stream().map(each -> each.next).toList());
+    Map<Integer, Map<PositionRange, List<Subscriber>>> byChange = new TreeMap<>();
+    for (Subscriber subscriber : group) {
+      if (subscriber.next.equals(from)) {
+        byChange
+            .computeIfAbsent(subscriber.change, _ -> new LinkedHashMap<>())
+            .computeIfAbsent(subscriber.range, _ -> new ArrayList<>(2))
+            .add(subscriber);
+      }
+    }
+    byChange.forEach((change, byRange) -> {
+      EntryRouter router = router(change, byRange);
+      Span span = route(router, from, available.subList(0, (int) limit));
+      if (span.to().isInsideEntry() && !maySendPieces(from)) {
+        routersByChange.remove(change);
+        awaitSecondLevel(group);
+        return;
+      }
+      byRange.forEach((range, twins) -> {
+        byte[] batch = router.take(range, twins.stream().map(twin -> twin.told).toList());
+        twins.forEach(twin -> twin.queue(span, batch));
+      });
+      router.clear();
+    });
+    send(group);
   }
-}
-byChange.forEach((change, byRange) -> {
-  EntryRouter router = router(change, byRange);
-  Span span = route(router, from, available.subList(0, (int) limit));
-  if (span.to().isInsideEntry() && !maySendPieces(from)) {
-    routersByChange.remove(change);
-    awaitSecondLevel(group);
-    return;
+
+  /** A copy that has had a piece shows that the level has been raised, whatever this map says. */
+  private boolean maySendPieces(LanePlace from) {
+    return map.level() >= Release.SECOND_LEVEL || from.isInsideEntry();
   }
-  byRange.forEach((range, twins) -> {
-    byte[] batch = router.take(range, twins.stream().map(twin -> twin.told).toList());
-    twins.forEach(twin -> twin.queue(span, batch));
-  });
-  router.clear();
-});
-send(group);
-}
 
-/** A copy that has had a piece shows that the level has been raised, whatever this map says. */
-private boolean maySendPieces(LanePlace from) {
-  return map.level() >= Release.SECOND_LEVEL || from.isInsideEntry();
-}
+  /** Holds back an entry that would stop this node if it were sent whole. */
+  private void awaitSecondLevel(List<Subscriber> group) {
+    group.forEach(each -> each.retryNs = context.monotonicNs() + EXPIRY_NS);
+    LOG.warn(
+        "Lane {} has an entry that is too large to send to all shards at once. Checking waits until you run 'slicewatch upgrade finalize'.",
+        lane);
+  }
 
-/** Holds back an entry that would stop this node if it were sent whole. */
-private void awaitSecondLevel(List<Subscriber> group) {
-  group.forEach(each -> each.retryNs = context.monotonicNs() + EXPIRY_NS);
-  LOG.warn("Lane {} has an entry that is too large to send to all shards at once. Checking waits until you run 'slicewatch upgrade finalize'.", lane);
-}
-
-/** Routes one delivery. It ends inside an entry if the batches would take too much memory. */
-private Span route(EntryRouter router, LanePlace from, List<byte[]> available) {
-long mostEntryBytes = Math.clamp((long) DELIVERY_BYTES_PER_SUBSCRIBER * subscribers.all().size(), MIN_DELIVERY_BYTES, MAX_DELIVERY_BYTES);
-long pieceBytes = Math.clamp(shareOf(HeapShare.FEED_QUEUES) / 2, MIN_PIECE_BYTES, MAX_PIECE_BYTES);
-long mostBatchBytes = maySendPieces(from) ? pieceBytes : services.memoryBytes() / WHOLE_ENTRY_PARTS;
-LanePlace to = from;
-long entryBytes = 0;
-for (byte[] entry : available) {
-  router.setCounting(to.offset() == counted.offset() ? counted.record() : to.offset() > counted.offset() ? 0 : Integer.MAX_VALUE);
-  router.startPiece(to.record(), mostBatchBytes);
-  entries.read(entry, router);
-  to = router.endOfPiece() > 0 ? new LanePlace(to.offset(), router.endOfPiece()) : LanePlace.before(to.offset() + 1);
-  entryBytes += to.isInsideEntry() ? 0 : entry.length;
-  if (entryBytes >= mostEntryBytes || router.batchBytes() >= pieceBytes / 2) { break; }
-}
-counted = to.compareTo(counted) > 0 ? to : counted;
-return new Span(from, to, entryBytes, router.lastFrontier());
-}
+  /** Routes one delivery. It ends inside an entry if the batches would take too much memory. */
+  private Span route(EntryRouter router, LanePlace from, List<byte[]> available) {
+    long mostEntryBytes =
+        Math.clamp(
+            (long) DELIVERY_BYTES_PER_SUBSCRIBER * subscribers.all().size(),
+            MIN_DELIVERY_BYTES,
+            MAX_DELIVERY_BYTES);
+    long pieceBytes =
+        Math.clamp(shareOf(HeapShare.FEED_QUEUES) / 2, MIN_PIECE_BYTES, MAX_PIECE_BYTES);
+    long mostBatchBytes =
+        maySendPieces(from) ? pieceBytes : services.memoryBytes() / WHOLE_ENTRY_PARTS;
+    LanePlace to = from;
+    long entryBytes = 0;
+    for (byte[] entry : available) {
+      router.setCounting(
+          to.offset() == counted.offset()
+              ? counted.record()
+              : to.offset() > counted.offset() ? 0 : Integer.MAX_VALUE);
+      router.startPiece(to.record(), mostBatchBytes);
+      entries.read(entry, router);
+      to =
+          router.endOfPiece() > 0
+              ? new LanePlace(to.offset(), router.endOfPiece())
+              : LanePlace.before(to.offset() + 1);
+      entryBytes += to.isInsideEntry() ? 0 : entry.length;
+      if (entryBytes >= mostEntryBytes || router.batchBytes() >= pieceBytes / 2) {
+        break;
+      }
+    }
+    counted = to.compareTo(counted) > 0 ? to : counted;
+    return new Span(from, to, entryBytes, router.lastFrontier());
+  }
 
   private EntryRouter router(int change, Map<PositionRange, List<Subscriber>> wanted) {
     EntryRouter router =
@@ -390,14 +410,23 @@ return new Span(from, to, entryBytes, router.lastFrontier());
   }
 
   private void send(Address node, Span span, List<Share> shares) {
-    Delivery delivery = new Delivery(lane, span.from().offset(), span.to().offset(),
+    Delivery delivery =
+        new Delivery(
+            lane,
+            span.from().offset(),
+            span.to().offset(),
             recent.endOffset(),
             span.entryBytes(),
             span.frontier(),
             reliefNs.getAsLong(),
-            log.lossAt(span.from().offset()), shares);
-boolean isPiece = span.from().isInsideEntry() || span.to().isInsideEntry();
-context.send(node, isPiece ? new FeedMessage.Piece(delivery, span.from().record(), span.to().record()) : delivery);
+            log.lossAt(span.from().offset()),
+            shares);
+    boolean isPiece = span.from().isInsideEntry() || span.to().isInsideEntry();
+    context.send(
+        node,
+        isPiece
+            ? new FeedMessage.Piece(delivery, span.from().record(), span.to().record())
+            : delivery);
   }
 
   /** Forgets subscribers that have gone, and shows idle ones where the feed thinks they are. */

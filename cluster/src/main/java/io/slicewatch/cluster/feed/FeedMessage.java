@@ -38,37 +38,49 @@ public interface FeedMessage extends Message {
       long judgedNs) {}
 
   /** All the subscriptions of one node. */
-interface Subscribing extends FeedMessage {
-  List<Subscription> subscriptions();
+  interface Subscribing extends FeedMessage {
+    List<Subscription> subscriptions();
 
-  /** False if the backup feeds the node, and this only tells the primary how far its copies are. */
-  boolean wantsEntries();
+    /**
+     * False if the backup feeds the node, and this only tells the primary how far its copies are.
+     */
+    boolean wantsEntries();
 
-  /** Where the first thing is that a subscription's copy lacks. */
-  default LanePlace next(Subscription of) { return LanePlace.before(of.nextOffset()); }
+    /** Where the first thing is that a subscription's copy lacks. */
+    default LanePlace next(Subscription of) {
+      return LanePlace.before(of.nextOffset());
+    }
 
-  /** What the copy has received before this no longer counts against its window. */
-  default LanePlace acked(Subscription of) { return LanePlace.before(of.ackedOffset()); }
-}
-
-/** Subscriptions whose places all lie between entries. */
-record Subscribe(List<Subscription> subscriptions, boolean wantsEntries) implements Subscribing {}
-
-/** How far into their entries a subscription's two offsets are. See {@link LanePlace#record}. */
-record Inside(int nextRecord, int ackedRecord) {
-  public static final Inside NEITHER = new Inside(0, 0);
-}
-
-/** Subscriptions of which some have had a {@link Piece} of an entry. */
-record SubscribeInside(List<Subscription> subscriptions, boolean wantsEntries, Map<Long, Inside> byCopy) implements Subscribing {
-  @Override public LanePlace next(Subscription of) {
-    return new LanePlace(of.nextOffset(), byCopy.getOrDefault(of.copy(), Inside.NEITHER).nextRecord);
+    /** What the copy has received before this no longer counts against its window. */
+    default LanePlace acked(Subscription of) {
+      return LanePlace.before(of.ackedOffset());
+    }
   }
 
-  @Override public LanePlace acked(Subscription of) {
-    return new LanePlace(of.ackedOffset(), byCopy.getOrDefault(of.copy(), Inside.NEITHER).ackedRecord);
+  /** Subscriptions whose places all lie between entries. */
+  record Subscribe(List<Subscription> subscriptions, boolean wantsEntries) implements Subscribing {}
+
+  /** How far into their entries a subscription's two offsets are. See {@link LanePlace#record}. */
+  record Inside(int nextRecord, int ackedRecord) {
+    public static final Inside NEITHER = new Inside(0, 0);
   }
-}
+
+  /** Subscriptions of which some have had a {@link Piece} of an entry. */
+  record SubscribeInside(
+      List<Subscription> subscriptions, boolean wantsEntries, Map<Long, Inside> byCopy)
+      implements Subscribing {
+    @Override
+    public LanePlace next(Subscription of) {
+      return new LanePlace(
+          of.nextOffset(), byCopy.getOrDefault(of.copy(), Inside.NEITHER).nextRecord);
+    }
+
+    @Override
+    public LanePlace acked(Subscription of) {
+      return new LanePlace(
+          of.ackedOffset(), byCopy.getOrDefault(of.copy(), Inside.NEITHER).ackedRecord);
+    }
+  }
 
   /**
    * From a node with shards to a lane's backup, and back, so that a failover finds the links open.
@@ -116,22 +128,29 @@ record SubscribeInside(List<Subscription> subscriptions, boolean wantsEntries, M
   }
 
   /**
- * A delivery that starts or ends inside an entry, because shards and declarations multiply the entry
- * to more than a feed may hold at once. It is sent from the second level on.
- *
- * @param delivery if it ends inside an entry, its frontier is that entry's, and is not reached yet
- * @param fromRecord see {@link LanePlace#record}
- */
-record Piece(Delivery delivery, int fromRecord, int toRecord) implements FeedMessage {
-  /** A delivery of whole entries. */
-  public static Piece of(Delivery whole) { return new Piece(whole, 0, 0); }
+   * A delivery that starts or ends inside an entry, because shards and declarations multiply the
+   * entry to more than a feed may hold at once. It is sent from the second level on.
+   *
+   * @param delivery if it ends inside an entry, its frontier is that entry's, and is not reached
+   *     yet
+   * @param fromRecord see {@link LanePlace#record}
+   */
+  record Piece(Delivery delivery, int fromRecord, int toRecord) implements FeedMessage {
+    /** A delivery of whole entries. */
+    public static Piece of(Delivery whole) {
+      return new Piece(whole, 0, 0);
+    }
 
-  public LanePlace from() { return new LanePlace(delivery.fromOffset(), fromRecord); }
+    public LanePlace from() {
+      return new LanePlace(delivery.fromOffset(), fromRecord);
+    }
 
-  public LanePlace to() { return new LanePlace(delivery.toOffset(), toRecord); }
-}
+    public LanePlace to() {
+      return new LanePlace(delivery.toOffset(), toRecord);
+    }
+  }
 
-/** What a delivery holds for one copy: a batch for its inbox, or null. */
+  /** What a delivery holds for one copy: a batch for its inbox, or null. */
   record Share(long copy, long session, byte @Nullable [] batch) {}
 
   /** Asks a lane's primary for its {@link Status}. */

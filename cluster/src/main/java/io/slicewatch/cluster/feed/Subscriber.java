@@ -18,7 +18,7 @@ final class Subscriber {
   private static final int DELIVERY_BYTES = 256;
 
   /** A stretch of the log that was routed together. */
-record Span(LanePlace from, LanePlace to, long entryBytes, @Nullable LaneFrontier frontier) {}
+  record Span(LanePlace from, LanePlace to, long entryBytes, @Nullable LaneFrontier frontier) {}
 
   record Routed(Span span, Share share) {
     int bytes() {
@@ -47,7 +47,7 @@ record Span(LanePlace from, LanePlace to, long entryBytes, @Nullable LaneFrontie
   private long windowBytes;
 
   /** The end of what has been routed for it. */
-LanePlace next;
+  LanePlace next;
 
   long takenNs;
   long heardNs;
@@ -88,16 +88,27 @@ LanePlace next;
 
   /** Takes the next batch to send. */
   Routed send(long nowNs) {
-    Routed first = queued.removeFirst(); queuedBytes -= first.bytes(); unacked.add(new Sent(first.span.to, first.bytes())); unackedBytes += first.bytes(); sentNs = nowNs; return first;
+    Routed first = queued.removeFirst();
+    queuedBytes -= first.bytes();
+    unacked.add(new Sent(first.span.to, first.bytes()));
+    unackedBytes += first.bytes();
+    sentNs = nowNs;
+    return first;
   }
 
   /** The first entry that has not been routed for it in full. */
-long nextOffset() { return next.offset(); }
+  long nextOffset() {
+    return next.offset();
+  }
 
-/** The end of what has been sent to it. */
-LanePlace unsent() { return queued.isEmpty() ? next : queued.getFirst().span.from; }
+  /** The end of what has been sent to it. */
+  LanePlace unsent() {
+    return queued.isEmpty() ? next : queued.getFirst().span.from;
+  }
 
-long unsentOffset() { return unsent().offset(); }
+  long unsentOffset() {
+    return unsent().offset();
+  }
 
   long queuedBytes() {
     return queuedBytes;

@@ -1,9 +1,9 @@
 package io.slicewatch.cluster.feed;
-import io.slicewatch.cluster.feed.FeedMessage.Subscribing;
 
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.cluster.feed.FeedMessage.Share;
+import io.slicewatch.cluster.feed.FeedMessage.Subscribing;
 import io.slicewatch.cluster.feed.FeedMessage.Subscription;
 import io.slicewatch.cluster.feed.Subscriber.Routed;
 import io.slicewatch.cluster.feed.Subscriber.Span;
@@ -38,10 +38,14 @@ final class Subscribers {
   private final Map<Long, Subscriber> fedElsewhere = new LinkedHashMap<>();
 
   /** Opens, renews or restarts each of a node's subscriptions. */
-  void update(Address from, Subscribing node, long nowNs) { node.subscriptions().forEach(each -> fedElsewhere.remove(each.copy())); renew(byCopy, from, node, nowNs);
+  void update(Address from, Subscribing node, long nowNs) {
+    node.subscriptions().forEach(each -> fedElsewhere.remove(each.copy()));
+    renew(byCopy, from, node, nowNs);
   }
 
-  void updateFedElsewhere(Address from, Subscribing node, long nowNs) { node.subscriptions().forEach(each -> byCopy.remove(each.copy())); renew(fedElsewhere, from, node, nowNs);
+  void updateFedElsewhere(Address from, Subscribing node, long nowNs) {
+    node.subscriptions().forEach(each -> byCopy.remove(each.copy()));
+    renew(fedElsewhere, from, node, nowNs);
   }
 
   boolean areFedElsewhere() {
@@ -49,7 +53,8 @@ final class Subscribers {
   }
 
   private static void renew(
-      Map<Long, Subscriber> byCopy, Address from, Subscribing node, long nowNs) { for (Subscription subscription : node.subscriptions()) {
+      Map<Long, Subscriber> byCopy, Address from, Subscribing node, long nowNs) {
+    for (Subscription subscription : node.subscriptions()) {
       Subscriber subscriber = byCopy.get(subscription.copy());
       if (subscriber == null || subscriber.session != subscription.session()) {
         subscriber = new Subscriber(from, subscription, node.next(subscription), nowNs);

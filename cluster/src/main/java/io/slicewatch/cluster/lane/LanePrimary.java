@@ -240,7 +240,9 @@ final class LanePrimary implements ClientListener {
       }
       case LogMessage.AtHome _ -> majority.heard(from.node());
       case FeedMessage.Subscribing subscribe -> {
-        subscribe.subscriptions().forEach(each -> rollback.subscribed(subscribe.next(each).untouchedOffset()));
+        subscribe
+            .subscriptions()
+            .forEach(each -> rollback.subscribed(subscribe.next(each).untouchedOffset()));
         feed.receive(from, message);
       }
       case MapUpdate update -> {

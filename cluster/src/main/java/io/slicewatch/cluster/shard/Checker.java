@@ -1,8 +1,8 @@
 package io.slicewatch.cluster.shard;
-import io.slicewatch.cluster.feed.FeedMessage.Piece;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
+import io.slicewatch.cluster.feed.FeedMessage.Piece;
 import io.slicewatch.cluster.map.Loss;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.shard.StateReader.Part;
@@ -119,7 +119,8 @@ final class Checker {
     }
   }
 
-  private void take(Piece piece) { Delivery delivery = piece.delivery();
+  private void take(Piece piece) {
+    Delivery delivery = piece.delivery();
     Loss loss = delivery.loss();
     if (!lossWaits.passesOver(delivery) && intake.take(piece) && loss != null) {
       allowFor(delivery.lane(), loss);

@@ -1,10 +1,9 @@
 package io.slicewatch.cluster.shard;
-import java.util.Optional;
-import io.slicewatch.cluster.feed.FeedMessage.Inside;
-import io.slicewatch.cluster.feed.FeedMessage.Piece;
 
 import io.slicewatch.cluster.feed.FeedMessage;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
+import io.slicewatch.cluster.feed.FeedMessage.Inside;
+import io.slicewatch.cluster.feed.FeedMessage.Piece;
 import io.slicewatch.cluster.feed.FeedMessage.Share;
 import io.slicewatch.cluster.feed.FeedMessage.Subscription;
 import io.slicewatch.cluster.feed.FeedTick;
@@ -23,6 +22,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -89,7 +89,7 @@ public final class Dispatcher implements Actor {
     switch (message) {
       case Delivery delivery -> gather(from, delivery);
       case Piece piece -> pass(from, piece);
-case Following following -> take(following);
+      case Following following -> take(following);
       case ShardStatus.Query _ -> context.send(from, running());
       case MapUpdate update -> follow(update.map());
       default -> {}
@@ -114,7 +114,8 @@ case Following following -> take(following);
           boolean news =
               old == null
                   || old.session() != now.session()
-                  || old.ackedOffset() != now.ackedOffset() || following.inside().containsKey(lane);
+                  || old.ackedOffset() != now.ackedOffset()
+                  || following.inside().containsKey(lane);
           subscribeWithin(lane, following.urgent() && news ? URGENT_NS : routineNs);
         });
   }
@@ -135,18 +136,23 @@ case Following following -> take(following);
   }
 
   /** A piece is large, so it waits for no other lane. */
-private void pass(Address from, Piece piece) {
-  Delivery delivery = piece.delivery();
-  heard(from, delivery.lane());
-  dispatch();
-  for (Share share : delivery.shares()) {
-    context.send(Address.shard(context.self().node(), share.copy()), new Piece(delivery.only(share), piece.fromRecord(), piece.toRecord()));
+  private void pass(Address from, Piece piece) {
+    Delivery delivery = piece.delivery();
+    heard(from, delivery.lane());
+    dispatch();
+    for (Share share : delivery.shares()) {
+      context.send(
+          Address.shard(context.self().node(), share.copy()),
+          new Piece(delivery.only(share), piece.fromRecord(), piece.toRecord()));
+    }
   }
-}
 
-private void heard(Address feed, int lane) { feeds.put(lane, feed); unansweredByLane.remove(lane); }
+  private void heard(Address feed, int lane) {
+    feeds.put(lane, feed);
+    unansweredByLane.remove(lane);
+  }
 
-private void dispatch() {
+  private void dispatch() {
     if (gathering != null) {
       gathering.cancel();
       gathering = null;
@@ -202,13 +208,18 @@ private void dispatch() {
     }
   }
 
-  private FeedMessage.Subscribing subscribing(int lane, List<Subscription> subscriptions, boolean wantsEntries) {
-  Map<Long, Inside> inside = new TreeMap<>();
-  byCopy.forEach((copy, following) -> Optional.ofNullable(following.inside().get(lane)).ifPresent(records -> inside.put(copy, records)));
-  return inside.isEmpty() ? new FeedMessage.Subscribe(subscriptions, wantsEntries) : new FeedMessage.SubscribeInside(subscriptions, wantsEntries, inside);
-}
+  private FeedMessage.Subscribing subscribing(
+      int lane, List<Subscription> subscriptions, boolean wantsEntries) {
+    Map<Long, Inside> inside = new TreeMap<>();
+    byCopy.forEach((copy, following) ->
+        Optional.ofNullable(following.inside().get(lane))
+            .ifPresent(records -> inside.put(copy, records)));
+    return inside.isEmpty()
+        ? new FeedMessage.Subscribe(subscriptions, wantsEntries)
+        : new FeedMessage.SubscribeInside(subscriptions, wantsEntries, inside);
+  }
 
-private void subscribe(LogChain lane) {
+  private void subscribe(LogChain lane) {
     List<Subscription> subscriptions =
         byCopy.values().stream()
             .map(following -> following.byLane().get(lane.id()))

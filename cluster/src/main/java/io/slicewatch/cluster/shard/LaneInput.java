@@ -1,17 +1,17 @@
 package io.slicewatch.cluster.shard;
-import java.util.Optional;
-import io.slicewatch.cluster.feed.LanePlace;
-import io.slicewatch.cluster.feed.FeedMessage.Inside;
-import io.slicewatch.cluster.feed.FeedMessage.Piece;
 
 import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
+import io.slicewatch.cluster.feed.FeedMessage.Inside;
+import io.slicewatch.cluster.feed.FeedMessage.Piece;
 import io.slicewatch.cluster.feed.FeedMessage.Share;
 import io.slicewatch.cluster.feed.FeedMessage.Subscription;
+import io.slicewatch.cluster.feed.LanePlace;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.engine.order.Inbox;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
@@ -32,7 +32,8 @@ final class LaneInput {
   private final RandomGenerator random;
   private final long beforeFirstNs;
   private long session;
-  private LanePlace next; private LanePlace acked;
+  private LanePlace next;
+  private LanePlace acked;
   private long unackedBytes;
   private long commonNs;
   private Map<String, Long> lagging = Map.of();
@@ -47,7 +48,10 @@ final class LaneInput {
     this.lane = chain.id();
     this.random = random;
     this.beforeFirstNs = Math.max(chain.fromNs(), 0) - 1;
-    this.next = LanePlace.before(offset); this.acked = next; rewind(offset); }
+    this.next = LanePlace.before(offset);
+    this.acked = next;
+    rewind(offset);
+  }
 
   /** Reads again from an earlier offset, for a new inbox. */
   void rewind(long offset) {
@@ -61,14 +65,16 @@ final class LaneInput {
   /** Makes the feed start again from the first thing that is missing here. */
   void resubscribe() {
     session = random.nextLong();
-    acked = next; unackedBytes = 0;
+    acked = next;
+    unackedBytes = 0;
     atEnd = false;
     atMarker = false;
     urgent = true;
   }
 
   /** Adds a delivery to the inbox if it is the next, and returns its events or else -1. */
-  int take(Piece piece, int change, Inbox inbox) { Delivery delivery = piece.delivery();
+  int take(Piece piece, int change, Inbox inbox) {
+    Delivery delivery = piece.delivery();
     Share share = delivery.shares().getFirst();
     if (share.session() != session || atMarker) {
       return -1;
@@ -88,10 +94,12 @@ final class LaneInput {
       events = inbox.add(lane, next.offset(), batch);
       unackedBytes += batch.length;
     }
-    if (frontier != null && !piece.to().isInsideEntry()) { commonNs = Math.max(beforeFirstNs, frontier.commonNs());
+    if (frontier != null && !piece.to().isInsideEntry()) {
+      commonNs = Math.max(beforeFirstNs, frontier.commonNs());
       lagging = frontier.lagging();
     }
-    next = piece.to(); atEnd = next.offset() >= delivery.endOffset() && commonNs > beforeFirstNs;
+    next = piece.to();
+    atEnd = next.offset() >= delivery.endOffset() && commonNs > beforeFirstNs;
     return events;
   }
 
@@ -114,7 +122,8 @@ final class LaneInput {
     }
     if (canStore && leastNs <= waitNs && commonNs - takenNs <= AHEAD_NS) {
       urgent |= !acked.equals(next) && (!atEnd || unackedBytes > windowBytes / 3);
-      acked = next; }
+      acked = next;
+    }
   }
 
   boolean isUrgent() {
@@ -140,7 +149,8 @@ final class LaneInput {
         copy.firstPosition(),
         copy.lastPosition(),
         change,
-        next.offset(), acked.offset(),
+        next.offset(),
+        acked.offset(),
         windowBytes,
         reportedNs,
         judgedNs);
@@ -152,10 +162,16 @@ final class LaneInput {
   }
 
   /** What the subscription cannot say, if either of its places is inside an entry. */
-Optional<Inside> inside() { return next.isInsideEntry() || acked.isInsideEntry() ? Optional.of(new Inside(next.record(), acked.record())) : Optional.empty(); }
+  Optional<Inside> inside() {
+    return next.isInsideEntry() || acked.isInsideEntry()
+        ? Optional.of(new Inside(next.record(), acked.record()))
+        : Optional.empty();
+  }
 
-/** The first entry that is not here in full. */
-long nextOffset() { return next.offset(); }
+  /** The first entry that is not here in full. */
+  long nextOffset() {
+    return next.offset();
+  }
 
   long commonNs() {
     return commonNs;

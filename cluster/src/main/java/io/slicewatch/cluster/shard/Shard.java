@@ -1,6 +1,6 @@
 package io.slicewatch.cluster.shard;
-import io.slicewatch.cluster.feed.FeedMessage.Piece;
 
+import io.slicewatch.cluster.feed.FeedMessage.Piece;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.MapUpdate;
 import io.slicewatch.cluster.map.ShardCopy;
@@ -97,8 +97,9 @@ public final class Shard implements Actor {
     switch (message) {
       case ShardMessage.Input input -> {
         now.checkpoints.poll();
-        now.checker.take(input.deliveries().stream().map(Piece::of).toList()); }
-case Piece piece -> now.checker.take(List.of(piece));
+        now.checker.take(input.deliveries().stream().map(Piece::of).toList());
+      }
+      case Piece piece -> now.checker.take(List.of(piece));
       case MapUpdate _ -> {
         now.checker.mapChanged();
         recoverIfTrimmed(now);

@@ -1,8 +1,8 @@
 package io.slicewatch.cluster.shard;
-import io.slicewatch.cluster.feed.FeedMessage.Inside;
-import io.slicewatch.cluster.feed.FeedMessage.Piece;
 
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
+import io.slicewatch.cluster.feed.FeedMessage.Inside;
+import io.slicewatch.cluster.feed.FeedMessage.Piece;
 import io.slicewatch.cluster.feed.FeedMessage.Subscription;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
@@ -102,7 +102,8 @@ final class ShardIntake {
   }
 
   /** Tells whether the delivery was the next of its lane. */
-  boolean take(Piece piece) { Delivery delivery = piece.delivery();
+  boolean take(Piece piece) {
+    Delivery delivery = piece.delivery();
     LaneInput lane = lanes.get(delivery.lane());
     if (lane == null) {
       return false;
@@ -119,7 +120,9 @@ final class ShardIntake {
   }
 
   /** Whether events are held here that came in entries which their lane has lost. */
-  boolean holdsLost(Piece piece, Loss loss) { long offset = piece.from().untouchedOffset(); return offset > loss.fromOffset() && inbox.lowestOffset(piece.delivery().lane()) < offset;
+  boolean holdsLost(Piece piece, Loss loss) {
+    long offset = piece.from().untouchedOffset();
+    return offset > loss.fromOffset() && inbox.lowestOffset(piece.delivery().lane()) < offset;
   }
 
   /** Lets go of all that is held, and asks the lanes for it again. */
@@ -212,11 +215,13 @@ final class ShardIntake {
     followedNs = site.context.monotonicNs();
     boolean urgent = false;
     long judgedNs = parts.latestCutNs();
-    Map<Integer, Subscription> byLane = new TreeMap<>(); Map<Integer, Inside> inside = new TreeMap<>();
+    Map<Integer, Subscription> byLane = new TreeMap<>();
+    Map<Integer, Inside> inside = new TreeMap<>();
     for (LaneInput lane : lanes.values()) {
       urgent |= lane.isUrgent();
       byLane.put(
-          lane.lane, lane.subscription(site.copy, change, windowBytes(lane), blocked, judgedNs)); lane.inside().ifPresent(records -> inside.put(lane.lane, records));
+          lane.lane, lane.subscription(site.copy, change, windowBytes(lane), blocked, judgedNs));
+      lane.inside().ifPresent(records -> inside.put(lane.lane, records));
     }
     tell(new ShardMessage.Following(site.copy.id(), byLane, urgent, inside));
   }

@@ -1,7 +1,7 @@
 package io.slicewatch.cluster.shard;
-import io.slicewatch.cluster.feed.FeedMessage.Inside;
 
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
+import io.slicewatch.cluster.feed.FeedMessage.Inside;
 import io.slicewatch.cluster.feed.FeedMessage.Subscription;
 import io.slicewatch.cluster.runtime.Message;
 import java.util.List;
@@ -17,8 +17,10 @@ public interface ShardMessage extends Message {
    * A copy's subscriptions, by lane.
    *
    * @param urgent whether a feed is waiting for them
- * @param inside for the lanes of which it has part of an entry
- */ record Following(long copy, Map<Integer, Subscription> byLane, boolean urgent, Map<Integer, Inside> inside)
+   * @param inside for the lanes of which it has part of an entry
+   */
+  record Following(
+      long copy, Map<Integer, Subscription> byLane, boolean urgent, Map<Integer, Inside> inside)
       implements ShardMessage {}
 
   /**

@@ -75,7 +75,9 @@ class SubscribersTest {
 
     long offset = 0;
     for (; both.equals(subscribers.waiting(0, 0, END, queueBytes, 0).get(offset)); offset++) {
-      slow.queue(new Subscriber.Span(LanePlace.before(offset), LanePlace.before(offset + 1), 0, null), new byte[744]);
+      slow.queue(
+          new Subscriber.Span(LanePlace.before(offset), LanePlace.before(offset + 1), 0, null),
+          new byte[744]);
       both.getLast().next = LanePlace.before(offset + 1);
       Subscribers.send(both, END, 0);
     }

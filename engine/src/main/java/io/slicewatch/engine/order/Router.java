@@ -31,14 +31,17 @@ public final class Router {
     int last = -1;
 
     /** Returns 1, or 0 if it had the event already. */
-int add(int event) {
-if (size == events.length) { events = Arrays.copyOf(events, size * 2); }
-// No branch: whether two routes meet in one range cannot be predicted.
-events[size] = event;
-int added = (last - event) >>> 31;
-size += added;
-last = event;
-return added; }
+    int add(int event) {
+      if (size == events.length) {
+        events = Arrays.copyOf(events, size * 2);
+      }
+      // No branch: whether two routes meet in one range cannot be predicted.
+      events[size] = event;
+      int added = (last - event) >>> 31;
+      size += added;
+      last = event;
+      return added;
+    }
   }
 
   private final Program program;
@@ -58,10 +61,10 @@ return added; }
   private boolean hasPassing;
   private int lastSource = -1;
 
-/** How many ranges have the event at hand. */
-private int copies;
+  /** How many ranges have the event at hand. */
+  private int copies;
 
-private long copiedBytes;
+  private long copiedBytes;
 
   public Router(Program program, List<PositionRange> ranges, SourceNames names) {
     this.program = program;
@@ -124,7 +127,8 @@ private long copiedBytes;
       int traceOffset) {
     Destinations destinations = destinationsByType[type];
     destinations = destinations != null ? destinations : addDestinations(type);
-    hasher.hash(destinations.firstField, bytes, offset, flags != 0); copies = 0;
+    hasher.hash(destinations.firstField, bytes, offset, flags != 0);
+    copies = 0;
     boolean wanted = false;
     for (Lead lead = destinations.firstLead; lead != null; lead = lead.next()) {
       int range = index.onlyRangeAround(hasher.hashes[lead.place()]);
@@ -135,7 +139,8 @@ private long copiedBytes;
         wanted |= selectEach(lead, flags, timeNs, originalNs, source, sequence);
       }
     }
-    if (wanted) { copiedBytes += (long) copies * (length + BatchWriter.TYPICAL_COLUMN_BYTES);
+    if (wanted) {
+      copiedBytes += (long) copies * (length + BatchWriter.TYPICAL_COLUMN_BYTES);
       if (source != lastSource) {
         noteSource(source);
       }
@@ -212,9 +217,11 @@ private long copiedBytes;
   }
 
   /** About the memory that what has been routed takes here and in all the ranges' batches. */
-public long batchBytes() { return sizeBytes() + copiedBytes + (long) selections.length * notices.size(); }
+  public long batchBytes() {
+    return sizeBytes() + copiedBytes + (long) selections.length * notices.size();
+  }
 
-/** Returns a range's batch for the one inbox that gets all of them, or null if it is empty. */
+  /** Returns a range's batch for the one inbox that gets all of them, or null if it is empty. */
   public byte @Nullable [] take(int range) {
     return take(range, List.of(selections[range].toldByDefault));
   }
@@ -258,7 +265,8 @@ public long batchBytes() { return sizeBytes() + copiedBytes + (long) selections.
 
   /** Forgets what has been routed. */
   public void clear() {
-    writer.clear(); copiedBytes = 0;
+    writer.clear();
+    copiedBytes = 0;
     sources.clear();
     hasPassing = false;
     lastSource = -1;

@@ -31,6 +31,7 @@ public final class Application {
   private final Map<String, EventType> types = new LinkedHashMap<>();
   private final int bufferBytes;
   private final int knownDrops;
+  private final int maxEventBytes;
   private final @Nullable Duration lag;
   private EmitterHost process;
   private Emitter emitter;
@@ -58,6 +59,19 @@ public final class Application {
       int bufferBytes,
       int knownDrops,
       @Nullable Duration lag) {
+    this(cluster, name, schemas, bufferBytes, knownDrops, lag, 1_000);
+  }
+
+  /** Its emitter drops an event whose values take more than {@code maxEventBytes}. */
+  public Application(
+      SimulatedCluster cluster,
+      String name,
+      List<EventSchema> schemas,
+      int bufferBytes,
+      int knownDrops,
+      @Nullable Duration lag,
+      int maxEventBytes) {
+    this.maxEventBytes = maxEventBytes;
     this.lag = lag;
     this.cluster = cluster;
     this.name = name;
@@ -259,7 +273,7 @@ public final class Application {
             .declare(types.values())
             .bufferBytes(bufferBytes)
             .knownDrops(knownDrops)
-            .maxEventBytes(1_000);
+            .maxEventBytes(maxEventBytes);
     Emitter opened = process.start(lag == null ? builder : builder.ownTimes(Duration.ZERO));
     incarnation =
         name + "#" + HexFormat.of().toHexDigits(process.newestIncarnation() ^ Long.MIN_VALUE);

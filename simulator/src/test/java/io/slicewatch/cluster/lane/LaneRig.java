@@ -359,7 +359,7 @@ final class LaneRig implements Log {
 
     /** Sends events whose keys and times alternate in the arguments, and promises the last time. */
     void send(long firstSequence, Object... keysAndTimes) {
-      byte[] bytes = new byte[1000];
+      byte[] bytes = new byte[1000 + 64 * keysAndTimes.length];
       DataFrame frame = new DataFrame().begin(bytes, 0, 0, 0, firstSequence);
       BlockWriter block = new BlockWriter().bound(errorNs, errorNs);
       int end = frame.blockOffset();

@@ -60,11 +60,21 @@ final class ShardRig implements AutoCloseable {
     await(() -> cluster.isReady() && isSettled());
   }
 
+  /** Connects a source of events of up to 16,000 bytes, as a real emitter takes by default. */
+  Application sourceOfLargeEvents(String name, String... types) {
+    Application source =
+        new Application(cluster, name, schemas(types), 32 << 20, 100, null, 16_000);
+    await(source::isWatched);
+    return source;
+  }
+
+  private List<EventSchema> schemas(String... types) {
+    return Arrays.stream(types).map(type -> program.typesNamed(type).getFirst().schema()).toList();
+  }
+
   /** Connects a source that declares these types as the rules do. */
   Application source(String name, String... types) {
-    return source(
-        name,
-        Arrays.stream(types).map(type -> program.typesNamed(type).getFirst().schema()).toList());
+    return source(name, schemas(types));
   }
 
   Application source(String name, List<EventSchema> schemas) {
