@@ -132,6 +132,7 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [event-cost](event-cost.md): What an event still costs
 - [small-nodes](small-nodes.md): A node that is small, cold or idle
 - [heap-bounds](heap-bounds.md): Bounds that did not add up
+- [entries-in-pieces](entries-in-pieces.md): An entry that shards and declarations multiply
 - [request-memory](request-memory.md): Memory for requests and connections
 
 ## Benchmarks
