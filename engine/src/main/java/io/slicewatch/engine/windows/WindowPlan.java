@@ -47,11 +47,8 @@ public final class WindowPlan {
   /** Whether a window's value can decide what becomes of an instance, and not only if it fails. */
   final boolean steers;
 
-  /**
-   * Whether its one window counts events that its lines cannot tell apart. Their order among
-   * themselves then makes no difference.
-   */
-  final boolean countsLikeEvents;
+  private final boolean countsLikeEvents;
+  private final boolean firstTextCountsLikeEvents;
 
   /**
    * The longest that an instance lasts without an event of its own binding that changes it, by the
@@ -82,11 +79,13 @@ public final class WindowPlan {
     }
     this.keepsInstances = !rule.openingTriggers().isEmpty();
     this.steers = keepsInstances && !steered.isEmpty();
-    this.countsLikeEvents =
+    this.firstTextCountsLikeEvents =
         windows.size() == 1
             && windows.getFirst().kind() == Window.Kind.COUNT
             && (rule.triggers().size() == 1 || rule.outline() != null)
-            && rule.triggers().stream().allMatch(this::isOnlyCounted);
+            && onlyCounts(rule);
+    this.countsLikeEvents =
+        firstTextCountsLikeEvents && version.texts().stream().allMatch(this::onlyCounts);
     boolean isFlat =
         rule.triggers().stream().allMatch(trigger -> rule.mask(trigger) == rule.fullMask());
     long[] livesNs = new long[rule.states().size()];
@@ -103,7 +102,7 @@ public final class WindowPlan {
                 .orElse(0);
   }
 
-  private static Stream<Transition> lines(State state, Trigger trigger) {
+  static Stream<Transition> lines(State state, Trigger trigger) {
     return state.on().stream().filter(line -> line.triggers().contains(trigger));
   }
 
@@ -142,14 +141,28 @@ public final class WindowPlan {
     return line.target() != Transition.STAY || !line.assignments().isEmpty();
   }
 
-  /** Whether lines take only the trigger's counted events, and read nothing else of them. */
-  private boolean isOnlyCounted(Trigger trigger) {
+  /**
+   * Whether its one window counts events that its lines cannot tell apart. Their order among
+   * themselves then makes no difference.
+   */
+  boolean countsLikeEvents(long timeNs) {
+    return version.isAtSecondLevel(timeNs) ? countsLikeEvents : firstTextCountsLikeEvents;
+  }
+
+  private boolean onlyCounts(Rule text) {
+    return rule.triggers().stream().allMatch(trigger -> isOnlyCounted(text, trigger));
+  }
+
+  /**
+   * Whether a text's lines take only the trigger's counted events, and read nothing else of them.
+   */
+  private boolean isOnlyCounted(Rule text, Trigger trigger) {
     Window window = windows.getFirst();
     Window.Feed feed = window.feedOf(trigger);
     List<Expr> counted = HandoverSteps.conditions(feed == null ? null : feed.condition());
     List<Expr> read = new ArrayList<>();
     for (Transition line :
-        rule.states().stream().flatMap(state -> lines(state, trigger)).toList()) {
+        text.states().stream().flatMap(state -> lines(state, trigger)).toList()) {
       List<Expr> tests = new ArrayList<>(HandoverSteps.conditions(line.guard()));
       if (!tests.containsAll(counted)) {
         return false;
@@ -220,6 +233,27 @@ public final class WindowPlan {
     return !keepsInstances && windows.isEmpty()
         ? 0
         : Times.plus(Times.plus(keepsInstances ? quietLifeNs : 0, longestNs), SLACK_NS);
+  }
+
+  /** By when an instance has ended, if a step at a time was the last to change it. */
+  long quietByNs(long timeNs) {
+    return quietLifeNs == Timer.NEVER
+        ? Timer.NEVER
+        : version.prolongedNs(
+            Long.MIN_VALUE, Times.plus(timeNs, Times.plus(quietLifeNs, SLACK_NS)));
+  }
+
+  /** For how long it is worth knowing when a key was minted. */
+  long mintKeptNs() {
+    return Times.plus(
+        Times.plus(longestNs, SLACK_NS), steers && quietLifeNs != Timer.NEVER ? quietLifeNs : 0);
+  }
+
+  /** Whether a message of one of a trigger's lines shows a window. */
+  boolean shows(int trigger, Window window) {
+    return lines(trigger).stream()
+        .flatMap(line -> Stream.ofNullable(line.failure()))
+        .anyMatch(parts -> parts.stream().anyMatch(window::isReadIn));
   }
 
   /** The events that enter some window. */

@@ -2,6 +2,7 @@ package io.slicewatch.rules.program;
 
 import io.slicewatch.rules.HandoverSteps;
 import io.slicewatch.rules.LingeringStates;
+import io.slicewatch.rules.ast.Durations;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.Trigger;
 import java.lang.ref.WeakReference;
@@ -165,6 +166,16 @@ public final class RuleVersion {
     return written;
   }
 
+  /** The text that is in force at a time, as it was written, under the time from which it is. */
+  public Map.Entry<Long, Rule> textAt(long timeNs) {
+    return Objects.requireNonNullElse(history.texts.floorEntry(timeNs), history.texts.firstEntry());
+  }
+
+  /** The first text and those that adjusted it, less any that {@link #asOf} has left out. */
+  public List<Rule> texts() {
+    return List.copyOf(history.texts.headMap(nextEditNs).values());
+  }
+
   /** The text that was applied last, of those that made no new version. */
   public Rule latestText() {
     return history.texts.lastEntry().getValue();
@@ -201,6 +212,30 @@ public final class RuleVersion {
 
   public long untilNs() {
     return untilNs;
+  }
+
+  /**
+   * Until when an event from before {@link #drainFromNs()} can be in a window of this text, or be
+   * remembered by the next. It is the least time if there is no next, or its past is no gap.
+   */
+  public long windowsLingerUntilNs() {
+    Map.Entry<Long, VersionHistory> next = history.successors.firstEntry();
+    if (next == null || next.getValue().pastGapTypes.isEmpty() || !isAtSecondLevel(drainFromNs)) {
+      return Long.MIN_VALUE;
+    }
+    long longestNs =
+        Math.max(
+            Durations.longestNs(written),
+            Durations.longestNs(next.getValue().texts.firstEntry().getValue()));
+    return drainFromNs > Long.MAX_VALUE - longestNs ? Long.MAX_VALUE : drainFromNs + longestNs;
+  }
+
+  /**
+   * Whether the cluster is at level 2 or above at a time. Before that, twins of release 0.2.0 must
+   * get the same verdicts.
+   */
+  public boolean isAtSecondLevel(long timeNs) {
+    return timeNs >= history.secondLevelFromNs;
   }
 
   /** Why its rule was suspended at {@link #removedNs}, or null if that was a removal. */

@@ -164,6 +164,10 @@ public final class ClusterAccess {
     return map;
   }
 
+  @Nullable ClusterMap mapIfAny() {
+    return maps.get();
+  }
+
   /** A map with all that the controller had decided when this was called. */
   public ClusterMap newestMap() {
     control(new OperatorRequest.CatchUp(), OperatorReply.Done.class);
@@ -201,6 +205,10 @@ public final class ClusterAccess {
           throw new HttpFailure(refused.retry() ? 503 : 400, refused.message());
       case Message reply -> replyType.cast(reply);
     };
+  }
+
+  void tell(Address to, Message message) {
+    runtime.tell(to, message);
   }
 
   public CompletableFuture<Message> ask(Address to, Message message, Duration patience) {

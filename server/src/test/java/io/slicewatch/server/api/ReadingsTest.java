@@ -10,6 +10,7 @@ import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.traces.Events;
 import io.slicewatch.traces.TraceReader;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -49,6 +50,26 @@ class ReadingsTest {
 
     assertThat(reads(rules, "Old", NOW_NS - 1)).isTrue();
     assertThat(reads(rules, "New", NOW_NS - 1)).isFalse();
+    assertThat(reads(rules, "Old", NOW_NS)).isFalse();
+    assertThat(reads(rules, "New", NOW_NS)).isTrue();
+  }
+
+  @Test
+  void aBacklogIsReadByItsOwnSpellingsHoweverManyChangesFollow() {
+    List<AppliedRules> history =
+        new ArrayList<>(List.of(AppliedRules.always(RuleSet.compile(BEFORE))));
+    for (int i = 0; i < 100; i++) {
+      history.add(
+          new AppliedRules(
+              RuleSet.compile(RESPELT + " event other(n" + i + ": int)"), NOW_NS + i, Set.of()));
+    }
+    Readings rules =
+        new Readings(
+            Program.of(history, 0),
+            new Change(100, Map.of(), false, NOW_NS + 99, Set.of(), true),
+            2 * NOW_NS);
+
+    assertThat(reads(rules, "Old", NOW_NS - 1)).isTrue();
     assertThat(reads(rules, "Old", NOW_NS)).isFalse();
     assertThat(reads(rules, "New", NOW_NS)).isTrue();
   }
