@@ -36,6 +36,7 @@ final class ProcessKeeper implements Actor {
  private final @Nullable Revocations revocations;
   private final long startNs = System.nanoTime();
   private @Nullable NodeServices services;
+  private long mapVersion = -1;
 
   ProcessKeeper(
       Context context,
@@ -62,6 +63,7 @@ final class ProcessKeeper implements Actor {
   public void receive(Address from, Message message) {
     if (message instanceof MapUpdate(ClusterMap map)) {
       onMap.accept(map);
+      mapVersion = map.version();
       membership.follow(map);
       if (services == null) {
         context.send(Address.agent(runtime.node()), new OperatorRequest.GetView());
@@ -98,6 +100,7 @@ final class ProcessKeeper implements Actor {
         port.turnsSourcesAway(),
         traffic.sentBytes(),
         traffic.receivedBytes(),
-        runtime.droppedMessages());
+        runtime.droppedMessages(),
+        mapVersion);
   }
 }

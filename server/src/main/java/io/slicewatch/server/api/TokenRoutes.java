@@ -51,7 +51,7 @@ public static Duration leaseIn(ClusterMap map) { return Duration.ofNanos(3 * Con
     String id = Call.required(revoke.id(), "id");
     if (!id.matches("[0-9a-f]{16}")) {
       throw HttpFailure.badRequest("a token's ID is 16 hex digits"); } else if (id.equals(AccessToken.KEYS_ID)) { throw HttpFailure.badRequest("that ID stands for the cluster's key, which cannot be revoked"); }
-    cluster.control(new OperatorRequest.SetValue(REVOKED + id, ""), OperatorReply.Done.class);
+    cluster.control(OperatorRequest.SetValue.of(REVOKED + id, ""), OperatorReply.Done.class);
     ClusterMap map = cluster.map();
 if (isSecured && map.level() >= Release.SECOND_LEVEL) {
  // A node that does not answer before its lease has run out must ask before it obeys any token.
