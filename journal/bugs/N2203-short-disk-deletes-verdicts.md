@@ -19,3 +19,5 @@ start. So a short spare, which held only the end, filled up until every lane ref
 takes. And a node that stopped copying for want of room was never replaced, so a drain hung
 (`verdict_copy_waits_for_ever.py`). Now a node with twice the room takes the copy over. The tests are
 `VerdictLogTest.aShortSpareIsNotFilledWithNewVerdicts` and `LogPlacementTest.aCopyIsBegunAgainOnANodeWithFarMoreRoom`.
+
+Those two are N3601 and N3602.

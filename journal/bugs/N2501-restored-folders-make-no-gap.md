@@ -23,3 +23,6 @@ eight steps now follow the new ones, and demand the same.
 
 **Cost.** One more step in the runbook, and two fewer. Nothing can tell a copy that was put back without the mark from
 an outage: the folder is the same, byte for byte.
+
+A tester read that a plain `node vouch`, which `status` advises when a copy is missing, erased the marks. It no longer
+does, and a marked copy loses entries whoever vouches for it. That case has no test of its own.

@@ -20,3 +20,5 @@ tool that applies its output has no guard.
 applying on the server cannot remove the defaults of a rolling update. `rollingUpdate: null` helps only Helm 3, so the
 chart now names the one `kubectl patch` that is needed. And `node.replicas=1` beside the new zones shrank the old set to
 one node. That set now keeps its size.
+
+Those two are N3604 and N3603.

@@ -1,11 +1,13 @@
-# N3605: with kept events on, a drain hangs after the node's disk has stalled
+# N3605: a node whose disk had stalled could not be drained
 
-State: open
+State: fixed
 
-**Found by** a tester, which is a model, at commit f42c316b, with `finds/stores/drain_hangs_after_a_slow_disk.py`. This is its account. No fix has been merged.
+**Found by** a tester, which is a model, with `finds/stores/drain_hangs_after_a_slow_disk.py`. It came from the fix of
+[N2601](N2601-kept-events-are-lost.md), and was in no release.
 
-`drain_hangs_after_a_slow_disk.py`. **Hang. One ordinary fault.** **Seen once. Neither `control` nor `unkept` has run.**
+**Cause.** A drain waits until no lane is writing kept events. A lane that left the node with a sync outstanding never
+heard of its end, and counted as writing for good.
 
-After a stall of 25 s, `status` lists no waits. `node drain` has not ended after 60 s, and the only wait is "is draining".
-**Likely cause.** A `LogActor` stops while its `KeptWriter` has a sync outstanding, the callback never runs, and `Keeping.busyWriters` stays above 0.
-So `EventKeeper.isLeaving` is never true. **Fix.** Give the count back when the actor stops. **Elsewhere.** `Departure` waits on the same count.
+**Fix.** A writer that stops leaves its last file to the keeper, which syncs it and then counts the writer as done.
+
+**Test.** `KeptEventsTest.aNodeWhoseDiskHasStalledCanBeDrained`. **Cost.** None.
