@@ -318,7 +318,7 @@ N was found while those were being fixed, and some of those came from a fix. Mos
 | [N353](N353-look-up-shows-no-time.md) | fixed | Look up said "judged up to [object HTMLTimeElement] UTC" |
 | [N354](N354-upgrade-forgets-a-childs-until.md) | fixed | after the upgrade from 0.1.0, a child whose ban had been lifted gave violations |
 | [N355](N355-agent-sends-judged-events-again.md) | fixed | after a restore, the agent sent old lines under new times |
-| [N356](N356-drained-stand-in-leaves-troubles.md) | partly fixed | a voter that was drained while it was cut off left its troubles firing |
+| [N356](N356-drained-stand-in-leaves-troubles.md) | fixed | a voter that was drained while it was cut off left its troubles firing |
 | [N360](N360-scout-and-a-retried-post.md) | fixed | the scout took a retried post at its stamp, unless all of its rule's types were overdue |
 | [N370](N370-newcomer-dated-before-an-outage.md) | fixed | a newcomer's events were put before an outage that they followed |
 | [N371](N371-stop-on-a-slow-network-taken-for-a-rate.md) | fixed | a short stop on a slow network was taken for a rate |
@@ -439,7 +439,11 @@ N was found while those were being fixed, and some of those came from a fix. Mos
 | [N2113](N2113-kafka-promises-stand-still.md) | fixed | healthy Kafka partitions promised nothing |
 | [N2115](N2115-small-export-in-check-debezium.md) | open | `check --debezium` reads a small export backwards |
 | [N2116](N2116-two-runs-of-kafkas-formats-under-faults.md) | open | two runs of Kafka's formats under faults failed, and were not traced |
+| [N2201](N2201-one-post-stops-the-cluster.md) | fixed | one accepted post ran nodes out of heap, and again at each restart |
+| [N2203](N2203-short-disk-deletes-verdicts.md) | fixed | a short fault deleted most verdicts, for a disk that held none of them |
+| [N2204](N2204-flood-of-several-rules.md) | fixed | a flood of several rules deleted a quiet rule's verdicts |
 | [N2205](N2205-log-files-use-up-open-files.md) | fixed | log files used up a node's open files, and it stopped |
+| [N2207](N2207-lost-bundle-blocks-readers.md) | fixed | after `give-up`, a lost bundle blocked every list of verdicts |
 | [N2208](N2208-slow-disk.md) | open | logs keep returning to a slow disk |
 | [N2304](N2304-overflow-before-agent-starts.md) | open | the gap for an overflow is cut short if the agent started after the application |
 | [N2305](N2305-flushasync-confirms-refused-event.md) | open | `flushAsync` says `ACCEPTED` of a refused event |
@@ -471,19 +475,38 @@ N was found while those were being fixed, and some of those came from a fix. Mos
 | [N2412](N2412-announced-delay-in-failover.md) | open | an announced delay is lost in a failover |
 | [N2413](N2413-stray-quotes-nulls-and-cut-rows-in-check.md) | open | `check` misreads three kinds of table without a word |
 | [N2415](N2415-record-of-two-events-at-deadline-and-four-smaller.md) | open | a record of two events moves the next past its deadline, and four smaller faults |
+| [N2501](N2501-restored-folders-make-no-gap.md) | fixed | folders that were put back by the manual gave false violations, and no gap |
 | [N2502](N2502-kafka-after-a-restore.md) | fixed | after a restore, a running `kafka` never relayed again |
+| [N2503](N2503-emitters-on-lanes-that-a-restore-lost.md) | fixed | after a restore, emitters on newer lanes were never heard |
+| [N2504](N2504-reapplied-rule-has-no-past.md) | fixed | a rule that was applied again after a restore had no past |
+| [N2505](N2505-chart-stops-or-replaces-nodes.md) | fixed | the chart founded a second cluster, and stopped a second node |
+| [N2506](N2506-emitter-misses-a-new-cluster.md) | fixed | an emitter did not notice a restored cluster, and a later failover withdrew every violation |
+| [N2507](N2507-readers-exit-after-a-restore.md) | fixed | `alerts --follow` and `kafka-alerts` exited after a restore |
+| [N2508](N2508-can-stop-counts-no-voters.md) | fixed | `can-stop` said yes for one of only two voters |
+| [N2509](N2509-uneven-zones.md) | fixed | with uneven zones, one fault stopped the cluster |
+| [N2510](N2510-list-hides-lost-verdicts.md) | fixed | `alerts` exited with 0 after the verdict log was lost |
 | [N2511](N2511-sidecars-rebooted-host.md) | open | the reaper never retires a sidecar's sources after a short reboot of their host |
 | [N2514](N2514-backup-setting-stops-nodes.md) | fixed | a mistyped backup stopped nodes, and a backup lost suspensions |
 | [N2516](N2516-source-wait-and-drain-through-tunnel.md) | open | `--source-wait` cannot be raised, and a drain through a tunnel fails |
+| [N2601](N2601-kept-events-are-lost.md) | fixed | restarts, drains and a lower age deleted kept events |
 | [N2606](N2606-late-origin-withdraws-too-much.md) | fixed | a late event of a look-up withdrew violations from before it, or beyond its reach |
 | [N2701](N2701-one-rule-stops-all-checking.md) | partly fixed | one accepted rule stopped all checking for minutes |
 | [N2702](N2702-old-change-recompiled.md) | partly fixed | an old change was compiled from a misprint, and every node stopped |
+| [N2703](N2703-renamed-event.md) | fixed | renaming an event as the manual says lost its events, or ended the wait for them |
 | [N2704](N2704-one-team-harms-another.md) | fixed | one team could make another's rule fail, or undo an operator's suspension |
+| [N2706](N2706-kept-out-source.md) | fixed | a source that its token kept out for one type gave false violations for its others |
 | [N2707](N2707-edit-of-a-suspended-rule.md) | fixed | an edit of a suspended rule was misreported, and with --fresh failed falsely |
+| [N2708](N2708-backlog-across-32-changes.md) | fixed | a backlog from before 32 changes was acknowledged and thrown away |
 | [N2709](N2709-dry-run-kills-nodes.md) | fixed | a dry run of 28 KB ran nodes out of heap |
 | [N2710](N2710-unsafe-edit-slips-past.md) | partly fixed | an unsafe edit slipped past the check for instances |
 | [N2711](N2711-one-team-blinds-another.md) | partly fixed | one team's file got another's posts refused |
+| [N2712](N2712-backtests-read-events-otherwise.md) | fixed | backtests took events that were not kept for absent, and kept ones for dropped |
+| [N2713](N2713-backtests-lack-the-clusters-doubts.md) | fixed | backtests gave violations that the cluster only suspected, or had withdrawn |
+| [N2718](N2718-events-prints-the-wrong-slice.md) | fixed | `events` printed another slice, and both it and backtests claimed time that they had not covered |
 | [N2719](N2719-revoked-token-on-paused-node.md) | open | a node that was paused accepts events with a revoked token |
+| [N2720](N2720-history-forgets-early.md) | fixed | with many teams, history forgot far below its limits |
+| [N2722](N2722-mutes-leak.md) | fixed | muted verdicts were sent, and kept a withdrawn alert firing |
+| [N2724](N2724-requests-at-once-break-quotas.md) | fixed | requests at once lost a quota, passed one, or left files without a team |
 | [N2725](N2725-instances-quota-misses-windows.md) | open | the `instances` quota does not see windows |
 | [N2727](N2727-long-group-interval-in-alertmanager.md) | open | a violation that joins an Alertmanager group may page nobody |
 | [N2801](N2801-windows-fill-the-heap.md) | fixed | rules with windows or look-ups ran nodes out of heap, and again at each restart |
@@ -515,6 +538,7 @@ N was found while those were being fixed, and some of those came from a fix. Mos
 | [N2929](N2929-overprinted-text-on-phones.md) | open | a label overprints its value at phone width |
 | [N2930](N2930-lost-focus.md) | open | submitting a look-up drops the focus |
 | [N3040](N3040-dropped-sum-stamped-later.md) | fixed | a failure was a violation though a dropped sum may have come first |
+| [N3101](N3101-stale-witness-sets-the-time.md) | fixed | a node that had been down for long set the time after an outage |
 | [N3104](N3104-old-rules-from-cut-off-node.md) | open | a paused or cut-off node gives old rules as the present ones |
 | [N3105](N3105-expired-verdict-stored-again.md) | open | a replay stores an expired verdict again |
 | [N3201](N3201-lost-debezium-slot.md) | open | a new Debezium slot loses changes with no gap |
@@ -527,6 +551,8 @@ N was found while those were being fixed, and some of those came from a fix. Mos
 | [N3304](N3304-agent-all-users-after-application.md) | open | `agent --all-users` does not start if an application was first |
 | [N3305](N3305-old-times-in-topic.md) | open | old times in a topic hold rules up, with no gap |
 | [N3401](N3401-race-blamed-on-a-harmless-gap.md) | fixed | a race's suspect named a gap that made no difference |
-| [N3605](N3605-drain-after-stalled-disk.md) | open | with kept events on, a drain hangs after the node's disk has stalled |
+| [N3402](N3402-examples-test-fails-at-weekends.md) | fixed | a test of the examples failed on Saturdays and Sundays |
+| [N3501](N3501-date-in-a-variable.md) | fixed | a date in a variable was judged though the clocks were off |
+| [N3605](N3605-drain-after-stalled-disk.md) | fixed | a node whose disk had stalled could not be drained |
 | [N3606](N3606-backtest-after-upgrade.md) | open | a backtest after a rolling upgrade gives violations that the model lacks |
 | [N3690](N3690-unconfirmed-sightings.md) | open | sightings that were not repeated |
