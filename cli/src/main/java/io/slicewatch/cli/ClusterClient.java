@@ -2,7 +2,6 @@ package io.slicewatch.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.slicewatch.server.security.AccessToken;
 import io.netty.util.NetUtil;
 import io.slicewatch.cluster.control.OperatorReply;
 import io.slicewatch.emitter.host.ClusterEndpoint;
@@ -11,6 +10,7 @@ import io.slicewatch.emitter.host.CredentialsFile;
 import io.slicewatch.emitter.host.NodesUser;
 import io.slicewatch.server.EmptyNode;
 import io.slicewatch.server.api.CompactPage;
+import io.slicewatch.server.security.AccessToken;
 import io.slicewatch.server.security.ClusterKey;
 import io.slicewatch.server.security.Role;
 import java.io.IOException;
@@ -161,7 +161,11 @@ final class ClusterClient {
   /** A client for a joining node, which signs its own token, and waits for the others to start. */
   static ClusterClient ofNode(List<String> endpoints, @Nullable ClusterKey key) throws IOException {
     Credentials own =
-        key == null ? null : Credentials.parse(key.clientFile(new AccessToken(Role.ADMIN, AccessToken.KEYS_ID, "", "", List.of())));
+        key == null
+            ? null
+            : Credentials.parse(
+                key.clientFile(
+                    new AccessToken(Role.ADMIN, AccessToken.KEYS_ID, "", "", List.of())));
     Login login = own == null ? null : new Login(() -> own);
     return new ClusterClient(endpoints, login, Duration.ofMinutes(1));
   }

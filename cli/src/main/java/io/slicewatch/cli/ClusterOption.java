@@ -1,9 +1,9 @@
 package io.slicewatch.cli;
 
 import io.slicewatch.server.security.ClusterKey;
-import java.nio.file.Files;
-import java.io.UncheckedIOException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,13 +47,17 @@ final class ClusterOption {
   }
 
   /** The same, for an order that may need the cluster's key: the file may be a node's. */
-ClusterClient clientThatMayHaveKey() {
-  try {
-    return credentials != null && Files.isReadable(credentials) && ClusterKey.isIn(credentials) ? ClusterClient.ofNode(endpoints(), ClusterKey.read(credentials)) : client();
-  } catch (IOException e) { throw new UncheckedIOException(e); }
-}
+  ClusterClient clientThatMayHaveKey() {
+    try {
+      return credentials != null && Files.isReadable(credentials) && ClusterKey.isIn(credentials)
+          ? ClusterClient.ofNode(endpoints(), ClusterKey.read(credentials))
+          : client();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
 
-static List<String> parse(String list) {
+  static List<String> parse(String list) {
     List<String> endpoints = new ArrayList<>();
     for (String part : list.split(",", -1)) {
       var match = ENDPOINT.matcher(part.strip());

@@ -179,7 +179,9 @@ final class MemberCommands {
 
     @Override
     public void run() {
-      cluster.clientThatMayHaveKey().order("/v1/nodes/vouch", Map.of("node", node, "restored", restored));
+      cluster
+          .clientThatMayHaveKey()
+          .order("/v1/nodes/vouch", Map.of("node", node, "restored", restored));
     }
   }
 

@@ -8,11 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import java.net.http.HttpResponse;
-import java.net.http.HttpRequest;
-import java.net.http.HttpClient;
-import java.net.URI;
-import java.io.UncheckedIOException;
 import com.microsoft.playwright.Page;
 import io.slicewatch.emitter.Delivery;
 import io.slicewatch.emitter.Emitter;
@@ -22,8 +17,13 @@ import io.slicewatch.server.security.Role;
 import io.slicewatch.wire.Protocol;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -225,56 +225,97 @@ class SecuredClusterTest {
     assertThatThrownBy(() -> admin.call("POST", "/v1/retention", Map.of("age_ms", 1000)))
         .hasMessageContaining("cannot check the token");
 
-// The rest share this outage, since each refusal takes seconds.
-assertThat(statusOf(0, Role.ADMIN, "POST", "/v1/nodes/override", "{\"nodes\": [1, 2]}")).isEqualTo(503);
-assertThat(statusOf(0, Role.READ, "GET", "/v1/rules?unconfirmed=true", "")).isEqualTo(503);
-assertThat(statusOf(0, Role.READ, "GET", "/v1/status", "")).isEqualTo(200);
-String key = "--credentials=" + folder.resolve("node.credentials");
-String[] gone = admin.status().path("nodes").valueStream().filter(node -> !node.path("endpoint").asString().equals(cluster)).map(node -> node.path("id").asString()).toArray(String[]::new);
-slicewatch("node", "override", gone[0], gone[1], "--cluster=" + cluster, key).outIfOk();
-}
+    // The rest share this outage, since each refusal takes seconds.
+    assertThat(statusOf(0, Role.ADMIN, "POST", "/v1/nodes/override", "{\"nodes\": [1, 2]}"))
+        .isEqualTo(503);
+    assertThat(statusOf(0, Role.READ, "GET", "/v1/rules?unconfirmed=true", "")).isEqualTo(503);
+    assertThat(statusOf(0, Role.READ, "GET", "/v1/status", "")).isEqualTo(200);
+    String key = "--credentials=" + folder.resolve("node.credentials");
+    String[] gone =
+        admin
+            .status()
+            .path("nodes")
+            .valueStream()
+            .filter(node -> !node.path("endpoint").asString().equals(cluster))
+            .map(node -> node.path("id").asString())
+            .toArray(String[]::new);
+    slicewatch("node", "override", gone[0], gone[1], "--cluster=" + cluster, key).outIfOk();
+  }
 
-@Test
-void aNodeThatWasPausedObeysNoRevokedTokenAndGivesNoOldRules() throws IOException {
-  ClusterClient admin = startCluster(3);
-  List<Process> paused = nodes.subList(2, 3);
-  Processes.signal("-STOP", paused);
-  admin.applyRules(Map.of("quiet.rules", RULES), false, false);
-  revoke(fileOf(Role.EMIT));
+  @Test
+  void aNodeThatWasPausedObeysNoRevokedTokenAndGivesNoOldRules() throws IOException {
+    ClusterClient admin = startCluster(3);
+    List<Process> paused = nodes.subList(2, 3);
+    Processes.signal("-STOP", paused);
+    admin.applyRules(Map.of("quiet.rules", RULES), false, false);
+    revoke(fileOf(Role.EMIT));
 
-  String alarm = "{\"event\": \"alarm\", \"room\": \"vault\"}";
-  var post = CompletableFuture.supplyAsync(() -> statusOf(2, Role.EMIT, "POST", "/v1/events", alarm));
-  var rules = CompletableFuture.supplyAsync(() -> new ClusterClient(List.of("127.0.0.1:" + (port + 2)), fileOf(Role.READ)).call("GET", "/v1/rules", null));
-  Processes.signal("-CONT", paused);
+    String alarm = "{\"event\": \"alarm\", \"room\": \"vault\"}";
+    var post =
+        CompletableFuture.supplyAsync(() -> statusOf(2, Role.EMIT, "POST", "/v1/events", alarm));
+    var rules =
+        CompletableFuture.supplyAsync(() ->
+            new ClusterClient(List.of("127.0.0.1:" + (port + 2)), fileOf(Role.READ))
+                .call("GET", "/v1/rules", null));
+    Processes.signal("-CONT", paused);
 
-  assertThat(post.join()).isIn(401, 503);
-  assertThat(rules.join().path("files").has("quiet.rules")).isTrue();
-}
+    assertThat(post.join()).isIn(401, 503);
+    assertThat(rules.join().path("files").has("quiet.rules")).isTrue();
+  }
 
-@Test
-void onlyAnOperatorGivesATeamADestinationOnTheNodesOwnMachine() throws IOException {
-  ClusterClient admin = startCluster(2);
-  admin.call("POST", "/v1/teams/set", Map.of("name", "cards"));
-  Path file = folder.resolve("cards.credentials");
-  slicewatch("credentials", "issue", "team", file.toString(), "--team=cards", "--key=" + folder.resolve("node.credentials")).outIfOk();
-  ClusterClient team = new ClusterClient(List.of(cluster), file);
-  Map<String, Object> hook = Map.of("name", "hook", "kind", "webhook", "urls", List.of("http://" + cluster), "secret", "s".repeat(16));
+  @Test
+  void onlyAnOperatorGivesATeamADestinationOnTheNodesOwnMachine() throws IOException {
+    ClusterClient admin = startCluster(2);
+    admin.call("POST", "/v1/teams/set", Map.of("name", "cards"));
+    Path file = folder.resolve("cards.credentials");
+    slicewatch(
+            "credentials",
+            "issue",
+            "team",
+            file.toString(),
+            "--team=cards",
+            "--key=" + folder.resolve("node.credentials"))
+        .outIfOk();
+    ClusterClient team = new ClusterClient(List.of(cluster), file);
+    Map<String, Object> hook =
+        Map.of(
+            "name",
+            "hook",
+            "kind",
+            "webhook",
+            "urls",
+            List.of("http://" + cluster),
+            "secret",
+            "s".repeat(16));
 
-  assertThatThrownBy(() -> team.call("POST", "/v1/destinations/add", hook)).hasMessageContaining("Only an operator");
-  admin.call("POST", "/v1/destinations/add?team=cards", hook);
-  assertThat(team.call("POST", "/v1/destinations/add", hook).path("message").asString()).startsWith("Replaced");
-}
+    assertThatThrownBy(() -> team.call("POST", "/v1/destinations/add", hook))
+        .hasMessageContaining("Only an operator");
+    admin.call("POST", "/v1/destinations/add?team=cards", hook);
+    assertThat(team.call("POST", "/v1/destinations/add", hook).path("message").asString())
+        .startsWith("Replaced");
+  }
 
-/** Makes one request of one node, with no retry. */
-private int statusOf(int node, Role role, String method, String path, String body) {
-  try {
-    Credentials credentials = Credentials.read(fileOf(role));
-    HttpRequest request = HttpRequest.newBuilder(URI.create("https://127.0.0.1:" + (port + node) + path)).header("Authorization", "Bearer " + credentials.token()).header("Content-Type", "application/json").method(method, HttpRequest.BodyPublishers.ofString(body)).build();
-    try (HttpClient client = HttpClient.newBuilder().sslContext(credentials.sslContext()).build()) {
-      return client.sendAsync(request, HttpResponse.BodyHandlers.discarding()).join().statusCode();
+  /** Makes one request of one node, with no retry. */
+  private int statusOf(int node, Role role, String method, String path, String body) {
+    try {
+      Credentials credentials = Credentials.read(fileOf(role));
+      HttpRequest request =
+          HttpRequest.newBuilder(URI.create("https://127.0.0.1:" + (port + node) + path))
+              .header("Authorization", "Bearer " + credentials.token())
+              .header("Content-Type", "application/json")
+              .method(method, HttpRequest.BodyPublishers.ofString(body))
+              .build();
+      try (HttpClient client =
+          HttpClient.newBuilder().sslContext(credentials.sslContext()).build()) {
+        return client
+            .sendAsync(request, HttpResponse.BodyHandlers.discarding())
+            .join()
+            .statusCode();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
-  } catch (IOException e) { throw new UncheckedIOException(e); }
-}
+  }
 
   @Test
   void aLongPollThatOutlastsItsTokenGetsNoVerdict() throws IOException {

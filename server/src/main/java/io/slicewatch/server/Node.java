@@ -162,7 +162,8 @@ public final class Node {
         };
     runtime.spawn(
         ProcessStatus.address(self.id()),
-        context -> new ProcessKeeper(context, runtime, folder, port, membership, follow, revocations));
+        context ->
+            new ProcessKeeper(context, runtime, folder, port, membership, follow, revocations));
     Arrivals arrivals =
         new Arrivals(
             port.handshakeStarts(),
@@ -176,7 +177,8 @@ public final class Node {
         new HttpService(
             Stream.concat(routes(cluster).stream(), Console.routes().stream()).toList(),
             guard,
-            (route, token) -> { if (route.takesEvents()) {
+            (route, token) -> {
+              if (route.takesEvents()) {
                 cluster.awaitStart();
               }
               if (revocations != null) {
@@ -190,7 +192,9 @@ public final class Node {
     arrivals.start(port.loop(), port.openedNs());
     port.serve(services);
     cluster.ruleSamples().start();
- if (revocations != null) { revocations.start(); }
+    if (revocations != null) {
+      revocations.start();
+    }
     Runtime.getRuntime().addShutdownHook(new Thread(() -> handOver(runtime)));
     LOG.info(
         "Node {} listens on {}{}, with {} cores and {} MiB",

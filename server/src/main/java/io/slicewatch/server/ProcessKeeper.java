@@ -33,7 +33,7 @@ final class ProcessKeeper implements Actor {
   private final DataFolder folder;
   private final Port port;
   private final Consumer<ClusterMap> onMap;
- private final @Nullable Revocations revocations;
+  private final @Nullable Revocations revocations;
   private final long startNs = System.nanoTime();
   private @Nullable NodeServices services;
   private long mapVersion = -1;
@@ -44,8 +44,9 @@ final class ProcessKeeper implements Actor {
       DataFolder folder,
       Port port,
       Membership membership,
-      Consumer<ClusterMap> onMap, @Nullable Revocations revocations) {
- this.revocations = revocations;
+      Consumer<ClusterMap> onMap,
+      @Nullable Revocations revocations) {
+    this.revocations = revocations;
     this.context = context;
     this.runtime = runtime;
     this.folder = folder;
@@ -73,7 +74,10 @@ final class ProcessKeeper implements Actor {
     } else if (message instanceof ControlMessage.Replaced replaced) {
       stopForGood(replaced.endpoint());
     } else if (message instanceof ProcessStatus.Query) {
-      context.send(from, status()); } else if (message instanceof ProcessStatus.AskRevoked ask && revocations != null) { context.send(from, revocations.answer(ask)); }
+      context.send(from, status());
+    } else if (message instanceof ProcessStatus.AskRevoked ask && revocations != null) {
+      context.send(from, revocations.answer(ask));
+    }
   }
 
   private void stopForGood(String successor) {

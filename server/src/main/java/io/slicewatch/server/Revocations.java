@@ -3,40 +3,40 @@ package io.slicewatch.server;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import org.jspecify.annotations.Nullable;
-import io.slicewatch.server.security.AccessToken;
-import io.slicewatch.cluster.node.ProcessStatus;
-import io.slicewatch.cluster.map.Release;
-import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.control.ControlMessage;
-import java.util.stream.Stream;
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
-import java.util.Collections;
-import java.util.Collection;
-import java.util.ArrayList;
 import io.slicewatch.cluster.control.OperatorReply;
 import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.map.Release;
+import io.slicewatch.cluster.node.ProcessStatus;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.server.api.ClusterAccess;
 import io.slicewatch.server.api.TokenRoutes;
 import io.slicewatch.server.http.HttpFailure;
 import io.slicewatch.server.http.HttpRoute;
 import io.slicewatch.server.net.Listeners;
+import io.slicewatch.server.security.AccessToken;
 import io.slicewatch.server.security.Guard;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a secured node's list of revoked tokens as current as each request needs it to be.
  *
- * <p>An order waits for the controller. Events and alerts must flow without one, so for those a node
- * keeps asking other nodes what they know. Their answers give it a lease, and {@code revoke} returns
- * only when every node has been told or has lost its lease.
+ * <p>An order waits for the controller. Events and alerts must flow without one, so for those a
+ * node keeps asking other nodes what they know. Their answers give it a lease, and {@code revoke}
+ * returns only when every node has been told or has lost its lease.
  */
 final class Revocations {
   private static final Duration CONTROLLER_PATIENCE = Duration.ofSeconds(3);
@@ -121,9 +121,11 @@ final class Revocations {
     long endNs = System.nanoTime() + lease.toNanos();
     Runnable renew = () -> leaseEndNs.accumulateAndGet(endNs, (a, b) -> a - b > 0 ? a : b);
     List<Integer> voters = map.voters();
-    AtomicInteger votersDue = new AtomicInteger(voters.size() / 2 + (voters.contains(cluster.node()) ? 0 : 1));
+    AtomicInteger votersDue =
+        new AtomicInteger(voters.size() / 2 + (voters.contains(cluster.node()) ? 0 : 1));
     CompletableFuture<@Nullable Void> patience =
-        new CompletableFuture<@Nullable Void>().completeOnTimeout(null, VOTERS_PATIENCE_MS, MILLISECONDS);
+        new CompletableFuture<@Nullable Void>()
+            .completeOnTimeout(null, VOTERS_PATIENCE_MS, MILLISECONDS);
     Message question = new ProcessStatus.AskRevoked(guard.revoked().size(), List.of());
     for (int node : nodesToAsk(map)) {
       var _ =
@@ -170,8 +172,12 @@ final class Revocations {
         throw HttpFailure.unavailable("this node is not ready: " + view.notReady());
       }
       // A node of the release before joins with an ordinary token.
-      boolean mayBeOlder = route.path().endsWith("/join") && (view.map() == null || view.map().level() < Release.SECOND_LEVEL);
-      if (isUnchecked && !mayBeOlder && (token == null || !token.id().equals(AccessToken.KEYS_ID))) {
+      boolean mayBeOlder =
+          route.path().endsWith("/join")
+              && (view.map() == null || view.map().level() < Release.SECOND_LEVEL);
+      if (isUnchecked
+          && !mayBeOlder
+          && (token == null || !token.id().equals(AccessToken.KEYS_ID))) {
         throw HttpFailure.unavailable(
             "the controller does not answer, so this node cannot check the token. Give the nodes' own file, with --credentials node.credentials");
       }
@@ -183,7 +189,8 @@ final class Revocations {
 
   private void awaitLease() {
     long giveUpNs = System.nanoTime() + LEASE_PATIENCE.toNanos();
-    for (ClusterMap map; (map = heard) != null && needsLease(map) && System.nanoTime() - leaseEndNs.get() > 0; ) {
+    for (ClusterMap map;
+        (map = heard) != null && needsLease(map) && System.nanoTime() - leaseEndNs.get() > 0; ) {
       if (System.nanoTime() - giveUpNs > 0) {
         throw HttpFailure.elsewhere("this node hears no other, so it cannot check the token");
       }

@@ -1,8 +1,8 @@
 package io.slicewatch.cluster.node;
 
-import java.util.List;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
+import java.util.List;
 
 /**
  * A node's operating system process: the reply to a {@link Query}. The server answers it, at {@link
@@ -40,17 +40,17 @@ public record ProcessStatus(
   public record Query() implements Message {}
 
   /**
- * Asks a node for the tokens that it knows to be revoked. The answer is {@link Revoked}.
- *
- * @param known how many the caller knows of
- * @param news IDs that the controller has just revoked, which the node is to refuse at once
- */
-public record AskRevoked(int known, List<String> news) implements Message {}
+   * Asks a node for the tokens that it knows to be revoked. The answer is {@link Revoked}.
+   *
+   * @param known how many the caller knows of
+   * @param news IDs that the controller has just revoked, which the node is to refuse at once
+   */
+  public record AskRevoked(int known, List<String> news) implements Message {}
 
-/** The IDs of all revoked tokens, or none unless there are more than the caller knows of. */
-public record Revoked(List<String> ids) implements Message {}
+  /** The IDs of all revoked tokens, or none unless there are more than the caller knows of. */
+  public record Revoked(List<String> ids) implements Message {}
 
-public static Address address(int node) {
+  public static Address address(int node) {
     return new Address(node, Address.Kind.SERVICE, 100);
   }
 }

@@ -256,7 +256,11 @@ public final class ClusterUnderTest implements AutoCloseable {
                   .map(r -> r.group(1))
                   .toList();
           for (String id : Set.copyOf(asked)) {
-            if (partitions) { operate("node", "vouch", id, "--credentials=" + credentials("node")); } else { operate("node", "vouch", id); }
+            if (partitions) {
+              operate("node", "vouch", id, "--credentials=" + credentials("node"));
+            } else {
+              operate("node", "vouch", id);
+            }
           }
           return asked.isEmpty() && status.path("ready").asBoolean(false);
         });

@@ -2,7 +2,6 @@ package io.slicewatch.server.api;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.slicewatch.server.http.HttpRoute;
 import io.slicewatch.cluster.control.OperatorReply;
 import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.lane.PostDesk;
@@ -14,6 +13,7 @@ import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.HttpFailure;
+import io.slicewatch.server.http.HttpRoute;
 import io.slicewatch.server.runtime.NodeRuntime;
 import java.time.Duration;
 import java.util.HexFormat;
@@ -34,7 +34,7 @@ public final class ClusterAccess {
   private static final Duration VIEW_PATIENCE = Duration.ofSeconds(5);
   private static final Duration PRIMARY_PATIENCE = Duration.ofSeconds(8);
   private static final Duration READ_PATIENCE = Duration.ofSeconds(4);
- private static final int MAX_NODES_NAMED = 8;
+  private static final int MAX_NODES_NAMED = 8;
   private static final long FIRST_RESEND_NS = 300_000_000;
   private static final Duration MAP_CHECK = Duration.ofMillis(50);
 
@@ -178,24 +178,29 @@ public final class ClusterAccess {
   }
 
   /** Whether this node has come by all that the controller had decided, in this much time. */
-public boolean catchesUp(Duration patience) {
-  return await(ask(Address.agent(node()), new OperatorRequest.CatchUp(), patience)) instanceof OperatorReply.Done;
-}
+  public boolean catchesUp(Duration patience) {
+    return await(ask(Address.agent(node()), new OperatorRequest.CatchUp(), patience))
+        instanceof OperatorReply.Done;
+  }
 
-/** Wraps a route that answers from this node's map, which is old if the node was cut off. */
-public HttpRoute.Handler whenCurrent(HttpRoute.Handler handler) {
-  return call -> {
-    // A lone voter knows all, and a question must not count as a decision of one on an old disk.
-    if (!map().voters().equals(List.of(node()))) {
-      if (!catchesUp(READ_PATIENCE)) {
-        throw HttpFailure.unavailable("the controller does not answer, so this node may not know the latest changes");
+  /** Wraps a route that answers from this node's map, which is old if the node was cut off. */
+  public HttpRoute.Handler whenCurrent(HttpRoute.Handler handler) {
+    return call -> {
+      // A lone voter knows all, and a question must not count as a decision of one on an old disk.
+      if (!map().voters().equals(List.of(node()))) {
+        if (!catchesUp(READ_PATIENCE)) {
+          throw HttpFailure.unavailable(
+              "the controller does not answer, so this node may not know the latest changes");
+        }
+        long version = Objects.requireNonNullElseGet(view().map(), this::map).version();
+        for (long endNs = System.nanoTime() + READ_PATIENCE.toNanos();
+            map().version() < version && System.nanoTime() - endNs < 0; ) {
+          LockSupport.parkNanos(RECENT_NS / 10);
+        }
       }
-      long version = Objects.requireNonNullElseGet(view().map(), this::map).version();
-      for (long endNs = System.nanoTime() + READ_PATIENCE.toNanos(); map().version() < version && System.nanoTime() - endNs < 0; ) { LockSupport.parkNanos(RECENT_NS / 10); }
-    }
-    return handler.handle(call);
-  };
-}
+      return handler.handle(call);
+    };
+  }
 
   /**
    * Changes one of the settings' values, provided that nothing changes between the decision and the

@@ -61,7 +61,12 @@ final class RuleRoutes {
   List<HttpRoute> routes() {
     return List.of(
         // A sender of events must be able to start without the controller.
-HttpRoute.read("/v1/rules", call -> "true".equals(call.parameter("unconfirmed")) ? files(call) : cluster.whenCurrent(this::files).handle(call)),
+        HttpRoute.read(
+            "/v1/rules",
+            call ->
+                "true".equals(call.parameter("unconfirmed"))
+                    ? files(call)
+                    : cluster.whenCurrent(this::files).handle(call)),
         HttpRoute.team("/v1/rules/suspend", call -> suspend(call, false)),
         HttpRoute.team("/v1/rules/resume", call -> suspend(call, true)),
         new HttpRoute("PUT", "/v1/rules", Role.TEAM, 2 * RuleFile.MAX_BYTES, this::apply));

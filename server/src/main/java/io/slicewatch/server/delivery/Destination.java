@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * @param from the cursor of the first verdict that it gets
  * @param violationsOnly whether it has opted out of suspects and mass loss
  * @param revision how often it has been replaced
- * @param confined true if a team has chosen its URLs, which then may not reach {@link LocalAddresses}
+ * @param confined true if a team has chosen its URLs, which then may not reach {@link
+ *     LocalAddresses}
  */
 public record Destination(
     String name,
@@ -44,7 +45,8 @@ public record Destination(
     @Nullable String authorization,
     long from,
     boolean violationsOnly,
-    int revision, @Nullable Boolean confined) {
+    int revision,
+    @Nullable Boolean confined) {
   private static final String PREFIX = DeliveryProgress.KEY_PREFIX;
 
   /** What is at the other end. */
@@ -101,7 +103,8 @@ public record Destination(
               one.authorization,
               0,
               one.violationsOnly,
-              one.revision, one.confined);
+              one.revision,
+              one.confined);
       values.put(key(one.name), Answer.JSON.writeValueAsString(reset));
     }
     return settings.withValues(values);
@@ -130,9 +133,11 @@ public record Destination(
     return Answer.JSON.readValue(stored, Destination.class);
   }
 
-  boolean isConfined() { return Boolean.TRUE.equals(confined); }
+  boolean isConfined() {
+    return Boolean.TRUE.equals(confined);
+  }
 
-/** The subject that it was added for. */
+  /** The subject that it was added for. */
   Subject subject() {
     return topic == Topic.INCONCLUSIVE ? Subject.INCONCLUSIVE : Subject.VIOLATIONS;
   }

@@ -1,10 +1,8 @@
 package io.slicewatch.server.delivery;
 
-import io.slicewatch.cluster.map.Release;
-import io.slicewatch.server.security.Role;
-import io.slicewatch.server.security.AccessToken;
 import io.slicewatch.cluster.control.OperatorReply;
 import io.slicewatch.cluster.control.OperatorRequest;
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.map.Settings;
 import io.slicewatch.cluster.teams.Quota;
 import io.slicewatch.cluster.teams.TeamSettings;
@@ -17,6 +15,8 @@ import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.HttpFailure;
 import io.slicewatch.server.http.HttpRoute;
+import io.slicewatch.server.security.AccessToken;
+import io.slicewatch.server.security.Role;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.ArrayList;
@@ -68,7 +68,8 @@ public final class DestinationRoutes {
 
   public List<HttpRoute> routes() {
     return List.of(
-        HttpRoute.read("/v1/destinations", cluster.whenCurrent(call -> list(TeamScope.toRead(call)))),
+        HttpRoute.read(
+            "/v1/destinations", cluster.whenCurrent(call -> list(TeamScope.toRead(call)))),
         HttpRoute.team(
             "/v1/destinations/add",
             call -> add(call.json(Add.class), TeamScope.toChange(call, cluster), call.token())),
@@ -120,11 +121,16 @@ public final class DestinationRoutes {
         add.authorization() == null || add.authorization().matches("[ -~]+"),
         "the authorization must be one line of ASCII");
     // A team may mend the rest of a destination whose URLs an operator has chosen.
-boolean isConfined = token != null && token.role() == Role.TEAM && old.filter(one -> !one.isConfined() && one.urls().equals(urls)).isEmpty();
-for (URI url : urls) {
-  require(!isConfined || !LocalAddresses.isKnownAs(url), Destination.shown(url) + " " + LocalAddresses.REFUSAL);
-}
-long from = old.map(Destination::from).orElseGet(log::end);
+    boolean isConfined =
+        token != null
+            && token.role() == Role.TEAM
+            && old.filter(one -> !one.isConfined() && one.urls().equals(urls)).isEmpty();
+    for (URI url : urls) {
+      require(
+          !isConfined || !LocalAddresses.isKnownAs(url),
+          Destination.shown(url) + " " + LocalAddresses.REFUSAL);
+    }
+    long from = old.map(Destination::from).orElseGet(log::end);
     Destination.Topic topic = Objects.requireNonNullElse(add.topic(), Destination.Topic.VIOLATIONS);
     require(
         !add.violationsOnly() || topic == Destination.Topic.VIOLATIONS,
@@ -141,7 +147,8 @@ long from = old.map(Destination::from).orElseGet(log::end);
             add.authorization(),
             from,
             add.violationsOnly(),
-            old.map(replaced -> replaced.revision() + 1).orElse(0), isConfined && cluster.map().level() >= Release.SECOND_LEVEL ? Boolean.TRUE : null);
+            old.map(replaced -> replaced.revision() + 1).orElse(0),
+            isConfined && cluster.map().level() >= Release.SECOND_LEVEL ? Boolean.TRUE : null);
     String stored = Answer.JSON.writeValueAsString(destination);
     cluster.changeValue(map -> {
       checkRoom(map.settings(), scope, name, stored);

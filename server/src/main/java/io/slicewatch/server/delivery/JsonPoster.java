@@ -2,8 +2,8 @@ package io.slicewatch.server.delivery;
 
 import static java.time.format.DateTimeFormatter.RFC_1123_DATE_TIME;
 
-import java.net.InetAddress;
 import java.net.ConnectException;
+import java.net.InetAddress;
 import java.net.URI;
 import java.net.UnknownHostException;
 import java.net.http.HttpClient;
@@ -51,13 +51,13 @@ final class JsonPoster {
 
   private final List<URI> urls;
   private final @Nullable String authorization;
- private final boolean isConfined;
+  private final boolean isConfined;
   private volatile Duration receiverIsAhead = Duration.ZERO;
   private volatile long quietUntilNs = System.nanoTime();
 
   /** If it is confined, it posts to none of the {@link LocalAddresses}. */
- JsonPoster(List<URI> urls, @Nullable String authorization, boolean isConfined) {
- this.isConfined = isConfined;
+  JsonPoster(List<URI> urls, @Nullable String authorization, boolean isConfined) {
+    this.isConfined = isConfined;
     this.urls = urls;
     this.authorization = authorization;
   }
@@ -78,17 +78,24 @@ final class JsonPoster {
       HttpRequest.Builder request;
       try {
         InetAddress[] checked = isConfined ? UnderscoredHosts.addressesOf(url) : new InetAddress[0];
-if (LocalAddresses.include(checked)) {
-  outcomes.add(Optional.of(new PostFailure(Destination.shown(url) + " " + LocalAddresses.REFUSAL, PostFailure.UNREACHABLE)));
-  continue;
-}
-request = isConfined ? UnderscoredHosts.requestTo(url, checked[0]) : UnderscoredHosts.requestTo(url);
+        if (LocalAddresses.include(checked)) {
+          outcomes.add(
+              Optional.of(
+                  new PostFailure(
+                      Destination.shown(url) + " " + LocalAddresses.REFUSAL,
+                      PostFailure.UNREACHABLE)));
+          continue;
+        }
+        request =
+            isConfined
+                ? UnderscoredHosts.requestTo(url, checked[0])
+                : UnderscoredHosts.requestTo(url);
       } catch (UnknownHostException e) {
         outcomes.add(failure(url, new CompletionException(e)));
         continue;
       }
       request.header("Content-Type", "application/json");
- headers.forEach(request::header);
+      headers.forEach(request::header);
       Optional.ofNullable(authorization).ifPresent(value -> request.header("Authorization", value));
       // The head decides, whatever becomes of the body.
       CompletableFuture<Optional<PostFailure>> outcome = new CompletableFuture<>();

@@ -6,8 +6,8 @@ import java.net.UnknownHostException;
 import java.util.Arrays;
 
 /**
- * The addresses that only a node's own machine reaches. Services there often trust any caller, so
- * a team may not have nodes post to them.
+ * The addresses that only a node's own machine reaches. Services there often trust any caller, so a
+ * team may not have nodes post to them.
  */
 final class LocalAddresses {
   static final String REFUSAL =
@@ -17,7 +17,8 @@ final class LocalAddresses {
 
   static boolean include(InetAddress... addresses) {
     return Arrays.stream(addresses)
-        .anyMatch(one -> one.isLoopbackAddress() || one.isAnyLocalAddress() || one.isLinkLocalAddress());
+        .anyMatch(
+            one -> one.isLoopbackAddress() || one.isAnyLocalAddress() || one.isLinkLocalAddress());
   }
 
   /** Whether a URL's host is one at present. Its name may stand for others at each delivery. */

@@ -31,17 +31,24 @@ final class UnderscoredHosts {
     if (url.getHost() != null) {
       return HttpRequest.newBuilder(url);
     }
-    return requestTo(url, addressesOf(url)[0]); }
+    return requestTo(url, addressesOf(url)[0]);
+  }
 
-static InetAddress[] addressesOf(URI url) throws UnknownHostException {
- return InetAddress.getAllByName(url.getRawAuthority().substring(0, withHyphens(url).getHost().length()));
-}
+  static InetAddress[] addressesOf(URI url) throws UnknownHostException {
+    return InetAddress.getAllByName(
+        url.getRawAuthority().substring(0, withHyphens(url).getHost().length()));
+  }
 
-/** A request that goes to this very address. One with TLS goes by name, which its certificate proves. */
-static HttpRequest.Builder requestTo(URI url, InetAddress host) {
- if (url.getScheme().equals("https")) { return HttpRequest.newBuilder(url); }
- int port = withHyphens(url).getPort();
- String address = NetUtil.toSocketAddressString(host.getHostAddress(), port < 0 ? 80 : port);
+  /**
+   * A request that goes to this very address. One with TLS goes by name, which its certificate
+   * proves.
+   */
+  static HttpRequest.Builder requestTo(URI url, InetAddress host) {
+    if (url.getScheme().equals("https")) {
+      return HttpRequest.newBuilder(url);
+    }
+    int port = withHyphens(url).getPort();
+    String address = NetUtil.toSocketAddressString(host.getHostAddress(), port < 0 ? 80 : port);
     return HttpRequest.newBuilder(withAuthority(url, address))
         .header("Host", url.getRawAuthority());
   }

@@ -42,7 +42,8 @@ final class Webhook implements Receiver {
     this.nanoTime = nanoTime;
     this.destination = destination;
     this.cluster = cluster;
-    this.poster = new JsonPoster(destination.urls(), destination.authorization(), destination.isConfined());
+    this.poster =
+        new JsonPoster(destination.urls(), destination.authorization(), destination.isConfined());
     String secret = Objects.requireNonNull(destination.secret());
     this.keys = SigningKeys.of(secret);
     this.otherKeys = SigningKeys.bothReadingsOf(secret).orElse(null);

@@ -1,6 +1,5 @@
 package io.slicewatch.server.http;
 
-import java.util.function.BiConsumer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -12,6 +11,7 @@ import io.slicewatch.server.security.AccessToken;
 import io.slicewatch.server.security.Guard;
 import io.slicewatch.server.security.Role;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;

@@ -24,9 +24,9 @@ public record AccessToken(Role role, String id, String team, String name, List<S
   public static final int MAX_BYTES = 4096;
 
   /** Stands for the cluster's key. It is signed for one command, and no file ever has it. */
-public static final String KEYS_ID = "0000000000000000";
+  public static final String KEYS_ID = "0000000000000000";
 
-private static final int MAX_TYPES_CHARS = MAX_BYTES - 256;
+  private static final int MAX_TYPES_CHARS = MAX_BYTES - 256;
   private static final Pattern NAME = Pattern.compile("[\\w.-]{0,64}");
   private static final Pattern TYPE = Pattern.compile("[A-Za-z]\\w*");
   private static final Pattern TEXT =

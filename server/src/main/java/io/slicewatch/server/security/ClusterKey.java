@@ -105,9 +105,11 @@ public final class ClusterKey {
   }
 
   /** Whether a credentials file is a node's, and not a client's. */
-public static boolean isIn(Path file) throws IOException { return new String(Files.readAllBytes(file), US_ASCII).contains("-----BEGIN PRIVATE KEY-----"); }
+  public static boolean isIn(Path file) throws IOException {
+    return new String(Files.readAllBytes(file), US_ASCII).contains("-----BEGIN PRIVATE KEY-----");
+  }
 
-/** Reads what {@link #nodeFile} gave. No message quotes the file. */
+  /** Reads what {@link #nodeFile} gave. No message quotes the file. */
   public static ClusterKey read(Path file) throws IOException {
     Map<String, String> blocks = new HashMap<>();
     for (Matcher block = PEM.matcher(new String(Files.readAllBytes(file), US_ASCII));

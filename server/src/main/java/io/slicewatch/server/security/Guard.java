@@ -1,6 +1,5 @@
 package io.slicewatch.server.security;
 
-import java.util.Collections;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSsl;
@@ -11,6 +10,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.SSLException;
@@ -89,9 +89,11 @@ public final class Guard {
   }
 
   /** The IDs of the revoked tokens, as a view that follows them. */
- public Set<String> revoked() { return Collections.unmodifiableSet(revoked); }
+  public Set<String> revoked() {
+    return Collections.unmodifiableSet(revoked);
+  }
 
-/** Refuses these tokens from now on, and tells whether any of them was good until now. */
+  /** Refuses these tokens from now on, and tells whether any of them was good until now. */
   public boolean revoke(Set<String> ids) {
     return revoked.addAll(ids);
   }

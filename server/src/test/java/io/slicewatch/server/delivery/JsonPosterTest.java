@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.net.SocketTimeoutException;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
@@ -73,7 +73,9 @@ class JsonPosterTest {
     try {
       JsonPoster poster =
           new JsonPoster(
-              List.of(URI.create("http://127.0.0.1:" + server.getAddress().getPort())), null, false);
+              List.of(URI.create("http://127.0.0.1:" + server.getAddress().getPort())),
+              null,
+              false);
       assertThatThrownBy(() -> poster.post(Map.of(), new byte[0])).hasMessageContaining("429");
       poster.post(Map.of(), new byte[0]);
     } finally {
@@ -83,15 +85,18 @@ class JsonPosterTest {
     assertThat(callsNs.get(1) - callsNs.get(0)).isGreaterThanOrEqualTo(1_000_000_000);
   }
 
-@ParameterizedTest
-@ValueSource(strings = {"127.0.0.1", "localhost"})
-void oneThatIsConfinedDoesNotCallItsOwnMachine(String host) throws IOException {
-  try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-    JsonPoster poster = new JsonPoster(List.of(URI.create("http://" + host + ":" + server.getLocalPort())), null, true);
+  @ParameterizedTest
+  @ValueSource(strings = {"127.0.0.1", "localhost"})
+  void oneThatIsConfinedDoesNotCallItsOwnMachine(String host) throws IOException {
+    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      JsonPoster poster =
+          new JsonPoster(
+              List.of(URI.create("http://" + host + ":" + server.getLocalPort())), null, true);
 
-    assertThatThrownBy(() -> poster.post(Map.of(), new byte[0])).hasMessageContaining("Only an operator");
-    server.setSoTimeout(100);
-    assertThatThrownBy(server::accept).isInstanceOf(SocketTimeoutException.class);
+      assertThatThrownBy(() -> poster.post(Map.of(), new byte[0]))
+          .hasMessageContaining("Only an operator");
+      server.setSoTimeout(100);
+      assertThatThrownBy(server::accept).isInstanceOf(SocketTimeoutException.class);
+    }
   }
-}
 }
