@@ -77,7 +77,7 @@ public final class ClusterUnderTest implements AutoCloseable {
     shim = means.contains(FaultKind.Means.SHIM) ? new Shim(folder) : null;
     disks = means.contains(FaultKind.Means.DISKS) ? new Disks(folder) : null;
     network = partitions ? new NetworkNamespaces(MOST_NODES) : null;
-    if (partitions) {
+    if (network != null) {
       String hosts =
           IntStream.range(0, MOST_NODES)
               .mapToObj(NetworkNamespaces::host)
@@ -256,7 +256,7 @@ public final class ClusterUnderTest implements AutoCloseable {
                   .map(r -> r.group(1))
                   .toList();
           for (String id : Set.copyOf(asked)) {
-            if (partitions) {
+            if (network != null) {
               operate("node", "vouch", id, "--credentials=" + credentials("node"));
             } else {
               operate("node", "vouch", id);
