@@ -214,6 +214,19 @@ public final class Declarations {
     return id >= 0 && fields.get(id);
   }
 
+  /** The same for this type and the later ones of its spelling, as they are declared at a time. */
+  boolean isFieldOfSpelling(int id, int firstType, long timeNs) {
+    if (!isField(id)) {
+      return false;
+    }
+    for (int type = firstType; type >= 0; type = firstAt(nextByType[type], timeNs)) {
+      if (Arrays.stream(layouts[type].ids).anyMatch(field -> field == id)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Whether a column holds text, or keys that are to be taken as they are. */
   boolean isExact(int id) {
     return isField(id) && (!keys.get(id) || options.exactKeys());

@@ -83,11 +83,12 @@ final class EventDecoder {
     events.timesNs[event] = timeNs(time);
     readAtNs = events.timesNs[event] == Events.ABSENT ? untimedNs : events.timesNs[event];
     int type = declared.typeOf(line, name, readAtNs);
-    Tag tag = tag(after);
+    Tag tag = tag(unlessField(after, MemberMeaning.AFTER, type));
     events.tagsNs[event] = tag.timeNs() == Tags.NONE ? Events.ABSENT : tag.timeNs();
     events.tagGivers[event] = tag.giver();
     events.sourceless[event] = false;
-    events.sources[event] = source(source);
+    events.sources[event] = source(unlessField(source, MemberMeaning.SOURCE, type));
+    lost = unlessField(lost, MemberMeaning.LOST, type);
     events.lost[event] = asDropped || (line.hasValue(lost) && ValueParser.bool(line, lost));
     events.sequels[event] = false;
     if (type == Events.UNDECLARED) {
@@ -185,6 +186,17 @@ final class EventDecoder {
       throw TraceException.undecided(meaning);
     }
     return member;
+  }
+
+  /** A member that the line's event declares as a field is only that, unless an option names it. */
+  private int unlessField(int member, MemberMeaning meaning, int type) {
+    if (member == Members.ABSENT
+        || declared.isDecided(meaning)
+        || !declared.isFieldOfSpelling(line.id(member), type, readAtNs)) {
+      return member;
+    }
+    ignored.inFields.add(meaning);
+    return Members.ABSENT;
   }
 
   /**
@@ -297,6 +309,9 @@ final class EventDecoder {
     if (!Utf8.isValid(line.bytes, start, length)) {
       throw line.wrong(member, ValueParser.NOT_UTF8);
     }
+    if (checksKeys) {
+      TableKeys.refuseNoValue(line, member);
+    }
     return sources.intern(line.bytes, start, length, 0);
   }
 
@@ -341,6 +356,9 @@ final class EventDecoder {
           types[field] == FieldType.TEXT && member >= 0 && line.kind(member) == Kind.CELL;
       if (!given && !emptyText) {
         throw missing(ids[field], member, "; '" + layout.spelling + "' declares it");
+      }
+      if (checksKeys && types[field] == FieldType.TEXT) {
+        TableKeys.refuseNoValue(line, member);
       }
       int room = line.ends[member] - line.starts[member] + ValueParser.MAX_GROWTH;
       byte[] target = events.bytesUpTo(offset + room);

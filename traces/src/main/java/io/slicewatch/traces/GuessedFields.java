@@ -92,7 +92,7 @@ final class GuessedFields {
       if (length > 0 && length <= Keys.MAX_KEY_BYTES && kind != Members.Kind.CELL) {
         types.add(FieldType.KEY);
       }
-      if (kind != Members.Kind.WHOLE) {
+      if (kind != Members.Kind.WHOLE && !TableKeys.meansNoValue(line, member)) {
         types.add(FieldType.TEXT);
       }
     }

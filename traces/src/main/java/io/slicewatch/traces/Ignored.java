@@ -18,6 +18,9 @@ public final class Ignored {
   /** The meanings whose usual names CloudEvents had, which were taken as data. */
   final Set<MemberMeaning> inCloudEvents = EnumSet.noneOf(MemberMeaning.class);
 
+  /** The meanings whose usual names were declared as fields, and so were taken as data. */
+  final Set<MemberMeaning> inFields = EnumSet.noneOf(MemberMeaning.class);
+
   private long events;
   private final boolean guesses;
   private final NameTable names = new NameTable();
@@ -58,6 +61,7 @@ public final class Ignored {
     traceIds += other.traceIds;
     unselected += other.unselected;
     inCloudEvents.addAll(other.inCloudEvents);
+    inFields.addAll(other.inFields);
     events += other.events;
     for (int theirs = 0; theirs < other.types.size(); theirs++) {
       int id = idOf(other.names.name(theirs));

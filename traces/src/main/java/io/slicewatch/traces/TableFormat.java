@@ -6,6 +6,7 @@ import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.RuleText;
 import io.slicewatch.traces.Members.Kind;
 import java.io.ByteArrayOutputStream;
+import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,6 +20,8 @@ import java.util.List;
  */
 final class TableFormat implements Format {
   private static final byte[] SEPARATORS = {',', '\t', ';', '|'};
+  private static final String STRAY_QUOTE =
+      "If a value starts with a quote, export the table with quoting, or as JSON";
 
   private byte separator;
 
@@ -169,7 +172,20 @@ final class TableFormat implements Format {
         }
       }
     }
+    if (last && length > 0 && mayBeCutShort(bytes[length - 1])) {
+      notes.add(
+          "the last row ends with no line break. If the file was cut off, its last cell is not whole");
+    }
     return last ? length : cut;
+  }
+
+  /** Whether a file that ends with this byte may end inside a cell that is read. */
+  private boolean mayBeCutShort(byte lastByte) {
+    int id = ids[ids.length - 1];
+    return !endsLine(lastByte)
+        && lastByte != '"'
+        && lastByte != ' '
+        && (declared.isField(id) || id == declared.event || id == declared.time);
   }
 
   /** The line break before the first quote, up to which a row cannot go on in another line. */
@@ -218,9 +234,15 @@ final class TableFormat implements Format {
     private boolean row() {
       line.reset(names, bytes);
       boolean filled = false;
+      boolean hidesTab = false;
       int column = 0;
       do {
+        int linesBefore = lines;
         boolean quoted = cell();
+        if (lines > linesBefore) {
+          refuseRowsInCell(column);
+        }
+        hidesTab |= quoted && separator == '\t' && nextBoundary(cellStart) < cellEnd;
         int start = Blanks.skip(bytes, cellStart, cellEnd);
         boolean blank = start == cellEnd;
         filled |= !blank;
@@ -239,9 +261,63 @@ final class TableFormat implements Format {
         }
         column++;
       } while (bytes[at++] == separator);
+      if (filled && column < ids.length && (at > end || hidesTab)) {
+        throw new TraceException(
+            "this row has only %d of the header's %d cells, and %s"
+                .formatted(
+                    column,
+                    ids.length,
+                    at > end
+                        ? "no line break: the file seems cut off. If it is whole, end it with one"
+                        : "a tab between quotes. " + STRAY_QUOTE));
+      }
       at += at < end && bytes[at - 1] == '\r' && bytes[at] == '\n' ? 1 : 0;
       lines++;
       return filled;
+    }
+
+    /**
+     * In an export with no quoting, a value that starts with a quote would swallow all rows up to a
+     * value that ends with one. So no line of a quoted cell may have a row's cells, with its time.
+     */
+    private void refuseRowsInCell(int cellColumn) {
+      int column = cellColumn;
+      boolean hasTime = false;
+      int start = cellStart;
+      while (start <= cellEnd) {
+        int stop = nextBoundary(start);
+        hasTime |= column < ids.length && ids[column] == declared.time && isTime(start, stop);
+        if (stop < cellEnd && bytes[stop] == separator) {
+          column++;
+        } else if (hasTime
+            && column < ids.length
+            && column >= (stop == cellEnd ? Math.max(cellColumn, 1) : ids.length - 1)) {
+          throw new TraceException("a quote here opens a cell that holds other rows. " + STRAY_QUOTE);
+        } else {
+          column = 0;
+          hasTime = false;
+        }
+        start = stop + 1;
+      }
+    }
+
+    /** The next separator or line break inside the cell, or else its end. */
+    private int nextBoundary(int from) {
+      int stop = from;
+      while (stop < cellEnd && bytes[stop] != separator && !endsLine(bytes[stop])) {
+        stop++;
+      }
+      return stop;
+    }
+
+    private boolean isTime(int start, int stop) {
+      try {
+        int first = Blanks.skip(bytes, start, stop);
+        new TimeParser(declared.options()).parse(bytes, first, Blanks.trim(bytes, first, stop));
+        return true;
+      } catch (DateTimeException _) {
+        return false;
+      }
     }
 
     /** Reads a cell up to the separator or line break after it, and says if it was in quotes. */
@@ -266,7 +342,7 @@ final class TableFormat implements Format {
       cellStart = ++at;
       cellEnd = cellStart;
       while (at < end && (bytes[at] != '"' || bytes[at + 1] == '"')) {
-        lines += bytes[at] == '\n' ? 1 : 0;
+        lines += bytes[at] == '\n' || (bytes[at] == '\r' && bytes[at + 1] != '\n') ? 1 : 0;
         bytes[cellEnd++] = bytes[at];
         at += bytes[at] == '"' ? 2 : 1;
       }

@@ -59,6 +59,26 @@ final class TableKeys {
     }
   }
 
+  /** Whether a member is a cell that holds, without quotes, what exports write for no value. */
+  static boolean meansNoValue(Members line, int member) {
+    int start = line.starts[member];
+    int length = line.ends[member] - start;
+    return line.kind(member) == Members.Kind.CELL
+        && (length == "NULL".length() || length == "\\N".length())
+        && (line.bytes[start] == 'N' || line.bytes[start] == '\\')
+        && (start == 0 || line.bytes[start - 1] != '"')
+        && NO_VALUE.contains(line.text(member));
+  }
+
+  static void refuseNoValue(Members line, int member) {
+    if (meansNoValue(line, member)) {
+      throw line.wrong(
+          member,
+          "which is how exports write no value: export that as an empty cell. If it is text, put it"
+              + " in quotes or pass --exact-keys");
+    }
+  }
+
   /** Spares most keys the patterns. {@code at} is where the digits that a key starts with end. */
   private static boolean mayBeDamaged(byte[] bytes, int start, int at, int end) {
     return switch (bytes[at]) {

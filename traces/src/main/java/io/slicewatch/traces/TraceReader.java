@@ -154,6 +154,10 @@ public final class TraceReader {
       String name = meaning.usualName;
       notes.add("took the CloudEvents' '" + name + "' as data. " + meaning.advice(name));
     }
+    for (MemberMeaning meaning : ignored.inFields) {
+      String name = meaning.usualName;
+      notes.add("took '" + name + "' as data where an event declares it. " + meaning.advice(name));
+    }
     if (wasReversed) {
       notes.add(
           "the times only fall, so the last line was read first. If the lines of one instant are"

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.slicewatch.rules.RuleSet;
 import io.slicewatch.wire.Tag;
 import io.slicewatch.wire.Tags;
 import java.util.List;
@@ -36,6 +37,79 @@ class SavedFilesTest {
     assertThat(reading.summary().notes())
         .hasSize(3)
         .anyMatch(note -> note.endsWith("pass --source-column Source"));
+  }
+
+  @Test
+  void aDeclaredFieldIsOnlyDataThoughItIsSpeltLikeAReservedMember() {
+    String rules =
+        "event scan(id: key, source: key, lost: bool, due: text from \"after\") event ping(id: key)";
+    String json =
+        """
+        {"event":"scan","time":"2027-01-04T10:00:05Z","id":"a","source":"s","lost":true,"after":"x"}
+        {"event":"scan","time":"2027-01-04T10:00:01Z","id":"b","source":"s","lost":false,"after":"2027-01-04T11:00:00Z"}
+        {"event":"ping","time":"2027-01-04T10:00:06Z","id":"c","source":"web"}
+        """;
+
+    Reading reading = read(rules, json, TraceOptions.DEFAULT);
+
+    assertThat(reading.events())
+        .containsExactlyInAnyOrder(
+            " 2027-01-04T10:00:05Z scan(a|s|true|x)",
+            " 2027-01-04T10:00:01Z scan(b|s|false|2027-01-04T11:00:00Z)",
+            "web 2027-01-04T10:00:06Z ping(c)");
+    assertThat(reading.summary().lost()).isZero();
+    assertThat(reading.summary().notes())
+        .hasSize(3)
+        .anyMatch(note -> note.endsWith("pass --source-column source"));
+    assertThat(read(rules, json, Reading.WITH_SOURCE).events())
+        .contains("s 2027-01-04T10:00:05Z scan(a|s|true|x)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "event,time,id,x\nping,T,a,\"big\nping,T,b,y\nping,T,c,27\"\n",
+        "event,time,id,x\r\nping,T,a,\"big\r\nother,T,c,27\"\r\n",
+        "event,time,id,x\rping,T,a,\"big\rping,T,c,27\"\r",
+        "x,event,time,id\n\"big,ping,T,a\n27\",ping,T,c\n",
+        "event,time,x,y,id,z\nping,T,\"big,27\",a,b\n"
+      })
+  void aStrayQuoteInAnExportWithNoQuotingIsRefused(String table) {
+    assertThatThrownBy(() -> read(table.replace(',', '\t').replace("T", "2027-01-04T10:00:00Z")))
+        .hasMessageStartingWith("line 2:")
+        .hasMessageContaining("export the table with quoting");
+  }
+
+  @Test
+  void aQuotedCellMayHoldLinesWithSeparatorsAndTimes() {
+    String text = "\"one,\n\nping,soon,b,c\nat,2027-01-04T10:00:00Z\nend\"";
+
+    assertThat(read("event,time,id,x\n" + ROW + "a," + text + "\n").events())
+        .containsExactly(EVENT + "a)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\\N", "NULL"})
+  void anExportsMarkForNoValueIsTextOnlyInQuotes(String mark) {
+    String rules = "event ping(id: key, by: optional text) event other(id: key)";
+    String table = "event,time,id,by\nother,2027-01-04T10:00:00Z,a," + mark + "\n" + ROW + "a,";
+
+    assertThatThrownBy(() -> read(rules, table + mark + "\n", TraceOptions.DEFAULT))
+        .hasMessageStartingWith("line 3: field 'by'")
+        .hasMessageContaining("how exports write no value");
+    assertThat(read(rules, table + '"' + mark + "\"\n", TraceOptions.DEFAULT).events())
+        .anyMatch(event -> event.contains(mark));
+  }
+
+  @Test
+  void aTableThatIsCutOffInItsLastRowIsRefusedOrNoted() {
+    String table = "event,time,id,x\n" + ROW + "12";
+
+    assertThatThrownBy(() -> read(table)).hasMessageContainingAll("line 2:", "cut off");
+    assertThat(read(table + "\n").events()).containsExactly(EVENT + "12)");
+    assertThat(read(table + ",y").summary().notes()).isEmpty();
+    assertThat(read(HEADER + ROW + "12").summary().notes()).singleElement().asString().contains("cut off");
+    assertThat(read(HEADER + ROW + "12\n").summary().notes()).isEmpty();
   }
 
   @Test
@@ -125,6 +199,10 @@ class SavedFilesTest {
         .containsExactly(EVENT + "1)");
     assertThatThrownBy(() -> read(line.formatted("\"0" + hex.substring(1) + '"')))
         .hasMessageContaining("damaged tag");
+  }
+
+  private static Reading read(String rules, String text, TraceOptions options) {
+    return Reading.of(RuleSet.compile(rules), text.getBytes(UTF_8), options, 1 << 16, 1);
   }
 
   private static Reading read(String text) {
