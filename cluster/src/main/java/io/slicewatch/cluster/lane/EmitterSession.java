@@ -212,6 +212,9 @@ final class EmitterSession implements ClientListener.Connection, FrameIntake.Ref
                 "a connection carries at most " + MAX_SOURCES + " sources")
             : lane.registry().objectionTo(hello);
     if (rejected != null) {
+      if (rejected.reason() == Reply.Rejection.NO_NEW_SOURCES) {
+        lane.registry().standIns().sentAway(hello.source());
+      }
       reply(rejected);
       return;
     }

@@ -84,10 +84,13 @@ public final class Rehearsal {
     }
     List<Evidence> evidence = recollections.evidence();
     Occasion occasion = occasion(question);
+    Evidence last = occasion.evidence(outcome.inRow());
     Variables variables = shape.version.variables();
     Map<String, String> shown =
-        variables.shown(i -> outcome.inRow().before()[i].show(variables.type(i)));
-    evidence.add(occasion.evidence(outcome.inRow()).withVariables(shown));
+        variables.shown(
+            i -> outcome.inRow().before()[i].show(variables.type(i)),
+            last.from().equals(shape.version.stateName(0)));
+    evidence.add(last.withVariables(shown));
     return new Verdict(
         occasion.id(Verdict.Kind.VIOLATION, binding),
         Verdict.Kind.VIOLATION,
@@ -95,7 +98,7 @@ public final class Rehearsal {
         binding.toMap(shape.version),
         timeNs,
         timeNs,
-        Ruling.on(outcome, true).message(),
+        Ruling.on(outcome, true, _ -> false).message(),
         List.copyOf(evidence),
         "",
         List.of());

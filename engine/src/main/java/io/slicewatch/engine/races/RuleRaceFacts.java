@@ -77,6 +77,11 @@ final class RuleRaceFacts implements RaceFacts {
   }
 
   @Override
+  public boolean isAvoidable(VerdictId step) {
+    return races != null && races.failures.isSuspect(step);
+  }
+
+  @Override
   public long matchedByNs(VerdictId step) {
     return races == null ? Long.MIN_VALUE : races.failures.matchedByNs(step);
   }

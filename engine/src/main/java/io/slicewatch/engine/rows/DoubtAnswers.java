@@ -6,12 +6,14 @@ import io.slicewatch.engine.IndirectDoubt;
 import io.slicewatch.engine.OtherDoubts;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.RaceFacts;
+import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.lookups.Lookups;
 import io.slicewatch.engine.races.Races;
 import io.slicewatch.engine.windows.Windows;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
+import java.util.List;
 
 /** Answers the questions of {@code gaps} about one engine's races, windows and look-ups. */
 record DoubtAnswers(Races races, Windows windows, Lookups lookups) implements OtherDoubts {
@@ -59,6 +61,12 @@ record DoubtAnswers(Races races, Windows windows, Lookups lookups) implements Ot
     return rule.hasLookups()
         ? doubt.and(lookups.doubt(rule.index(), binding, deadlineNs, latestNs))
         : doubt;
+  }
+
+  @Override
+  public List<Verdict.Gap> gapsDoubting(int rule, Binding binding) {
+    List<Verdict.Gap> gaps = windows.gapsDoubting(rule, binding);
+    return gaps.isEmpty() ? lookups.gapsDoubting(rule, binding) : gaps;
   }
 
   @Override

@@ -56,12 +56,20 @@ final class Linker {
   private final Map<String, Set<EventSchema.Field>> commonFields = new HashMap<>();
 
   private boolean isPastFirstRelease;
-  private boolean needsFieldsByTeam;
+  private long secondLevelFromNs = Long.MAX_VALUE;
+
+  /**
+   * From level 2 on, a new field that a team's rules read, if only in the {@code if} of an event
+   * that they look up, is needed by that team alone.
+   */
+  private boolean isAtSecondLevel;
 
   void apply(AppliedRules change) {
     long timeNs = change.fromNs();
     int firstNew = versions.size();
-    needsFieldsByTeam = change.needsFieldsByTeam();
+    isAtSecondLevel = change.isAtSecondLevel();
+    secondLevelFromNs =
+        change.isAtSecondLevel() ? Math.min(secondLevelFromNs, timeNs) : secondLevelFromNs;
     if (change.adjusts() && !isPastFirstRelease) {
       isPastFirstRelease = true;
       versions.forEach(version -> version.firstReleaseUntilNs = timeNs);
@@ -123,6 +131,7 @@ final class Linker {
 
   /** Compiles every version, by index, and gives each event type its routes. */
   List<RuleVersion> finish() {
+    versions.forEach(version -> version.secondLevelFromNs = secondLevelFromNs);
     List<RuleVersion> compiled = versions.stream().map(RuleVersion::new).toList();
     List<List<Route>> routesByType = new ArrayList<>();
     types.forEach(_ -> routesByType.add(new ArrayList<>()));
@@ -203,7 +212,8 @@ final class Linker {
       version.connect(
           event -> Objects.requireNonNull(typeByUsers.get(usersOf(event, version))),
           this::joined,
-          timeNs);
+          timeNs,
+          isAtSecondLevel);
     }
     for (VersionHistory version : draining) {
       Map<String, RoutedType> present = version.presentTypes();
@@ -211,13 +221,14 @@ final class Linker {
           event ->
               typeFor(Objects.requireNonNull(present.get(event)).declaration(), List.of(version)),
           this::joined,
-          timeNs);
+          timeNs,
+          isAtSecondLevel);
     }
   }
 
   private Users usersOf(String event, VersionHistory version) {
     return new Users(
-        event, needsFieldsByTeam ? TeamNames.teamOf(version.latest.name()) : TeamNames.NONE);
+        event, isAtSecondLevel ? TeamNames.teamOf(version.latest.name()) : TeamNames.NONE);
   }
 
   /** Adds a type that no source sends, and that is not found by its name. */
@@ -238,7 +249,7 @@ final class Linker {
     }
     if (!dispensable.isEmpty()) {
       users.forEach(
-          version -> dispensable.removeAll(version.fieldsUsed(event.name(), needsFieldsByTeam)));
+          version -> dispensable.removeAll(version.fieldsUsed(event.name(), isAtSecondLevel)));
     }
     List<RoutedType> named = typesByName.computeIfAbsent(event.name(), _ -> new ArrayList<>());
     for (RoutedType type : named) {

@@ -44,8 +44,10 @@ final class RelayedEvents {
   private final RelayBatch.Header header;
   private final RelayBatch.@Nullable Ids ids;
   private final RelayedLog log;
+  private final List<String> listed;
   private final boolean followsRecords;
   private final long errorNs;
+  private final Readings rules;
   private final Declarations declared;
   private final Sources names = new Sources();
   private final RecordDecoder decoder;
@@ -79,9 +81,12 @@ final class RelayedEvents {
       RelayBatch batch, Readings rules, long skewNs, Predicate<String> mayEmit, int level) {
     ids = level >= Release.SECOND_LEVEL ? batch.header().ids() : null;
     header = batch.header();
+    this.rules = rules;
     log = header.log();
     followsRecords = Boolean.TRUE.equals(log.followsRecords());
     TraceOptions layout = log.layout();
+    List<String> given = Objects.requireNonNullElse(log.types(), List.of());
+    listed = layout == null ? given : rules.widen(given);
     errorNs = header.errorNs() + (layout == null || header.errorNs() == 0 ? 0 : Math.abs(skewNs));
     List<TypeReading> types = readable(layout != null ? rules.spelt : rules.plain);
     declared = Declarations.of(types, Objects.requireNonNullElse(layout, EMITTER_LAYOUT));
@@ -89,7 +94,7 @@ final class RelayedEvents {
     decoder = new RecordDecoder(declared, names);
     schemaByType = new int[types.size()];
     Arrays.fill(schemaByType, -1);
-    for (String type : log.types() != null ? log.types() : rules.present.keySet()) {
+    for (String type : log.types() != null ? listedTypes() : rules.present.keySet()) {
       // A type that no rule file declares yet is awaited as soon as one does.
       indexOf(rules.present.getOrDefault(type, EventSchema.of(type)));
     }
@@ -122,12 +127,17 @@ final class RelayedEvents {
 
   private List<TypeReading> readable(List<TypeReading> types) {
     return Boolean.TRUE.equals(log.hasOnlyItsTypes())
-        ? types.stream().filter(each -> listedTypes().contains(each.type().name())).toList()
+        ? types.stream()
+            .filter(each ->
+                rules
+                    .renames()
+                    .covers(Objects.requireNonNullElse(log.types(), List.of()), each.type().name()))
+            .toList()
         : types;
   }
 
   private List<String> listedTypes() {
-    return Objects.requireNonNullElse(log.types(), List.of());
+    return listed;
   }
 
   /** Gives the events that a record wraps, or else itself. One that is wrong becomes a gap. */
