@@ -292,7 +292,8 @@ final class TableFormat implements Format {
         } else if (hasTime
             && column < ids.length
             && column >= (stop == cellEnd ? Math.max(cellColumn, 1) : ids.length - 1)) {
-          throw new TraceException("a quote here opens a cell that holds other rows. " + STRAY_QUOTE);
+          throw new TraceException(
+              "a quote here opens a cell that holds other rows. " + STRAY_QUOTE);
         } else {
           column = 0;
           hasTime = false;

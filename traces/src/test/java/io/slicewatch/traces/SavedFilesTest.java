@@ -108,7 +108,10 @@ class SavedFilesTest {
     assertThatThrownBy(() -> read(table)).hasMessageContainingAll("line 2:", "cut off");
     assertThat(read(table + "\n").events()).containsExactly(EVENT + "12)");
     assertThat(read(table + ",y").summary().notes()).isEmpty();
-    assertThat(read(HEADER + ROW + "12").summary().notes()).singleElement().asString().contains("cut off");
+    assertThat(read(HEADER + ROW + "12").summary().notes())
+        .singleElement()
+        .asString()
+        .contains("cut off");
     assertThat(read(HEADER + ROW + "12\n").summary().notes()).isEmpty();
   }
 
