@@ -55,6 +55,9 @@ final class Linker {
   /** By event, the fields that are in every declaration that it has had. */
   private final Map<String, Set<EventSchema.Field>> commonFields = new HashMap<>();
 
+  /** By event, the fields that a declaration from before the history lacked. */
+  private final Function<String, Set<String>> addedFields;
+
   private boolean isPastFirstRelease;
   private long secondLevelFromNs = Long.MAX_VALUE;
 
@@ -63,6 +66,10 @@ final class Linker {
    * that they look up, is needed by that team alone.
    */
   private boolean isAtSecondLevel;
+
+  Linker(Function<String, Set<String>> addedFields) {
+    this.addedFields = addedFields;
+  }
 
   void apply(AppliedRules change) {
     long timeNs = change.fromNs();
@@ -240,7 +247,8 @@ final class Linker {
   }
 
   private RoutedType typeFor(EventDeclaration event, Collection<VersionHistory> users) {
-    Set<String> dispensable = new TreeSet<>();
+    Set<String> dispensable = new TreeSet<>(addedFields.apply(event.name()));
+    dispensable.removeIf(field -> event.schema().indexOf(field) < 0);
     for (EventSchema.Field field : event.schema().fields()) {
       if (!field.isPresence()
           && !Objects.requireNonNull(commonFields.get(event.name())).contains(field)) {
