@@ -148,7 +148,7 @@ public final class DestinationRoutes {
             from,
             add.violationsOnly(),
             old.map(replaced -> replaced.revision() + 1).orElse(0),
-            isConfined && cluster.map().level() >= Release.SECOND_LEVEL ? Boolean.TRUE : null);
+            (isConfined && cluster.map().level() >= Release.SECOND_LEVEL) ? Boolean.TRUE : null);
     String stored = Answer.JSON.writeValueAsString(destination);
     cluster.changeValue(map -> {
       checkRoom(map.settings(), scope, name, stored);
