@@ -1,5 +1,6 @@
 package io.slicewatch.emitter;
 
+import java.util.List;
 import io.slicewatch.emitter.sender.LaneSession;
 import io.slicewatch.emitter.sender.Sender;
 import io.slicewatch.emitter.sender.Totals;
@@ -32,6 +33,7 @@ import java.util.function.Function;
 public final class Emitter implements AutoCloseable {
   private static final Duration CLOSE_WAIT = Duration.ofSeconds(5);
   private static final Duration ROOM_POLL = Duration.ofMillis(20);
+  private static final List<String> WILD_PROMISE = List.of("it ignored a promise that is over 1 s ahead of the cluster");
 
   private final Sender sender;
   private final LaneSession session;
@@ -95,7 +97,8 @@ public final class Emitter implements AutoCloseable {
   /**
    * Promises that every later event has a later time than this. With {@link
    * EmitterBuilder#ownTimes}, rules that use this source's types wait for its promises, so make one
-   * at least a few times a second. An event that breaks a promise is refused as late.
+   * at least a few times a second. An event that breaks a promise may be a gap. A promise
+   * that is over 1 s ahead of the cluster is ignored.
    *
    * @throws IllegalStateException if the emitter stamps events itself
    */
@@ -103,7 +106,9 @@ public final class Emitter implements AutoCloseable {
     if (!ownTimes) {
       throw new IllegalStateException("only an emitter with ownTimes() takes promises");
     }
-    session.clock().promise(timeNs);
+    if (!session.clock().promise(timeNs)) {
+      session.complain(WILD_PROMISE);
+    }
   }
 
   /**

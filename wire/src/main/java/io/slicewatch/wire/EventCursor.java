@@ -70,6 +70,14 @@ public final class EventCursor {
     liftNs = assumedNs;
   }
 
+  /** Lifts this record alone to a later time. Only {@link #writeAsFirst} writes that down. */
+  public void liftTo(long laterNs) {
+    long byNs = laterNs - timeNs;
+    liftNs = Math.min(MAX_STATED_NS, liftNs + byNs);
+    tagAgeNs = tagAgeNs == 0 || tagAgeNs + byNs > MAX_STATED_NS ? 0 : tagAgeNs + byNs;
+    timeNs = laterNs;
+  }
+
   /** Moves to the next record of a block that is known to be valid; false at its end. */
   public boolean next() {
     return advance(false);

@@ -1,5 +1,8 @@
 package io.slicewatch.cluster.lane;
 
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.slicewatch.wire.SourceInfo;
+import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.wire.Protocol;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -18,9 +21,13 @@ import org.jspecify.annotations.Nullable;
  * good it <em>pauses</em>: all that it sent is in the log, but its source stays open, and is waited
  * for like any that has gone quiet. Its <em>successor</em> is the next bridge of its name to be
  * heard, which {@link HomeLanes} brings to this lane. That takes over the wait, and the gap if the
- * pause has become one, so to the shards it looks as if the first source had returned.
+ * pause has become one, so to the shards it looks as if the first source had returned. It does so
+ * only for its own types, and its events come after its predecessor's.
  */
 final class Bridges {
+  /** Times this close may be one instant, since each tag and post lifts them a little. */
+  private static final long INSTANT_NS = 1_000_000;
+
   private final EntryDraft draft;
   private final SourceGaps gaps;
   private final Supplier<Set<String>> declaredTypes;
@@ -63,15 +70,75 @@ final class Bridges {
   void succeed(Source successor) {
     List<Source> paused = pausedByName.get(successor.info.name());
     if (paused != null && !successor.isPaused && successor.holdsFrontier) {
-      List.copyOf(paused).forEach(predecessor -> handOver(predecessor, successor));
+      for (Source predecessor : List.copyOf(paused)) {
+        Set<String> others = new TreeSet<>(predecessor.awaitedTypes());
+        others.retainAll(declaredTypes.get());
+        successor.awaitedTypes().forEach(others::remove);
+        if (others.isEmpty() || predecessor.sharesTypeWith(successor)) {
+          goOnAwaiting(others, predecessor);
+          handOver(predecessor, successor);
+        }
+      }
+    }
+  }
+
+  /** Leaves a paused source in a bridge's place, for the types that its successor lacks. */
+  private void goOnAwaiting(Set<String> types, Source bridge) {
+    if (types.isEmpty() || bridge.phase == Note.Phase.DISMISSED) {
+      return;
+    }
+    int ref = draft.state().nextPostedRef();
+    long incarnation = Hashing.komihash5_0().hashLongLongToLong(bridge.info.incarnation(), ref);
+    var info = new SourceInfo(bridge.info.name(), incarnation, PostIntake.HOST, 0, true, List.of());
+    draft.note(new Note.Opened(ref, info.encode(), 0, 0, 0, 0));
+    draft.note(new Note.Declared(ref, List.copyOf(types), 0));
+    Source rest = draft.state().source(ref);
+    rest.promiseNs = bridge.promiseNs;
+    rest.heardAtNs = bridge.heardAtNs;
+    rest.holdsFrontier = !bridge.hasOpenGap();
+    pause(rest);
+    if (bridge.hasOpenGap()) {
+      gaps.open(rest);
+    } else {
+      gaps.noteArrears(rest);
     }
   }
 
   /**
-   * Call this when a source is new. If its rules are held up, it may be the next start of a bridge
-   * that keeps dying without a pause. It then ends no source, but may inherit a silence.
+   * Takes the time of a bridge's next event. If that is its first, and would be sorted before the
+   * last event of an earlier bridge, this gives the time that it must be lifted to. Otherwise 0.
    */
-  void started(Source source) {
+  static long startOf(LaneState state, Source bridge, long timeNs, long errorNs) {
+    if (bridge.hasRecords()) {
+      return 0;
+    }
+    long startNs = 0;
+    for (Source other : state.sources()) {
+      // A tag may have lifted that event. A source that is still open may be running beside it.
+      long reachNs = other.ended() ? Protocol.MAX_AHEAD_NS : INSTANT_NS;
+      if (timeNs <= other.lastNs
+          && timeNs > other.lastNs - reachNs
+          && other.info.ownTimes()
+          && other.hasRecords()
+          && isNamesake(other, bridge)) {
+        startNs = Math.max(startNs, other.lastNs + 1);
+      }
+    }
+    bridge.firstExactNs = errorNs == 0 ? Math.max(timeNs, startNs) : 0;
+    return startNs;
+  }
+
+  private static boolean isNamesake(Source other, Source bridge) {
+    return other.info.name().equals(bridge.info.name()) && other.sharesTypeWith(bridge);
+  }
+
+  /**
+   * Call this when a source is new. If its rules are held up, it may be the next start of a bridge
+   * that keeps dying without a pause. It then ends no source, but may inherit a silence. Under a
+   * new name it is known by its types, and by starting exactly where the other is stuck.
+   */
+  void started(Source source, long earliestNs) {
+    long promiseNs = Math.max(source.promiseNs, earliestNs - 1);
     LaneState state = draft.state();
     String name = source.info.name();
     if (source.info.ownTimes()
@@ -79,7 +146,7 @@ final class Bridges {
         && state.floorNs(source) < state.frontier().commonNs()) {
       state.sources().stream()
           .filter(other -> other.holdsFrontier && !other.equals(source))
-          .filter(other -> other.info.name().equals(name))
+          .filter(other -> isNamesake(other, source) || (other.info.ownTimes() && other.promiseNs == promiseNs && other.awaitedTypes().equals(source.awaitedTypes())))
           .max(Comparator.comparingLong(other -> other.firstSeenNs))
           .ifPresent(previous -> passOnSilence(previous, source));
     }
@@ -89,7 +156,12 @@ final class Bridges {
     endPause(predecessor);
     // The numbers of a source that posts are kept, so that a late retry is still known as one.
     Note.Phase phase = predecessor.ref() < 0 ? Note.Phase.RETIRED : Note.Phase.CLOSED;
-    boolean isNew = successor.nextSequence == successor.firstSequence && !successor.hasOpenGap();
+    long overlapNs = predecessor.lastNs - successor.firstExactNs;
+    if (predecessor.hasRecords() && overlapNs >= 0 && overlapNs < INSTANT_NS) {
+      // Its last events came after the successor's first, as from an adopted spool, too late to lift them.
+      gaps.stretch(successor.info.name(), successor.awaitedTypes(), successor.firstExactNs, predecessor.lastNs, Gap.Reason.CLOCK);
+    }
+    boolean isNew = !successor.hasRecords() && !successor.hasOpenGap();
     if (isNew) {
       long ownNs = successor.promiseNs == 0 ? Long.MAX_VALUE : successor.promiseNs;
       successor.promiseNs = Math.min(ownNs, predecessor.promiseNs);
@@ -130,7 +202,7 @@ final class Bridges {
   long firstPromiseNs(Source bridge) {
     return draft.state().sources().stream()
         .filter(other -> other.phase == Note.Phase.WATCHED || other.phase == Note.Phase.SILENT)
-        .filter(other -> !other.equals(bridge) && other.info.name().equals(bridge.info.name()))
+        .filter(other -> !other.equals(bridge) && isNamesake(other, bridge))
         .mapToLong(other -> other.promiseNs)
         .reduce(draft.state().floorNs(bridge), Math::min);
   }

@@ -83,6 +83,7 @@ final class FrameIntake {
   private final Set<String> unsureTypes = new TreeSet<>();
   private long unsureFromNs = Long.MAX_VALUE;
   private long unsureUntilNs;
+  private boolean unsureBreaksPromise;
 
   FrameIntake(EntryDraft draft, SourceWatch watch, SourceGaps gaps, RuleFrontiers ruleFrontiers) {
     this.draft = draft;
@@ -160,7 +161,9 @@ final class FrameIntake {
         logRun(source, frame);
         logUnsureOfHeld(source);
         long errorNs = source.unstatedErrorNs > 0 ? source.unstatedErrorNs : Protocol.MAX_ERROR_NS;
-        watch.promised(source, Math.min(timeNs - 1, nowNs) - errorNs, nowNs);
+        if (!source.kind.isBridge()) {
+          watch.promised(source, Math.min(timeNs - 1, nowNs) - errorNs, nowNs);
+        }
         watch.heldBack(source);
         refusals.heldBack(sequence);
         return;
@@ -174,6 +177,8 @@ final class FrameIntake {
         }
         continue;
       }
+      boolean isLifted = source.kind.isBridge() && liftPastPredecessor(source, frame);
+      timeNs = cursor.timeNs();
       int schema = cursor.schemaIndex();
       boolean late =
           timeNs < source.lastNs
@@ -210,9 +215,27 @@ final class FrameIntake {
           noteIfPartlyLate(source, sequence, frontier.ofType(declared.names.get(schema)));
         }
         noteIfUnsure(source, timeNs);
+        if (isLifted) {
+          logRun(source, frame);
+        }
       }
     }
     logRun(source, frame);
+  }
+
+  /**
+   * An emitter does not know how far the bridge before it got. Returns whether the cursor's record
+   * was lifted, which makes it a run of its own: the next one's time counts from the old time.
+   */
+  private boolean liftPastPredecessor(Source source, DataFrame frame) {
+    long startNs = runCount + skipped > 0 ? 0 : Bridges.startOf(draft.state(), source, cursor.timeNs(), cursor.lateNs());
+    long leastNs = source.hasRecords() ? source.lastNs : startNs;
+    if (cursor.timeNs() >= leastNs) {
+      return false;
+    }
+    logRun(source, frame);
+    cursor.liftTo(leastNs);
+    return true;
   }
 
   /**
@@ -224,14 +247,19 @@ final class FrameIntake {
       unsureTypes.add(source.declarations.names.get(cursor.schemaIndex()));
       unsureFromNs = Math.min(unsureFromNs, Math.max(1, timeNs - cursor.earlyNs()));
       unsureUntilNs = Math.max(unsureUntilNs, timeNs + cursor.lateNs());
+      unsureBreaksPromise |= breaksPromise(source);
     }
   }
 
-  /**
-   * No event is earlier than its source promised, and a bound over the greatest is a gap anyway.
-   */
+  /** Whether a bridge gave the cursor's record a time before its promise, which a lift hides. */
+  private boolean breaksPromise(Source source) {
+    return source.kind.isBridge() && earliestNs() + cursor.lateNs() <= source.promiseNs;
+  }
+
+  /** A promise that is kept cuts the bound, and a bound over the greatest is a gap anyway. */
   private void noteIfPartlyLate(Source source, long sequence, long judgedNs) {
-    long fromNs = Math.max(earliestNs(), Math.max(source.promiseNs, source.happenedAfterNs) + 1);
+    long afterNs = breaksPromise(source) ? 0 : Math.max(source.promiseNs, source.happenedAfterNs);
+    long fromNs = Math.max(earliestNs(), afterNs + 1);
     if (fromNs <= judgedNs
         && cursor.earlyNs() <= Protocol.MAX_ERROR_NS
         && !source.overtakesNothing) {
@@ -306,7 +334,7 @@ final class FrameIntake {
     byte[] bytes = cursor.bytes();
     int offset = runOffset;
     int length = runEnd - runOffset;
-    if (offset != frame.blockOffset() || source.unstatedErrorNs > 0) {
+    if (offset != frame.blockOffset() || source.unstatedErrorNs > 0 || source.kind.isBridge()) {
       length = rebase(bytes);
       bytes = scratch;
       offset = 0;
@@ -339,7 +367,13 @@ final class FrameIntake {
   private void logUnsure(Source source) {
     if (!unsureTypes.isEmpty()) {
       long fromNs = Math.max(unsureFromNs, source.happenedAfterNs + 1);
-      stretch(source, List.copyOf(unsureTypes), fromNs, unsureUntilNs, Gap.Reason.CLOCK);
+      List<String> types = List.copyOf(unsureTypes);
+      if (unsureBreaksPromise) {
+        gaps.stretch(source.info.name(), types, fromNs, unsureUntilNs, Gap.Reason.CLOCK);
+      } else {
+        stretch(source, types, fromNs, unsureUntilNs, Gap.Reason.CLOCK);
+      }
+      unsureBreaksPromise = false;
       unsureTypes.clear();
       unsureFromNs = Long.MAX_VALUE;
       unsureUntilNs = 0;

@@ -261,12 +261,17 @@ final class PostIntake {
     }
     PostWriter writer = new PostWriter(draft, intake, post, null, sources.promisedNs(known), nowNs);
     Source source = sources.open(post, part, nowNs);
-    long lastNs = writer.write(part, repeats, afterLastTag(part, source), source);
+    long fromNs = afterLastTag(part, source);
+    if (repeats < part.lines().size()) {
+      long firstNs = part.lines().get(repeats).timeNs();
+      long errorNs = requireNonNull(part.ownTimes()).errorNs();
+      fromNs = Math.max(fromNs, Bridges.startOf(draft.state(), source, firstNs, errorNs));
+    }
+    long lastNs = writer.write(part, repeats, fromNs, source);
     // Events that outnumber their records take the next post's numbers, so that must be later.
     lastNs += part.records() < part.lines().size() ? 1 : 0;
     lastNs = repeats == part.lines().size() ? source.lastNs : lastNs;
     sources.wrote(source, writer, part.firstSequence() + part.records(), lastNs, 0);
-    watch.promised(source, source.impliedPromiseNs(), nowNs);
     sources.finish(part, source, nowNs);
     return writer.refused();
   }

@@ -40,6 +40,7 @@ final class PostWriter implements FrameIntake.Refusals {
   // Of the part being written.
   private Post.Part part;
   private long lastNs;
+  private long taggedNs;
   private int nextTimelyLine;
 
   /**
@@ -100,7 +101,9 @@ final class PostWriter implements FrameIntake.Refusals {
     source.overtakesNothing = stamps != null && !stamps.mayBeLate();
     source.happenedAfterNs = happenedAfterNs(owner, fromLine);
     source.dropsInARow = post.parts().size() == 1 ? owner.dropsInARow : 0;
+    taggedNs = owner.taggedNs;
     writeFrames(source, fromLine);
+    owner.taggedNs = taggedNs;
     owner.dropsInARow = source.dropsInARow;
     owner.frames += source.frames;
     owner.events += source.events;
@@ -171,8 +174,9 @@ final class PostWriter implements FrameIntake.Refusals {
       Post.Batching batching = post.batching();
       long errorNs =
           batching != null ? batching.errorNs() : requireNonNull(part.ownTimes()).errorNs();
-      // As in a file, times with no bound stay exact when they are lifted.
-      liftNs = errorNs == 0 ? 0 : timeNs - Math.max(0, ownNs);
+      // As in a file, times with no bound stay exact when only a tag lifts them.
+      taggedNs = errorNs == 0 && !isWild(timeNs) ? Math.max(taggedNs, line.tagNs() + 1) : taggedNs;
+      liftNs = Math.max(0, timeNs - Math.max(errorNs == 0 ? taggedNs : 0, ownNs));
       block.bound(errorNs, errorNs);
     }
     block.cause(

@@ -116,7 +116,7 @@ final class PostedSources {
     }
     if (post.relay() == null) {
       if (isNew) {
-        bridges.started(source);
+        bridges.started(source, hello.earliestNs());
       }
       bridges.succeed(source);
     }
@@ -221,15 +221,11 @@ final class PostedSources {
     } else if (own.promiseNs() > source.settledNs) {
       bridges.endPause(source);
     }
-    // Without a bound, an event that is lifted past the source's last one truly is that late.
-    long promiseNs =
-        own.errorNs() == 0
-            ? Math.max(own.promiseNs(), source.lastNs - 1)
-            : own.promiseNs() - own.errorNs();
+    long promiseNs = own.promiseNs() - own.errorNs();
     watch.promised(source, promiseNs, nowNs);
     watch.stated(source, own.promiseNs());
     // The lane may have taken more for granted, which says nothing of when events happened.
-    long givenNs = Math.min(source.promiseNs, Math.max(promiseNs, source.impliedPromiseNs()));
+    long givenNs = Math.min(source.promiseNs, promiseNs);
     if (givenNs > source.postedPromiseNs) {
       draft.note(new Note.Promised(source.ref(), givenNs));
     }

@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.lane;
 
+import java.util.Set;
+import java.util.Collections;
 import io.slicewatch.cluster.entries.LaneSource;
 import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.SourceInfo;
@@ -110,6 +112,15 @@ final class Source {
    */
   long statedNs = Long.MAX_VALUE;
 
+  /** When its promise last rose, or this primary's term began. */
+  long promisedAtNs;
+
+  /** If it is a bridge with exact times, that of its first event. Otherwise, or if unknown, 0. */
+  long firstExactNs;
+
+  /** If it posts exact times, the latest that a tag has given to one of its events. */
+  long taggedNs;
+
   /** When it was new to this primary, or 0 if an earlier one knew it. */
   long firstSeenNs;
 
@@ -205,14 +216,25 @@ final class Source {
     return allTypes == null ? declarations.names : allTypes;
   }
 
-  /** What its last record says of the later ones. Their times are no earlier, but may be wrong. */
+  boolean sharesTypeWith(Source other) {
+    return !Collections.disjoint(Set.copyOf(awaitedTypes()), other.awaitedTypes());
+  }
+
+  /**
+   * What its last record says of the later ones. Stamped times are no earlier, but may be wrong.
+   * Own times may be in any order, so such a source has only the promises that it states.
+   */
   long impliedPromiseNs() {
-    return lastNs - 1 - Protocol.MAX_ERROR_NS;
+    return info.ownTimes() ? 0 : lastNs - 1 - Protocol.MAX_ERROR_NS;
   }
 
   /** Whether its times come from its host's monotonic clock, through an emitter or an agent. */
   boolean countsBack() {
     return ref < 0 ? !info.host().equals(PostIntake.HOST) : !info.ownTimes();
+  }
+
+  boolean hasRecords() {
+    return nextSequence > firstSequence;
   }
 
   boolean ended() {

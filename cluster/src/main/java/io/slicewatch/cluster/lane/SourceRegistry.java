@@ -88,7 +88,7 @@ final class SourceRegistry {
       bridges.awaitOnAll(source);
     }
     if (known == null && source.kind.isBridge()) {
-      bridges.started(source);
+      bridges.started(source, hello.earliestNs());
     }
     succeedIfBridge(source);
     source.unstatedErrorNs = hello.unstatedErrorNs();

@@ -86,6 +86,7 @@ final class SourceWatch {
       source.holdsFrontier = source.phase == Note.Phase.WATCHED || source.isBack;
       source.awaitsReconnect = source.holdsFrontier;
       source.heardAtNs = -source.silentNs;
+      source.promisedAtNs = clock.nowNs();
       boolean hasReachedFloor = source.phase == Note.Phase.WATCHED && !source.isInArrears();
       source.promiseNs = hasReachedFloor ? state.floorNs(source) : source.sinceNs - 1;
       source.promiseNs =
@@ -131,9 +132,11 @@ final class SourceWatch {
   /**
    * The source has sent new records, which is a sign of life unless all were refused or repeats.
    * Own times must also rise, or a source whose clock is stuck would stop its rules for ever.
+   * So would one that has stopped promising, so only the backlog that it had then counts.
    */
   void sent(Source source, boolean allRefused) {
-    boolean isStuck = source.info.ownTimes() && source.lastNs < source.sentUntilNs + LEAST_RISE_NS;
+    long backlogEndNs = Math.max(source.promisedAtNs, source.firstSeenNs) + Protocol.MAX_AHEAD_NS;
+    boolean isStuck = source.info.ownTimes() && (source.lastNs < source.sentUntilNs + LEAST_RISE_NS || source.lastNs > backlogEndNs);
     source.sentUntilNs = isStuck ? source.sentUntilNs : source.lastNs;
     reached(
         source,
@@ -170,6 +173,7 @@ final class SourceWatch {
     if (promiseNs > source.promiseNs) {
       long formerNs = source.promiseNs;
       source.promiseNs = Math.max(formerNs, Math.min(promiseNs, nowNs + Protocol.MAX_AHEAD_NS));
+      source.promisedAtNs = nowNs;
       gaps.notePromiseBeforeGuess(source, formerNs);
       reached(source, source.promiseNs);
     }
@@ -249,8 +253,9 @@ final class SourceWatch {
       if (!source.holdsFrontier || !isStillAwaited(source, sourceWaitNs)) {
         continue;
       }
+      // A source with its own times may be unable to promise more until it is let further ahead.
       if (source.promiseNs >= before.commonNs()
-          && (source.promiseNs >= overdueNs || isHeldBack(source))) {
+          && (source.promiseNs >= overdueNs || (isHeldBack(source) && !source.info.ownTimes()))) {
         commonNs = Math.min(commonNs, source.promiseNs);
       } else {
         overdue.merge(source.awaitedTypes(), source.promiseNs, Math::min);

@@ -40,6 +40,7 @@ final class Outbox {
   private final @Nullable Ring ring;
   private final @Nullable OverflowBackoff overflowBackoff;
   private final @Nullable RefusedTimes refusedTimes;
+  private final @Nullable BridgePromises bridgePromises;
   private final SpoolReader reader;
   private final SpoolReader.Cursor next;
   private final BlockWriter block = new BlockWriter();
@@ -59,6 +60,7 @@ final class Outbox {
         ring == null || spool.source().ownTimes() ? null : new OverflowBackoff(ring, clock);
     this.refusedTimes =
         ring != null && spool.source().ownTimes() ? new RefusedTimes(ring, clock) : null;
+    this.bridgePromises = spool.kind().isBridge() ? new BridgePromises(spool) : null;
     this.reader = new SpoolReader(spool, ring == null);
     this.next = reader.cursor();
   }
@@ -304,6 +306,11 @@ final class Outbox {
 
   /** The same, for a frame that is tentative or is not. */
   long promiseNs(boolean isTentative) {
+    if (bridgePromises != null) {
+      noteBridgesPromise();
+      next.hasRecord();
+      return Math.max(0, bridgePromises.earliestAt(next.position()) - 1);
+    }
     // These are read before the tail: whatever is claimed after that look comes after them.
     long monotonicNs = time.monotonicNs();
     long ownPromiseNs = clock.ownPromiseNs();
@@ -322,8 +329,19 @@ final class Outbox {
     return Math.max(0, earliestNs - 1);
   }
 
+  private void noteBridgesPromise() {
+    if (bridgePromises != null && ring != null && !clock.isProvisional()) {
+      // The promise is read before the tail: whatever is claimed after that look comes after it.
+      long earliestNs = sealer.earliestAfter(clock.ownPromiseNs());
+      bridgePromises.add(mark(), earliestNs);
+      reader.acknowledged().hasRecord();
+      bridgePromises.acknowledged(reader.acknowledged().position());
+    }
+  }
+
   /** Call this every tick. */
   void tend() {
+    noteBridgesPromise();
     if (overflowBackoff != null) {
       overflowBackoff.watch();
     }

@@ -38,6 +38,7 @@ final class Sealer {
   private final ClusterTime time;
   private final ClockHistory history;
   private final boolean ownTimes;
+  private final boolean isBridge;
   private final boolean adopted;
   private final ClockHistory.Interval interval = new ClockHistory.Interval();
   private final SteadyBound early = new SteadyBound();
@@ -48,12 +49,16 @@ final class Sealer {
 
   private long lastSealedNs;
 
+  /** The latest time that a tag has given to a record with a time of its own. */
+  private long taggedNs;
+
   Sealer(Spool spool, SourceClock clock, ClusterTime time, boolean adopted) {
     this.spool = spool;
     this.clock = clock;
     this.time = time;
     this.history = time.history();
     this.ownTimes = spool.source().ownTimes();
+    this.isBridge = spool.kind().isBridge();
     this.adopted = adopted;
   }
 
@@ -177,7 +182,7 @@ final class Sealer {
     } else if (Math.max(ownNs, tag) - emittedNs > Protocol.MAX_AHEAD_NS) {
       record.markFuture();
       boolean keepsOwnTime = ownNs - emittedNs <= Protocol.MAX_AHEAD_NS;
-      stampNs = !ownTimes ? emittedNs : keepsOwnTime ? ownNs : clock.ownPromiseNs() + 1;
+      stampNs = !ownTimes ? emittedNs : keepsOwnTime ? ownNs : SourceClock.UNDATED;
     } else if (ownTimes) {
       stampNs = Math.max(ownNs, tag + 1);
     } else {
@@ -199,6 +204,9 @@ final class Sealer {
       sealJump(record, timeNs);
     } else if (hasMoment(record)) {
       sealMeasured(record, timeNs, beganNs);
+    } else if (isBridge) {
+      long errorNs = Records.roundUp(spool.ownErrorNs());
+      record.seal(timeNs, errorNs, errorNs, Math.max(0, beganNs - relayedNs(record, errorNs)));
     } else {
       long errorNs = Records.roundUp(ownTimes ? spool.ownErrorNs() : Protocol.V2_ERROR_NS);
       boolean lifted = errorNs > 0 && record.origin() > 0 && record.kind() != Records.BLIND;
@@ -206,6 +214,18 @@ final class Sealer {
       sealWithinPromises(record, timeNs, beganNs, errorNs, errorNs, liftNs);
       passStretch(record, timeNs - errorNs);
     }
+  }
+
+  /** Returns when a bridge's record happened. An exact time stays so if only a tag lifts it. */
+  private long relayedNs(SpoolReader.Cursor record, long errorNs) {
+    if (record.kind() == Records.BLIND) {
+      return spool.earliestNs() > 0 ? spool.earliestNs() + errorNs : Long.MAX_VALUE;
+    } else if (record.origin() <= 0) {
+      return Long.MAX_VALUE;
+    } else if (errorNs == 0 && !record.isFuture()) {
+      taggedNs = Math.max(taggedNs, record.causeNs() + 1);
+    }
+    return Math.max(record.origin(), taggedNs);
   }
 
   /**
@@ -281,7 +301,9 @@ final class Sealer {
   void passed(SpoolReader.Cursor sealed) {
     lastSealedNs = Math.max(lastSealedNs, sealed.timeNs());
     spool.raiseFloor(sealed.timeNs());
-    spool.raiseEarliest(earliestFrom(sealed, false));
+    if (!isBridge) {
+      spool.raiseEarliest(earliestFrom(sealed, false));
+    }
   }
 
   /** Returns a time that neither this record nor any later one can truly be earlier than. */
@@ -303,13 +325,18 @@ final class Sealer {
    */
   long earliestAfterAll(long monotonicNs, long ownPromiseNs, long activity, boolean isTentative) {
     if (ownTimes) {
-      long promisedNs = Math.min(ownPromiseNs, time.nowNs() + Protocol.MAX_AHEAD_NS / 2);
-      return Math.max(promisedNs + 1 - Records.roundUp(spool.ownErrorNs()), spool.earliestNs());
+      return Math.max(earliestAfter(ownPromiseNs), spool.earliestNs());
     }
     clock.quietSince(lastSealedNs, activity);
     floorMonotonicNs = Math.max(floorMonotonicNs, monotonicNs);
     promiseFrom(monotonicNs, time.fromMonotonic(monotonicNs), isTentative);
     return spool.earliestNs();
+  }
+
+  /** Returns the earliest that an event which keeps the application's promise can truly be. */
+  long earliestAfter(long ownPromiseNs) {
+    long promisedNs = Math.min(ownPromiseNs, time.nowNs() + Protocol.MAX_AHEAD_NS / 2);
+    return ownPromiseNs == 0 ? 0 : promisedNs + 1 - Records.roundUp(spool.ownErrorNs());
   }
 
   private void promiseFrom(long monotonicNs, long stampNs, boolean isTentative) {

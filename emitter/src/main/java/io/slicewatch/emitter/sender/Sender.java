@@ -94,7 +94,7 @@ public final class Sender {
   }
 
   private LaneSession newSession(Spool spool, boolean sharesConnection) {
-    SourceClock clock = new SourceClock(time, spool.source(), spool.ownErrorNs());
+    SourceClock clock = new SourceClock(time, spool);
     Ring ring = new Ring(spool, clock::latestStamp, clock::moment, hurry);
     return new LaneSession(this, spool, clock, ring, sharesConnection);
   }
@@ -107,7 +107,7 @@ public final class Sender {
       warn("source \"" + spool.source().name() + "\" closes with a gap: " + e.getMessage());
       spool.discardRecords();
     }
-    SourceClock clock = new SourceClock(time, spool.source(), spool.ownErrorNs());
+    SourceClock clock = new SourceClock(time, spool);
     LaneSession session = new LaneSession(this, spool, clock, null, true);
     start(session);
     return session;

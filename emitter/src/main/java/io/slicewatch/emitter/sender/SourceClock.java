@@ -1,5 +1,6 @@
 package io.slicewatch.emitter.sender;
 
+import io.slicewatch.emitter.spool.Spool;
 import io.slicewatch.emitter.spool.Records;
 import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.SourceInfo;
@@ -23,7 +24,11 @@ public final class SourceClock {
   /** In place of a time or a tag: none was given. */
   public static final long NONE = Tags.NONE;
 
+  /** The stamp of a drop that is known only to come after the record before it. */
+  static final long UNDATED = 1;
+
   private final ClusterTime time;
+  private final boolean isBridge;
   private final boolean ownTimes;
   private final long incarnation;
 
@@ -49,8 +54,10 @@ public final class SourceClock {
   private volatile long quietActivity = -1;
   private volatile long lastEventNs;
 
-  SourceClock(ClusterTime time, SourceInfo source, long ownErrorNs) {
-    this.isExact = ownErrorNs == 0;
+  SourceClock(ClusterTime time, Spool spool) {
+    SourceInfo source = spool.source();
+    this.isBridge = spool.kind().isBridge();
+    this.isExact = spool.ownErrorNs() == 0;
     this.time = time;
     this.ownTimes = source.ownTimes();
     this.incarnation = source.incarnation();
@@ -101,8 +108,10 @@ public final class SourceClock {
   public long stampOfDrop(long moment, long ownNs) {
     if (!ownTimes) {
       return stamp(moment, NONE, NONE);
+    } else if (provisional) {
+      return UNDATED;
     }
-    long stamp = provisional || ownNs == NONE ? FUTURE : stamp(moment, ownNs, NONE);
+    long stamp = ownNs == NONE ? FUTURE : stamp(moment, ownNs, NONE);
     return stamp != FUTURE ? stamp : Math.max(ownPromiseNs.get() + 1, aheadNs.get());
   }
 
@@ -149,14 +158,23 @@ public final class SourceClock {
     return activity == quietActivity && (received - lastEventNs) / 2 > time.errorNs();
   }
 
-  /** Takes the caller's word that its later events are later than this. */
-  public void promise(long timeNs) {
+  /** Takes the caller's word that its later events are later than this, or returns false. */
+  public boolean promise(long timeNs) {
+    if (time.isKnown() && isWild(timeNs)) {
+      return false;
+    }
     raise(ownPromiseNs, Math.min(timeNs, Records.MAX_ORIGIN_NS - 1));
+    return true;
   }
 
-  /** Returns a time that the caller's later events are after, by its word or by their order. */
+  /** A bridge cannot know the future, so it has such a promise from a row with a wrong time. */
+  private boolean isWild(long promiseNs) {
+    return isBridge && promiseNs >= time.nowNs() + Protocol.MAX_AHEAD_NS;
+  }
+
+  /** Returns a time that the caller's later events are after. A recording's are in order. */
   public long ownFloorNs() {
-    return Math.max(ownPromiseNs.get(), aheadNs.get() - 1 - Protocol.MAX_ERROR_NS);
+    return Math.max(ownPromiseNs.get(), isBridge ? 0 : aheadNs.get() - 1 - Protocol.MAX_ERROR_NS);
   }
 
   long ownPromiseNs() {
@@ -189,6 +207,7 @@ public final class SourceClock {
    * @param isBlind whether events were dropped with no record, whose stretch must cover their times
    */
   void settle(boolean isBlind) {
+    ownPromiseNs.updateAndGet(promiseNs -> isWild(promiseNs) ? 0 : promiseNs);
     if (ownTimes && isBlind) {
       raise(aheadNs, Math.min(guessedNs.get(), time.nowNs() + Protocol.MAX_AHEAD_NS));
     }
