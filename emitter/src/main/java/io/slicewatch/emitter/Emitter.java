@@ -156,15 +156,16 @@ public final class Emitter implements AutoCloseable {
 
   /** Sends what has been emitted at once, and waits for the cluster to answer for it. */
   public Delivery flush(Duration limit) {
+    DeliveryFuture answer = newAnswer();
     CompletableFuture<Totals> flushed = recorder.flush();
-    Delivery delivery = awaitDelivery(flushed, limit);
+    Delivery delivery = awaitDelivery(answer, flushed, limit);
     flushed.cancel(false);
     return delivery;
   }
 
   /** Like {@link #flush}, with no limit. It completes on the thread that sends: do not block it. */
   public CompletableFuture<Delivery> flushAsync() {
-    return recorder.flush().thenApply(judge());
+    return answerAfter(newAnswer(), recorder.flush());
   }
 
   /** Closes the source as {@link #close(Duration)} does, waiting up to 5 s. */
@@ -180,12 +181,12 @@ public final class Emitter implements AutoCloseable {
    * <p>For a bridge this says that nothing more is to come. See {@link #pause}.
    */
   public Delivery close(Duration limit) {
-    return awaitDelivery(end(true), limit);
+    return awaitDelivery(newAnswer(), end(true), limit);
   }
 
   /** Like {@link #close(Duration)}, with no limit. It completes on the thread that sends. */
   public CompletableFuture<Delivery> closeAsync() {
-    return end(true).thenApply(judge());
+    return answerAfter(newAnswer(), end(true));
   }
 
   /**
@@ -193,12 +194,12 @@ public final class Emitter implements AutoCloseable {
    * takes over. A bridge does this by itself when its process ends. A later close changes nothing.
    */
   public Delivery pause(Duration limit) {
-    return awaitDelivery(end(false), limit);
+    return awaitDelivery(newAnswer(), end(false), limit);
   }
 
   /** Like {@link #pause}, with no limit. It completes on the thread that sends. */
   public CompletableFuture<Delivery> pauseAsync() {
-    return end(false).thenApply(judge());
+    return answerAfter(newAnswer(), end(false));
   }
 
   private CompletableFuture<Totals> end(boolean forGood) {
@@ -224,23 +225,27 @@ public final class Emitter implements AutoCloseable {
     return recorder;
   }
 
-  private Delivery awaitDelivery(CompletableFuture<Totals> answered, Duration limit) {
+  private DeliveryFuture newAnswer() {
+    return new DeliveryFuture(reportedGaps.get());
+  }
+
+  private Delivery awaitDelivery(DeliveryFuture answer, CompletableFuture<Totals> answered, Duration limit) {
     if (!await(answered, limit)) {
       return Delivery.PENDING;
     }
-    return answered.isCompletedExceptionally()
-        ? Delivery.WITH_GAPS
-        : judge().apply(answered.join());
+    return answerAfter(answer, answered).exceptionally(refused -> Delivery.WITH_GAPS).join();
   }
 
-  /** Returns what tells the calling thread of the gaps that it has not been told of. */
-  private Function<Totals, Delivery> judge() {
-    AtomicLong reported = reportedGaps.get();
-    return totals -> {
-      long gaps = totals.dropped() + totals.refused() + recorder.strayCount();
-      boolean more = reported.getAndAccumulate(gaps, Math::max) < gaps;
-      return more ? Delivery.WITH_GAPS : Delivery.ACCEPTED;
-    };
+  private DeliveryFuture answerAfter(DeliveryFuture answer, CompletableFuture<Totals> answered) {
+    CompletableFuture<?> unused =
+        answered
+            .thenAccept(totals -> answer.answer(totals.dropped() + totals.refused() + recorder.strayCount()))
+            .whenComplete((done, failure) -> {
+              if (failure != null) {
+                answer.completeExceptionally(failure);
+              }
+            });
+    return answer;
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.slicewatch.emitter;
 
+import java.util.Objects;
 import io.slicewatch.emitter.sender.SourceClock;
 import io.slicewatch.wire.FieldType;
 import io.slicewatch.wire.Tag;
@@ -33,19 +34,21 @@ public final class Event {
   long traceHigh;
   long traceLow;
   private @Nullable Recorder recorder;
+  private boolean isInUse;
   private @Nullable StringBuilder digits;
 
   private Event() {}
 
   static Event begin(Recorder recorder, EventType type) {
     Event event = SPARE.get();
-    if (event.recorder != null) {
+    if (event.isInUse) {
       // An event of this thread was abandoned, or is computing a field and emits on the way, or an
       // error ended its emit, and the ring may still need its bytes.
       event = new Event();
       SPARE.set(event);
     }
     event.recorder = recorder;
+    event.isInUse = true;
     event.values.reset(type);
     event.ownNs = SourceClock.NONE;
     event.forgetTag();
@@ -193,12 +196,14 @@ public final class Event {
   }
 
   private EmitStatus finish(boolean lost) {
-    Recorder target = recorder;
-    if (target == null) {
-      return EmitStatus.CLOSED;
+    if (!isInUse) {
+      // Its keys may be the first event's, so the drop has none.
+      isInUse = true;
+      values.reset(values.type());
+      values.fail("emit()", "was called twice on one Event");
     }
-    EmitStatus status = target.record(this, lost);
-    recorder = null;
+    EmitStatus status = Objects.requireNonNull(recorder).record(this, lost);
+    isInUse = false;
     ExitHook.stopIfHalting();
     return status;
   }

@@ -107,6 +107,10 @@ final class Recorder {
       if (!session.hasComplaint()) {
         session.complain(List.of("it did not declare", event.values.type()));
       }
+      if (NO_TYPE.equals(event.values.type())) {
+        // It may have been meant as any of the source's types.
+        dropUntimed(event, index, clock.moment(), DropReason.MALFORMED);
+      }
       return EmitStatus.UNDECLARED;
     }
     if (refusedTimes != null) {
@@ -169,7 +173,7 @@ final class Recorder {
 
   private EmitStatus drop(Event event, int index, long stamp, long origin, DropReason reason) {
     FieldValues values = event.values;
-    boolean keyed = values.gatherKeys(maxEventBytes);
+    boolean keyed = index >= 0 && values.gatherKeys(maxEventBytes);
     int shape = Records.shape(keyed ? Records.LOST : Records.KEYLESS, index, reason);
     int from = keyed ? values.from() : values.to();
     if (keyed && event.cause.giver != Tags.NOBODY) {

@@ -114,6 +114,58 @@ class BridgesTest {
     assertThat(verdicts()).extracting(Verdict::isViolation).containsExactly(isProof);
   }
 
+  /** The open truly comes 100 ms before the lock, and is relayed after a later ping. */
+  @ParameterizedTest
+  @CsvSource({"0, 500", "50, 500", "0, 4000", "50, 4000"})
+  void anEventThatIsRelayedOutOfOrderKeepsItsTrueTimeInItsBound(int errorMs, int laterMs) {
+    Emitter guard = connect(LOCK, 0);
+    Emitter tables = connect(EmitterHost.small("tables").ownTimes(Duration.ofMillis(errorMs)).declare(OPEN, PING));
+    long openedNs = world.trueTimeNs();
+    tables.promise(openedNs - 1);
+    guard.event(LOCK).at(openedNs + 100 * MS).set("id", "k").emit();
+    world.runFor(Duration.ofMillis(laterMs));
+    tables.event(PING).at(world.trueTimeNs()).set("id", "p").emit();
+    world.runFor(Duration.ofSeconds(1));
+    tables.event(OPEN).at(openedNs).set("id", "k").emit();
+    world.runFor(Duration.ofSeconds(1));
+    guard.event(LOCK).at(world.trueTimeNs()).set("id", "planted").emit();
+    tables.event(OPEN).at(world.trueTimeNs() + 200 * MS).set("id", "planted").emit();
+
+    assertThat(verdicts()).filteredOn(Verdict::isViolation).map(verdict -> verdict.binding().get("id")).containsExactly("planted");
+  }
+
+  @Test
+  void aPromiseFromARowOfTheFutureHarmsNoOtherEvent() {
+    Emitter guard = connect(LOCK, 50);
+    long lockedNs = world.trueTimeNs();
+    guard.promise(lockedNs + 3_600_000 * MS);
+    world.runFor(Duration.ofSeconds(3));
+    guard.event(LOCK).at(lockedNs).set("id", "k").emit();
+
+    assertThat(verdicts()).isEmpty();
+    assertThat(guard.stats().accepted()).isOne();
+  }
+
+  @Test
+  void aSuccessorsEventComesAfterItsPredecessorsOfTheSameTime() {
+    EmitterBuilder ledger = EmitterHost.small("ledger").ownTimes(Duration.ZERO).declare(OPEN, LOCK);
+    Emitter bridge = connect(ledger);
+    for (int restart = 0; restart < 10; restart++) {
+      long committedNs = world.trueTimeNs();
+      bridge.promise(committedNs - 1);
+      bridge.event(OPEN).at(committedNs).set("id", restart).emit();
+      var _ = bridge.pauseAsync();
+      bridge = connect(ledger);
+      bridge.event(LOCK).at(committedNs).set("id", "other").emit();
+      bridge.event(LOCK).at(committedNs).set("id", restart).emit();
+    }
+    bridge.event(OPEN).at(world.trueTimeNs()).set("id", "other").emit();
+
+    assertThat(verdicts())
+        .extracting(verdict -> verdict.binding().get("id"), Verdict::isViolation)
+        .containsExactly(tuple("other", true));
+  }
+
   /** The open follows only the ping, and truly comes 100 ms before the lock. */
   private List<Verdict> verdictsAfterLifts(long apartNs) {
     Emitter web = connect(PING, 0);

@@ -171,6 +171,31 @@ class RedeployedBridgeTest extends ClusterScenario {
     assertThat(openBridges()).isEmpty();
   }
 
+  @Test
+  void aBridgeOfTheSameNameAndOtherTypesIsNoSuccessor() {
+    var _ = first.pauseAsync();
+    placeOrders(1000);
+    Emitter other = start(newHost(), REFUND);
+    keepUp(other, 4000);
+    var _ = other.closeAsync();
+
+    assertExactAfter(start(newHost(), SHIP));
+  }
+
+  @Test
+  void aTypeThatTheSuccessorLacksIsStillAwaited() {
+    var _ = first.pauseAsync();
+    Emitter both = start(newHost(), SHIP, REFUND);
+    keepUp(both, 2000);
+    var _ = both.pauseAsync();
+    placeOrders(1000);
+    Emitter half = start(newHost(), REFUND);
+    keepUp(half, 4000);
+    var _ = half.closeAsync();
+
+    assertExactAfter(start(newHost(), SHIP));
+  }
+
   private void placeOrders(int downMs) {
     shop.emit("order", Map.of("id", "shipped"));
     shop.emit("order", Map.of("id", "planted"));

@@ -112,7 +112,8 @@ final class Bridges {
     if (bridge.hasRecords()) {
       return 0;
     }
-    long startNs = 0;
+    long behindNs = bridge.predecessorsLastNs - timeNs;
+    long startNs = behindNs >= 0 && behindNs < Protocol.MAX_AHEAD_NS ? timeNs + behindNs + 1 : 0;
     for (Source other : state.sources()) {
       // A tag may have lifted that event. A source that is still open may be running beside it.
       long reachNs = other.ended() ? Protocol.MAX_AHEAD_NS : INSTANT_NS;
@@ -156,6 +157,8 @@ final class Bridges {
     endPause(predecessor);
     // The numbers of a source that posts are kept, so that a late retry is still known as one.
     Note.Phase phase = predecessor.ref() < 0 ? Note.Phase.RETIRED : Note.Phase.CLOSED;
+    long lastNs = predecessor.hasRecords() ? predecessor.lastNs : predecessor.predecessorsLastNs;
+    successor.predecessorsLastNs = Math.max(successor.predecessorsLastNs, lastNs);
     long overlapNs = predecessor.lastNs - successor.firstExactNs;
     if (predecessor.hasRecords() && overlapNs >= 0 && overlapNs < INSTANT_NS) {
       // Its last events came after the successor's first, as from an adopted spool, too late to lift them.

@@ -130,7 +130,10 @@ final class Relays {
     boolean isOld = loss.reason() == Gap.Reason.LATE && loss.fromNs() > 0;
     // A repeat of a loss that starts at the last promise may come when that has passed its end.
     boolean isLate = untilNs <= promisedNs && loss.fromNs() > 0;
-    long fromNs = isOld || isLate ? loss.fromNs() : Math.max(loss.fromNs(), promisedNs + 1);
+    // An emitter knows when it dropped events. The lane may have taken a later promise for granted.
+    boolean isDated = loss.reason() == Gap.Reason.OVERFLOW && loss.fromNs() > 0;
+    long afterNs = isDated ? Math.min(promisedNs, source.postedPromiseNs) : promisedNs;
+    long fromNs = isOld || isLate ? loss.fromNs() : Math.max(loss.fromNs(), afterNs + 1);
     List<String> types = loss.types().isEmpty() ? source.declarations.names : loss.types();
     if (!types.isEmpty()) {
       intake.stretch(source, types, Math.clamp(fromNs, 1, untilNs), untilNs, loss.reason());

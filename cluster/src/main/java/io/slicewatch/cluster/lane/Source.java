@@ -118,6 +118,9 @@ final class Source {
   /** If it is a bridge with exact times, that of its first event. Otherwise, or if unknown, 0. */
   long firstExactNs;
 
+  /** The time of its predecessor's last event, which the lane may forget before its own first. */
+  long predecessorsLastNs;
+
   /** If it posts exact times, the latest that a tag has given to one of its events. */
   long taggedNs;
 

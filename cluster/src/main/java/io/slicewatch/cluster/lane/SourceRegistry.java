@@ -208,7 +208,13 @@ final class SourceRegistry {
     // A spool that is found after a reboot knows nothing that its retirement did not cover.
     switch (source.isBackWithoutNews ? Request.Ending.CLEAN : ending) {
       case CLEAN, ADOPTED -> gaps.closeWhole(source);
-      case UNKNOWN_TAIL -> gaps.closeUnknown(source, Note.Phase.CLOSED);
+      case UNKNOWN_TAIL -> {
+        if (source.actsOnceAccepted) {
+          // It acts on its last drops too, once this close is answered.
+          gaps.unknownTail(source);
+        }
+        gaps.closeUnknown(source, Note.Phase.CLOSED);
+      }
       case PAUSED -> bridges.pause(source);
       case PAUSED_WITH_UNKNOWN_TAIL -> {
         gaps.unknownTail(source);

@@ -30,6 +30,9 @@ final class Outbox {
   /** For more of the ring than this, a reading costs next to nothing, and gives tighter bounds. */
   private static final int MOST_TENTATIVE_BYTES = 32 << 10;
 
+  /** How wrong the time of a source's start is taken to be, if it had no reading of the clock. */
+  private static final long ROUGH_START_NS = 2_000_000_000L;
+
   /** A record of a jump starts no longer before it than this, so that its bound can reach it. */
   private static final long OLDEST_JUMP_NS = 60_000_000_000L;
 
@@ -44,6 +47,7 @@ final class Outbox {
   private final SpoolReader reader;
   private final SpoolReader.Cursor next;
   private final BlockWriter block = new BlockWriter();
+  private final long openedMonotonicNs;
   private long sentSequence;
   private long acknowledgedEvents;
   private long acknowledgedDrops;
@@ -63,6 +67,17 @@ final class Outbox {
     this.bridgePromises = spool.kind().isBridge() ? new BridgePromises(spool) : null;
     this.reader = new SpoolReader(spool, ring == null);
     this.next = reader.cursor();
+    this.openedMonotonicNs = time.monotonicNs();
+    if (ring != null && clock.isProvisional()) {
+      noteStart(time.guessAt(openedMonotonicNs));
+    }
+  }
+
+  /** If a reboot takes the records, the gap for them starts here. */
+  private void noteStart(long roughNs) {
+    if (!spool.source().ownTimes()) {
+      spool.guessStart(roughNs - ROUGH_START_NS);
+    }
   }
 
   @Nullable RefusedTimes refusedTimes() {
@@ -235,9 +250,9 @@ final class Outbox {
     return next.copyBody(target, block.event(target, at, type, timeNs));
   }
 
-  /** Blind stretches, jumps and refused times are of no one type. */
+  /** Blind stretches, jumps and refused times stand for no one event. */
   private static boolean isOfOneEvent(SpoolReader.Cursor record) {
-    return record.schemaIndex() >= 0;
+    return record.schemaIndex() >= 0 || (record.kind() == Records.KEYLESS && record.reason() == DropReason.MALFORMED);
   }
 
   private int copyKeys(byte[] target, int to) {
@@ -294,6 +309,9 @@ final class Outbox {
         sealer.convert(record);
       }
       clock.settle(reader.isBlind());
+      if (ring != null) {
+        noteStart(time.fromMonotonic(openedMonotonicNs));
+      }
     }
   }
 

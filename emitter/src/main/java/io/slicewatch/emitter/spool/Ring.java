@@ -375,7 +375,8 @@ public final class Ring {
     int usable = (int) Math.min(layout.totalChunks(), owned + growth);
     usableChunks = usable;
     pool.limitTo(usable);
-    int forEvents = usable == layout.totalChunks() ? usable : usable - usable / 4;
+    // The last event that finds room may need one chunk more.
+    int forEvents = usable == layout.totalChunks() ? usable : usable - Math.max(1, usable / 4);
     eventChunks = Math.min(layout.eventChunks(), forEvents);
   }
 }

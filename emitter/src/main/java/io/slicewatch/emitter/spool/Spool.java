@@ -285,6 +285,11 @@ public final class Spool {
     raiseEarliest(timeNs);
   }
 
+  /** Records about when the source started, which counts only once its records are discarded. */
+  public void guessStart(long timeNs) {
+    AtomicWords.publishLong(buffer, START, timeNs);
+  }
+
   public void raiseFloor(long timeNs) {
     if (timeNs > floorNs()) {
       AtomicWords.publishLong(buffer, FLOOR, timeNs);

@@ -124,7 +124,6 @@ class PostedBridgesTest {
   }
 
   @Test
-  @KnownBug("N667")
   void relayingTheSameEventUnderANewNameAtEachStartIsNotGettingOn() {
     long stuckNs = rig.nowNs();
     for (int start = 0; start < 50; start++) {
@@ -248,6 +247,30 @@ class PostedBridgesTest {
     }
 
     assertThat(rig.notices).isEmpty();
+  }
+
+  @Test
+  void rulesDoNotPassAPromiseWhateverEventsFollowIt() {
+    long promisedNs = rig.nowNs();
+    first.promise(promisedNs);
+    rig.run(5000);
+    first.ship("ahead", rig.nowNs(), Bridge.times(promisedNs, false));
+    rig.run(1000);
+    rig.failOver(100);
+    rig.run(2000);
+
+    assertThat(rig.frontier.ofType("ship")).isLessThanOrEqualTo(promisedNs);
+  }
+
+  @Test
+  void newEventsDoNotMakeUpForAPromiseThatStandsStill() {
+    long stuckNs = rig.nowNs();
+    for (int ms = 0; ms < 40_000; ms += 200) {
+      first.ship("new", rig.nowNs(), Bridge.times(stuckNs, false));
+    }
+
+    assertThat(rig.transcript).contains("Opened");
+    assertThat(lagMs()).isLessThan(1000);
   }
 
   private void assertRetires() {
