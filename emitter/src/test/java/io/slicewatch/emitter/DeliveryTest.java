@@ -342,6 +342,29 @@ class DeliveryTest {
   }
 
   @Test
+  void aSpoolFromAnotherBootThatWasNeverHeardHasItsGapFromItsStart() {
+    host.silent.addAll(VirtualHost.NODES);
+    long lostAtNs = host.trueTimeNs();
+    hold(host.start(Holds.source()), "never sent").emit();
+    host.run(2000);
+    Spool.open(host.spools.get(0)).discardRecords();
+    host.silent.clear();
+    host.killAndAdopt();
+    host.run(2000);
+    assertThat(host.lane.only().promiseNs).isBetween(lostAtNs - 3_000_000_000L, lostAtNs);
+  }
+
+  @Test
+  void onATightVolumeAnEventThatFindsRoomIsKept() {
+    host.spareBytes = 1 << 20;
+    Emitter emitter = host.connect(Holds.source().bufferBytes(1 << 20));
+    assertThat(emitter.hasRoom()).isTrue();
+    while (emitter.hasRoom()) {
+      assertThat(hold(emitter, "h").emit()).isEqualTo(EmitStatus.BUFFERED);
+    }
+  }
+
+  @Test
   void aDamagedSpoolClosesWithAGapAndNeverHangs() {
     int gaps = 0;
     for (int seed = 0; seed < 200; seed++) {

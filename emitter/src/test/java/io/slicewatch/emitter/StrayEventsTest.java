@@ -82,4 +82,31 @@ class StrayEventsTest {
     host.run(10);
     assertThat(flushed).isCompletedWithValue(Delivery.WITH_GAPS);
   }
+
+  @Test
+  void everyOpenFlushHearsOfAGap() {
+    Emitter emitter = host.connect(Holds.source());
+    hold(emitter, "").emit();
+    CompletableFuture<Delivery> first = emitter.flushAsync();
+    CompletableFuture<Delivery> second = emitter.flushAsync();
+    host.run(10);
+
+    assertThat(first).isCompletedWithValue(Delivery.WITH_GAPS);
+    assertThat(second).isCompletedWithValue(Delivery.WITH_GAPS);
+  }
+
+  @Test
+  void aSecondEmitAndAnEventWithoutATypeAreGaps() {
+    Emitter emitter = host.connect(Holds.source());
+    Event event = hold(emitter, "h");
+    event.emit();
+
+    assertThat(event.emit()).isEqualTo(EmitStatus.MALFORMED);
+    assertThat(emitter.event(Recorder.NO_TYPE).emit()).isEqualTo(EmitStatus.UNDECLARED);
+    CompletableFuture<Delivery> flushed = emitter.flushAsync();
+    host.run(10);
+
+    assertThat(flushed).isCompletedWithValue(Delivery.WITH_GAPS);
+    assertThat(emitter.stats().dropped()).isEqualTo(2);
+  }
 }

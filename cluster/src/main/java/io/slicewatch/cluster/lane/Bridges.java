@@ -125,6 +125,10 @@ final class Bridges {
         startNs = Math.max(startNs, other.lastNs + 1);
       }
     }
+    if (timeNs <= bridge.repeatsUntilNs) {
+      // A repeat is no progress, though it is lifted.
+      bridge.repeatsUntilNs = Math.max(bridge.repeatsUntilNs, startNs);
+    }
     bridge.firstExactNs = errorNs == 0 ? Math.max(timeNs, startNs) : 0;
     return startNs;
   }

@@ -88,6 +88,18 @@ class GapEdgesTest {
             stretch -> assertThat(stretch.gap().fromNs()).isEqualTo(promiseNs + 1));
   }
 
+  @Test
+  void anOverflowIsNotCutByAPromiseThatItsLogNeverMade() {
+    long droppedNs = rig.nowNs();
+    rig.run(5000);
+    relay(new Posted(RULES), new Post.OwnTimes(0, 0, false), List.of());
+
+    Post.Loss loss = new Post.Loss(Gap.Reason.OVERFLOW, List.of(), droppedNs, rig.nowNs());
+    relay(new Posted(RULES), new Post.OwnTimes(0, 0, false), List.of(loss));
+
+    assertThat(((GapNotice.Stretch) rig.notices.getLast()).gap().fromNs()).isEqualTo(droppedNs);
+  }
+
   private void send(Post post) {
     rig.post(post);
     rig.run(200);
