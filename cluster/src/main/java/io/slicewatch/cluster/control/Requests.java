@@ -8,6 +8,7 @@ import io.slicewatch.cluster.control.balance.LoadHistory;
 import io.slicewatch.cluster.control.balance.LostDisks;
 import io.slicewatch.cluster.control.balance.MovePlan;
 import io.slicewatch.cluster.control.balance.Shuffler;
+import io.slicewatch.cluster.kept.EventRetention;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LaneLoad;
@@ -158,7 +159,7 @@ final class Requests {
     if (change.ruleFiles().equals(rules.ruleFiles())) {
       Set<String> past = change.fresh() ? Set.of() : change.typesBefore();
       return new OperatorReply.InForce(change.number(), change.effectiveNs(), past);
-    } else if (change.number() > rules.after()) {
+    } else if (change.number() > rules.after() || Changes.suspendsSince(map, rules.after())) {
       return new OperatorReply.Overtaken();
     }
     draft.set(Changes.changeRules(map, rules, history.drainedEverywhere(map)));
@@ -166,9 +167,17 @@ final class Requests {
   }
 
   private @Nullable OperatorReply suspend(ClusterMap map, OperatorRequest.SuspendRules request) {
-    String asker = request.author().team().isEmpty() ? "an operator" : "its team";
-    ClusterMap next =
-        Changes.suspend(map, request.rules(), request.resume() ? null : asker + " asked for it");
+    boolean isOperator = request.author().team().isEmpty();
+    for (String rule : request.rules()) {
+      if (request.resume()
+          && !isOperator
+          && Change.SUSPENDED_BY_OPERATOR.equals(map.inForce().suspended().get(rule))) {
+        return refuse(
+            "nothing was resumed: an operator suspended " + rule + ", so one must resume it");
+      }
+    }
+    String reason = isOperator ? Change.SUSPENDED_BY_OPERATOR : "its team asked for it";
+    ClusterMap next = Changes.suspend(map, request.rules(), request.resume() ? null : reason);
     if (next.changes().size() > map.changes().size()) {
       String summary =
           Revision.summaryOf(request.resume() ? "resumed" : "suspended", request.rules());
@@ -274,7 +283,9 @@ final class Requests {
     return new OperatorReply.Done(
         "whatever waited for a missing node now trusts the disk of node "
             + node
-            + (vouch.restored() ? ", and what that lacks is a gap" : ""));
+            + (vouch.restored()
+                ? ", and what that lacks is a gap. What did not wait has none: for copies of every folder, see 'slicewatch node mark-restored'"
+                : ""));
   }
 
   private OperatorReply giveUp(ClusterMap before, List<Integer> nodes) {
@@ -317,6 +328,7 @@ final class Requests {
       return refuse("nothing was restored: the cluster needs a second node first");
     }
     Map<String, String> values = new TreeMap<>(earlier.values());
+    values.remove(EventRetention.CHANGED_KEY);
     values.putAll(own.values());
     values.put(Settings.RESTORED_FROM, request.backup());
     draft.set(

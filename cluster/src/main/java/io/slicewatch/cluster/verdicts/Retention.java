@@ -1,7 +1,7 @@
 package io.slicewatch.cluster.verdicts;
 
 import io.slicewatch.cluster.map.Settings;
-import org.jspecify.annotations.Nullable;
+import io.slicewatch.cluster.services.DiskBudget;
 
 /**
  * How much of the verdict log an operator wants kept. Whatever this says, the log also gives way
@@ -16,15 +16,11 @@ public record Retention(long ageNs, long maxBytes) {
   public static final String SIZE_KEY = "verdicts/max-bytes";
 
   /** The log is never trimmed below this for its size. Its files are this large too. */
-  public static final long LEAST_BYTES = 32L << 20;
+  public static final long LEAST_BYTES = DiskBudget.LEAST_VERDICT_BYTES;
 
   public static Retention of(Settings settings) {
     return new Retention(
-        number(settings.values().get(AGE_KEY), settings.verdictRetentionNs()),
-        number(settings.values().get(SIZE_KEY), Long.MAX_VALUE));
-  }
-
-  private static long number(@Nullable String text, long ifAbsent) {
-    return text == null ? ifAbsent : Long.parseLong(text);
+        settings.number(AGE_KEY, settings.verdictRetentionNs()),
+        settings.number(SIZE_KEY, Long.MAX_VALUE));
   }
 }

@@ -49,6 +49,7 @@ class EarlyStopsTest {
             null,
             true,
             false,
+            true,
             true));
     Program stopped = Program.of(history, given.program.seed());
     RandomGaps gaps = new RandomGaps(given);

@@ -21,6 +21,7 @@ final class Syntax {
       List<FieldDecl> fields,
       @Nullable Term condition,
       List<LookupDecl> lookups,
+      String text,
       boolean broken) {}
 
   record LookupDecl(List<Taken> taken, Token origin, List<Token> by, long durationNs) {

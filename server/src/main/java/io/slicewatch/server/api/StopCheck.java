@@ -1,6 +1,7 @@
 package io.slicewatch.server.api;
 
 import io.slicewatch.cluster.control.ControllerStatus;
+import io.slicewatch.cluster.control.Voters;
 import io.slicewatch.cluster.lane.LaneStatus;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
@@ -32,6 +33,9 @@ record StopCheck(boolean safe, List<String> reasons) {
     List<String> reasons = new ArrayList<>();
     if (!LogPlacement.canDoWithout(map.members(), List.of(node))) {
       reasons.add("no two other nodes could hold the logs");
+    }
+    if (!Voters.canDoWithout(map, node)) {
+      reasons.add("the controller would be left without most of its voters");
     }
     Set<Integer> partners = new TreeSet<>(map.voters().contains(node) ? map.voters() : List.of());
     for (LogChain log : map.logs()) {

@@ -7,12 +7,16 @@ import io.slicewatch.rules.syntax.TeamNames;
 import io.slicewatch.server.api.DeliveryProgress;
 import io.slicewatch.server.api.VerdictLog;
 import io.slicewatch.server.http.Answer;
+import io.slicewatch.server.http.Call;
+import io.slicewatch.server.http.HttpFailure;
 import java.net.URI;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,6 +104,25 @@ public record Destination(
       values.put(key(one.name), Answer.JSON.writeValueAsString(reset));
     }
     return settings.withValues(values);
+  }
+
+  /** Refuses settings that have a destination to which no node could deliver. */
+  public static void requireWhole(Settings settings) {
+    settings
+        .values()
+        .forEach((key, value) -> {
+          if (key.startsWith(PREFIX)) {
+            Destination one = Call.required(parse(value), key);
+            if (Stream.of(one.kind, one.topic, one.urls, one.owners, one.severities)
+                    .anyMatch(Objects::isNull)
+                || !key.equals(key(one.name))
+                || one.urls.isEmpty()
+                || (one.kind == Kind.WEBHOOK && one.secret == null)) {
+              throw HttpFailure.badRequest(key + " is damaged");
+            }
+            one.urls.forEach(url -> DestinationRoutes.parse(String.valueOf(url)));
+          }
+        });
   }
 
   static Destination parse(String stored) {
