@@ -1,6 +1,6 @@
 # N667: a bridge that relayed the same event at each start held its rules for ever
 
-State: partly fixed
+State: fixed
 
 **Found by** a model that tested the fix of N660 on real processes.
 
@@ -25,6 +25,13 @@ That was first turned down, since a long backlog with one time, or a relayed log
 The lane cannot tell it from a stuck clock, and a gap is reported where stopped rules are not. Such a sender needs a longer `--source-wait`, or its further events of that time are refused as late.
 `sendingOneTimeOverAndOverCountsAsSilenceUntilTheTimesMoveOn` failed without this, and its neighbour shows that rising times are waited for.
 
-**Left.** From reading the code, two senders can still hold their rules for as long as they go on. One takes a new name at each start. The other's times crawl, by 1 ms or more in each source wait.
+**A new name at each start** escaped all this. Such a bridge is now known by having the same types as an awaited one, and by starting at exactly the promise where that one is stuck.
+An unrelated source does not match to the nanosecond. `PostedBridgesTest.relayingTheSameEventUnderANewNameAtEachStartIsNotGettingOn` held its rules for all 150 s before.
 
-`PostedBridgesTest.relayingTheSameEventUnderANewNameAtEachStartIsNotGettingOn` shows the first, and is expected to fail. Its rules wait for all 150 s.
+**New events behind a promise that stands still** would have been a third way, once events stopped implying promises ([N2301](N2301-bridges-lifts-and-promises.md)). They are a sign of life only up to the time at which the promise last rose,
+which is the backlog that the bridge can have had then (`newEventsDoNotMakeUpForAPromiseThatStandsStill`).
+
+## Why times that crawl cannot be cut off
+
+Take a bridge whose times and promises rise by 1 ms in each source wait, and any moment at which the lane would give up on it. A healthy bridge that works off a dense burst sends the same bytes up to that moment, and then catches up.
+Giving up refuses the rest of that burst as late. So any least rate of progress loses a healthy bridge's events, where waiting loses none. The lane waits, and `status` names the source that holds the rules.
