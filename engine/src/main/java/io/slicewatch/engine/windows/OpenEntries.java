@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -24,6 +25,7 @@ public final class OpenEntries<T extends OpenEntries.Opened> {
   }
 
   private final SpillingMap map;
+  private final Function<Binding, T> empty;
   private final Function<Binding, T> adder;
   private Map<Binding, T> byKey = new HashMap<>();
   private List<Binding> keys = new ArrayList<>();
@@ -33,6 +35,7 @@ public final class OpenEntries<T extends OpenEntries.Opened> {
   /** Takes a map, and what makes the object of a key that has no value. */
   public OpenEntries(SpillingMap map, Function<Binding, T> empty) {
     this.map = map;
+    this.empty = empty;
     this.adder =
         key -> {
           keys.add(key);
@@ -63,6 +66,16 @@ public final class OpenEntries<T extends OpenEntries.Opened> {
   public T get(Binding key) {
     T entry = add(key);
     readAdded();
+    return entry;
+  }
+
+  /** Returns one key's entry, to be read only. One that was not open is not kept. */
+  public T peek(Binding key) {
+    T entry = byKey.get(key);
+    if (entry == null) {
+      entry = empty.apply(key);
+      Optional.ofNullable(map.get(key)).ifPresent(entry::read);
+    }
     return entry;
   }
 

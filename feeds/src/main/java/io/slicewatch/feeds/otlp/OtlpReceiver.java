@@ -9,16 +9,14 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
 
 /**
  * Relays what OpenTelemetry's exporters post, and answers each once the cluster has accepted it.
  */
 public final class OtlpReceiver {
-  /** How many numbered senders' requests can be on their way to the cluster at once. */
-  private static final int CALLERS = 32;
 
   private static final int BACKLOG = 1024;
 
@@ -26,14 +24,12 @@ public final class OtlpReceiver {
   private final OpenExports open;
   private final ReceiverLog own;
   private final NumberedSenders senders;
-  private final List<Relay> callers;
 
   private OtlpReceiver(OtlpSettings settings, Nodes nodes, LongSupplier clock) {
     isNumbered = settings.isNumbered();
-    open = new OpenExports(clock);
+    open = new OpenExports(clock, System::nanoTime);
     own = new ReceiverLog(settings, new Relay(nodes.forLog(0)), clock, open);
-    senders = new NumberedSenders(settings, clock);
-    callers = IntStream.range(0, CALLERS).mapToObj(i -> new Relay(nodes.forLog(i))).toList();
+    senders = new NumberedSenders(settings, nodes, clock, own::add);
   }
 
   /**
@@ -55,6 +51,7 @@ public final class OtlpReceiver {
           "/", new ExportHandler(settings.token(), clock, receiver.open, receiver::take));
       server.setExecutor(Thread::startVirtualThread);
       for (boolean isFirst = true; receiver.own.step(); isFirst = false) {
+        receiver.senders.settle(receiver.open.settledUntilNs());
         if (isFirst) {
           server.start();
           out.accept("ready: receiving OTLP on port " + server.getAddress().getPort());
@@ -65,7 +62,7 @@ public final class OtlpReceiver {
     }
   }
 
-  private void take(List<OtlpRecord> records) {
+  private Outcome take(List<OtlpRecord> records) {
     List<OtlpRecord> unnumbered = new ArrayList<>();
     Map<String, List<OtlpRecord>> bySender = new LinkedHashMap<>();
     for (OtlpRecord record : records) {
@@ -78,12 +75,10 @@ public final class OtlpReceiver {
         bySender.computeIfAbsent(record.sender(), _ -> new ArrayList<>()).add(record);
       }
     }
-    own.add(unnumbered);
-    bySender.forEach((sender, numbered) -> {
-      Relay caller = callers.get(Math.floorMod(sender.hashCode(), CALLERS));
-      synchronized (caller) {
-        senders.add(sender, numbered, caller);
-      }
-    });
+    List<CompletableFuture<Outcome>> numbered =
+        bySender.entrySet().stream()
+            .map(each -> senders.add(each.getKey(), each.getValue()))
+            .toList();
+    return numbered.stream().map(CompletableFuture::join).reduce(own.add(unnumbered), Outcome::and);
   }
 }
