@@ -19,6 +19,8 @@ Every lift is in the event's bound, unless the time is exact and only a tag lift
 | Sort events in the lane | A source's order is part of the contract, and the lane would have to hold events until the promise |
 | Cut a wild promise to the present, once | A bridge that is behind would still have its backlog refused |
 
+**What went wrong on the way.** A new primary had taken a bridge's last event for its promise, and now knew only the frontier. Seed 770412 showed a `died` gap that began seconds too early, so the lane logs the promise that comes with events.
+
 **Test.** `BridgesTest.anEventThatIsRelayedOutOfOrderKeepsItsTrueTimeInItsBound` and `aPromiseFromARowOfTheFutureHarmsNoOtherEvent`, and `PostedBridgesTest.rulesDoNotPassAPromiseWhateverEventsFollowIt`.
 
 **Cost.** A bridge that sends events and stops promising now goes silent. Disorder of over 1 s is a `clock` gap. No format changes: the primary decides all this before it writes the log.

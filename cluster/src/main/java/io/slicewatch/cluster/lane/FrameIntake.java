@@ -112,7 +112,8 @@ final class FrameIntake {
       return;
     }
     long endSequence = frame.firstSequence() + frame.count();
-    if (endSequence > source.nextSequence) {
+    boolean hasNews = endSequence > source.nextSequence;
+    if (hasNews) {
       long refusedBefore = source.refused;
       long takenBefore = source.events;
       try {
@@ -132,6 +133,11 @@ final class FrameIntake {
       watch.promised(source, promiseNs - source.unstatedErrorNs, nowNs);
       if (source.info.ownTimes()) {
         watch.stated(source, promiseNs);
+        // Its events imply no promise, so the next primary would know only the frontier.
+        long givenNs = Math.min(source.promiseNs, promiseNs - source.unstatedErrorNs);
+        if (hasNews && givenNs > Math.max(source.postedPromiseNs, draft.state().floorNs(source))) {
+          draft.note(new Note.Promised(source.ref(), givenNs));
+        }
       }
     }
   }

@@ -108,7 +108,7 @@ sealed interface Note {
     }
   }
 
-  /** A promise that came in a post, whose answer says that all of it is on disk. */
+  /** A promise that came in a post, or with events that have their own times. */
   record Promised(int ref, long promiseNs) implements Note {}
 
   /**
