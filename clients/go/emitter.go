@@ -15,7 +15,9 @@ import (
 	"log/slog"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
+	"syscall"
 	"time"
 	"unicode/utf8"
 )
@@ -64,6 +66,10 @@ type Emitter struct {
 	quietUntilNs        map[string]int64
 	// The first and last moment at which each type was dropped for want of a spool.
 	untold map[string][]int64
+	// Why the last spool could not be made, or nil.
+	failure error
+	// Whether lastNs rests on the wall clock.
+	isGuessing bool
 }
 
 // New makes an emitter of some event types, as the rules name them. Rules that use those wait for it.
@@ -82,7 +88,9 @@ func New(source string, events []string, options Options) (*Emitter, error) {
 		options.Logger = slog.Default()
 	}
 	spool, err := openSpool(source, events, options)
-	if err != nil {
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		options.Logger.Warn("slicewatch: the source cannot make a spool: "+err.Error(), "source", source)
+	} else if err != nil {
 		return nil, fmt.Errorf("slicewatch: cannot make a spool: %w", err)
 	}
 	return &Emitter{
@@ -90,6 +98,8 @@ func New(source string, events []string, options Options) (*Emitter, error) {
 		events:       slices.Clone(events),
 		options:      options,
 		spool:        spool,
+		failure:      err,
+		isGuessing:   true,
 		checkAtNs:    momentNs() + checkEveryNs,
 		quietUntilNs: map[string]int64{},
 		untold:       map[string][]int64{},
@@ -111,11 +121,12 @@ func (e *Emitter) Emit(event string, fields ...Field) bool {
 	}
 	if isKept && moment > e.checkAtNs {
 		e.checkAtNs = moment + checkEveryNs
-		problem = e.spool.problem()
+		problem = e.problem()
 	}
-	isNews := problem != "" && moment >= e.quietUntilNs[problem]
+	kind, _, _ := strings.Cut(problem, ":")
+	isNews := problem != "" && moment >= e.quietUntilNs[kind]
 	if isNews {
-		e.quietUntilNs[problem] = moment + int64(time.Minute)
+		e.quietUntilNs[kind] = moment + int64(time.Minute)
 	}
 	e.mutex.Unlock()
 	// A log's handler may be slow, or may emit.
@@ -136,8 +147,9 @@ func (e *Emitter) write(moment int64, event string, fields []Field, cause tag) (
 	if !isWhole {
 		problem = "dropped an event that is too large"
 	}
-	if cause.timeNs > nowNs+maxAheadNs {
-		cause = tag{}
+	isAhead := cause.timeNs > nowNs+maxAheadNs
+	// A guess of the time cannot show a tag to be wrong, so the cluster decides.
+	if isAhead && !e.isGuessing {
 		problem = "dropped an event whose tag is over 1 s ahead of the cluster"
 	} else if cause.timeNs != 0 {
 		json = append(append(append(json, `,"@after":"`...), cause.String()...), '"')
@@ -146,7 +158,10 @@ func (e *Emitter) write(moment int64, event string, fields []Field, cause tag) (
 		json = append(json, `,"@lost":true`...)
 	}
 	e.json = append(json, '}')
-	e.lastNs = max(nowNs, e.lastNs+1, cause.timeNs+1)
+	e.lastNs = max(nowNs, e.lastNs+1)
+	if !isAhead {
+		e.lastNs = max(e.lastNs, cause.timeNs+1)
+	}
 	e.lastEventNs = e.lastNs
 	if !e.spool.append(moment, e.lastNs, e.json) {
 		e.spool.drop(moment, event)
@@ -155,30 +170,38 @@ func (e *Emitter) write(moment int64, event string, fields []Field, cause tag) (
 	return problem
 }
 
-// hasSpool makes a new one after Close, or if the last has been deleted. It looks for that only
-// as often as it reads the agent's offset: the old source is silent, so its gap covers the rest.
+// hasSpool makes a new one after Close, or if the last is out of reach. The new one comes before
+// the old one's end, so that the agent keeps rules waiting for it.
 func (e *Emitter) hasSpool(moment int64) bool {
-	if e.spool != nil && moment >= e.spool.offsetUntilNs && !e.spool.has("source.json") {
-		e.spool.close()
-		e.spool = nil
-	}
-	if e.spool == nil {
-		if e.spool, _ = openSpool(e.source, e.events, e.options); e.spool == nil {
-			return false
+	old := e.spool
+	if old != nil {
+		if old.isInReach(moment) {
+			return true
 		}
+		old.mend()
+	}
+	if e.spool, e.failure = openSpool(e.source, e.events, e.options); e.spool != nil {
 		for event, moments := range e.untold {
 			for _, dropped := range moments {
 				e.spool.drop(dropped, event)
 			}
 		}
 		clear(e.untold)
+	} else if old != nil && old.isIntact() {
+		// Until it has another, the old one can at least tell of drops.
+		e.spool, old = old, nil
 	}
-	return true
+	if old != nil {
+		old.close()
+	}
+	return e.spool != nil
 }
 
 func (e *Emitter) nowNs(moment int64) int64 {
 	nowNs := e.spool.clusterTimeNs(moment)
-	if e.lastNs > nowNs+2*maxAheadNs {
+	endsGuess := e.isGuessing && e.spool.knowsTime
+	e.isGuessing = !e.spool.knowsTime
+	if e.lastNs > nowNs+2*maxAheadNs || endsGuess && e.lastNs > nowNs+maxAheadNs {
 		// That time came from a wall clock that has proved wrong.
 		e.lastNs, e.lastEventNs = nowNs, nowNs
 	}
@@ -198,15 +221,24 @@ func (e *Emitter) TagAfter(received string) string {
 	if other.timeNs > e.lastEventNs+quietNs {
 		return other.String()
 	}
-	var giver uint64
-	if e.spool != nil {
-		nowNs := e.nowNs(momentNs())
-		e.lastNs, giver = max(nowNs, e.lastNs), e.spool.incarnation
-	}
-	if other.timeNs > e.lastNs {
+	own := e.ownTag()
+	if other.timeNs > own.timeNs {
 		return other.String()
 	}
-	return tag{e.lastNs, giver}.String()
+	return own.String()
+}
+
+func (e *Emitter) ownTag() tag {
+	if e.spool == nil {
+		return tag{timeNs: e.lastNs}
+	}
+	nowNs := e.nowNs(momentNs())
+	if e.isGuessing {
+		// Later events may get earlier times, so this giver stands for the last event alone.
+		return tag{e.lastEventNs, ^e.spool.incarnation}
+	}
+	e.lastNs = max(nowNs, e.lastNs)
+	return tag{e.lastNs, e.spool.incarnation}
 }
 
 // WaitUntilWatched returns once the cluster has heard of this source, and so waits for its events.
@@ -228,10 +260,17 @@ func (e *Emitter) WaitUntilWatched(ctx context.Context) error {
 func (e *Emitter) Stats() Stats {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.spool == nil {
-		return Stats{e.emitted, e.dropped, false, "has no spool"}
+	isWatched := (e.spool != nil || e.failure != nil) && e.hasSpool(momentNs()) && e.spool.isWatched()
+	return Stats{e.emitted, e.dropped, isWatched, e.problem()}
+}
+
+func (e *Emitter) problem() string {
+	if e.failure != nil {
+		return "cannot make a spool: " + e.failure.Error()
+	} else if e.spool == nil {
+		return "has no spool"
 	}
-	return Stats{e.emitted, e.dropped, e.spool.isWatched(), e.spool.problem()}
+	return e.spool.problem()
 }
 
 // Close ends the source at once, as the end of the process does, and the agent sends what is left.
@@ -239,8 +278,13 @@ func (e *Emitter) Stats() Stats {
 func (e *Emitter) Close() error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	// There may be room by now for a spool, which tells of what was dropped without one.
+	hasUntold := len(e.untold) > 0 && !e.hasSpool(momentNs())
 	spool := e.spool
-	if spool == nil {
+	e.failure = nil
+	if hasUntold {
+		return fmt.Errorf("slicewatch: the source %s has dropped events, and had no spool to tell of it", e.source)
+	} else if spool == nil {
 		return nil
 	}
 	e.spool = nil

@@ -2,6 +2,7 @@ package slicewatch
 
 import (
 	"strconv"
+	"strings"
 	"unicode/utf8"
 )
 
@@ -75,6 +76,8 @@ func appendMembers(out []byte, event string, fields []Field, mostTextBytes int) 
 		case field.kind == traceKind && len(field.text) <= maxKeyBytes:
 			trace = field.text
 		case field.kind == 0 || field.kind >= afterKind || !utf8.ValidString(field.name):
+		case strings.HasPrefix(field.name, "@"):
+			// The cluster would obey some such members. No rule can declare a field of such a name.
 		case len(field.text) > mostTextBytes:
 			isWhole = false
 		default:

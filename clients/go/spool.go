@@ -37,7 +37,18 @@ type spool struct {
 	firstDropNs, lastDropNs int64
 
 	offsetNs, offsetUntilNs int64
-	line                    []byte
+	looksAgainNs, shiftNs   int64
+	knowsTime               bool
+	header, line            []byte
+}
+
+// clockShiftNs gives how far a time namespace has put the monotonic clock ahead of its host's.
+func clockShiftNs() int64 {
+	text, _ := os.ReadFile("/proc/self/timens_offsets")
+	var clock string
+	var seconds, nanos int64
+	fmt.Sscan(string(text), &clock, &seconds, &nanos)
+	return seconds*int64(time.Second) + nanos
 }
 
 // momentNs reads CLOCK_MONOTONIC, which the agent shares. Package time hides its origin.
@@ -83,6 +94,7 @@ func openSpool(source string, events []string, options Options) (*spool, error) 
 		types:        map[string]bool{},
 		mostSegments: max(2, options.BufferBytes/segmentBytes),
 		offsetNs:     time.Now().UnixNano() - momentNs(),
+		shiftNs:      clockShiftNs(),
 	}
 	for _, event := range events {
 		s.types[event] = true
@@ -105,10 +117,7 @@ func (s *spool) createFiles(source string, events []string) (err error) {
 	if err = s.listen(); err != nil {
 		return err
 	}
-	if s.drops, err = s.create("drops"); err != nil {
-		return err
-	}
-	if _, err = s.drops.Write(make([]byte, 32)); err != nil {
+	if err = s.createDrops(); err != nil {
 		return err
 	}
 	if s.log, err = s.create("0.log"); err != nil {
@@ -118,17 +127,35 @@ func (s *spool) createFiles(source string, events []string) (err error) {
 	if err != nil {
 		return err
 	}
-	header, err := json.Marshal(map[string]any{
+	s.header, err = json.Marshal(map[string]any{
 		"version":     2,
 		"source":      source,
 		"incarnation": filepath.Base(s.folder),
 		"events":      events,
 		"boot":        strings.TrimSpace(string(boot)),
+		"shiftNs":     s.shiftNs,
 	})
 	if err != nil {
 		return err
 	}
-	if err = os.WriteFile(s.path("draft"), header, 0o600); err != nil {
+	return s.writeHeader()
+}
+
+func (s *spool) createDrops() error {
+	drops, err := s.create("drops")
+	if err != nil {
+		return err
+	}
+	s.drops.Close()
+	s.drops = drops
+	if _, err = drops.Write(make([]byte, 32)); err == nil && s.firstDropNs != 0 {
+		s.writeDrops()
+	}
+	return err
+}
+
+func (s *spool) writeHeader() error {
+	if err := os.WriteFile(s.path("draft"), s.header, 0o600); err != nil {
 		return err
 	}
 	return os.Rename(s.path("draft"), s.path("source.json"))
@@ -155,19 +182,42 @@ func (s *spool) create(name string) (*os.File, error) {
 	return os.OpenFile(s.path(name), os.O_WRONLY|os.O_CREATE, 0o600)
 }
 
-// has reports whether a file is there. One that cannot be looked at counts as there.
 func (s *spool) has(name string) bool {
 	_, err := os.Lstat(s.path(name))
-	return !errors.Is(err, os.ErrNotExist)
+	return err == nil
+}
+
+// isIntact reports whether its log has not been deleted.
+func (s *spool) isIntact() bool {
+	var stat syscall.Stat_t
+	return syscall.Fstat(int(s.log.Fd()), &stat) == nil && stat.Nlink > 0
+}
+
+// isInReach looks now and then whether a cleaner or a change of user has taken its files.
+func (s *spool) isInReach(moment int64) bool {
+	if moment < s.looksAgainNs && s.bytesInSegment < segmentBytes {
+		return true
+	}
+	s.looksAgainNs = moment + offsetLifetimeNs
+	return s.isIntact() && s.has("alive") && s.has("drops") && s.has("source.json")
+}
+
+// mend puts back what an agent needs in order to send the rest and close the source, if it can.
+func (s *spool) mend() {
+	if (s.has("drops") || s.createDrops() == nil) && !s.has("source.json") {
+		s.writeHeader()
+	}
 }
 
 // clusterTimeNs adds the agent's offset to a moment, or the wall clock's until there is one.
 func (s *spool) clusterTimeNs(moment int64) int64 {
-	if moment >= s.offsetUntilNs {
+	if moment >= s.offsetUntilNs || !s.knowsTime && s.isWatched() {
 		s.offsetUntilNs = moment + offsetLifetimeNs
+		isFresh, leadNs := s.readAgent()
 		text, _ := os.ReadFile(s.path("../clock"))
 		if offsetNs, err := strconv.ParseInt(string(text), 10, 64); err == nil {
-			s.offsetNs = offsetNs
+			s.offsetNs = offsetNs + leadNs
+			s.knowsTime = s.knowsTime || isFresh || s.isWatched()
 		}
 	}
 	return moment + s.offsetNs
@@ -221,6 +271,10 @@ func (s *spool) drop(moment int64, event string) {
 		s.firstDropNs = moment
 	}
 	s.lastDropNs = max(s.lastDropNs, moment)
+	s.writeDrops()
+}
+
+func (s *spool) writeDrops() {
 	var words [16]byte
 	binary.BigEndian.PutUint64(words[:], uint64(s.firstDropNs))
 	binary.BigEndian.PutUint64(words[8:], uint64(s.lastDropNs))
@@ -228,25 +282,32 @@ func (s *spool) drop(moment int64, event string) {
 }
 
 func (s *spool) isWatched() bool {
-	_, err := os.Lstat(s.path("watched"))
-	return err == nil
+	return s.has("watched")
+}
+
+// readAgent gives whether the agent has the time, and how far its moments are ahead of these.
+func (s *spool) readAgent() (isFresh bool, leadNs int64) {
+	text, _ := os.ReadFile(filepath.Join(s.root, "reading"))
+	var other string
+	var readNs int64
+	shiftNs := s.shiftNs
+	words, _ := fmt.Sscan(string(text), &other, &readNs, &other, &other, &shiftNs)
+	leadNs = shiftNs - s.shiftNs
+	ageNs := momentNs() + leadNs - readNs
+	return words >= 2 && ageNs >= 0 && ageNs < agentLifetimeNs, leadNs
 }
 
 func (s *spool) hasAgent() bool {
-	text, _ := os.ReadFile(filepath.Join(s.root, "reading"))
-	var boot string
-	var readNs int64
-	if _, err := fmt.Sscan(string(text), &boot, &readNs); err != nil {
-		return false
-	}
-	ageNs := momentNs() - readNs
-	return ageNs >= 0 && ageNs < agentLifetimeNs
+	isFresh, _ := s.readAgent()
+	return isFresh && !s.has("stalled")
 }
 
 // problem says what keeps its events from the cluster, if anything does.
 func (s *spool) problem() string {
 	state := "has had no answer from an agent"
-	if s.isWatched() {
+	if s.has("stalled") {
+		return "has an agent whose batches the cluster does not take. The agent's log says why"
+	} else if s.isWatched() {
 		if s.hasAgent() {
 			return ""
 		}

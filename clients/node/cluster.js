@@ -1,6 +1,7 @@
 // Calls a cluster's nodes over HTTP, for an emitter that has no agent.
 'use strict';
 
+const { X509Certificate } = require('node:crypto');
 const { once } = require('node:events');
 const fs = require('node:fs');
 const http = require('node:http');
@@ -38,6 +39,25 @@ function span(readings, momentNs) {
     return [momentNs + lowNs - driftNs, momentNs + highNs + driftNs];
   });
   return [a[0] < b[0] ? a[0] : b[0], a[1] > b[1] ? a[1] : b[1]];
+}
+
+/** Trusts the cluster's own certificate. That proves more than a name does, and needs no wall clock. */
+class PinningAgent extends https.Agent {
+  constructor(ca) {
+    // A resumed session would show no certificate.
+    super({ keepAlive: true, ca, rejectUnauthorized: false, checkServerIdentity() {}, maxCachedSessions: 0 });
+    this.pinned = new X509Certificate(ca).raw;
+  }
+
+  /** The check comes before the request is sent, at the same point as Node's own. */
+  createConnection(...options) {
+    const socket = super.createConnection(...options);
+    return socket.prependOnceListener('secureConnect', () => {
+      if (!socket.authorized && !socket.getPeerCertificate().raw?.equals(this.pinned)) {
+        socket.destroy(new Error(`its certificate is not the cluster's: ${socket.authorizationError}`));
+      }
+    });
+  }
 }
 
 /** One connection. After a failure it turns to the next node. */
@@ -98,9 +118,7 @@ class Caller {
       return { agent: new http.Agent({ keepAlive: true }) };
     }
     const { token, ca } = readCredentials(this.credentials);
-    // Only the cluster's own certificate is trusted, and that proves more than a name does.
-    const agent = new https.Agent({ keepAlive: true, ca, rejectUnauthorized: true, checkServerIdentity() {} });
-    return { agent, protocol: 'https:', headers: { Authorization: `Bearer ${token}` } };
+    return { agent: new PinningAgent(ca), protocol: 'https:', headers: { Authorization: `Bearer ${token}` } };
   }
 
   turnToNext() {

@@ -6,7 +6,7 @@ const crypto = require('node:crypto');
 const path = require('node:path');
 const { MessageChannel, Worker, isMainThread, receiveMessageOnPort } = require('node:worker_threads');
 const { parseAddresses, readCredentials } = require('./cluster');
-const { FIRST_ANSWER_WAIT_MS, WORDS, sizeOf } = require('./shared');
+const { FIRST_ANSWER_WAIT_MS, WORDS, sizeOf, suspendedNs } = require('./shared');
 const { OwnNote, folderName } = require('./unheard');
 
 /** One incarnation of a source. */
@@ -32,8 +32,10 @@ class DirectSpool {
       // An emitter without an agent also runs where no folder can be written.
     }
     const own = { incarnation: Number(this.incarnation), notesFolder: this.note?.folder, isChild: !isMainThread };
-    const workerData = { ...settings, ...own, words: this.words, port };
-    new Worker(path.join(__dirname, 'relay.js'), { workerData, transferList: [port], execArgv: [] })
+    const workerData = { ...settings, ...own, words: this.words, port, suspendedAtStartNs: suspendedNs() };
+    // The worker must not preload the application's modules, which may make an emitter.
+    const env = { ...process.env, NODE_OPTIONS: '' };
+    new Worker(path.join(__dirname, 'relay.js'), { workerData, transferList: [port], execArgv: [], env })
       .on('error', (error) => this.hear({ problem: `has lost the thread that sends: ${error.message}` }))
       .unref();
   }
@@ -46,6 +48,7 @@ class DirectSpool {
   }
 
   clusterTimeNs(momentNs) {
+    this.knowsTime = Atomics.load(this.offset, 1) !== 0n;
     return momentNs + Atomics.load(this.offset, 0);
   }
 
@@ -111,7 +114,8 @@ function directSpools(cluster, credentials, settings) {
   if (file) {
     readCredentials(file);
   }
-  const offset = new BigInt64Array(new SharedArrayBuffer(8));
+  // The cluster's time less the moment, and whether that is more than the wall clock's guess.
+  const offset = new BigInt64Array(new SharedArrayBuffer(16));
   offset[0] = BigInt(Date.now()) * 1000000n - process.hrtime.bigint();
   return (folder) => new DirectSpool({ ...settings, seeds, credentials: file, offset }, folder);
 }

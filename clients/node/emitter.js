@@ -14,6 +14,7 @@ const MAX_AHEAD_NS = 1000000000n;
 const QUIET_NS = 20000000n;
 const CHECK_EVERY_MS = 5000;
 const CLOSE_WAIT_MS = 5000;
+const VOLUME_IS_FULL = ['ENOSPC', 'EDQUOT'];
 
 const { latest } = tags;
 const openEmitters = new Set();
@@ -69,7 +70,10 @@ function describe(event, fields, trace) {
   const typeAlone = () => ({ body: join([['@event', orWrong(event)]]), isWhole: false });
   try {
     for (const name of Object.keys(fields)) {
-      members[name] = asJson(fields[name]);
+      // The cluster would obey some such members. No rule can declare a field of such a name.
+      if (!name.startsWith('@')) {
+        members[name] = asJson(fields[name]);
+      }
     }
   } catch {
     return typeAlone();
@@ -106,13 +110,62 @@ class Emitter {
     this._lastNs = 0n;
     this._counts = { emitted: 0, dropped: 0 };
     this._quietUntilMs = new Map();
-    this._open();
+    this._isGuessing = true;
+    this._waitsAtExit = true;
+    this._spool = null;
+    // Those that were closed, and were still sending when the wait for them ended.
+    this._closing = [];
+    try {
+      this._open();
+    } catch (error) {
+      if (!VOLUME_IS_FULL.includes(error.code)) {
+        throw error;
+      }
+      this._opensOnUse = true;
+      this._warn(this._failure);
+    }
   }
 
+  /** The new spool comes before the old one's end, so that the agent keeps rules waiting for it. */
   _open() {
-    this._spool = this._folder.open();
-    this._check = setInterval(() => this._warn(this._spool.problem()), CHECK_EVERY_MS).unref();
+    let spool;
+    try {
+      spool = this._folder.open();
+    } catch (error) {
+      this._failure = `cannot make a spool: ${error.message}`;
+      throw error;
+    }
+    this._release()?.close();
+    this._failure = '';
+    this._spool = spool;
+    this._check = setInterval(() => this._warn(this.stats().problem), CHECK_EVERY_MS).unref();
     openEmitters.add(this);
+  }
+
+  /** Makes a spool, unless it has one that it can go on with. */
+  _ensureSpool() {
+    const isIntact = this._spool?.isIntact();
+    if (isIntact && (this._isDirect || this._spool.isInReach())) {
+      return;
+    }
+    this._spool?.mend();
+    try {
+      this._open();
+    } catch (error) {
+      // Until it has another, the old one can at least tell of drops.
+      if (!isIntact) {
+        this._release()?.close();
+        throw error;
+      }
+    }
+  }
+
+  _tryToOpen() {
+    try {
+      this._ensureSpool();
+    } catch {
+      // The problem in stats() says why.
+    }
   }
 
   emit(event, fields, options) {
@@ -144,18 +197,14 @@ class Emitter {
 
   /** Returns what went wrong, if anything did. */
   _write(event, { body, isWhole }, cause) {
-    if (this._spool && !this._spool.isIntact()) {
-      this._release().close();
-    }
-    if (!this._spool) {
-      this._open();
-    }
+    this._ensureSpool();
     const momentNs = process.hrtime.bigint();
     const nowNs = this._nowNs(momentNs);
     const isFuture = cause.timeNs > nowNs + MAX_AHEAD_NS;
     let problem = isWhole ? null : 'dropped an event that is too large, or has no fields';
     let json = body;
-    if (isFuture) {
+    // A guess of the time cannot show a tag to be wrong, so the cluster decides.
+    if (isFuture && !this._isGuessing) {
       problem = 'dropped an event whose tag is over 1 s ahead of the cluster';
     } else if (cause.timeNs) {
       json = `${json.slice(0, -1)},"@after":"${tags.toText(cause)}"}`;
@@ -174,7 +223,9 @@ class Emitter {
 
   _nowNs(momentNs) {
     const nowNs = this._spool.clusterTimeNs(momentNs);
-    if (this._lastNs > nowNs + 2n * MAX_AHEAD_NS) {
+    const endsGuess = this._isGuessing && this._spool.knowsTime;
+    this._isGuessing = !this._spool.knowsTime;
+    if (this._lastNs > nowNs + (endsGuess ? 1n : 2n) * MAX_AHEAD_NS) {
       // That time came from a wall clock that has proved wrong.
       this._lastNs = nowNs;
       this._lastEventNs = nowNs;
@@ -187,15 +238,24 @@ class Emitter {
     if (received.timeNs > this._lastEventNs + QUIET_NS) {
       return tags.toText(received);
     }
-    if (this._spool) {
-      const nowNs = this._nowNs(process.hrtime.bigint());
-      this._lastNs = latest(nowNs, this._lastNs);
-    }
-    const own = { timeNs: this._lastNs, giver: this._spool ? this._spool.incarnation : 0n };
+    const own = this._ownTag();
     return tags.toText(received.timeNs > own.timeNs ? received : own);
   }
 
+  _ownTag() {
+    const nowNs = this._spool ? this._nowNs(process.hrtime.bigint()) : 0n;
+    if (this._spool && this._isGuessing) {
+      // Later events may get earlier times, once the cluster's is known.
+      return { timeNs: this._lastEventNs, giver: tags.oneEventOf(this._spool.incarnation) };
+    }
+    this._lastNs = latest(nowNs, this._lastNs);
+    return { timeNs: this._lastNs, giver: this._spool ? this._spool.incarnation : 0n };
+  }
+
   isWatched() {
+    if (this._spool || this._opensOnUse) {
+      this._tryToOpen();
+    }
     return this._spool !== null && this._spool.isWatched();
   }
 
@@ -208,17 +268,29 @@ class Emitter {
   }
 
   stats() {
-    const problem = this._spool ? this._spool.problem() : this._problemAtClose();
-    return { ...this._counts, watched: this.isWatched(), problem };
+    const watched = this.isWatched();
+    const problem = this._spool ? this._failure || this._spool.problem() : this._problemAtClose() || this._failure;
+    return { ...this._counts, watched, problem };
   }
 
   close(timeoutMs = CLOSE_WAIT_MS) {
-    if (this._spool) {
-      this._unfinished = this._release().finish(timeoutMs);
+    const deadlineMs = performance.now() + timeoutMs;
+    this._opensOnUse = false;
+    if (this._folder.untold) {
+      // There may be room by now for a spool, which tells of what was dropped without one.
+      this._tryToOpen();
+    }
+    const spools = [...this._closing, this._release()].filter(Boolean);
+    if (spools.length) {
+      const problems = spools.map((spool) => spool.finish(Math.max(0, deadlineMs - performance.now())));
+      this._unfinished = problems.find(Boolean);
+      this._closing = spools.filter((_, index) => this._isDirect && problems[index]);
     }
     const problem = this._problemAtClose();
     this._warnOfEnd(problem);
-    openEmitters.delete(this);
+    if (!this._closing.length) {
+      openEmitters.delete(this);
+    }
     return !problem;
   }
 
@@ -236,7 +308,7 @@ class Emitter {
   /** An agent ends the source once the process is gone, and other listeners may still emit. */
   _settleAtExit() {
     if (this._isDirect || !this._spool) {
-      this.close(this._unfinished ? 0 : CLOSE_WAIT_MS);
+      this._waitsAtExit = this.close(this._waitsAtExit ? CLOSE_WAIT_MS : 0);
     } else if (!this._spool.hasAgent()) {
       this._warnOfEnd(this._spool.problem());
     }

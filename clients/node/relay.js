@@ -6,7 +6,7 @@ const os = require('node:os');
 const { setTimeout: sleep } = require('node:timers/promises');
 const { receiveMessageOnPort, workerData } = require('node:worker_threads');
 const { Caller, span } = require('./cluster');
-const { FIRST_ANSWER_WAIT_MS, WORDS, sizeOf } = require('./shared');
+const { FIRST_ANSWER_WAIT_MS, WORDS, sizeOf, suspendedNs } = require('./shared');
 const { latest } = require('./tags');
 const { OthersNotes } = require('./unheard');
 
@@ -21,6 +21,7 @@ const SECOND_NS = 1000000000n;
 const SHARED_ERROR_NS = 5000000n;
 const WIDE_READING_NS = 250000000n;
 const MOST_READINGS = 8;
+const LEAST_SUSPENSION_NS = 20000000n;
 
 const { source, incarnation, events, seeds, credentials, offset, words, port, notesFolder, isChild } = workerData;
 
@@ -45,6 +46,12 @@ function encode(header, records) {
   return batch;
 }
 
+/** Gives what a reading would have said at the source's start. */
+function beforeFirst(first) {
+  const sleptNs = suspendedNs() - workerData.suspendedAtStartNs;
+  return sleptNs > LEAST_SUSPENSION_NS ? { ...first, lowNs: first.lowNs - sleptNs - LEAST_SUSPENSION_NS } : first;
+}
+
 class Relay {
   caller = new Caller(seeds, credentials);
   log = { name: source, incarnation, types: events, delayNs: 0, host: os.hostname() };
@@ -53,6 +60,8 @@ class Relay {
   position = 0;
   promiseNs = 0n;
   collectedNs = 0n;
+  /** The moment by which the last reading was answered. */
+  answeredNs = 0n;
   closedNs = 0n;
   problem = '';
   notes = notesFolder ? new OthersNotes(notesFolder, incarnation) : null;
@@ -122,21 +131,26 @@ class Relay {
     const lastNs = Atomics.load(words, WORDS.lastDropNs);
     const firstNs = Atomics.load(words, WORDS.firstDropNs);
     const hasDrops = lastNs > Atomics.exchange(words, WORDS.toldNs, lastNs);
-    const readings = [];
+    // Events go on while a reading is waited for, and the host may be suspended after them.
+    const [readings, olderReadings] = [[], []];
+    const around = (momentNs) => (momentNs >= this.answeredNs ? readings : olderReadings);
     for (let received; (received = receiveMessageOnPort(port)); ) {
       const { type, momentNs, timeNs, json } = received.message;
       if (type) {
         this.log.types.push(type);
       } else {
         // If it was stamped before the last collection, its emit was still under way then.
-        this.backlog.push({ momentNs: latest(momentNs, this.collectedNs), timeNs, json, readings });
+        const atNs = latest(momentNs, this.collectedNs);
+        this.backlog.push({ momentNs: atNs, timeNs, json, readings: around(atNs) });
       }
     }
     const after = await this.readClock();
-    readings.push(this.reading ?? after, after);
-    this.reading = after;
+    const last = this.reading ?? beforeFirst(after);
+    readings.push(last, after);
+    olderReadings.push(this.earlier ?? last, after);
     const untilNs = span(readings, latest(lastNs, this.collectedNs))[1] + SECOND_NS;
-    const losses = hasDrops ? [{ cause: 'OVERFLOW', fromNs: span(readings, firstNs)[0], untilNs }] : [];
+    const losses = hasDrops ? [{ cause: 'OVERFLOW', fromNs: span(around(firstNs), firstNs)[0], untilNs }] : [];
+    [this.earlier, this.reading, this.answeredNs] = [last, after, process.hrtime.bigint()];
     this.collectedNs = cutNs;
     return { allAfterNs: span(readings, cutNs)[0] - 1n, losses };
   }
@@ -208,10 +222,10 @@ class Relay {
     if (offsetNs < reading.lowNs || offsetNs > reading.highNs) {
       Atomics.store(offset, 0, (reading.lowNs + reading.highNs) / 2n);
     }
+    Atomics.store(offset, 1, 1n);
     return reading;
   }
 
-  /** Gives null if the request can shrink, and is too large. */
   /** Gives null after a refusal with the status `final`. */
   async untilAnswered(call, final = null) {
     for (;;) {

@@ -12,6 +12,13 @@ const OFFSET_LIFETIME_NS = 100000000n;
 // An agent that reaches its cluster renews its reading twice a second.
 const AGENT_LIFETIME_NS = 5000000000n;
 
+/** Gives how far a time namespace has put this process's monotonic clock ahead of its host's. */
+function clockShiftNs() {
+  const file = '/proc/self/timens_offsets';
+  const [, seconds = 0, nanos = 0] = fs.existsSync(file) ? fs.readFileSync(file, 'ascii').split(/\s+/) : [];
+  return BigInt(seconds) * 1000000000n + BigInt(nanos);
+}
+
 /** Listens on a Unix socket without keeping the process alive, and returns what stops that. */
 function listen(socket) {
   const connections = new Set();
@@ -46,6 +53,12 @@ class Spool {
     this.unwrittenDrops = null;
     this.offsetNs = BigInt(Date.now()) * 1000000n - process.hrtime.bigint();
     this.offsetUntilNs = 0n;
+    this.looksAgainNs = 0n;
+    this.shiftNs = clockShiftNs();
+    this.knowsTime = false;
+    const boot = fs.readFileSync('/proc/sys/kernel/random/boot_id', 'ascii').trim();
+    const header = JSON.stringify({ version: 2, source, incarnation: name, events, boot });
+    this.header = `${header.slice(0, -1)},"shiftNs":${this.shiftNs}}`;
 
     if (Buffer.byteLength(this.file('alive')) > MAX_SOCKET_PATH_BYTES) {
       throw new Error(`${parent} is too long a path for a Unix socket`);
@@ -54,17 +67,23 @@ class Spool {
     try {
       this.stopListening = listen(this.file('alive'));
       this.drops = this.create('drops');
-      fs.writeSync(this.drops, Buffer.alloc(16));
+      this.writeDrops();
       this.log = this.create('0.log');
-      const boot = fs.readFileSync('/proc/sys/kernel/random/boot_id', 'ascii').trim();
-      const header = { version: 2, source, incarnation: name, events, boot };
-      fs.writeFileSync(this.file('draft'), JSON.stringify(header));
-      fs.renameSync(this.file('draft'), this.file('source.json'));
+      this.writeHeader();
     } catch (error) {
       this.close();
       fs.rmSync(this.folder, { recursive: true, force: true });
       throw error;
     }
+  }
+
+  writeHeader() {
+    fs.writeFileSync(this.file('draft'), this.header);
+    fs.renameSync(this.file('draft'), this.file('source.json'));
+  }
+
+  has(name) {
+    return fs.existsSync(this.file(name));
   }
 
   file(name) {
@@ -77,10 +96,12 @@ class Spool {
 
   /** Adds the agent's offset to a monotonic time, or the wall clock's until there is one. */
   clusterTimeNs(momentNs) {
-    if (momentNs >= this.offsetUntilNs) {
+    if (momentNs >= this.offsetUntilNs || (!this.knowsTime && this.isWatched())) {
       this.offsetUntilNs = momentNs + OFFSET_LIFETIME_NS;
       try {
-        this.offsetNs = BigInt(fs.readFileSync(this.file('../clock'), 'ascii'));
+        const { isFresh, leadNs } = this.readAgent();
+        this.offsetNs = BigInt(fs.readFileSync(this.file('../clock'), 'ascii')) + leadNs;
+        this.knowsTime ||= isFresh || this.isWatched();
       } catch {
         // No agent has run yet.
       }
@@ -113,8 +134,12 @@ class Spool {
   drop(momentNs, event) {
     this.markType(event);
     this.unwrittenDrops = [this.unwrittenDrops ? this.unwrittenDrops[0] : momentNs, momentNs];
+    this.writeDrops();
+  }
+
+  writeDrops() {
     const bytes = Buffer.alloc(16);
-    this.unwrittenDrops.forEach((ns, i) => bytes.writeBigInt64BE(ns, 8 * i));
+    this.unwrittenDrops?.forEach((ns, i) => bytes.writeBigInt64BE(ns, 8 * i));
     fs.writeSync(this.drops, bytes, 0, bytes.length, 0);
   }
 
@@ -135,7 +160,7 @@ class Spool {
       return true;
     }
     const following = this.segment + 1;
-    if (fs.existsSync(this.file(`${following - this.mostSegments}.log`))) {
+    if (this.has(`${following - this.mostSegments}.log`)) {
       return false;
     }
     const full = this.log;
@@ -151,18 +176,51 @@ class Spool {
     return fs.fstatSync(this.log).nlink > 0;
   }
 
+  /** Looks now and then whether a cleaner or a change of user has taken its other files. */
+  isInReach() {
+    const nowNs = process.hrtime.bigint();
+    if (nowNs < this.looksAgainNs && this.segmentBytes < SEGMENT_BYTES) {
+      return true;
+    }
+    this.looksAgainNs = nowNs + OFFSET_LIFETIME_NS;
+    return ['alive', 'drops', 'source.json'].every((name) => this.has(name));
+  }
+
+  /** Puts back what an agent needs in order to send the rest and close the source. */
+  mend() {
+    try {
+      if (!this.has('drops')) {
+        const deleted = this.drops;
+        this.drops = this.create('drops');
+        fs.closeSync(deleted);
+        this.writeDrops();
+      }
+      if (!this.has('source.json')) {
+        this.writeHeader();
+      }
+    } catch {
+      // The folder is gone, or is another user's.
+    }
+  }
+
   isWatched() {
-    return fs.existsSync(this.file('watched'));
+    return this.has('watched');
+  }
+
+  /** Gives whether the agent has the time, and how far its moments are ahead of these. */
+  readAgent() {
+    try {
+      const [, readNs, , , shiftNs = this.shiftNs] = fs.readFileSync(this.file('../../reading'), 'ascii').split(' ');
+      const leadNs = BigInt(shiftNs) - this.shiftNs;
+      const ageNs = process.hrtime.bigint() + leadNs - BigInt(readNs);
+      return { isFresh: ageNs >= 0n && ageNs < AGENT_LIFETIME_NS, leadNs };
+    } catch {
+      return { isFresh: false, leadNs: 0n };
+    }
   }
 
   hasAgent() {
-    try {
-      const readNs = BigInt(fs.readFileSync(this.file('../../reading'), 'ascii').split(' ')[1]);
-      const ageNs = process.hrtime.bigint() - readNs;
-      return ageNs >= 0n && ageNs < AGENT_LIFETIME_NS;
-    } catch {
-      return false;
-    }
+    return this.readAgent().isFresh && !this.has('stalled');
   }
 
   /** Says what keeps its events from the cluster, if anything does. */
@@ -170,6 +228,8 @@ class Spool {
     const isWatched = this.isWatched();
     if (isWatched && this.hasAgent()) {
       return '';
+    } else if (this.has('stalled')) {
+      return "has an agent whose batches the cluster does not take. The agent's log says why";
     }
     const state = isWatched ? 'has lost its agent' : 'has had no answer from an agent';
     return `${state}. Does \`slicewatch agent\` serve ${this.file('../..')}, and reach the cluster?`;
@@ -235,4 +295,4 @@ class SpoolFolder {
   }
 }
 
-module.exports = { SpoolFolder };
+module.exports = { SpoolFolder, clockShiftNs };

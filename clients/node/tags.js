@@ -8,6 +8,9 @@ const RFC_3339 = /^([\d-]{10})[T ]([\d:]{8})(?:\.(\d{1,9}))?(Z|[+-]\d\d:\d\d)$/i
 const latest = (...times) => times.reduce((a, b) => (a > b ? a : b));
 const hex = (value, digits) => value.toString(16).padStart(digits, '0');
 
+/** Gives the giver of a tag that follows only the source's event with exactly its time. */
+const oneEventOf = (incarnation) => BigInt.asUintN(64, ~incarnation);
+
 /** Gives hex digits: 16 of the time, 16 of the giver if there is one, and 4 to detect damage. */
 function toText({ timeNs, giver }) {
   const check = ((timeNs + giver) % 65521n) + 1n;
@@ -45,4 +48,4 @@ function parseTime(text) {
   return ms > 0 ? BigInt(ms) * 1000000n + BigInt(fraction.padEnd(9, '0')) : 0n;
 }
 
-module.exports = { NONE, latest, toText, parse };
+module.exports = { NONE, latest, oneEventOf, toText, parse };

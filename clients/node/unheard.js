@@ -5,6 +5,7 @@
 const crypto = require('node:crypto');
 const fs = require('node:fs');
 const path = require('node:path');
+const { clockShiftNs } = require('./spool');
 const { latest } = require('./tags');
 
 const NAME = /^\d+(-\d+){4}$/;
@@ -34,7 +35,8 @@ function hasEnded(pid) {
 /** Emitters share a folder if they call the same cluster alike, and their moments compare. */
 function folderName(seeds, credentials) {
   const boot = fs.readFileSync('/proc/sys/kernel/random/boot_id', 'ascii').trim();
-  const key = `${seeds.join(',')} ${credentials || ''} ${boot}`;
+  const shiftNs = clockShiftNs();
+  const key = `${seeds.join(',')} ${credentials || ''} ${boot}${shiftNs ? ` ${shiftNs}` : ''}`;
   return `unheard-${crypto.createHash('sha256').update(key).digest('hex').slice(0, 16)}`;
 }
 

@@ -49,7 +49,7 @@ def test(rig):
     rig.up(RULES)
     shop = rig.python(PYTHON, "paid")
     rig.await_output(shop, "started")
-    rig.env["SLICEWATCH_SPOOL_DIR"] = str(rig.shm / "disk")
+    rig.env["SLICEWATCH_SPOOL_DIR"] = str(rig.folder / "disk")
     boot = rig.folder / "boot_id"
     boot.write_text(f"{uuid.uuid4()}\n")
     rig.prefix = [

@@ -16,6 +16,8 @@ _TIME_TIMEOUT_S = 0.5
 _BATCH_TIMEOUT_S = 1.5
 # A monotonic clock may gain or lose one part in this many against the cluster's.
 _DRIFT = 800
+# OpenSSL's flag to ignore a certificate's dates, which module ssl does not name.
+_NO_CHECK_TIME = 0x200000
 
 
 class Reading(NamedTuple):
@@ -53,6 +55,7 @@ class Cluster:
         self.nodes = self.seeds
         self.node = self.seeds[0]
         self.offset_ns = time.time_ns() - time.monotonic_ns()
+        self.knows_time = False
         chosen = credentials or os.environ.get("SLICEWATCH_CREDENTIALS")
         self.credentials = Path(chosen).absolute() if chosen else None
         self.login()
@@ -69,6 +72,8 @@ class Cluster:
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         # Only the cluster's own certificate is trusted, and that proves more than a name does.
         context.check_hostname = False
+        # This host's wall clock may be anything.
+        context.verify_flags |= _NO_CHECK_TIME
         context.load_verify_locations(cadata=text[certificate_at:])
         return token[1], context
 

@@ -32,6 +32,7 @@ _SECOND_NS = 1_000_000_000
 _SHARED_ERROR_NS = 5_000_000
 _WIDE_READING_NS = 250_000_000
 _MOST_READINGS = 8
+_LEAST_SUSPENSION_NS = 20_000_000
 
 _Answer = TypeVar("_Answer")
 
@@ -40,6 +41,11 @@ class _Event(NamedTuple):
     moment_ns: int
     time_ns: int
     json: bytes
+
+
+def _suspended_ns() -> int:
+    """Grows by the time for which the host is suspended."""
+    return time.clock_gettime_ns(time.CLOCK_BOOTTIME) - time.monotonic_ns()
 
 
 def _header(source: str, incarnation: int, types: list[str]) -> dict[str, object]:
@@ -77,6 +83,7 @@ class DirectSpool:
         self.events: deque[_Event] = deque()
         self.drops = (0, 0)
         self.is_closed = False
+        self.knows_time = False
         self._buffer_bytes = buffer_bytes
         self._written_bytes = 0
         self._answer_due_s = time.monotonic() + _FIRST_ANSWER_WAIT_S
@@ -100,6 +107,7 @@ class DirectSpool:
         return not self.is_closed
 
     def cluster_time_ns(self, moment_ns: int) -> int:
+        self.knows_time = self.cluster.knows_time
         return moment_ns + self.cluster.offset_ns
 
     def append(self, moment_ns: int, time_ns: int, event: bytes) -> bool:
@@ -159,7 +167,11 @@ class _Relay:
         self._spool = spool
         self._caller = Caller(spool.cluster)
         self._deadline_s = float("inf")
+        self._suspended_ns = _suspended_ns()
+        # The last reading, the moment by which it was answered, and the reading before it.
         self._reading: Reading | None = None
+        self._answered_ns = 0
+        self._earlier: Reading | None = None
         # Each event has the readings that were taken before and after it.
         self._backlog: deque[tuple[_Event, Reading, Reading]] = deque()
         self._position = 0
@@ -238,15 +250,28 @@ class _Relay:
         first_ns, last_ns = spool.drops
         has_drops, self.told_ns = last_ns > self.told_ns, last_ns
         after = self._read_clock()
-        before, self._reading = self._reading or after, after
+        answered_ns = time.monotonic_ns()
+        last = self._reading or self._before_first(after)
+
+        def before(moment_ns: int) -> Reading:
+            # Events go on while a reading is waited for, and the host may be suspended after them.
+            return last if moment_ns >= self._answered_ns else self._earlier or last
+
         for event in events:
             # If it was stamped before the last collection, its emit was still under way then.
             moment_ns = max(event.moment_ns, self._collected_ns)
-            self._backlog.append((_Event(moment_ns, event.time_ns, event.json), before, after))
-        until_ns = before.span(after, max(last_ns, self._collected_ns))[1] + _SECOND_NS
-        losses = [(before.span(after, first_ns)[0], until_ns)] if has_drops else []
+            self._backlog.append((event._replace(moment_ns=moment_ns), before(moment_ns), after))
+        until_ns = last.span(after, max(last_ns, self._collected_ns))[1] + _SECOND_NS
+        losses = [(before(first_ns).span(after, first_ns)[0], until_ns)] if has_drops else []
+        self._earlier, self._reading, self._answered_ns = last, after, answered_ns
         self._collected_ns = cut_ns
-        return before.span(after, cut_ns)[0] - 1, losses
+        return last.span(after, cut_ns)[0] - 1, losses
+
+    def _before_first(self, first: Reading) -> Reading:
+        """Gives what a reading would have said at the source's start."""
+        slept_ns = _suspended_ns() - self._suspended_ns
+        is_stop = slept_ns > _LEAST_SUSPENSION_NS
+        return first._replace(low_ns=first.low_ns - slept_ns) if is_stop else first
 
     def _take_batch(self) -> tuple[list[tuple[int, bytes]], int, int]:
         """Gives times and events, their error bound, and their size in the buffer."""
@@ -320,6 +345,7 @@ class _Relay:
         cluster = self._spool.cluster
         if not reading.low_ns <= cluster.offset_ns <= reading.high_ns:
             cluster.offset_ns = (reading.low_ns + reading.high_ns) // 2
+        cluster.knows_time = True
         return reading
 
     def _until_answered(self, call: Callable[[], _Answer], final: int | None = None) -> _Answer:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import atexit
 import contextlib
+import errno
 import functools
 import json
 import logging
@@ -32,6 +33,8 @@ _MAX_AHEAD_NS = 1_000_000_000
 _QUIET_NS = 20_000_000
 _CHECK_EVERY_NS = 5_000_000_000
 _CLOSE_WAIT_S = 5.0
+# The cluster would obey these. No rule can declare a field of such a name.
+_RESERVED_NAMES = ("@time", "@source", "@after", "@lost")
 
 _logger = logging.getLogger("slicewatch")
 _emitters: weakref.WeakSet[Emitter] = weakref.WeakSet()
@@ -68,6 +71,8 @@ def _describe(event: str, fields: Mapping[str, object], trace: str | None) -> tu
         members = {**dict(fields), **members}
     except Exception:
         return b'{"@event":%b}' % _or_wrong(event).encode(), False
+    for name in _RESERVED_NAMES:
+        members.pop(name, None)
     if trace:
         # A field of that name goes first.
         members.setdefault("trace", trace)
@@ -143,16 +148,27 @@ class Emitter:
         self._lock = threading.RLock()
         # A signal handler or a finalizer may emit in the middle of an emit. Each depth of that has
         # a spool of its own.
-        self._spools = {0: self._open()}
+        self._spools: dict[int, Spool | DirectSpool] = {}
+        # Those that were closed, and were still sending when the wait for them ended.
+        self._closing: list[Spool | DirectSpool] = []
         self._depth = 0
         self._last_event_ns = 0
         self._last_ns = 0
+        self._is_guessing = True
+        self._waits_at_exit = True
         self._check_at_ns = time.monotonic_ns() + _CHECK_EVERY_NS
         self._emitted = 0
         self._dropped = 0
         self._unfinished = ""
         self._closes_after_emit = False
         self._opens_on_use = False
+        try:
+            self._spool_at(0)
+        except OSError as error:
+            if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+                raise
+            self._opens_on_use = True
+            self._warn(self._folder.failure())
         _emitters.add(self)
 
     def emit(
@@ -206,9 +222,18 @@ class Emitter:
 
     def _spool_at(self, depth: int) -> Spool | DirectSpool:
         spool = self._spools.get(depth)
-        if spool is None or not spool.is_intact():
-            spool = self._spools[depth] = self._open()
-        return spool
+        is_intact = spool is not None and spool.is_intact()
+        if isinstance(spool, Spool) and not (is_intact and spool.is_in_reach()):
+            spool.mend()
+        elif spool and is_intact:
+            return spool
+        try:
+            self._spools[depth] = self._open()
+        except OSError:
+            # Until it has another, the old one can at least tell of drops.
+            if not is_intact:
+                raise
+        return self._spools[depth]
 
     def _write(
         self, spool: Spool | DirectSpool, event: str, body: bytes, is_whole: bool, cause: tags.Tag
@@ -217,14 +242,16 @@ class Emitter:
         moment_ns = time.monotonic_ns()
         now_ns = self._now_ns(spool, moment_ns)
         problem = None if is_whole else "dropped an event that is too large, or has no fields"
-        if cause.time_ns > now_ns + _MAX_AHEAD_NS:
+        is_ahead = cause.time_ns > now_ns + _MAX_AHEAD_NS
+        # A guess of the time cannot show a tag to be wrong, so the cluster decides.
+        if is_ahead and not self._is_guessing:
             cause = tags.NONE
             problem = "dropped an event whose tag is over 1 s ahead of the cluster"
         elif cause.time_ns:
             body = body[:-1] + b',"@after":"%b"}' % tags.to_text(cause).encode()
         if problem:
             body = body[:-1] + b',"@lost":true}'
-        lifted_ns = max(self._last_ns, cause.time_ns) + 1
+        lifted_ns = max(self._last_ns, 0 if is_ahead else cause.time_ns) + 1
         time_ns = self._last_ns = self._last_event_ns = max(now_ns, lifted_ns)
         if not spool.append(moment_ns, time_ns, body):
             spool.drop(moment_ns, event)
@@ -233,7 +260,9 @@ class Emitter:
 
     def _now_ns(self, spool: Spool | DirectSpool, moment_ns: int) -> int:
         now_ns = spool.cluster_time_ns(moment_ns)
-        if self._last_ns > now_ns + 2 * _MAX_AHEAD_NS:
+        was_guessing, self._is_guessing = self._is_guessing, not spool.knows_time
+        ends_guess = was_guessing and not self._is_guessing
+        if self._last_ns > now_ns + (1 if ends_guess else 2) * _MAX_AHEAD_NS:
             # That time came from a wall clock that has proved wrong.
             self._last_ns = self._last_event_ns = now_ns
         return now_ns
@@ -246,10 +275,13 @@ class Emitter:
             if received.time_ns > self._last_event_ns + _QUIET_NS:
                 return tags.to_text(received)
             spool = self._spools.get(0)
-            if spool:
-                now_ns = self._now_ns(spool, time.monotonic_ns())
+            now_ns = self._now_ns(spool, time.monotonic_ns()) if spool else 0
+            if spool and self._is_guessing:
+                # Later events may get earlier times, once the cluster's is known.
+                own = tags.Tag(self._last_event_ns, tags.one_event_of(spool.incarnation))
+            else:
                 self._last_ns = max(now_ns, self._last_ns)
-            own = tags.Tag(self._last_ns, spool.incarnation if spool else 0)
+                own = tags.Tag(self._last_ns, spool.incarnation if spool else 0)
             return tags.to_text(received if received.time_ns > own.time_ns else own)
 
     def is_watched(self) -> bool:
@@ -271,7 +303,8 @@ class Emitter:
     def stats(self) -> Stats:
         self._notice_fork()
         spool = self._spools.get(0)
-        problem = self._folder.problem() or (spool.problem() if spool else self._unfinished)
+        problem = self._folder.problem() or self._folder.failure()
+        problem = problem or (spool.problem() if spool else self._unfinished)
         return Stats(self._emitted, self._dropped, bool(spool and spool.is_watched()), problem)
 
     def close(self, timeout: float = _CLOSE_WAIT_S) -> bool:
@@ -279,32 +312,46 @@ class Emitter:
 
         An agent sends what is left. With `cluster`, this waits until that is sent, for so many
         seconds at most. It returns false, and logs why, if events may never reach the cluster.
+        A further call waits again.
         """
         self._notice_fork(reopens=False)
         deadline_s = time.monotonic() + timeout
         with self._lock:
+            self._tell_of_drops()
             self._folder.forget_parent()
             self._opens_on_use = False
             # One that is in the middle of an emit is closed after that.
             self._closes_after_emit = self._depth > 0
             spools = [self._spools.pop(each) for each in list(self._spools) if each >= self._depth]
-            if not self._spools:
-                _sending.discard(self)
+            spools = self._closing = self._closing + spools
+        done = []
         if spools:
             problems = [spool.finish(max(0, deadline_s - time.monotonic())) for spool in spools]
             self._unfinished = max(problems)
+            done = [each for each, left in zip(spools, problems) if not (left and self._is_direct)]
+        with self._lock:
+            self._closing = [spool for spool in self._closing if spool not in done]
+            if not self._spools and not self._closing:
+                _sending.discard(self)
         problem = self._folder.problem() or self._unfinished
         self._warn_of_end(problem)
         return not problem
 
+    def _tell_of_drops(self) -> None:
+        """There may be room by now for a spool, which tells of what was dropped without one."""
+        if self._folder.problem():
+            with self._lock:
+                self._try_to_open()
+
     def _settle_at_exit(self) -> None:
         """An agent ends the source once the process is gone, and other handlers may still emit."""
         self._notice_fork(reopens=False)
+        self._tell_of_drops()
         spool = self._spools.get(0)
         if self._is_direct:
             # The lock keeps the process from ending while a daemon thread does the closing.
             with self._lock:
-                self.close(0 if self._unfinished else _CLOSE_WAIT_S)
+                self._waits_at_exit = self.close(_CLOSE_WAIT_S if self._waits_at_exit else 0)
         elif self._folder.problem() or (isinstance(spool, Spool) and not spool.has_agent()):
             self._warn_of_end(self.stats().problem)
 
@@ -335,7 +382,8 @@ class Emitter:
                 self._lock, self._spools, self._depth = threading.RLock(), {}, 0
                 self._folder.forked_from(parent if isinstance(parent, Spool) else None)
                 self._emitted = self._dropped = 0
-                self._opens_on_use = self._is_direct and bool(parent or self._opens_on_use)
+                self._closing = []
+                self._opens_on_use |= self._is_direct and bool(parent)
                 self._pid = os.getpid()
                 # No agent would close the source of a child that only runs another program.
                 if parent and reopens and not self._is_direct:

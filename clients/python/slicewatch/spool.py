@@ -24,6 +24,15 @@ _UNMARKED_LOSS_AT = 16
 _AGENT_LIFETIME_NS = 5_000_000_000
 
 
+def clock_shift_ns() -> int:
+    """Gives how far a time namespace has put this process's monotonic clock ahead of its host's."""
+    try:
+        _, seconds, nanos = Path("/proc/self/timens_offsets").read_bytes().split()[:3]
+    except FileNotFoundError:
+        return 0
+    return int(seconds) * 10**9 + int(nanos)
+
+
 class SpoolFolder:
     """Where one source's spools go, and what it has dropped for want of one."""
 
@@ -44,6 +53,7 @@ class SpoolFolder:
         self._events = events
         self._buffer_bytes = buffer_bytes
         self._parent: Spool | None = None
+        self._failure = ""
         # The first and last moment at which each type was dropped, and no agent could be told.
         self._untold: dict[str, tuple[int, int]] = {}
 
@@ -58,7 +68,12 @@ class SpoolFolder:
 
     def open(self) -> Spool:
         """Makes a spool in the folder that the agent watches."""
-        spool = Spool(self.subfolder("clients"), self._source, self._events, self._buffer_bytes)
+        try:
+            spool = Spool(self.subfolder("clients"), self._source, self._events, self._buffer_bytes)
+        except OSError as error:
+            self._failure = f"cannot make a spool: {error}"
+            raise
+        self._failure = ""
         for moment_ns, event in sorted((ns, e) for e, ends in self._untold.items() for ns in ends):
             spool.drop(moment_ns, event)
         self._untold = {}
@@ -75,6 +90,10 @@ class SpoolFolder:
 
     def problem(self) -> str:
         return "has dropped events, and had no spool to tell of it" if self._untold else ""
+
+    def failure(self) -> str:
+        """Says why the last spool could not be made, if it could not."""
+        return self._failure
 
     def drop_without_spool(self, event: str) -> None:
         moment_ns = time.monotonic_ns()
@@ -121,6 +140,17 @@ class Spool:
         self._marked_until_ns = 0
         self._offset_ns = time.time_ns() - time.monotonic_ns()
         self._offset_until_ns = 0
+        self._looks_again_ns = 0
+        self._shift_ns = clock_shift_ns()
+        self.knows_time = False
+        self._header = {
+            "version": 2,
+            "source": source,
+            "incarnation": self._folder.name,
+            "events": events,
+            "boot": Path("/proc/sys/kernel/random/boot_id").read_text().strip(),
+            "shiftNs": self._shift_ns,
+        }
 
         if len(os.fsencode(self._folder / "alive")) > _MAX_SOCKET_PATH_BYTES:
             raise ValueError(f"{parent} is too long a path for a Unix socket")
@@ -132,23 +162,20 @@ class Spool:
                 alive.listen()
                 self._alive = _File(alive.detach())
             undo.callback(self._alive.close)
-            self._drops = self._create("drops")
+            self._drops = self._create_drops()
             undo.callback(self._drops.close)
-            os.write(self._drops.descriptor, bytes(32))
             self._log = self._create("0.log")
             undo.callback(self._log.close)
-            self._write_header(source, events)
+            self._write_header()
             undo.pop_all()
 
-    def _write_header(self, source: str, events: list[str]) -> None:
-        header = {
-            "version": 2,
-            "source": source,
-            "incarnation": self._folder.name,
-            "events": events,
-            "boot": Path("/proc/sys/kernel/random/boot_id").read_text().strip(),
-        }
-        (self._folder / "draft").write_text(json.dumps(header))
+    def _create_drops(self) -> _File:
+        drops = self._create("drops")
+        os.write(drops.descriptor, struct.pack(">qq16x", *(self._unwritten_drops or (0, 0))))
+        return drops
+
+    def _write_header(self) -> None:
+        (self._folder / "draft").write_text(json.dumps(self._header))
         (self._folder / "draft").rename(self._folder / "source.json")
 
     def _create(self, name: str) -> _File:
@@ -158,15 +185,43 @@ class Spool:
         """Tells whether its log is still open, and has not been deleted."""
         return self._log.is_intact()
 
+    def is_in_reach(self) -> bool:
+        """Looks now and then whether a cleaner or a change of user has taken its other files."""
+        now_ns = time.monotonic_ns()
+        if now_ns < self._looks_again_ns and self._segment_bytes < SEGMENT_BYTES:
+            return True
+        self._looks_again_ns = now_ns + _OFFSET_LIFETIME_NS
+        return all(self._has(name) for name in ("alive", "drops", "source.json"))
+
+    def mend(self) -> None:
+        """Puts back what an agent needs in order to send the rest and close the source."""
+        with contextlib.suppress(OSError):
+            if self._alive.is_intact() and not self._has("drops"):
+                self._drops = self._create_drops()
+            if self._alive.is_intact() and not self._has("source.json"):
+                self._write_header()
+
+    def _has(self, name: str) -> bool:
+        return os.path.exists(f"{self._folder}/{name}")
+
     def cluster_time_ns(self, moment_ns: int) -> int:
         """Adds the agent's offset to a monotonic time, or the wall clock's until there is one."""
-        if moment_ns >= self._offset_until_ns:
+        if moment_ns >= self._offset_until_ns or not self.knows_time and self.is_watched():
             self._offset_until_ns = moment_ns + _OFFSET_LIFETIME_NS
-            try:
-                self._offset_ns = int((self._folder.parent / "clock").read_bytes())
-            except (OSError, ValueError):
-                pass
+            with contextlib.suppress(OSError, ValueError):
+                is_fresh, lead_ns = self._read_agent()
+                self._offset_ns = int((self._folder.parent / "clock").read_bytes()) + lead_ns
+                self.knows_time |= is_fresh or self.is_watched()
         return moment_ns + self._offset_ns
+
+    def _read_agent(self) -> tuple[bool, int]:
+        """Gives whether the agent has the time, and how far its moments are ahead of these."""
+        try:
+            words = (self._folder.parents[1] / "reading").read_bytes().split()
+            lead_ns = int(words[4]) - self._shift_ns if words[4:] else 0
+            return 0 <= time.monotonic_ns() + lead_ns - int(words[1]) < _AGENT_LIFETIME_NS, lead_ns
+        except (OSError, ValueError, IndexError):
+            return False, 0
 
     def append(self, moment_ns: int, time_ns: int, event: bytes) -> bool:
         """Writes an event to the log. It returns false if there is no room."""
@@ -235,20 +290,18 @@ class Spool:
         return True
 
     def is_watched(self) -> bool:
-        return os.path.exists(self._folder / "watched")
+        return self._has("watched")
 
     def has_agent(self) -> bool:
-        try:
-            read_ns = int((self._folder.parents[1] / "reading").read_bytes().split()[1])
-        except (OSError, ValueError, IndexError):
-            return False
-        return 0 <= time.monotonic_ns() - read_ns < _AGENT_LIFETIME_NS
+        return self._read_agent()[0] and not self._has("stalled")
 
     def problem(self) -> str:
         """Says what keeps its events from the cluster, if anything does."""
         is_watched, root = self.is_watched(), self._folder.parents[1]
         if is_watched and self.has_agent():
             return ""
+        if self._has("stalled"):
+            return "has an agent whose batches the cluster does not take. The agent's log says why"
         state = "has lost its agent" if is_watched else "has had no answer from an agent"
         return f"{state}. Does `slicewatch agent` serve {root}, and reach the cluster?"
 

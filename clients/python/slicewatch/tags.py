@@ -20,6 +20,11 @@ class Tag(NamedTuple):
 NONE = Tag(0)
 
 
+def one_event_of(incarnation: int) -> int:
+    """Gives the giver of a tag that follows only the source's event with exactly its time."""
+    return incarnation ^ _MASK
+
+
 def to_text(tag: Tag) -> str:
     """Gives hex digits: 16 of the time, 16 of the giver if there is one, and 4 to detect damage."""
     giver = f"{tag.giver:016x}" if tag.giver else ""

@@ -15,6 +15,8 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any, NamedTuple
 
+from .spool import clock_shift_ns
+
 _NAME = re.compile(r"(\d+)-(\d+)-(\d+)-(\d+)-(\d+)")
 _COVERS_NS = 100_000_000
 # A longer time between two looks went by without the cluster, so no writer could be heard either.
@@ -34,7 +36,8 @@ class Loss(NamedTuple):
 def folder_name(seeds: list[str], credentials: Path | None) -> str:
     """Emitters share a folder if they call the same cluster alike, and their moments compare."""
     boot = Path("/proc/sys/kernel/random/boot_id").read_text("ascii").strip()
-    key = os.fsencode(f"{','.join(seeds)} {credentials or ''} {boot}")
+    shift = f" {shift_ns}" if (shift_ns := clock_shift_ns()) else ""
+    key = os.fsencode(f"{','.join(seeds)} {credentials or ''} {boot}{shift}")
     return f"unheard-{hashlib.sha256(key).hexdigest()[:16]}"
 
 

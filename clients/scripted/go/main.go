@@ -8,6 +8,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"slicewatch"
 )
@@ -15,7 +16,7 @@ import (
 func main() {
 	bufferBytes, _ := strconv.Atoi(os.Args[2])
 	emitter, err := slicewatch.New(os.Args[1], os.Args[3:], slicewatch.Options{BufferBytes: bufferBytes})
-	if err == nil {
+	if _, isAtOnce := os.LookupEnv("SCRIPTED_AT_ONCE"); err == nil && !isAtOnce {
 		err = emitter.WaitUntilWatched(context.Background())
 	}
 	if err != nil {
@@ -29,8 +30,17 @@ func main() {
 		case "pass":
 			fmt.Println(emitter.TagAfter(words[1]))
 		case "close":
-			emitter.Close()
-			fmt.Println("closed")
+			if emitter.Close() == nil {
+				fmt.Println("closed")
+			} else {
+				fmt.Println("unsent")
+			}
+		case "user":
+			user, _ := strconv.Atoi(words[1])
+			if err := syscall.Setuid(user); err != nil {
+				log.Fatal(err)
+			}
+			fmt.Println("changed")
 		default:
 			status := "DROPPED"
 			if emitter.Emit(words[0], fieldsOf(words)...) {
@@ -52,6 +62,7 @@ func fieldsOf(words []string) []slicewatch.Field {
 			amount = slicewatch.Int("amount", number)
 		}
 		fields = append(fields, amount, slicewatch.String("note", words[4]))
+		fields = append(fields, slicewatch.Int("@time", 1), slicewatch.String("@source", "other"))
 	}
 	return fields
 }

@@ -42,7 +42,7 @@ spec:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true
             seccompProfile: {type: RuntimeDefault}
-            capabilities: {drop: [ALL], add: [DAC_OVERRIDE, FOWNER]}
+            capabilities: {drop: [ALL], add: [CHOWN, DAC_OVERRIDE, FOWNER]}
           volumeMounts:
             {{- include "slicewatch.mounts" . | nindent 12 }}
             - {name: spools, mountPath: /run/slicewatch}

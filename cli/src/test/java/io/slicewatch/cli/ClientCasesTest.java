@@ -53,7 +53,6 @@ class ClientCasesTest {
 
   private static final String OLD_TAG = "15e59a35b98a000085944171f73967e80566";
   private static final String TOO_LARGE = "x".repeat(300_000);
-  private static final Path SCRIPTS = Path.of("../clients/scripted");
 
   /** A program of {@code clients/scripted}. */
   private record Scripted(Process process, Writer input, BufferedReader output, Path log) {
@@ -95,19 +94,7 @@ class ClientCasesTest {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     String classes = System.getProperty("java.class.path");
     commands.put("java", List.of(java, "-cp", classes, ScriptedApplication.class.getName()));
-    if (Processes.isInstalled("python3")) {
-      commands.put("python", List.of("python3", "-B", SCRIPTS + "/scripted.py"));
-    }
-    if (Processes.isInstalled("node")) {
-      commands.put("node", List.of("node", SCRIPTS + "/scripted.js"));
-    }
-    if (Processes.isInstalled("go")) {
-      String program = folder.resolve("scripted").toString();
-      ProcessBuilder build = new ProcessBuilder("go", "build", "-buildvcs=false", "-o", program);
-      build.environment().put("CGO_ENABLED", "0");
-      Processes.run(build.directory(SCRIPTS.resolve("go").toFile()), "").outIfOk();
-      commands.put("go", List.of(program));
-    }
+    commands.putAll(ScriptedClients.commands(folder));
     Map<String, String> files = new LinkedHashMap<>(Map.of("holds", RULES));
     commands.keySet().forEach(name -> files.put(name, ownRules(name)));
     client.applyRules(files, false, false);

@@ -188,7 +188,8 @@ public final class Adopter {
       throws IOException {
     Spool spool = openIfOurs(file);
     if (spool != null) {
-      if (!owner.isOfThisBoot()) {
+      // A container may have a boot ID of its own.
+      if (!owner.isOfThisBoot() && !SpoolFile.folderOf(file).isInMemory()) {
         spool.discardRecords();
       }
       String closed = "closed \"" + spool.source().name() + "\" of process " + owner.pid();

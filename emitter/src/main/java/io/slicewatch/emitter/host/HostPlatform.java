@@ -37,7 +37,8 @@ final class HostPlatform implements Platform {
 
   @Override
   public long monotonicNs() {
-    return System.nanoTime();
+    // Moments in a spool must mean the same to an adopter in another container.
+    return System.nanoTime() - TimeNamespace.SHIFT_NS;
   }
 
   @Override

@@ -53,8 +53,13 @@ public record UntrustedFolder(Path path) {
     return channel(name, READ);
   }
 
+  /** Returns whether its files are in memory, and so are of this boot. */
+  public boolean isInMemory() throws IOException {
+    return Files.getFileStore(path).type().equals("tmpfs");
+  }
+
   /** Returns whether an entry is no symbolic link, and belongs to the folder's owner. */
-  public boolean isOwners(String name) throws IOException {
+  private boolean isOwners(String name) throws IOException {
     Path file = path.resolve(name);
     return !Files.isSymbolicLink(file)
         && Files.getOwner(file, NOFOLLOW_LINKS).equals(Files.getOwner(path, NOFOLLOW_LINKS));

@@ -90,6 +90,11 @@ final class BatchDraft {
             && event.timeNs() <= truth.latestNs() + Protocol.MAX_AHEAD_NS;
     long timeNs = Math.max(isPlausible ? event.timeNs() : truth.middleNs(), promisedNs + 1);
     long ownErrorNs = Math.max(timeNs - truth.earliestNs(), truth.latestNs() - timeNs);
+    if (event.momentNs() > readNs) {
+      // Its emitter has another monotonic clock, so it may be from any time since the last promise.
+      long fromNs = damageFromNs > 0 ? damageFromNs : promisedNs;
+      ownErrorNs = Math.max(Protocol.MAX_ERROR_NS + 1, fromNs > 0 ? timeNs - fromNs : 0);
+    }
     if (records.isEmpty()) {
       firstErrorNs = ownErrorNs;
     } else if (ownErrorNs > 2 * firstErrorNs + SHARED_ERROR_NS

@@ -33,17 +33,19 @@ public final class ClientAgent {
   private static final Duration SCAN_EVERY = Duration.ofMillis(40);
   private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
   private static final String CLIENTS = "clients";
-  private static final int SHARED_MODE = 01777;
   private static final int COPIES_AND_SLACK = 32;
   private static final int LEAST_SHARE_BYTES = 4 << 10;
   private static final int MOST_SHARE_BYTES = 2 << 20;
 
+  private final Path root;
   private final Path folder;
+  private final boolean allUsers;
   private final Nodes nodes;
   private final Consumer<String> out;
   private final Set<Path> relayed = ConcurrentHashMap.newKeySet();
   private final RareWarning trouble = new RareWarning(LOG);
   private final NewEmitters newEmitters = new NewEmitters();
+  private final Stalls stalls = new Stalls();
   private final ClockFiles clock;
   private final AgentLock agentLock;
   private Set<Path> seen = Set.of();
@@ -52,14 +54,16 @@ public final class ClientAgent {
    * Makes an agent, and its folder.
    *
    * @param spoolDirectory null for the emitters' default
+   * @param allUsers whether to keep the folder {@linkplain #openToAllUsers open to all users}
    * @param out is told of each source that it closes
    */
-  public ClientAgent(@Nullable Path spoolDirectory, Nodes nodes, Consumer<String> out)
+  public ClientAgent(@Nullable Path spoolDirectory, boolean allUsers, Nodes nodes, Consumer<String> out)
       throws IOException {
     this.nodes = nodes;
     this.out = out;
     Object user = ownUser();
-    Path root = spoolDirectory != null ? spoolDirectory : Path.of("/dev/shm/slicewatch-" + user);
+    this.allUsers = allUsers;
+    this.root = spoolDirectory != null ? spoolDirectory : Path.of("/dev/shm/slicewatch-" + user);
     this.folder = root.resolve(CLIENTS);
     this.clock = new ClockFiles(root.resolve("reading"), folder.resolve("clock"));
     createFolder();
@@ -72,16 +76,9 @@ public final class ClientAgent {
 
   /** Lets every user make spools in a folder, and remove only their own, as in {@code /tmp}. */
   public static void openToAllUsers(Path spoolDirectory) throws IOException {
-    Path clients = Files.createDirectories(spoolDirectory.resolve(CLIENTS));
-    for (Path each : List.of(spoolDirectory, clients)) {
-      // A folder's owner could replace what is in it.
-      if (!ownUser().equals(Files.getAttribute(each, "unix:uid", NOFOLLOW_LINKS))) {
-        throw new IOException(
-            each
-                + " belongs to another user. With --all-users it must be the agent's: run chown on it");
-      }
-      Files.setAttribute(each, "unix:mode", SHARED_MODE, NOFOLLOW_LINKS);
-    }
+    SharedFolder.requireProtectedHardLinks(SharedFolder.HARD_LINK_SETTING);
+    SharedFolder.claim(spoolDirectory);
+    SharedFolder.claim(spoolDirectory.resolve(CLIENTS));
   }
 
   static Object ownUser() throws IOException {
@@ -89,6 +86,9 @@ public final class ClientAgent {
   }
 
   private void createFolder() throws IOException {
+    if (allUsers) {
+      openToAllUsers(root);
+    }
     Files.createDirectories(
         folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
   }
@@ -136,6 +136,7 @@ public final class ClientAgent {
               .toList(),
           scanNs);
       seen = clients;
+      stalls.mark(clients, scanNs);
       for (Path client : clients.stream().filter(relayed::add).toList()) {
         Thread.startVirtualThread(() -> relay(client, times));
       }
@@ -165,6 +166,7 @@ public final class ClientAgent {
                 new Relay(nodes.forLog(0)),
                 times,
                 newEmitters,
+                stalls,
                 this::shareBytes);
         out.accept("closed \"" + relay.run() + "\"");
       } catch (IOException | RuntimeException e) {

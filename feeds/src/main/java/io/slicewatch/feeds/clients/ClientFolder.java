@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import io.slicewatch.emitter.host.UntrustedFolder;
+import io.slicewatch.emitter.host.TimeNamespace;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -15,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -24,6 +26,10 @@ import tools.jackson.databind.json.JsonMapper;
 final class ClientFolder {
   static final String HEADER = "source.json";
   static final int VERSION = 2;
+
+  /** In place of a moment. A real one may be negative, if it is of another time namespace. */
+  private static final long NEVER = Long.MIN_VALUE;
+
   private static final String SEGMENT = ".log";
   private static final String DROPS = "drops";
   private static final int MOST_HEADER_BYTES = 4 << 20;
@@ -31,14 +37,21 @@ final class ClientFolder {
   private static final int LOSS_AT = 16;
   private static final int TOLD_LOSS_AT = 24;
   private static final String WATCHED = "watched";
+  private static final String STALLED = "stalled";
+  private static final String BOOT = "boot-";
   private static final String TYPE = "type-";
   private static final String LOST = "lost-";
   private static final String TOLD = "told-";
   private static final long LOSS_MARK_COVERS_NS = 100_000_000;
   private static final byte[] GAP = "gap ".getBytes(US_ASCII);
 
-  /** What an emitter says of itself. {@code boot} tells whose monotonic clock its moments are. */
-  record Header(int version, String source, String incarnation, List<String> events, String boot) {
+  /**
+   * What an emitter says of itself.
+   *
+   * @param boot tells whose monotonic clock its moments are
+   * @param shiftNs how far its time namespace has put that ahead, or null if it does not say
+   */
+  record Header(int version, String source, String incarnation, List<String> events, String boot, @Nullable Long shiftNs) {
     /** A source's lane must never change, and agents of earlier releases may have had version 1. */
     boolean isInHostsLane() {
       return version > 1;
@@ -67,6 +80,9 @@ final class ClientFolder {
   private final Path path;
   private final UntrustedFolder files;
 
+  /** How far the moments in its files are ahead of this process's. The header says. */
+  private long leadNs;
+
   ClientFolder(Path path) {
     this.path = path;
     this.files = new UntrustedFolder(path);
@@ -77,7 +93,25 @@ final class ClientFolder {
   }
 
   Header header() throws IOException {
-    return JsonMapper.shared().readValue(files.read(HEADER, MOST_HEADER_BYTES), Header.class);
+    Header header = JsonMapper.shared().readValue(files.read(HEADER, MOST_HEADER_BYTES), Header.class);
+    Long shiftNs = header.shiftNs();
+    leadNs = shiftNs == null ? 0 : shiftNs - TimeNamespace.SHIFT_NS;
+    return header;
+  }
+
+  /**
+   * Whether it was written since the host's last boot. A container may have a boot ID of its own,
+   * but neither a listening socket nor a file in memory outlasts a reboot.
+   */
+  boolean isOfThisBoot(Header header, LivenessSocket liveness) throws IOException, InterruptedException {
+    String boot = ClockFiles.boot();
+    if (boot.equals(header.boot()) || files.list().contains(BOOT + boot) || files.isInMemory()) {
+      return true;
+    } else if (liveness.hasEnded()) {
+      return false;
+    }
+    files.create(BOOT + boot);
+    return true;
   }
 
   long firstPosition() throws IOException {
@@ -87,7 +121,9 @@ final class ClientFolder {
   /** The drops since the last line, which the log itself may have had no room to tell of. */
   Drops latestDrops() throws IOException {
     ByteBuffer moments = ByteBuffer.wrap(files.read(DROPS, DROPS_BYTES));
-    return new Drops(0, moments.getLong(), moments.getLong());
+    long firstNs = moments.getLong();
+    long lastNs = moments.getLong();
+    return lastNs == 0 ? new Drops(0, NEVER, NEVER) : new Drops(0, firstNs - leadNs, lastNs - leadNs);
   }
 
   /** The drops of forked children that could make no folder, oldest first. */
@@ -96,7 +132,7 @@ final class ClientFolder {
   }
 
   void unmark(Drops loss) throws IOException {
-    files.delete(LOST + loss.firstNs());
+    files.delete(LOST + (loss.firstNs() + leadNs));
   }
 
   /**
@@ -122,24 +158,24 @@ final class ClientFolder {
     return marks(TYPE).toList();
   }
 
-  /** The moment of the last drop that the cluster knows of, or 0. */
+  /** The moment of the last drop that the cluster knows of, or the least long. */
   long toldUntilNs() throws IOException {
-    return moments(TOLD).stream().reduce(0L, Math::max);
+    return moments(TOLD).stream().reduce(NEVER, Math::max);
   }
 
   /** A mark is an empty file, which can be made on a full file system. */
   void markTold(long momentNs) throws IOException {
     List<Long> earlier = moments(TOLD);
-    files.create(TOLD + momentNs);
+    files.create(TOLD + (momentNs + leadNs));
     for (long ns : earlier) {
       if (ns < momentNs) {
-        files.delete(TOLD + ns);
+        files.delete(TOLD + (ns + leadNs));
       }
     }
   }
 
   private List<Long> moments(String prefix) throws IOException {
-    return marks(prefix).map(Long::valueOf).sorted().toList();
+    return marks(prefix).map(ns -> Long.parseLong(ns) - leadNs).sorted().toList();
   }
 
   private Stream<String> marks(String prefix) throws IOException {
@@ -197,16 +233,16 @@ final class ClientFolder {
     return new Lines(lines, later < 0 ? next : later << Integer.SIZE, later < 0);
   }
 
-  private static Line parse(byte[] bytes, int start, int end, long next) {
+  private Line parse(byte[] bytes, int start, int end, long next) {
     int first = spaceFrom(bytes, start, end);
     int second = spaceFrom(bytes, first + 1, end);
     try {
       long middle = number(bytes, first + 1, second);
       if (Arrays.equals(bytes, start, first + 1, GAP, 0, GAP.length)) {
-        return new Drops(next, middle, number(bytes, second + 1, end));
+        return new Drops(next, middle - leadNs, number(bytes, second + 1, end) - leadNs);
       }
       byte[] json = Arrays.copyOfRange(bytes, second + 1, end);
-      return new Event(next, number(bytes, start, first), middle, json);
+      return new Event(next, number(bytes, start, first) - leadNs, middle, json);
     } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
       return new Damage(next);
     }
@@ -240,6 +276,19 @@ final class ClientFolder {
 
   boolean isWatched() {
     return Files.exists(path.resolve(WATCHED), NOFOLLOW_LINKS);
+  }
+
+  /** Tells the emitter whether the cluster has stopped taking its batches. */
+  void markStalled(boolean isStalled) throws IOException {
+    if (isStalled) {
+      files.create(STALLED);
+    } else {
+      files.delete(STALLED);
+    }
+  }
+
+  boolean isStalled() {
+    return Files.exists(path.resolve(STALLED), NOFOLLOW_LINKS);
   }
 
   /** The header goes first, since a folder without one is left alone. */

@@ -35,6 +35,7 @@ final class ClientRelay {
   private final Relay relay;
   private final ClusterTimes times;
   private final NewEmitters newEmitters;
+  private final Stalls stalls;
   private final IntSupplier shareBytes;
   private final ClientFolder.Header header;
 
@@ -67,6 +68,7 @@ final class ClientRelay {
       Relay relay,
       ClusterTimes times,
       NewEmitters newEmitters,
+      Stalls stalls,
       IntSupplier shareBytes)
       throws IOException {
     this.header = folder.header();
@@ -77,6 +79,7 @@ final class ClientRelay {
     this.relay = relay;
     this.times = times;
     this.newEmitters = newEmitters;
+    this.stalls = stalls;
     this.shareBytes = shareBytes;
     this.home = header.isInHostsLane() ? header.boot() : null;
     this.settled = BatchDraft.Settled.atStart(folder.toldUntilNs());
@@ -87,18 +90,19 @@ final class ClientRelay {
 
   /** Returns the source's name, once it is closed. */
   String run() throws IOException, InterruptedException {
-    if (ClockFiles.boot().equals(header.boot())) {
-      relayToTheEnd();
-    } else {
-      closeAfterReboot();
+    try (LivenessSocket liveness = new LivenessSocket(folder.path())) {
+      if (folder.isOfThisBoot(header, liveness)) {
+        relayToTheEnd(liveness);
+      } else {
+        closeAfterReboot();
+      }
     }
     folder.delete();
     newEmitters.remove(folder.path());
     return header.source();
   }
 
-  private void relayToTheEnd() throws IOException, InterruptedException {
-    try (LivenessSocket liveness = new LivenessSocket(folder.path())) {
+  private void relayToTheEnd(LivenessSocket liveness) throws IOException, InterruptedException {
       for (Next next = Next.SEND_MORE; next != Next.END; ) {
         long startNs = System.nanoTime();
         next = sendBatch(liveness.hasEnded());
@@ -106,7 +110,6 @@ final class ClientRelay {
           Thread.sleep(Relay.PROMISE_EVERY.minus(Duration.ofNanos(System.nanoTime() - startNs)));
         }
       }
-    }
   }
 
   /** Its moments mean nothing now, and its files may lack their last writes. */
@@ -258,6 +261,7 @@ final class ClientRelay {
       // A restored lane asks for lines again. Only their own times show it which were judged.
       settled = BatchDraft.Settled.atStart(settled.droppedUntilNs());
     }
+    stalls.taken(folder.path());
     newEmitters.served(System.nanoTime());
     folder.trim(position);
     return position == batch.header().next();

@@ -5,6 +5,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 
 import io.slicewatch.emitter.sender.ClockReadings;
+import io.slicewatch.emitter.host.TimeNamespace;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,12 +43,13 @@ final class ClockFiles {
         return null;
       }
       String[] words = Files.readString(readingFile).split(" ", -1);
-      if (words.length != 4 || !words[0].equals(boot())) {
+      if (words.length < 4 || !words[0].equals(boot())) {
         return null;
       }
+      long leadNs = words.length > 4 ? Long.parseLong(words[4]) - TimeNamespace.SHIFT_NS : 0;
       return new ClockReadings.Summary(
-          Long.parseLong(words[1]),
-          new ClockReadings.Span(Long.parseLong(words[2]), Long.parseLong(words[3])));
+          Long.parseLong(words[1]) - leadNs,
+          new ClockReadings.Span(Long.parseLong(words[2]) + leadNs, Long.parseLong(words[3]) + leadNs));
     } catch (IOException | NumberFormatException none) {
       return null;
     }
@@ -58,17 +60,16 @@ final class ClockFiles {
    */
   void publish(ClockReadings.Summary reading) throws IOException {
     ClockReadings.Span offset = reading.offset();
+    // An emitter needs the reading to make sense of the offset.
+    if (reading.monotonicNs() - READING_EVERY_NS > savedAtNs) {
+      savedAtNs = reading.monotonicNs();
+      replace(readingFile, boot() + " " + savedAtNs + " " + offset.earliestNs() + " " + offset.latestNs() + " " + TimeNamespace.SHIFT_NS);
+    }
     long widthNs = offset.latestNs() - offset.earliestNs();
     if (Math.abs(offset.middleNs() - publishedOffsetNs) > widthNs / 4
         || !Files.exists(offsetFile)) {
       replace(offsetFile, Long.toString(offset.middleNs()));
       publishedOffsetNs = offset.middleNs();
-    }
-    if (reading.monotonicNs() - READING_EVERY_NS > savedAtNs) {
-      savedAtNs = reading.monotonicNs();
-      replace(
-          readingFile,
-          boot() + " " + savedAtNs + " " + offset.earliestNs() + " " + offset.latestNs());
     }
   }
 

@@ -1,6 +1,7 @@
 package io.slicewatch.feeds.clients;
 
-import io.slicewatch.emitter.host.UntrustedFolder;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -20,27 +21,40 @@ import org.jspecify.annotations.Nullable;
 final class LivenessSocket implements Closeable {
   private static final String NAME = "alive";
 
-  private final UntrustedFolder folder;
-  private final Path socket;
+  private static final int TYPE_BITS = 0170000;
+  private static final int SOCKET_TYPE = 0140000;
+
+  /** An emitter whose socket a cleaner has deleted writes on for up to half of this. */
+  private static final long NOTICE_MS = 200;
+
+  private final Path folder;
   private @Nullable SocketChannel connection;
+  private boolean isGone;
 
   LivenessSocket(Path folder) {
-    this.folder = new UntrustedFolder(folder);
-    this.socket = folder.resolve(NAME);
+    this.folder = folder;
   }
 
   /** Returns true only on proof that the emitter will write no more. */
-  boolean hasEnded() throws IOException {
+  boolean hasEnded() throws IOException, InterruptedException {
     if (connection != null && isOpen(connection)) {
       return false;
     }
+    boolean wasConnected = connection != null;
     close();
-    try {
-      if (!folder.isOwners(NAME)) {
-        throw new IOException(socket + " is not a socket of its folder's owner");
-      }
+    try (PinnedFile socket = new PinnedFile(folder.resolve(NAME))) {
+      return refuses(socket.path());
     } catch (NoSuchFileException removed) {
+      Thread.sleep(wasConnected || isGone ? 0 : NOTICE_MS);
+      isGone = true;
       return true;
+    }
+  }
+
+  private boolean refuses(Path socket) throws IOException {
+    if (((int) Files.getAttribute(socket, "unix:mode") & TYPE_BITS) != SOCKET_TYPE
+        || !Files.getOwner(socket).equals(Files.getOwner(folder, NOFOLLOW_LINKS))) {
+      throw new IOException(folder.resolve(NAME) + " is not a socket of its folder's owner");
     }
     SocketChannel attempt = SocketChannel.open(StandardProtocolFamily.UNIX);
     try {
@@ -50,7 +64,7 @@ final class LivenessSocket implements Closeable {
       return false;
     } catch (IOException failure) {
       attempt.close();
-      return failure instanceof ConnectException || Files.notExists(socket);
+      return failure instanceof ConnectException;
     }
   }
 

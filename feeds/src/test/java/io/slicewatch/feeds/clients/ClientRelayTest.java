@@ -3,18 +3,25 @@ package io.slicewatch.feeds.clients;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
+import io.slicewatch.emitter.host.TimeNamespace;
+import io.slicewatch.emitter.host.UntrustedFolder;
 import io.slicewatch.feeds.ClusterTimes;
 import io.slicewatch.feeds.Nodes;
 import io.slicewatch.feeds.Relay;
 import io.slicewatch.testing.KnownBug;
 import io.slicewatch.traces.relay.RelayBatch;
 import java.io.IOException;
+import java.net.StandardProtocolFamily;
+import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
+import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -36,6 +43,7 @@ class ClientRelayTest implements Nodes {
   private Predicate<RelayBatch> killsAgent = _ -> false;
   private int mostBytes = Integer.MAX_VALUE;
   private int version = 1;
+  private String moreOfHeader = "";
   private int shareBytes = 1 << 20;
 
   @BeforeEach
@@ -216,6 +224,7 @@ class ClientRelayTest implements Nodes {
 
   @Test
   void afterARebootALogThatWasNeverHeardOfIsAGapOnlySinceItsStart() throws Exception {
+    assumeFalse(new UntrustedFolder(folder).isInMemory());
     writeHeader("an earlier boot");
 
     run();
@@ -223,6 +232,61 @@ class ClientRelayTest implements Nodes {
     assertThat(losses())
         .singleElement()
         .matches(loss -> loss.fromNs() > loss.untilNs() - 70 * SECOND);
+  }
+
+  @Test
+  void aLogThatWasSeenAliveIsOfThisBootWhateverItsBootId() throws Exception {
+    writeHeader("a container's");
+    emit();
+    try (var alive = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
+      alive.bind(UnixDomainSocketAddress.of(folder.resolve("alive")));
+      killsAgent = _ -> true;
+      assertThatThrownBy(this::run).isInstanceOf(CancellationException.class);
+    }
+    killsAgent = _ -> false;
+
+    run();
+
+    assertThat(timesNs()).hasSize(1);
+    assertThat(losses()).isEmpty();
+  }
+
+  @Test
+  void momentsOfAnotherTimeNamespaceAreCorrected() throws Exception {
+    moreOfHeader = ", \"shiftNs\": " + (TimeNamespace.SHIFT_NS + 3600 * SECOND);
+    writeHeader(ClockFiles.boot());
+    long momentNs = System.nanoTime() - 20 * SECOND;
+    emit(momentNs + 3600 * SECOND, "");
+
+    run();
+
+    assertThat(timesNs().findFirst().orElseThrow()).isBetween(momentNs + offsetNs - SECOND, momentNs + offsetNs + SECOND);
+  }
+
+  @Test
+  void aMomentThatHasNotComeYetIsNotBelieved() throws Exception {
+    emit(System.nanoTime() + 3600 * SECOND, "");
+
+    run();
+
+    assertThat(taken.getFirst().header().errorNs()).isGreaterThan(SECOND);
+  }
+
+  @Test
+  void anEmitterIsToldWhileItsBatchesAreNotTaken() {
+    Stalls stalls = new Stalls();
+    stalls.mark(Set.of(folder), 0);
+    stalls.mark(Set.of(folder), SECOND);
+    assertThat(folder.resolve("stalled")).doesNotExist();
+
+    stalls.mark(Set.of(folder), 5 * SECOND);
+    Stalls ofNextAgent = new Stalls();
+    ofNextAgent.mark(Set.of(folder), 6 * SECOND);
+    assertThat(folder.resolve("stalled")).exists();
+
+    ofNextAgent.taken(folder);
+    ofNextAgent.mark(Set.of(folder), 7 * SECOND);
+    assertThat(folder.resolve("stalled")).doesNotExist();
   }
 
   @Override
@@ -251,7 +315,7 @@ class ClientRelayTest implements Nodes {
 
   private void run() throws IOException, InterruptedException {
     ClusterTimes times = ClusterTimes.start(this, null);
-    new ClientRelay(new ClientFolder(folder), new Relay(this), times, newEmitters, () -> shareBytes)
+    new ClientRelay(new ClientFolder(folder), new Relay(this), times, newEmitters, new Stalls(), () -> shareBytes)
         .run();
   }
 
@@ -264,9 +328,9 @@ class ClientRelayTest implements Nodes {
         folder.resolve("source.json"),
         """
         {"version": %d, "source": "app", "incarnation": "00000000000000a1", "events": ["hold"],
-         "boot": "%s"}
+         "boot": "%s"%s}
         """
-            .formatted(version, boot));
+            .formatted(version, boot, moreOfHeader));
   }
 
   private void emit() throws IOException {

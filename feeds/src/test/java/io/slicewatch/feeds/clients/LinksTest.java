@@ -2,8 +2,12 @@ package io.slicewatch.feeds.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
+import java.net.StandardProtocolFamily;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -49,6 +53,55 @@ class LinksTest {
     assertThatIOException().isThrownBy(folder::delete);
 
     assertThat(ClientFolder.list(elsewhere)).containsExactly(log);
+  }
+
+  @Test
+  void aSocketThatWasCheckedCannotBeSwappedForALink() throws IOException {
+    Path name = Files.writeString(spool.resolve("alive"), "checked");
+    try (PinnedFile pinned = new PinnedFile(name)) {
+      Files.delete(name);
+      Files.createSymbolicLink(name, Files.writeString(elsewhere.resolve("secret"), SECRET));
+
+      assertThat(Files.readString(pinned.path())).isEqualTo("checked");
+    }
+  }
+
+  @Test
+  void anEndIsSeenHoweverLongTheSocketsPathIs() throws Exception {
+    Path folder = Files.createDirectory(spool.resolve("x".repeat(200)));
+    try (var liveness = new LivenessSocket(folder)) {
+      try (var emitter = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
+        emitter.bind(UnixDomainSocketAddress.of(spool.resolve("alive")));
+        Files.move(spool.resolve("alive"), folder.resolve("alive"));
+        assertThat(liveness.hasEnded()).isFalse();
+      }
+      assertThat(liveness.hasEnded()).isTrue();
+    }
+  }
+
+  @Test
+  void usersShareNoFolderWhileTheyCanLinkToEachOthersFiles() throws IOException {
+    Path setting = Files.writeString(spool.resolve("setting"), "0\n");
+
+    assertThatIOException()
+        .isThrownBy(() -> SharedFolder.requireProtectedHardLinks(setting))
+        .withMessageContaining("fs.protected_hardlinks=1");
+    SharedFolder.requireProtectedHardLinks(Files.writeString(setting, "1\n"));
+  }
+
+  @Test
+  void aFolderThatAnEmitterMadeIsTakenOverButNotThroughALink() throws IOException {
+    assumeTrue(ClientAgent.ownUser().equals(0));
+    Files.setAttribute(spool, "unix:uid", 7001);
+    Files.setAttribute(elsewhere, "unix:uid", 7002);
+    Path link = Files.createSymbolicLink(spool.resolve("clients"), elsewhere);
+
+    SharedFolder.claim(spool);
+    assertThatIOException().isThrownBy(() -> SharedFolder.claim(link));
+
+    assertThat(Files.getAttribute(spool, "unix:uid")).isEqualTo(0);
+    assertThat(Files.getAttribute(spool, "unix:mode")).isEqualTo(041777);
+    assertThat(Files.getAttribute(elsewhere, "unix:uid")).isEqualTo(7002);
   }
 
   @Test

@@ -1,0 +1,232 @@
+"""Puts a program of clients/scripted in an awkward setting, with no real agent or cluster.
+
+Usage: settings.py CASE FOLDER PROGRAM...
+"""
+
+import http.server
+import json
+import os
+import shutil
+import ssl
+import struct
+import subprocess
+import sys
+import threading
+import time
+from pathlib import Path
+
+case, folder, program = sys.argv[1], Path(sys.argv[2]), sys.argv[3:]
+root = folder / "s"
+clients = root / "clients"
+SECOND = 10**9
+# Longer than a client goes without looking at its files.
+LOOK_S = 0.15
+
+
+def start(*prefix, **variables):
+    """Gives a function that asks the program something."""
+    environment = {**os.environ, "SLICEWATCH_SPOOL_DIR": str(root), **variables}
+    child = subprocess.Popen(
+        [*prefix, *program, "app", str(2 << 20), "hold"],
+        env={"SCRIPTED_AT_ONCE": "1", **environment},
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        text=True,
+    )
+    assert child.stdout.readline() == "connected\n"
+
+    def ask(line):
+        print(line, file=child.stdin, flush=True)
+        return child.stdout.readline().split()
+
+    return ask
+
+
+def emit(ask, key, tag=""):
+    """Gives the spool that has the event."""
+    assert ask(f"hold {key} {tag}".strip())[0] == "BUFFERED"
+    (log,) = [log for log in clients.glob("*/0.log") if f'"{key}"' in log.read_text()]
+    return log.parent
+
+
+def play_agent(offset_ns):
+    (root / "reading").write_text(f"boot {time.monotonic_ns()} 0 0 0")
+    (clients / "clock").write_text(str(offset_ns))
+    time.sleep(LOOK_S)
+
+
+def deleted_spool():
+    ask = start()
+    old = emit(ask, "before")
+    shutil.rmtree(root)
+    time.sleep(LOOK_S)
+    ask("pass junk")
+    assert emit(ask, "after") != old
+
+
+def cleaner():
+    ask = start()
+    old = emit(ask, "before")
+    for name in ("source.json", "drops"):
+        (old / name).unlink()
+    time.sleep(LOOK_S)
+    assert emit(ask, "after") != old
+    assert (old / "source.json").exists() and (old / "drops").exists()
+
+
+def giving_up_root():
+    ask = start()
+    emit(ask, "before")
+    for each in (folder, root, clients):
+        each.chmod(0o1777)
+    assert ask("user 7001") == ["changed"]
+    time.sleep(LOOK_S)
+    assert emit(ask, "after").stat().st_uid == 7001
+
+
+def full_volume():
+    """It runs in a mount namespace of its own."""
+    root.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64k", "spools", root], check=True)
+    (root / "backlog").write_bytes(bytes(64 << 10))
+    ask = start()
+    assert ask("hold dropped")[0] == "DROPPED"
+    (root / "backlog").unlink()
+    ask("close")
+    (drops,) = clients.glob("*/drops")
+    assert any(drops.read_bytes())
+
+
+def guessed_time():
+    ask = start()
+    ahead_ns = time.time_ns() + 60 * SECOND
+    spool = emit(ask, "tagged", str(ahead_ns))
+    assert int(ask("pass junk")[0][16:32], 16) == int(spool.name, 16) ^ (2**64 - 1)
+    play_agent(time.time_ns() - time.monotonic_ns() - 3 * SECOND // 2)
+    tag = ask("pass junk")[0]
+    assert tag[16:32] == spool.name and int(tag[:16], 16) < time.time_ns() - SECOND
+    assert ask(f"hold future {ahead_ns}")[0] == "DROPPED"
+
+
+def time_namespace():
+    ask = start("unshare", "--time", "--monotonic=3600", "--fork")
+    play_agent(time.time_ns() - time.monotonic_ns())
+    spool = emit(ask, "shifted")
+    assert json.loads((spool / "source.json").read_text())["shiftNs"] == 3600 * SECOND
+    assert abs(int((spool / "0.log").read_text().split()[1]) - time.time_ns()) < 60 * SECOND
+
+
+def stalled_agent():
+    ask = start()
+    (emit(ask, "waiting") / "stalled").touch()
+    play_agent(time.time_ns() - time.monotonic_ns())
+    assert ask("close") == ["unsent"]
+
+
+class Node(http.server.BaseHTTPRequestHandler):
+    """Takes every batch, unless it is down."""
+
+    protocol_version = "HTTP/1.1"
+    offset_ns = time.time_ns() - time.monotonic_ns()
+    is_down = False
+    requests = refused_readings = 0
+    headers_taken = []
+    spans = []
+
+    def do_GET(self):
+        Node.refused_readings += Node.is_down
+        self.answer({"time_ns": time.monotonic_ns() + Node.offset_ns, "error_ns": 0})
+
+    def do_POST(self):
+        body = self.rfile.read(int(self.headers["Content-Length"]))
+        end = 4 + struct.unpack_from(">i", body)[0]
+        header = json.loads(body[4:end])
+        Node.headers_taken.append(header)
+        while end < len(body) and not Node.is_down:
+            time_ns, length = struct.unpack_from(">qi", body, end)
+            Node.spans.append((time_ns - header["errorNs"], time_ns + header["errorNs"]))
+            end += 12 + length
+        self.answer({"position": header["next"]})
+
+    def answer(self, value):
+        Node.requests += 1
+        is_refused = Node.is_down and self.command == "GET"
+        body = json.dumps({"error": "down"} if is_refused else value).encode()
+        self.send_response(503 if is_refused else 200)
+        self.send_header("Content-Length", str(len(body)))
+        self.end_headers()
+        self.wfile.write(body)
+
+    def log_message(self, *_):
+        pass
+
+
+def serve(context=None):
+    server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Node)
+    if context:
+        server.socket = context.wrap_socket(server.socket, server_side=True)
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    return f"127.0.0.1:{server.server_port}"
+
+
+def await_that(condition):
+    deadline_s = time.monotonic() + 30
+    while not condition():
+        assert time.monotonic() < deadline_s
+        time.sleep(0.01)
+
+
+def start_and_cut_off():
+    ask = start(SCRIPTED_CLUSTER=serve())
+    await_that(lambda: Node.headers_taken)
+    Node.is_down = True
+    await_that(lambda: Node.refused_readings)
+    return ask
+
+
+def suspension_while_cut_off():
+    ask = start_and_cut_off()
+    before_ns = time.monotonic_ns() + Node.offset_ns
+    ask("hold before")
+    after_ns = time.monotonic_ns() + Node.offset_ns
+    Node.offset_ns += 3600 * SECOND
+    Node.is_down = False
+    await_that(lambda: Node.spans)
+    assert Node.spans[0][0] <= after_ns and Node.spans[0][1] >= before_ns
+
+
+def second_close():
+    ask = start_and_cut_off()
+    ask("hold last")
+    assert ask("close 0.1") == ["unsent"]
+    Node.is_down = False
+    assert ask("close 30") == ["closed"] and len(Node.spans) == 1
+
+
+def preloaded_module():
+    marker = folder / "loaded"
+    (folder / "preload.js").write_text(f"require('fs').appendFileSync('{marker}', 'x')")
+    start(SCRIPTED_CLUSTER=serve(), NODE_OPTIONS=f"--require {folder}/preload.js")
+    await_that(lambda: Node.headers_taken)
+    assert marker.read_text() == "x"
+
+
+def certificate_of_the_future():
+    for name in ("own", "strange"):
+        store = ["-keystore", folder / f"{name}.p12", "-storepass", "secret"]
+        make = "-genkeypair -keyalg EC -dname CN=slicewatch -startdate +40d".split()
+        subprocess.run([os.environ["KEYTOOL"], *make, *store], check=True, capture_output=True)
+        export = f"openssl pkcs12 -in {name}.p12 -passin pass:secret -nodes -out {name}.pem"
+        subprocess.run(export.split(), cwd=folder, check=True)
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(folder / "own.pem")
+    for name, answer in (("strange", "unsent"), ("own", "closed")):
+        assert not Node.requests
+        text = (folder / f"{name}.pem").read_text()
+        (folder / name).write_text("token=t\n" + text[text.index("-----BEGIN CERT"):])
+        ask = start(SCRIPTED_CLUSTER=serve(context), SLICEWATCH_CREDENTIALS=str(folder / name))
+        ask("hold secured")
+        assert ask(f"close {30 if name == 'own' else 1}") == [answer]
+
+
+globals()[case]()

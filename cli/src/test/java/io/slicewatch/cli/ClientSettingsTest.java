@@ -1,0 +1,73 @@
+package io.slicewatch.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Puts the Python, Node and Go clients in the same settings. The script holds the assertions. */
+@Timeout(240)
+@SuppressWarnings("NullAway.Init")
+class ClientSettingsTest {
+  @TempDir static Path built;
+  private static Map<String, List<String>> commands;
+
+  @BeforeAll
+  static void build() throws IOException {
+    commands = ScriptedClients.commands(built);
+    // One case changes to another user.
+    Files.setAttribute(built, "unix:mode", 0755);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"deleted_spool", "cleaner", "guessed_time", "stalled_agent"})
+  void withAnAgent(String setting) throws IOException {
+    for (String client : commands.keySet()) {
+      check(List.of(), setting, client);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"giving_up_root", "full_volume", "time_namespace"})
+  void inAContainer(String setting) throws IOException, InterruptedException {
+    assumeTrue(new ProcessBuilder("unshare", "--mount", "--time", "true").start().waitFor() == 0);
+    for (String client : commands.keySet()) {
+      check(List.of("unshare", "--mount"), setting, client);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"suspension_while_cut_off", "second_close", "certificate_of_the_future", "preloaded_module"})
+  void withoutAnAgent(String setting) throws IOException {
+    if (!setting.equals("preloaded_module")) {
+      check(List.of(), setting, "python");
+    }
+    check(List.of(), setting, "node");
+  }
+
+  private static void check(List<String> prefix, String setting, String client) throws IOException {
+    List<String> program = commands.get(client);
+    if (program != null) {
+      List<String> command = new ArrayList<>(prefix);
+      Path folder = Files.createTempDirectory(built, "");
+      command.addAll(List.of("python3", "-B", "src/test/clients/settings.py", setting, "" + folder));
+      command.addAll(program);
+      ProcessBuilder builder = new ProcessBuilder(command);
+      builder.environment().put("PYTHONPATH", "../clients/python");
+      builder.environment().put("KEYTOOL", System.getProperty("java.home") + "/bin/keytool");
+
+      assertThat(Processes.run(builder, "").outIfOk()).as(client).isEmpty();
+    }
+  }
+}
