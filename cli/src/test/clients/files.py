@@ -121,7 +121,9 @@ def one_tag_lifts_several_sources():
     others = [Emitter("other", events=["hold"], spool_dir="s") for _ in range(3)]
     assert all(other.emit("hold", {}, after=ahead.isoformat()) for other in others)
     incarnations = {log.parent.name for log in clients.glob("*/0.log") if log.stat().st_size}
-    assert len(incarnations) == 3 and {other.tag()[16:32] for other in others} == incarnations
+    # No agent has told the time, so each giver stands for its source's last event.
+    givers = {f"{int(other.tag()[16:32], 16) ^ (2**64 - 1):016x}" for other in others}
+    assert len(incarnations) == 3 and givers == incarnations
 
 
 globals()[case]()

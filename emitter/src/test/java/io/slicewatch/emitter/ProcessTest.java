@@ -21,6 +21,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -202,6 +203,7 @@ class ProcessTest {
 
   @Test
   void aSpoolFromAnotherBootClosesWithAGap() throws Exception {
+    Assumptions.assumeFalse(Files.getFileStore(spools).type().equals("tmpfs"));
     startAndAwait().destroyForcibly().waitFor();
     try (Stream<Path> folders = Files.list(spools)) {
       Files.move(folders.findFirst().orElseThrow(), spools.resolve("1-1-1-abc-0"));

@@ -45,7 +45,7 @@ public final class ClientAgent {
   private final Set<Path> relayed = ConcurrentHashMap.newKeySet();
   private final RareWarning trouble = new RareWarning(LOG);
   private final NewEmitters newEmitters = new NewEmitters();
-  private final Stalls stalls = new Stalls();
+  private final StallMarks stalls = new StallMarks();
   private final ClockFiles clock;
   private final AgentLock agentLock;
   private Set<Path> seen = Set.of();

@@ -28,7 +28,7 @@ final class ClientFolder {
   static final int VERSION = 2;
 
   /** In place of a moment. A real one may be negative, if it is of another time namespace. */
-  private static final long NEVER = Long.MIN_VALUE;
+  static final long NEVER = Long.MIN_VALUE;
 
   private static final String SEGMENT = ".log";
   private static final String DROPS = "drops";

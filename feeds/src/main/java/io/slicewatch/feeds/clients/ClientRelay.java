@@ -35,7 +35,7 @@ final class ClientRelay {
   private final Relay relay;
   private final ClusterTimes times;
   private final NewEmitters newEmitters;
-  private final Stalls stalls;
+  private final StallMarks stalls;
   private final IntSupplier shareBytes;
   private final ClientFolder.Header header;
 
@@ -68,7 +68,7 @@ final class ClientRelay {
       Relay relay,
       ClusterTimes times,
       NewEmitters newEmitters,
-      Stalls stalls,
+      StallMarks stalls,
       IntSupplier shareBytes)
       throws IOException {
     this.header = folder.header();

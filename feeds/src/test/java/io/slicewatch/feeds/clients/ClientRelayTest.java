@@ -274,13 +274,13 @@ class ClientRelayTest implements Nodes {
 
   @Test
   void anEmitterIsToldWhileItsBatchesAreNotTaken() {
-    Stalls stalls = new Stalls();
+    StallMarks stalls = new StallMarks();
     stalls.mark(Set.of(folder), 0);
     stalls.mark(Set.of(folder), SECOND);
     assertThat(folder.resolve("stalled")).doesNotExist();
 
     stalls.mark(Set.of(folder), 5 * SECOND);
-    Stalls ofNextAgent = new Stalls();
+    StallMarks ofNextAgent = new StallMarks();
     ofNextAgent.mark(Set.of(folder), 6 * SECOND);
     assertThat(folder.resolve("stalled")).exists();
 
@@ -315,7 +315,7 @@ class ClientRelayTest implements Nodes {
 
   private void run() throws IOException, InterruptedException {
     ClusterTimes times = ClusterTimes.start(this, null);
-    new ClientRelay(new ClientFolder(folder), new Relay(this), times, newEmitters, new Stalls(), () -> shareBytes)
+    new ClientRelay(new ClientFolder(folder), new Relay(this), times, newEmitters, new StallMarks(), () -> shareBytes)
         .run();
   }
 

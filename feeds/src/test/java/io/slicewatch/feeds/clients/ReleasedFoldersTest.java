@@ -17,7 +17,7 @@ class ReleasedFoldersTest {
 
     assertThat(folder.header().source()).isEqualTo("app");
     assertThat(folder.header().events()).containsExactly("hold");
-    assertThat(folder.latestDrops().lastNs()).isZero();
+    assertThat(folder.latestDrops().lastNs()).isEqualTo(ClientFolder.NEVER);
     assertThat(folder.read(folder.firstPosition(), 1 << 20).lines())
         .map(line -> JsonMapper.shared().readTree(((ClientFolder.Event) line).json()))
         .map(event -> event.path("hold").asString() + " " + event.path("amount"))

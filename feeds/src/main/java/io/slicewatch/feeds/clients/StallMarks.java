@@ -12,7 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * Tells each emitter when the cluster has stopped taking its batches. That the agent has the time
  * does not show it, since one node is enough for that.
  */
-final class Stalls {
+final class StallMarks {
   private static final long PATIENCE_NS = Duration.ofSeconds(4).toNanos();
 
   private record State(long takenNs, boolean isMarked) {}
