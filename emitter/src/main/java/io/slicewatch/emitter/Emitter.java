@@ -3,6 +3,7 @@ package io.slicewatch.emitter;
 import java.util.List;
 import io.slicewatch.emitter.sender.LaneSession;
 import io.slicewatch.emitter.sender.Sender;
+import io.slicewatch.emitter.sender.SourceClock;
 import io.slicewatch.emitter.sender.Totals;
 import io.slicewatch.wire.Tag;
 import io.slicewatch.wire.Tags;
@@ -11,7 +12,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
@@ -36,18 +36,15 @@ public final class Emitter implements AutoCloseable {
   private static final List<String> WILD_PROMISE = List.of("it ignored a promise that is over 1 s ahead of the cluster");
 
   private final Sender sender;
-  private final LaneSession session;
-  private final Recorder recorder;
+  private final Incarnations incarnations;
   private final boolean ownTimes;
-  private final AtomicBoolean isEnding = new AtomicBoolean();
 
   /** For each thread, since one must not use up the news of another's gap. */
   private final ThreadLocal<AtomicLong> reportedGaps = ThreadLocal.withInitial(AtomicLong::new);
 
-  Emitter(Sender sender, LaneSession session, Recorder recorder, boolean ownTimes) {
+  Emitter(Sender sender, Incarnations incarnations, boolean ownTimes) {
     this.sender = sender;
-    this.session = session;
-    this.recorder = recorder;
+    this.incarnations = incarnations;
     this.ownTimes = ownTimes;
   }
 
@@ -62,7 +59,7 @@ public final class Emitter implements AutoCloseable {
 
   /** Starts an event of a declared type. */
   public Event event(EventType type) {
-    return Event.begin(recorder, type == null ? Recorder.NO_TYPE : type);
+    return Event.begin(recorder(), type == null ? Recorder.NO_TYPE : type);
   }
 
   /**
@@ -71,14 +68,16 @@ public final class Emitter implements AutoCloseable {
    * keep it, use its {@linkplain CausalTag text}.
    */
   public long tag() {
-    long giver = session.clock().giver();
-    return RecentTags.OF_PROCESS.remember(session.clock().tag(), giver);
+    SourceClock clock = session().clock();
+    long giver = clock.giver();
+    return RecentTags.OF_PROCESS.remember(clock.tag(), giver);
   }
 
   /** Returns a {@link #tag} as text, for a header, a message or a table. */
   public String tagAsText() {
-    long giver = session.clock().giver();
-    return Tags.format(new Tag(session.clock().tag(), giver));
+    SourceClock clock = session().clock();
+    long giver = clock.giver();
+    return Tags.format(new Tag(clock.tag(), giver));
   }
 
   /**
@@ -86,7 +85,7 @@ public final class Emitter implements AutoCloseable {
    * proves the order of only one source's events, so that one is kept if these need no proof.
    */
   public long tagAfter(long received) {
-    if (received > 0 && session.clock().isQuietBefore(received, session.ring().activity())) {
+    if (received > 0 && session().clock().isQuietBefore(received, session().ring().activity())) {
       return received;
     }
     long own = tag();
@@ -106,8 +105,8 @@ public final class Emitter implements AutoCloseable {
     if (!ownTimes) {
       throw new IllegalStateException("only an emitter with ownTimes() takes promises");
     }
-    if (!session.clock().promise(timeNs)) {
-      session.complain(WILD_PROMISE);
+    if (!session().clock().promise(timeNs)) {
+      session().complain(WILD_PROMISE);
     }
   }
 
@@ -118,7 +117,7 @@ public final class Emitter implements AutoCloseable {
    */
   public long clusterTimeNs() {
     if (!sender.clusterTime().isKnown()) {
-      throw new IllegalStateException("the cluster's time is not known: " + session.problem());
+      throw new IllegalStateException("the cluster's time is not known: " + session().problem());
     }
     return sender.clusterTime().nowNs();
   }
@@ -129,25 +128,25 @@ public final class Emitter implements AutoCloseable {
    * only afterwards.
    */
   public boolean isWatched() {
-    return session.welcomed().isDone() && !session.welcomed().isCompletedExceptionally();
+    return incarnations.welcomed().isDone() && !incarnations.welcomed().isCompletedExceptionally();
   }
 
   /**
    * Completes once the cluster watches this source, with the time that events must be later than.
    */
   public CompletableFuture<Long> connected() {
-    return session.welcomed().copy();
+    return incarnations.welcomed().copy();
   }
 
   /** Returns whether an event emitted now would be kept, and not dropped. */
   public boolean hasRoom() {
-    return session.ring().hasRoom();
+    return incarnations.hasRoom();
   }
 
   /** For callers that would rather wait than drop: waits for {@link #hasRoom}, and returns it. */
   public boolean awaitRoom(Duration limit) {
     for (Duration left = limit; !hasRoom() && !left.isNegative(); left = left.minus(ROOM_POLL)) {
-      if (await(session.ended(), ROOM_POLL) || Thread.currentThread().isInterrupted()) {
+      if (await(ended(), ROOM_POLL) || Thread.currentThread().isInterrupted()) {
         break;
       }
     }
@@ -157,7 +156,7 @@ public final class Emitter implements AutoCloseable {
   /** Sends what has been emitted at once, and waits for the cluster to answer for it. */
   public Delivery flush(Duration limit) {
     DeliveryFuture answer = newAnswer();
-    CompletableFuture<Totals> flushed = recorder.flush();
+    CompletableFuture<Totals> flushed = recorder().flush();
     Delivery delivery = awaitDelivery(answer, flushed, limit);
     flushed.cancel(false);
     return delivery;
@@ -165,7 +164,7 @@ public final class Emitter implements AutoCloseable {
 
   /** Like {@link #flush}, with no limit. It completes on the thread that sends: do not block it. */
   public CompletableFuture<Delivery> flushAsync() {
-    return answerAfter(newAnswer(), recorder.flush());
+    return answerAfter(newAnswer(), recorder().flush());
   }
 
   /** Closes the source as {@link #close(Duration)} does, waiting up to 5 s. */
@@ -181,12 +180,12 @@ public final class Emitter implements AutoCloseable {
    * <p>For a bridge this says that nothing more is to come. See {@link #pause}.
    */
   public Delivery close(Duration limit) {
-    return awaitDelivery(newAnswer(), end(true), limit);
+    return awaitDelivery(newAnswer(), incarnations.close(true), limit);
   }
 
   /** Like {@link #close(Duration)}, with no limit. It completes on the thread that sends. */
   public CompletableFuture<Delivery> closeAsync() {
-    return answerAfter(newAnswer(), end(true));
+    return answerAfter(newAnswer(), incarnations.close(true));
   }
 
   /**
@@ -194,35 +193,36 @@ public final class Emitter implements AutoCloseable {
    * takes over. A bridge does this by itself when its process ends. A later close changes nothing.
    */
   public Delivery pause(Duration limit) {
-    return awaitDelivery(newAnswer(), end(false), limit);
+    return awaitDelivery(newAnswer(), incarnations.close(false), limit);
   }
 
   /** Like {@link #pause}, with no limit. It completes on the thread that sends. */
   public CompletableFuture<Delivery> pauseAsync() {
-    return answerAfter(newAnswer(), end(false));
-  }
-
-  private CompletableFuture<Totals> end(boolean forGood) {
-    if (isEnding.compareAndSet(false, true) && forGood) {
-      session.expectNoSuccessor();
-    }
-    return recorder.close();
+    return answerAfter(newAnswer(), incarnations.close(false));
   }
 
   public EmitterStats stats() {
-    Totals totals = session.totals();
+    Totals totals = incarnations.totals();
     long errorNs = sender.clusterTime().boundNs();
-    long dropped = totals.dropped() + recorder.strayCount();
     return new EmitterStats(
-        totals.accepted(), dropped, totals.refused(), errorNs, session.problem());
+        totals.accepted(), totals.dropped(), totals.refused(), errorNs, session().problem());
   }
 
   LaneSession session() {
-    return session;
+    return recorder().session();
   }
 
   Recorder recorder() {
-    return recorder;
+    return incarnations.current();
+  }
+
+  CompletableFuture<Totals> ended() {
+    return incarnations.ended();
+  }
+
+  private long gaps() {
+    Totals totals = incarnations.totals();
+    return totals.dropped() + totals.refused();
   }
 
   private DeliveryFuture newAnswer() {
@@ -239,7 +239,7 @@ public final class Emitter implements AutoCloseable {
   private DeliveryFuture answerAfter(DeliveryFuture answer, CompletableFuture<Totals> answered) {
     CompletableFuture<?> unused =
         answered
-            .thenAccept(totals -> answer.answer(totals.dropped() + totals.refused() + recorder.strayCount()))
+            .thenAccept(totals -> answer.answer(gaps()))
             .whenComplete((done, failure) -> {
               if (failure != null) {
                 answer.completeExceptionally(failure);

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Describes an {@link Emitter}. A wrong setting throws {@link IllegalArgumentException}. */
 public final class EmitterBuilder {
-  private static final int MAX_DECLARATION_BYTES = Protocol.MAX_FRAME_BYTES - 128;
+  static final int MAX_DECLARATION_BYTES = Protocol.MAX_FRAME_BYTES - 128;
 
   /** Rounded up, it must stay under {@link Protocol#MAX_ERROR_NS}. */
   private static final Duration MAX_OWN_ERROR = Duration.ofMillis(900);
@@ -120,7 +120,7 @@ public final class EmitterBuilder {
   // With this, a bridge's first event of an undeclared type is not late, and so cannot follow a
   // violation that it would have averted. It is off because every rule then waits for the bridge.
   // Turn it on if the bridge cannot list its types. See journal/bridges.md.
-  /** Has rules wait for this bridge on every type, as they do for one that declares none. */
+  /** Lets this bridge emit types that it has not declared. Every rule then waits for it. */
   public EmitterBuilder mayRelayAnyType() {
     mayRelayAnyType = true;
     return this;

@@ -33,6 +33,7 @@ final class Recorder {
   private final @Nullable StrayEvents strays;
   private volatile BiFunction<Event, Boolean, EmitStatus> onceClosed =
       (event, lost) -> EmitStatus.CLOSED;
+  private volatile @Nullable BiFunction<Event, Boolean, EmitStatus> onUndeclared;
 
   Recorder(
       LaneSession session,
@@ -53,6 +54,19 @@ final class Recorder {
   /** Names what takes the events that come after the ring is closed. */
   void onceClosed(BiFunction<Event, Boolean, EmitStatus> handler) {
     onceClosed = handler;
+  }
+
+  /** Names what takes the events of other types. If it cannot, it gives {@code UNDECLARED}. */
+  void onUndeclared(BiFunction<Event, Boolean, EmitStatus> handler) {
+    onUndeclared = handler;
+  }
+
+  LaneSession session() {
+    return session;
+  }
+
+  boolean declares(EventType type) {
+    return types.of(type) >= 0;
   }
 
   EmitStatus record(Event event, boolean lost) {
@@ -90,9 +104,9 @@ final class Recorder {
     return all;
   }
 
-  /** Returns how many events it could not take at all. */
-  long strayCount() {
-    return strays == null ? 0 : strays.count();
+  /** Returns what the cluster has answered for. Events that it could not take count as dropped. */
+  Totals totals() {
+    return session.totals().plus(new Totals(0, strays == null ? 0 : strays.count(), 0));
   }
 
   /** Closes the source. Until its strays are known, it keeps the rules waiting for them. */
@@ -104,6 +118,13 @@ final class Recorder {
   private EmitStatus write(Event event, boolean lost) {
     int index = types.of(event.values.type());
     if (index < 0) {
+      BiFunction<Event, Boolean, EmitStatus> other = onUndeclared;
+      if (other != null && !NO_TYPE.equals(event.values.type())) {
+        EmitStatus status = other.apply(event, lost);
+        if (status != EmitStatus.UNDECLARED) {
+          return status;
+        }
+      }
       if (!session.hasComplaint()) {
         session.complain(List.of("it did not declare", event.values.type()));
       }

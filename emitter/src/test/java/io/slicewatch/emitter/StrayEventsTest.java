@@ -2,10 +2,13 @@ package io.slicewatch.emitter;
 
 import static io.slicewatch.emitter.Holds.hold;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.slicewatch.wire.Request;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 
 /** Events that an emitter cannot take, and what its callers hear of gaps. */
@@ -93,6 +96,18 @@ class StrayEventsTest {
 
     assertThat(first).isCompletedWithValue(Delivery.WITH_GAPS);
     assertThat(second).isCompletedWithValue(Delivery.WITH_GAPS);
+  }
+
+  @Test
+  void aFlushThatWasGivenUpDoesNotUseUpTheNews() {
+    Emitter emitter = host.connect(Holds.source());
+    hold(emitter, "").emit();
+    assertThatThrownBy(() -> emitter.flushAsync().get(0, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+    host.run(10);
+    CompletableFuture<Delivery> retry = emitter.flushAsync();
+    host.run(10);
+
+    assertThat(retry).isCompletedWithValue(Delivery.WITH_GAPS);
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.slicewatch.emitter.CausalTag;
 import io.slicewatch.emitter.EmitStatus;
+import io.slicewatch.emitter.Delivery;
 import io.slicewatch.emitter.Emitter;
 import io.slicewatch.emitter.EmitterBuilder;
 import io.slicewatch.emitter.EventType;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Emitters with their own times, whose events' true order keeps the rule. */
 class BridgesTest {
@@ -164,6 +166,27 @@ class BridgesTest {
     assertThat(verdicts())
         .extracting(verdict -> verdict.binding().get("id"), Verdict::isViolation)
         .containsExactly(tuple("other", true));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 50})
+  void aBridgeThatMayRelayAnyTypeRelaysNewOnesWholeAndInOrder(int errorMs) {
+    Emitter bridge = connect(EmitterHost.small("log").ownTimes(Duration.ofMillis(errorMs)).mayRelayAnyType());
+    long committedNs = world.trueTimeNs();
+    bridge.promise(committedNs - 1);
+    world.runFor(Duration.ofSeconds(3));
+    bridge.event(PING).at(committedNs).set("id", "p").emit();
+    bridge.event(OPEN).at(committedNs).set("id", "fine").emit();
+    bridge.event(LOCK).at(committedNs).set("id", "fine").emit();
+    bridge.event(LOCK).at(committedNs + 200 * MS).set("id", "planted").emit();
+    bridge.event(OPEN).at(committedNs + 200 * MS).set("id", "planted").emit();
+    var flushed = bridge.flushAsync();
+
+    assertThat(verdicts())
+        .extracting(verdict -> verdict.binding().get("id"), Verdict::isViolation)
+        .containsExactly(tuple("planted", true));
+    assertThat(flushed).isCompletedWithValue(Delivery.ACCEPTED);
+    assertThat(bridge.stats().accepted()).isEqualTo(5);
   }
 
   /** The open follows only the ping, and truly comes 100 ms before the lock. */

@@ -162,7 +162,6 @@ class LaggingBridgeTest extends ClusterScenario {
         .isInstanceOf(OperatorReply.Applied.class);
     run(3000);
     relayOne(pauseMs);
-    assertThat(subscriber.verdicts()).anyMatch(Verdict::suspect);
-    assertThat(subscriber.violations()).isEmpty();
+    assertThat(subscriber.verdicts()).isEmpty();
   }
 }
