@@ -9,8 +9,10 @@ import io.slicewatch.cluster.node.NodeAgent;
 import io.slicewatch.cluster.node.NodeConfig;
 import io.slicewatch.cluster.node.ProcessStatus;
 import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.services.Programs;
 import io.slicewatch.server.api.Api;
 import io.slicewatch.server.api.ClusterAccess;
+import io.slicewatch.server.api.LimitedTokens;
 import io.slicewatch.server.console.Console;
 import io.slicewatch.server.delivery.Couriers;
 import io.slicewatch.server.delivery.DestinationRoutes;
@@ -31,6 +33,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -142,8 +145,7 @@ public final class Node {
     NodeConfig config =
         new NodeConfig(
             membership.clusterId(), self, membership.seeds(), contacts, entry.founding());
-    runtime.spawn(Address.agent(self.id()), context -> new NodeAgent(context, config));
-    ClusterAccess cluster = new ClusterAccess(runtime, () -> map);
+    ClusterAccess cluster = startAgent(runtime, config);
     Couriers couriers =
         new Couriers(cluster, (guard == null ? "http://" : "https://") + self.endpoint());
     couriers.resume(membership.clusterId(), membership.toldOfTroubles().values());
@@ -197,6 +199,23 @@ public final class Node {
         guard == null ? "" : " with TLS",
         self.cores(),
         self.memoryBytes() >> 20);
+  }
+
+  private ClusterAccess startAgent(NodeRuntime runtime, NodeConfig config) {
+    AtomicReference<@Nullable Programs> programs = new AtomicReference<>();
+    runtime.spawn(
+        Address.agent(runtime.node()),
+        context -> {
+          NodeAgent agent = new NodeAgent(context, config);
+          programs.set(agent.services().programs());
+          return agent;
+        });
+    ClusterAccess cluster = new ClusterAccess(runtime, () -> map);
+    runtime
+        .listeners()
+        .setGate((token, lane, hello) ->
+            LimitedTokens.objectionTo(cluster, programs.get(), token, lane, hello));
+    return cluster;
   }
 
   private static void handOver(NodeRuntime runtime) {

@@ -7,11 +7,13 @@ import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.IndirectDoubt;
 import io.slicewatch.engine.Times;
+import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.gaps.Doubts;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.engine.gaps.Room;
+import io.slicewatch.engine.gaps.RuleGaps;
 import io.slicewatch.engine.gaps.SpillingMap;
 import io.slicewatch.engine.windows.WindowPlan;
 import io.slicewatch.rules.ast.Lookup;
@@ -85,6 +87,7 @@ final class MatchDoubts {
   private final long effectNs;
 
   private final boolean isRenewed;
+  private final double riskySize;
 
   private final ArrayDeque<JoinedEvent> coming = new ArrayDeque<>();
   private final Set<Integer> markedMasks = new TreeSet<>();
@@ -99,6 +102,9 @@ final class MatchDoubts {
   private long lastAskedNs = NO_TIME;
   private long dismissedNs = NO_TIME;
 
+  /** From when the rule has had numbers with which a wrong match may hide an overflow. */
+  private long riskyFromNs = Timer.NEVER;
+
   MatchDoubts(EngineCore engine, Doubts gapDoubts, int rule, Room room, LookupReports reports) {
     RuleVersion version = engine.program().rule(rule);
     WindowPlan plan = new WindowPlan(version);
@@ -111,6 +117,7 @@ final class MatchDoubts {
     this.reports = reports;
     this.marks = new SpillingMap(room, engine.program(), new int[0], engine.spillSpace());
     this.effectNs = plan.effectNs();
+    this.riskySize = OverflowRisk.leastSize(text);
     this.isRenewed = effectNs != Timer.NEVER && !text.openingTriggers().isEmpty();
   }
 
@@ -151,6 +158,11 @@ final class MatchDoubts {
   private void takeNext() {
     JoinedEvent event = coming.remove();
     current = event;
+    if (riskyFromNs == Timer.NEVER
+        && event.largestWithMatches() >= riskySize
+        && engine.program().rule(rule).isAtSecondLevel(event.placeNs)) {
+      riskyFromNs = event.placeNs;
+    }
     if (isRenewed && marks.size() > 0) {
       for (Binding binding : event.possibleBindings(JoinLayout.BoundCells::writes)) {
         mark(binding, markOf(binding, event.placeNs), event.placeNs);
@@ -162,6 +174,9 @@ final class MatchDoubts {
       Mark own = markOf(event);
       if (own != null) {
         bindingsInDoubt(event, own).forEach(binding -> mark(binding, own, event.placeNs));
+      }
+      if (own != null && mayHideOverflow(own, event.placeNs)) {
+        event.possibleBindings(_ -> true).forEach(binding -> mark(binding, own, event.placeNs));
       }
     }
   }
@@ -188,6 +203,23 @@ final class MatchDoubts {
   boolean mayHaveHiddenMatch(JoinedEvent event) {
     return event.needsMatch()
         && lastGapNs(event.sinceNs, event.time.latestNs(), event.placeNs) != NO_TIME;
+  }
+
+  /**
+   * The start of a gap of late events that covers a stretch and ends with it, or else the stretch's
+   * own.
+   */
+  long lateGapFromNs(String source, String type, long fromNs, long untilNs) {
+    return gapDoubts
+        .gapsKnown(rule, Long.MAX_VALUE)
+        .filter(known -> known.untilNs() == untilNs)
+        .map(Stretch::gap)
+        .filter(gap ->
+            gap.reason() == Gap.Reason.LATE
+                && gap.source().equals(source)
+                && gap.types().equals(List.of(type)))
+        .mapToLong(Gap::fromNs)
+        .reduce(fromNs, Math::min);
   }
 
   /** The place of the last gap that meets a stretch, of those placed by its end or by now. */
@@ -219,7 +251,7 @@ final class MatchDoubts {
   }
 
   private void mark(Binding binding, @Nullable Mark why, long timeNs) {
-    if (why != null && effectNs > 0) {
+    if (why != null && (effectNs > 0 || mayHideOverflow(why, timeNs))) {
       long untilNs = effectNs == Timer.NEVER ? Timer.NEVER : Times.plus(timeNs, effectNs);
       Mark mark =
           new Mark(why.unsureNs, why.sinceNs, why.lastNs, untilNs)
@@ -229,8 +261,25 @@ final class MatchDoubts {
     }
   }
 
-  private long endNs(Mark mark) {
-    return engine.program().rule(rule).prolongedNs(Long.MIN_VALUE, mark.untilNs);
+  /** When a mark ends, as far as can be told at a time. Hidden steps renew it as others do. */
+  private long endNs(Mark mark, long nowNs) {
+    RuleVersion version = engine.program().rule(rule);
+    long endNs = version.prolongedNs(Long.MIN_VALUE, mark.untilNs);
+    if (isRenewed) {
+      endNs =
+          gapDoubts
+              .of(rule)
+              .renewedUntilNs(
+                  endNs,
+                  stepNs -> version.prolongedNs(Long.MIN_VALUE, Times.plus(stepNs, effectNs)),
+                  nowNs);
+    }
+    return mayHideOverflow(mark, endNs) ? Timer.NEVER : endNs;
+  }
+
+  /** A gap is taken to hold nothing that overflows, so only an open choice of matches counts. */
+  private boolean mayHideOverflow(Mark mark, long untilNs) {
+    return mark.unsureNs > dismissedNs && untilNs >= riskyFromNs;
   }
 
   /** Joins the marks of a binding and of its parts. */
@@ -250,7 +299,7 @@ final class MatchDoubts {
   private @Nullable Mark stored(Binding binding, long timeNs) {
     byte[] bytes = marks.get(binding);
     Mark mark = bytes == null ? null : Mark.of(bytes);
-    if (mark == null || endNs(mark) < timeNs) {
+    if (mark == null || endNs(mark, timeNs) < timeNs) {
       return null;
     } else if (lastGapNs(mark.sinceNs, mark.lastNs, timeNs) != NO_TIME) {
       return mark;
@@ -286,9 +335,27 @@ final class MatchDoubts {
     long gapNs = lastGapNs(mark.sinceNs, mark.lastNs, timeNs);
     // A gap can hold a violation back only once it has been placed.
     String reason = mark.unsureNs > dismissedNs || gapNs > timeNs ? reports.unsureReason : null;
+    List<Verdict.Gap> named = reason == null ? List.of() : List.of(unsure(mark, timeNs));
     return gapNs == NO_TIME
-        ? new IndirectDoubt(reason, List.of(), Long.MAX_VALUE)
-        : new IndirectDoubt(reason, origins, Math.max(0, mark.sinceNs));
+        ? new IndirectDoubt(reason, List.of(), Long.MAX_VALUE, named, List.of())
+        : new IndirectDoubt(reason, origins, mark.sinceNs, named, List.of());
+  }
+
+  private Verdict.Gap unsure(Mark mark, long nowNs) {
+    return RuleGaps.unsure(
+        engine.program().rule(rule), mark.unsureNs > dismissedNs ? mark.unsureNs : nowNs);
+  }
+
+  /** See {@link Lookups#gapsDoubting}. */
+  List<Verdict.Gap> gapsDoubting(Binding binding) {
+    long cutNs = engine.cutNs(rule);
+    Mark mark = markOf(binding, cutNs);
+    if (mark == null) {
+      return List.of();
+    }
+    return mark.unsureNs > dismissedNs
+        ? List.of(unsure(mark, cutNs))
+        : RuleGaps.describe(gapDoubts.of(rule).hiding(origins, mark.sinceNs, mark.lastNs));
   }
 
   /** Takes a notice at its place, and has the reasoning about gaps take it too. */
@@ -331,8 +398,8 @@ final class MatchDoubts {
     reach(cutNs);
     for (Binding due; (due = marks.firstDueBy(cutNs)) != null; ) {
       Mark mark = Mark.of(Objects.requireNonNull(marks.get(due)));
-      if (endNs(mark) > cutNs) {
-        marks.put(due, mark.toBytes(), endNs(mark));
+      if (endNs(mark, cutNs) > cutNs) {
+        marks.put(due, mark.toBytes(), endNs(mark, cutNs));
       } else {
         marks.remove(due);
       }
@@ -348,11 +415,15 @@ final class MatchDoubts {
     out.writeLong(lastAskedNs);
     out.writeLong(dismissedNs);
     out.writeAll(markedMasks, (mask, to) -> to.writeVarint(mask));
+    if (riskyFromNs != Timer.NEVER) {
+      out.writeLong(riskyFromNs);
+    }
   }
 
   void read(ByteReader in) {
     lastAskedNs = in.readLong();
     dismissedNs = in.readLong();
     markedMasks.addAll(in.readAll(ByteReader::readCount));
+    riskyFromNs = in.hasMore() ? in.readLong() : Timer.NEVER;
   }
 }

@@ -29,6 +29,7 @@ abstract class StampedScenarios {
 
   private final List<Stamped> events = new ArrayList<>();
   private final Map<Stamped, Long> refusedNs = new HashMap<>();
+  private final Map<Stamped, Long> loggedAfterNs = new HashMap<>();
   private final List<GapNotice> notices = new ArrayList<>();
 
   static long at(long ms) {
@@ -55,6 +56,11 @@ abstract class StampedScenarios {
     events.add(new Stamped(last.event(), byMs * MS, last.lateNs(), last.after()));
   }
 
+  /** Has the last event logged only once a time within its bound has been judged. */
+  void unforeseenUntil(long ms) {
+    loggedAfterNs.put(events.getLast(), at(ms));
+  }
+
   /** Has the last event dropped. */
   void lost() {
     refusedNs.put(events.getLast(), events.getLast().timeNs());
@@ -77,7 +83,15 @@ abstract class StampedScenarios {
 
   /** Gives the kind and time of each failure, once engines that are cut differently agree. */
   List<String> failures(String rules) {
-    Program program = Program.of(RuleSet.compile(rules));
+    return failures(Program.of(RuleSet.compile(rules)));
+  }
+
+  /** All the verdicts of one engine. */
+  List<Verdict> verdicts(String rules) {
+    return shards(Program.of(RuleSet.compile(rules)), events.size()).whole().verdicts;
+  }
+
+  List<String> failures(Program program) {
     List<String> whole = failures(shards(program, events.size()).whole());
     assertThat(failures(shards(program, events.size()).interrupted()))
         .as("if interrupted")
@@ -139,7 +153,7 @@ abstract class StampedScenarios {
   }
 
   private RacingShards shards(Program program, int entryEvents) {
-    return new RacingShards(program, events, at(endMs + 5000), entryEvents)
+    return new RacingShards(program, events, at(endMs + 5000), entryEvents, loggedAfterNs)
         .withGaps(refusedNs, notices);
   }
 
