@@ -17,6 +17,8 @@ A successor must share a type with its predecessor. For the types that it lacks,
 | Tell the successor its predecessor's last time in the welcome | It needs a new message, and does not help released emitters or posts |
 | Give successors rising incarnations | Clients choose them, and hosts share no counter |
 
+The 1 ns that a record of two events adds to the next post (`http/record_of_two_events_moves_the_next_past_its_deadline.py`, of N2415) is now in that event's bound too, so it blames no event that met its deadline exactly.
+
 **What went wrong on the way.** The lift made a repeated event look like progress, which brought back [N667](N667-bridge-repeats-an-event.md). `repeatsUntilNs` now moves with the lift.
 
 **Test.** `BridgesTest.aSuccessorsEventComesAfterItsPredecessorsOfTheSameTime`, and `RedeployedBridgeTest.aBridgeOfTheSameNameAndOtherTypesIsNoSuccessor` and `aTypeThatTheSuccessorLacksIsStillAwaited`.

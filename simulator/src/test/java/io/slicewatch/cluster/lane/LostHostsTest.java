@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.wire.Reply;
+import io.slicewatch.wire.Request;
 import io.slicewatch.wire.SourceKind;
 import java.util.List;
 import java.util.Set;
@@ -65,6 +66,17 @@ class LostHostsTest {
     assertThat(ledger.got(Reply.Refused.class)).extracting(Reply.Refused::count).containsExactly(1);
     assertThat(rig.transcript).contains("new");
     assertThat(ledger.got(Reply.Ack.class).getLast().nextSequence()).isEqualTo(2);
+  }
+
+  @Test
+  void aCloseWithUnrecordedDropsIsAGapEvenOfSuchASource() {
+    LaneRig.Sender ledger = waitingSender();
+    ledger.keepUp(0, 500);
+
+    ledger.close(0, Request.Ending.UNKNOWN_TAIL);
+    rig.run(1000);
+
+    assertThat(rig.notices).singleElement().isInstanceOf(GapNotice.Stretch.class);
   }
 
   private LaneRig.Sender waitingSender() {
