@@ -72,7 +72,8 @@ final class AgentCommand implements Callable<Integer> {
       SpoolAgent spools =
           SpoolAgent.start(addresses, cluster.credentials(), spoolDirectory, System.out::println);
       System.err.println("watching for the spools of dead processes");
-      ClientAgent clients = new ClientAgent(named, allUsers, RelayCalls.of(cluster), Terminal::println);
+      ClientAgent clients =
+          new ClientAgent(named, allUsers, RelayCalls.of(cluster), Terminal::println);
       onStop.complete(() -> {
         if (!hasFailed) {
           Runtime.getRuntime().halt(drain(clients, spools));

@@ -48,7 +48,12 @@ class ClientSettingsTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"suspension_while_cut_off", "second_close", "certificate_of_the_future", "preloaded_module"})
+      strings = {
+        "suspension_while_cut_off",
+        "second_close",
+        "certificate_of_the_future",
+        "preloaded_module"
+      })
   void withoutAnAgent(String setting) throws IOException {
     if (!setting.equals("preloaded_module")) {
       check(List.of(), setting, "python");
@@ -61,7 +66,8 @@ class ClientSettingsTest {
     if (program != null) {
       List<String> command = new ArrayList<>(prefix);
       Path folder = Files.createTempDirectory(built, "");
-      command.addAll(List.of("python3", "-B", "src/test/clients/settings.py", setting, "" + folder));
+      command.addAll(
+          List.of("python3", "-B", "src/test/clients/settings.py", setting, "" + folder));
       command.addAll(program);
       ProcessBuilder builder = new ProcessBuilder(command);
       builder.environment().put("PYTHONPATH", "../clients/python");

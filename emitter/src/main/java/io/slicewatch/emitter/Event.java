@@ -1,6 +1,5 @@
 package io.slicewatch.emitter;
 
-import java.util.Objects;
 import io.slicewatch.emitter.sender.SourceClock;
 import io.slicewatch.wire.FieldType;
 import io.slicewatch.wire.Tag;
@@ -9,6 +8,7 @@ import io.slicewatch.wire.Values;
 import io.slicewatch.wire.Varints;
 import java.math.BigDecimal;
 import java.util.HexFormat;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 

@@ -40,11 +40,13 @@ final class Incarnations {
     }
     LaneSession session = recorder.session();
     CompletableFuture<?> unused = session.welcomed().thenAccept(welcomed::complete);
-    unused = session.welcomed().whenComplete((ns, failure) -> pass(recorder, ns, failure, welcomed));
+    unused =
+        session.welcomed().whenComplete((ns, failure) -> pass(recorder, ns, failure, welcomed));
     unused = session.ended().whenComplete((all, failure) -> pass(recorder, all, failure, ended));
   }
 
-  private <T> void pass(Recorder from, T value, @Nullable Throwable failure, CompletableFuture<T> to) {
+  private <T> void pass(
+      Recorder from, T value, @Nullable Throwable failure, CompletableFuture<T> to) {
     if (from.equals(current)) {
       boolean unused = failure == null ? to.complete(value) : to.completeExceptionally(failure);
     }
@@ -81,13 +83,19 @@ final class Incarnations {
 
   /** What the cluster has answered for, of all incarnations. Strays count as dropped. */
   synchronized Totals totals() {
-    return unfinished.stream().map(Recorder::totals).reduce(current.totals(), Totals::plus).plus(finished);
+    return unfinished.stream()
+        .map(Recorder::totals)
+        .reduce(current.totals(), Totals::plus)
+        .plus(finished);
   }
 
   private synchronized EmitStatus recordNewType(Event event, boolean lost) {
     Recorder last = current;
     if (!last.declares(event.values.type())) {
-      SourcePlan wider = plan == null || isEnding || isCrowded || ended.isDone() ? null : plan.with(event.values.type());
+      SourcePlan wider =
+          plan == null || isEnding || isCrowded || ended.isDone()
+              ? null
+              : plan.with(event.values.type());
       if (wider == null) {
         return EmitStatus.UNDECLARED;
       }

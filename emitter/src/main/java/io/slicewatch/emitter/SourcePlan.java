@@ -59,9 +59,27 @@ record SourcePlan(
   /** Adds a type, in place of any of its name. Gives null if a source cannot declare so much. */
   @Nullable SourcePlan with(EventType type) {
     String added = type.schema().name();
-    List<EventType> wider = Stream.concat(types.stream().filter(each -> !each.schema().name().equals(added)), Stream.of(type)).toList();
-    SourcePlan plan = new SourcePlan(sender, name, kind, wider, ownTimes, ownErrorNs, bufferBytes, maxEventBytes, knownDrops, sharesConnection, atExit);
-    return wider.size() <= Protocol.MAX_EVENT_TYPES && plan.describe().encode().length <= EmitterBuilder.MAX_DECLARATION_BYTES ? plan : null;
+    List<EventType> wider =
+        Stream.concat(
+                types.stream().filter(each -> !each.schema().name().equals(added)), Stream.of(type))
+            .toList();
+    SourcePlan plan =
+        new SourcePlan(
+            sender,
+            name,
+            kind,
+            wider,
+            ownTimes,
+            ownErrorNs,
+            bufferBytes,
+            maxEventBytes,
+            knownDrops,
+            sharesConnection,
+            atExit);
+    return wider.size() <= Protocol.MAX_EVENT_TYPES
+            && plan.describe().encode().length <= EmitterBuilder.MAX_DECLARATION_BYTES
+        ? plan
+        : null;
   }
 
   SourceInfo describe() {

@@ -102,7 +102,8 @@ class StrayEventsTest {
   void aFlushThatWasGivenUpDoesNotUseUpTheNews() {
     Emitter emitter = host.connect(Holds.source());
     hold(emitter, "").emit();
-    assertThatThrownBy(() -> emitter.flushAsync().get(0, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+    assertThatThrownBy(() -> emitter.flushAsync().get(0, TimeUnit.SECONDS))
+        .isInstanceOf(TimeoutException.class);
     host.run(10);
     CompletableFuture<Delivery> retry = emitter.flushAsync();
     host.run(10);

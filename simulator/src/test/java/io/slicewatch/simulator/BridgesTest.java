@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.slicewatch.emitter.CausalTag;
-import io.slicewatch.emitter.EmitStatus;
 import io.slicewatch.emitter.Delivery;
+import io.slicewatch.emitter.EmitStatus;
 import io.slicewatch.emitter.Emitter;
 import io.slicewatch.emitter.EmitterBuilder;
 import io.slicewatch.emitter.EventType;
@@ -121,7 +121,9 @@ class BridgesTest {
   @CsvSource({"0, 500", "50, 500", "0, 4000", "50, 4000"})
   void anEventThatIsRelayedOutOfOrderKeepsItsTrueTimeInItsBound(int errorMs, int laterMs) {
     Emitter guard = connect(LOCK, 0);
-    Emitter tables = connect(EmitterHost.small("tables").ownTimes(Duration.ofMillis(errorMs)).declare(OPEN, PING));
+    Emitter tables =
+        connect(
+            EmitterHost.small("tables").ownTimes(Duration.ofMillis(errorMs)).declare(OPEN, PING));
     long openedNs = world.trueTimeNs();
     tables.promise(openedNs - 1);
     guard.event(LOCK).at(openedNs + 100 * MS).set("id", "k").emit();
@@ -133,7 +135,10 @@ class BridgesTest {
     guard.event(LOCK).at(world.trueTimeNs()).set("id", "planted").emit();
     tables.event(OPEN).at(world.trueTimeNs() + 200 * MS).set("id", "planted").emit();
 
-    assertThat(verdicts()).filteredOn(Verdict::isViolation).map(verdict -> verdict.binding().get("id")).containsExactly("planted");
+    assertThat(verdicts())
+        .filteredOn(Verdict::isViolation)
+        .map(verdict -> verdict.binding().get("id"))
+        .containsExactly("planted");
   }
 
   @Test
@@ -171,7 +176,8 @@ class BridgesTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 50})
   void aBridgeThatMayRelayAnyTypeRelaysNewOnesWholeAndInOrder(int errorMs) {
-    Emitter bridge = connect(EmitterHost.small("log").ownTimes(Duration.ofMillis(errorMs)).mayRelayAnyType());
+    Emitter bridge =
+        connect(EmitterHost.small("log").ownTimes(Duration.ofMillis(errorMs)).mayRelayAnyType());
     long committedNs = world.trueTimeNs();
     bridge.promise(committedNs - 1);
     world.runFor(Duration.ofSeconds(3));

@@ -1,9 +1,9 @@
 package io.slicewatch.cluster.lane;
 
 import com.dynatrace.hash4j.hashing.Hashing;
-import io.slicewatch.wire.SourceInfo;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.wire.Protocol;
+import io.slicewatch.wire.SourceInfo;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -151,7 +151,11 @@ final class Bridges {
         && state.floorNs(source) < state.frontier().commonNs()) {
       state.sources().stream()
           .filter(other -> other.holdsFrontier && !other.equals(source))
-          .filter(other -> isNamesake(other, source) || (other.info.ownTimes() && other.promiseNs == promiseNs && other.awaitedTypes().equals(source.awaitedTypes())))
+          .filter(other ->
+              isNamesake(other, source)
+                  || (other.info.ownTimes()
+                      && other.promiseNs == promiseNs
+                      && other.awaitedTypes().equals(source.awaitedTypes())))
           .max(Comparator.comparingLong(other -> other.firstSeenNs))
           .ifPresent(previous -> passOnSilence(previous, source));
     }
@@ -165,8 +169,14 @@ final class Bridges {
     successor.predecessorsLastNs = Math.max(successor.predecessorsLastNs, lastNs);
     long overlapNs = predecessor.lastNs - successor.firstExactNs;
     if (predecessor.hasRecords() && overlapNs >= 0 && overlapNs < INSTANT_NS) {
-      // Its last events came after the successor's first, as from an adopted spool, too late to lift them.
-      gaps.stretch(successor.info.name(), successor.awaitedTypes(), successor.firstExactNs, predecessor.lastNs, Gap.Reason.CLOCK);
+      // Its last events came after the successor's first, as from an adopted spool, too late to
+      // lift them.
+      gaps.stretch(
+          successor.info.name(),
+          successor.awaitedTypes(),
+          successor.firstExactNs,
+          predecessor.lastNs,
+          Gap.Reason.CLOCK);
     }
     boolean isNew = !successor.hasRecords() && !successor.hasOpenGap();
     if (isNew) {

@@ -234,7 +234,10 @@ final class FrameIntake {
    * was lifted, which makes it a run of its own: the next one's time counts from the old time.
    */
   private boolean liftPastPredecessor(Source source, DataFrame frame) {
-    long startNs = runCount + skipped > 0 ? 0 : Bridges.startOf(draft.state(), source, cursor.timeNs(), cursor.lateNs());
+    long startNs =
+        runCount + skipped > 0
+            ? 0
+            : Bridges.startOf(draft.state(), source, cursor.timeNs(), cursor.lateNs());
     long leastNs = source.hasRecords() ? source.lastNs : startNs;
     if (cursor.timeNs() >= leastNs) {
       return false;

@@ -1,12 +1,12 @@
 package io.slicewatch.cluster.lane;
 
-import java.util.Set;
-import java.util.Collections;
 import io.slicewatch.cluster.entries.LaneSource;
 import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.SourceInfo;
 import io.slicewatch.wire.SourceKind;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**

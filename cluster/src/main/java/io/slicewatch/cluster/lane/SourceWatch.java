@@ -131,12 +131,14 @@ final class SourceWatch {
 
   /**
    * The source has sent new records, which is a sign of life unless all were refused or repeats.
-   * Own times must also rise, or a source whose clock is stuck would stop its rules for ever.
-   * So would one that has stopped promising, so only the backlog that it had then counts.
+   * Own times must also rise, or a source whose clock is stuck would stop its rules for ever. So
+   * would one that has stopped promising, so only the backlog that it had then counts.
    */
   void sent(Source source, boolean allRefused) {
     long backlogEndNs = Math.max(source.promisedAtNs, source.firstSeenNs) + Protocol.MAX_AHEAD_NS;
-    boolean isStuck = source.info.ownTimes() && (source.lastNs < source.sentUntilNs + LEAST_RISE_NS || source.lastNs > backlogEndNs);
+    boolean isStuck =
+        source.info.ownTimes()
+            && (source.lastNs < source.sentUntilNs + LEAST_RISE_NS || source.lastNs > backlogEndNs);
     source.sentUntilNs = isStuck ? source.sentUntilNs : source.lastNs;
     reached(
         source,

@@ -252,7 +252,8 @@ final class Outbox {
 
   /** Blind stretches, jumps and refused times stand for no one event. */
   private static boolean isOfOneEvent(SpoolReader.Cursor record) {
-    return record.schemaIndex() >= 0 || (record.kind() == Records.KEYLESS && record.reason() == DropReason.MALFORMED);
+    return record.schemaIndex() >= 0
+        || (record.kind() == Records.KEYLESS && record.reason() == DropReason.MALFORMED);
   }
 
   private int copyKeys(byte[] target, int to) {

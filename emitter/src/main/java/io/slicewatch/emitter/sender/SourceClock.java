@@ -1,7 +1,7 @@
 package io.slicewatch.emitter.sender;
 
-import io.slicewatch.emitter.spool.Spool;
 import io.slicewatch.emitter.spool.Records;
+import io.slicewatch.emitter.spool.Spool;
 import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.SourceInfo;
 import io.slicewatch.wire.Tags;

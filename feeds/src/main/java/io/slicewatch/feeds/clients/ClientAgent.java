@@ -12,7 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -57,7 +56,8 @@ public final class ClientAgent {
    * @param allUsers whether to keep the folder {@linkplain #openToAllUsers open to all users}
    * @param out is told of each source that it closes
    */
-  public ClientAgent(@Nullable Path spoolDirectory, boolean allUsers, Nodes nodes, Consumer<String> out)
+  public ClientAgent(
+      @Nullable Path spoolDirectory, boolean allUsers, Nodes nodes, Consumer<String> out)
       throws IOException {
     this.nodes = nodes;
     this.out = out;

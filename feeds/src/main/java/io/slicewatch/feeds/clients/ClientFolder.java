@@ -3,8 +3,8 @@ package io.slicewatch.feeds.clients;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
-import io.slicewatch.emitter.host.UntrustedFolder;
 import io.slicewatch.emitter.host.TimeNamespace;
+import io.slicewatch.emitter.host.UntrustedFolder;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -51,7 +51,13 @@ final class ClientFolder {
    * @param boot tells whose monotonic clock its moments are
    * @param shiftNs how far its time namespace has put that ahead, or null if it does not say
    */
-  record Header(int version, String source, String incarnation, List<String> events, String boot, @Nullable Long shiftNs) {
+  record Header(
+      int version,
+      String source,
+      String incarnation,
+      List<String> events,
+      String boot,
+      @Nullable Long shiftNs) {
     /** A source's lane must never change, and agents of earlier releases may have had version 1. */
     boolean isInHostsLane() {
       return version > 1;
@@ -93,7 +99,8 @@ final class ClientFolder {
   }
 
   Header header() throws IOException {
-    Header header = JsonMapper.shared().readValue(files.read(HEADER, MOST_HEADER_BYTES), Header.class);
+    Header header =
+        JsonMapper.shared().readValue(files.read(HEADER, MOST_HEADER_BYTES), Header.class);
     Long shiftNs = header.shiftNs();
     leadNs = shiftNs == null ? 0 : shiftNs - TimeNamespace.SHIFT_NS;
     return header;
@@ -103,7 +110,8 @@ final class ClientFolder {
    * Whether it was written since the host's last boot. A container may have a boot ID of its own,
    * but neither a listening socket nor a file in memory outlasts a reboot.
    */
-  boolean isOfThisBoot(Header header, LivenessSocket liveness) throws IOException, InterruptedException {
+  boolean isOfThisBoot(Header header, LivenessSocket liveness)
+      throws IOException, InterruptedException {
     String boot = ClockFiles.boot();
     if (boot.equals(header.boot()) || files.list().contains(BOOT + boot) || files.isInMemory()) {
       return true;
@@ -123,7 +131,9 @@ final class ClientFolder {
     ByteBuffer moments = ByteBuffer.wrap(files.read(DROPS, DROPS_BYTES));
     long firstNs = moments.getLong();
     long lastNs = moments.getLong();
-    return lastNs == 0 ? new Drops(0, NEVER, NEVER) : new Drops(0, firstNs - leadNs, lastNs - leadNs);
+    return lastNs == 0
+        ? new Drops(0, NEVER, NEVER)
+        : new Drops(0, firstNs - leadNs, lastNs - leadNs);
   }
 
   /** The drops of forked children that could make no folder, oldest first. */

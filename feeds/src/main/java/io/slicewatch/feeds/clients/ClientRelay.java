@@ -103,13 +103,13 @@ final class ClientRelay {
   }
 
   private void relayToTheEnd(LivenessSocket liveness) throws IOException, InterruptedException {
-      for (Next next = Next.SEND_MORE; next != Next.END; ) {
-        long startNs = System.nanoTime();
-        next = sendBatch(liveness.hasEnded());
-        if (next == Next.WAIT) {
-          Thread.sleep(Relay.PROMISE_EVERY.minus(Duration.ofNanos(System.nanoTime() - startNs)));
-        }
+    for (Next next = Next.SEND_MORE; next != Next.END; ) {
+      long startNs = System.nanoTime();
+      next = sendBatch(liveness.hasEnded());
+      if (next == Next.WAIT) {
+        Thread.sleep(Relay.PROMISE_EVERY.minus(Duration.ofNanos(System.nanoTime() - startNs)));
       }
+    }
   }
 
   /** Its moments mean nothing now, and its files may lack their last writes. */

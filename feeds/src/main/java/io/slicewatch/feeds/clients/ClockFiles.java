@@ -4,8 +4,8 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 
-import io.slicewatch.emitter.sender.ClockReadings;
 import io.slicewatch.emitter.host.TimeNamespace;
+import io.slicewatch.emitter.sender.ClockReadings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,7 +49,8 @@ final class ClockFiles {
       long leadNs = words.length > 4 ? Long.parseLong(words[4]) - TimeNamespace.SHIFT_NS : 0;
       return new ClockReadings.Summary(
           Long.parseLong(words[1]) - leadNs,
-          new ClockReadings.Span(Long.parseLong(words[2]) + leadNs, Long.parseLong(words[3]) + leadNs));
+          new ClockReadings.Span(
+              Long.parseLong(words[2]) + leadNs, Long.parseLong(words[3]) + leadNs));
     } catch (IOException | NumberFormatException none) {
       return null;
     }
@@ -63,7 +64,17 @@ final class ClockFiles {
     // An emitter needs the reading to make sense of the offset.
     if (reading.monotonicNs() - READING_EVERY_NS > savedAtNs) {
       savedAtNs = reading.monotonicNs();
-      replace(readingFile, boot() + " " + savedAtNs + " " + offset.earliestNs() + " " + offset.latestNs() + " " + TimeNamespace.SHIFT_NS);
+      replace(
+          readingFile,
+          boot()
+              + " "
+              + savedAtNs
+              + " "
+              + offset.earliestNs()
+              + " "
+              + offset.latestNs()
+              + " "
+              + TimeNamespace.SHIFT_NS);
     }
     long widthNs = offset.latestNs() - offset.earliestNs();
     if (Math.abs(offset.middleNs() - publishedOffsetNs) > widthNs / 4

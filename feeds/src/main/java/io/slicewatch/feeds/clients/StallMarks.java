@@ -33,7 +33,8 @@ final class StallMarks {
       ClientFolder folder = new ClientFolder(path);
       State state = states.computeIfAbsent(path, _ -> new State(nowNs, folder.isStalled()));
       long takenNs = taken.remove(path) ? nowNs : state.takenNs();
-      boolean isStalled = nowNs - takenNs > PATIENCE_NS || (state.isMarked() && takenNs == state.takenNs());
+      boolean isStalled =
+          nowNs - takenNs > PATIENCE_NS || (state.isMarked() && takenNs == state.takenNs());
       try {
         if (isStalled != state.isMarked()) {
           folder.markStalled(isStalled);

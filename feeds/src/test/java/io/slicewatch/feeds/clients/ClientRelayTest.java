@@ -260,7 +260,8 @@ class ClientRelayTest implements Nodes {
 
     run();
 
-    assertThat(timesNs().findFirst().orElseThrow()).isBetween(momentNs + offsetNs - SECOND, momentNs + offsetNs + SECOND);
+    assertThat(timesNs().findFirst().orElseThrow())
+        .isBetween(momentNs + offsetNs - SECOND, momentNs + offsetNs + SECOND);
   }
 
   @Test
@@ -315,7 +316,13 @@ class ClientRelayTest implements Nodes {
 
   private void run() throws IOException, InterruptedException {
     ClusterTimes times = ClusterTimes.start(this, null);
-    new ClientRelay(new ClientFolder(folder), new Relay(this), times, newEmitters, new StallMarks(), () -> shareBytes)
+    new ClientRelay(
+            new ClientFolder(folder),
+            new Relay(this),
+            times,
+            newEmitters,
+            new StallMarks(),
+            () -> shareBytes)
         .run();
   }
 
