@@ -2,6 +2,8 @@
 
 State: fixed
 
+It covers N2815 too.
+
 **Found by** a model that tested release 0.2.0, with `finds/verdicts/window_doubt_survives_dismissal.py` and `finds/verdicts/lookup_doubt_id_cannot_be_dismissed.py`.
 
 **How it showed.** After one drop, a key's failures were `window:` suspects for 30 days, whatever was dismissed. The `gaps dismiss` that a `look-up:` verdict printed was refused.

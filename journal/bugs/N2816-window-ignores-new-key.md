@@ -12,4 +12,4 @@ State: partly fixed
 
 **Test.** `IndirectDoubtTest.aGapBeforeAKeyWasMintedIsInNoneOfItsWindows`. **Cost.** An entry for each key that is minted in that time.
 
-**Left.** A key that a parent's event mints.
+**Left.** A key that a parent's event mints: its children's certain violations are suspects. Windows are kept by whole binding and see no parent's event, so each shard of the parent would need an entry for it. `aGapBeforeAParentWasMintedIsInNoneOfItsChildrensWindows` is expected to fail.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+It covers N2604 too.
+
 **Found by** a model that tested release 0.2.0, with `finds/verdicts/shown_values_are_wrong.py` and `finds/record/window_value_under_gap_is_stated.py`.
 
 | What was shown | Cause | Now |

@@ -10,8 +10,8 @@ State: partly fixed
 
 **Options that lost.** Lasting doubt in every rule that adds: matches race in healthy traffic, so an hourly sum would be in doubt for ever. Trying the step with each match: a total can overflow many steps later.
 
-**Tests.** In `IndirectDoubtTest`: `soDoesOneThatAnotherMatchFreezes`, `doubtAboutAMatchOutlastsTheTimersOnlyIfATotalMayOverflow` and `anInstanceThatAnotherOrderOfAWindowsSumFreezesStaysInDoubt`.
+**Tests.** The seed, which fails again with the fix turned off. In `IndirectDoubtTest`: `soDoesOneThatAnotherMatchFreezes`, `doubtAboutAMatchOutlastsTheTimersOnlyIfATotalMayOverflow` and `anInstanceThatAnotherOrderOfAWindowsSumFreezesStaysInDoubt`.
 
 **Cost.** Each event of a rule with look-ups has its numbers decoded. Rules that divide have more suspects after a race of matches.
 
-**Left.** A total that over 1,024 smaller numbers have brought so near its type's end that a wrong match decides whether it overflows. The look-ups do not see the instance's variables.
+**Left.** A total that over 1,024 smaller numbers have brought so near its type's end that a wrong match decides whether it overflows. The look-ups do not see the instance's variables. `doubtAboutAMatchLastsIfManySmallNumbersHaveNearlyFilledATotal` is expected to fail.

@@ -8,4 +8,4 @@ State: fixed
 
 **Fix.** A suspect that rests on an open match shows how its row fails. It waits for [level 2](../doubt-and-levels.md).
 
-**Test.** `IndirectDoubtTest.aDropThatMayBeAnotherBindingsDoesNotChangeASuspectsMessage`. **Cost.** None.
+**Tests.** The seed, which fails again with the fix turned off, and `IndirectDoubtTest.aDropThatMayBeAnotherBindingsDoesNotChangeASuspectsMessage`. **Cost.** None.

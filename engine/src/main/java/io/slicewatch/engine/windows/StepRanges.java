@@ -1,5 +1,6 @@
 package io.slicewatch.engine.windows;
 
+import io.slicewatch.rules.LingeringStates;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.gaps.Reckoner;
 import io.slicewatch.engine.gaps.Value;
@@ -84,7 +85,7 @@ final class StepRanges {
   }
 
   /**
-   * The message of a line that the stamped windows lead to fail, in any state, with the initial
+   * The message of a line that the stamped windows lead to fail or move, in any state, with the initial
    * variables.
    */
   @Nullable String failureByWindow() {
@@ -104,6 +105,8 @@ final class StepRanges {
           return parts.stream()
               .map(part -> Objects.requireNonNull(valueOf(part)).show(part.type()))
               .collect(Collectors.joining());
+        } else if (holds != null && LingeringStates.isMovedByWindow(text, state, line)) {
+          return LingeringStates.UNFOLLOWED;
         }
         break;
       }

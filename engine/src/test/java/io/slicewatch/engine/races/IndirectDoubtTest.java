@@ -148,12 +148,23 @@ final class IndirectDoubtTest extends StampedScenarios {
   }
 
   @Test
-  @KnownBug("N2812")
+  
   void alsoWhereTheWindowOnlyStartsTheInstanceThatFails() {
     emit(500, 0, "x", "a");
     emit(1500, 0, "x", "a");
     String body =
         "window w = count(a) in any %s state s { on a if w > 1 -> t } state t { after 1s fail \"x\" -> done }";
+
+    assertThat(failures(edited(body, "2s", "3s"))).containsExactly("suspect 1500");
+  }
+
+  @Test
+  @KnownBug("N2812")
+  void andWhereItIsComparedWithAVariableThatIsSetAfterTheEdit() {
+    emit(500, 0, "x", "a");
+    emit(1200, 0, "x", "b", 1);
+    emit(1500, 0, "x", "a");
+    String body = "var most: int = 9 window w = count(a) in any %s state s { on b set most = n -> t } state t { on a if w > most fail \"x\" after 1s -> done }";
 
     assertThat(failures(edited(body, "2s", "3s"))).isNotEmpty();
   }
@@ -390,5 +401,43 @@ final class IndirectDoubtTest extends StampedScenarios {
         .filteredOn(Verdict::suspect)
         .extracting(Verdict::message)
         .containsExactly("first");
+  }
+
+
+  @Test
+  @KnownBug("N2816")
+  void aGapBeforeAParentWasMintedIsInNoneOfItsChildrensWindows() {
+    gap("a", 1000, 2000);
+    emit(5000, 0, "x", "made");
+    emit(6000, 0, "x", "a", 500);
+
+    assertThat(failures("event made(k: new key) " + EVENTS + "rule r per k, j { window w = sum(a.n) in any 1h state s { on made -> t } state t { on a if w > 100 fail \"x\" after 1d -> done } }"))
+        .containsExactly("violation 6000");
+  }
+
+  @Test
+  @KnownBug("N2911")
+  void doubtAboutAMatchLastsIfManySmallNumbersHaveNearlyFilledATotal() {
+    long small = 1L << 51;
+    for (int i = 0; i < 4095; i++) {
+      emit(1000, 0, "z", "b", small);
+    }
+    emit(1200, 50, "x", "a", small);
+    emit(1201, 50, "y", "a", 1);
+    emit(1500, 0, "x", "asks");
+    emit(20_000, 0, "x", "c");
+    String body = "var t: int = 0 state s { on b set t = n -> u on c fail \"x\" } state u { on b set t = t + n on asks set t = t + m after 1s -> done }";
+
+    assertThat(failures(rule(body), 5000)).containsExactly("suspect 20000");
+  }
+
+  @Test
+  @KnownBug("N2945")
+  void twinsWhoseWindowsDifferHaveDifferentDigests() {
+    emit(1000, 0, "x", "a", 1);
+    Map<List<Long>, Long> ofOne = digests(LIMIT);
+    emit(1100, 0, "x", "a", 1);
+
+    assertThat(digests(LIMIT)).isNotEqualTo(ofOne);
   }
 }

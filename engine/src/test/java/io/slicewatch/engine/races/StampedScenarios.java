@@ -121,6 +121,11 @@ abstract class StampedScenarios {
         .isEqualTo(shards(program, events.size()).digests(100L * MS, _ -> false));
   }
 
+  /** One engine's digests, every 100 ms. */
+  Map<List<Long>, Long> digests(String rules) {
+    return shards(Program.of(RuleSet.compile(rules)), events.size()).digests(100L * MS, _ -> false);
+  }
+
   /** Gives the times of the violations that late events withdraw. */
   List<Long> withdrawnMs(String rules, int entryEvents) {
     return shards(Program.of(RuleSet.compile(rules)), entryEvents).whole().withdrawn().stream()
