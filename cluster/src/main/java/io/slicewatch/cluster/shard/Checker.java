@@ -2,6 +2,7 @@ package io.slicewatch.cluster.shard;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
+import io.slicewatch.cluster.feed.FeedMessage.Piece;
 import io.slicewatch.cluster.map.Loss;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.shard.StateReader.Part;
@@ -94,7 +95,7 @@ final class Checker {
     this.lossWaits = new LossWaits(site, intake, parts, this::hasJudgedAll);
   }
 
-  void take(List<Delivery> deliveries) {
+  void take(List<Piece> deliveries) {
     Runnable taking =
         () -> {
           if (scouting.isOut()) {
@@ -118,11 +119,12 @@ final class Checker {
     }
   }
 
-  private void take(Delivery delivery) {
+  private void take(Piece piece) {
+    Delivery delivery = piece.delivery();
     Loss loss = delivery.loss();
-    if (!lossWaits.passesOver(delivery) && intake.take(delivery) && loss != null) {
+    if (!lossWaits.passesOver(delivery) && intake.take(piece) && loss != null) {
       allowFor(delivery.lane(), loss);
-      if (intake.holdsLost(delivery, loss)) {
+      if (intake.holdsLost(piece, loss)) {
         // Their sources may send them again, and the lane cannot tell.
         scouting.close();
         intake.readAgain();
