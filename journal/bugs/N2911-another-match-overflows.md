@@ -8,7 +8,7 @@ State: partly fixed
 
 **Fix.** `OverflowRisk` works out from the text how large a number must be for 1,024 of them to overflow anything. Once the rule has met one, doubt about a match lasts until it is dismissed. It always does if the rule divides by what may be 0, or multiplies two decimals without rounding. A window whose range may overflow leaves the same doubt. It waits for [level 2](../doubt-and-levels.md).
 
-**Options that lost.** Lasting doubt in every rule that adds: matches race in healthy traffic, so an hourly sum would be in doubt for ever. Trying the step with each match: a total can overflow many steps later.
+**Options that lost.** Lasting doubt in every rule that adds: matches race in healthy traffic, so an hourly sum would be in doubt for ever. Trying the step with each match: a total can overflow many steps later. Adding up all the numbers that a rule has met is sound for sums, but a rule that has seen 10^12 in money would have lasting doubt from then on.
 
 **Tests.** The seed, which fails again with the fix turned off. In `IndirectDoubtTest`: `soDoesOneThatAnotherMatchFreezes`, `doubtAboutAMatchOutlastsTheTimersOnlyIfATotalMayOverflow` and `anInstanceThatAnotherOrderOfAWindowsSumFreezesStaysInDoubt`.
 
