@@ -335,10 +335,15 @@ final class MatchDoubts {
     long gapNs = lastGapNs(mark.sinceNs, mark.lastNs, timeNs);
     // A gap can hold a violation back only once it has been placed.
     String reason = mark.unsureNs > dismissedNs || gapNs > timeNs ? reports.unsureReason : null;
-    List<Verdict.Gap> named = reason == null ? List.of() : List.of(RuleGaps.unsure(engine.program().rule(rule), timeNs));
+    List<Verdict.Gap> named = reason == null ? List.of() : List.of(unsure(mark, timeNs));
     return gapNs == NO_TIME
         ? new IndirectDoubt(reason, List.of(), Long.MAX_VALUE, named, List.of())
         : new IndirectDoubt(reason, origins, mark.sinceNs, named, List.of());
+  }
+
+  private Verdict.Gap unsure(Mark mark, long nowNs) {
+    return RuleGaps.unsure(
+        engine.program().rule(rule), mark.unsureNs > dismissedNs ? mark.unsureNs : nowNs);
   }
 
   /** See {@link Lookups#gapsDoubting}. */
@@ -349,7 +354,7 @@ final class MatchDoubts {
       return List.of();
     }
     return mark.unsureNs > dismissedNs
-        ? List.of(RuleGaps.unsure(engine.program().rule(rule), mark.unsureNs))
+        ? List.of(unsure(mark, cutNs))
         : RuleGaps.describe(gapDoubts.of(rule).hiding(origins, mark.sinceNs, mark.lastNs));
   }
 
