@@ -26,7 +26,8 @@ import java.util.stream.IntStream;
  */
 public final class LingeringStates {
   /** The message for a key that has no instance, and whose windows would have moved one. */
-  public static final String UNFOLLOWED = "its window takes this key to a state that may fail later";
+  public static final String UNFOLLOWED =
+      "its window takes this key to a state that may fail later";
 
   private static final String SUFFIX = " (lingering)";
   private static final String RESTING = "ended" + SUFFIX;

@@ -185,9 +185,10 @@ final class RuleLookups {
   /** Hears that all that was admitted has been given. */
   void applied() {
     isPrepared = false;
-    // An interrupted rule has yet to weigh its failures against the later events that race with them.
+    // An interrupted rule has yet to weigh its failures against the later events that race with
+    // them.
     if (!engine.isInterrupted(rule)) {
-    doubts.forgetAfter(joinedUntilNs);
+      doubts.forgetAfter(joinedUntilNs);
     }
     events = List.of();
   }

@@ -148,7 +148,6 @@ final class IndirectDoubtTest extends StampedScenarios {
   }
 
   @Test
-  
   void alsoWhereTheWindowOnlyStartsTheInstanceThatFails() {
     emit(500, 0, "x", "a");
     emit(1500, 0, "x", "a");
@@ -164,7 +163,8 @@ final class IndirectDoubtTest extends StampedScenarios {
     emit(500, 0, "x", "a");
     emit(1200, 0, "x", "b", 1);
     emit(1500, 0, "x", "a");
-    String body = "var most: int = 9 window w = count(a) in any %s state s { on b set most = n -> t } state t { on a if w > most fail \"x\" after 1s -> done }";
+    String body =
+        "var most: int = 9 window w = count(a) in any %s state s { on b set most = n -> t } state t { on a if w > most fail \"x\" after 1s -> done }";
 
     assertThat(failures(edited(body, "2s", "3s"))).isNotEmpty();
   }
@@ -403,7 +403,6 @@ final class IndirectDoubtTest extends StampedScenarios {
         .containsExactly("first");
   }
 
-
   @Test
   @KnownBug("N2816")
   void aGapBeforeAParentWasMintedIsInNoneOfItsChildrensWindows() {
@@ -411,7 +410,11 @@ final class IndirectDoubtTest extends StampedScenarios {
     emit(5000, 0, "x", "made");
     emit(6000, 0, "x", "a", 500);
 
-    assertThat(failures("event made(k: new key) " + EVENTS + "rule r per k, j { window w = sum(a.n) in any 1h state s { on made -> t } state t { on a if w > 100 fail \"x\" after 1d -> done } }"))
+    assertThat(
+            failures(
+                "event made(k: new key) "
+                    + EVENTS
+                    + "rule r per k, j { window w = sum(a.n) in any 1h state s { on made -> t } state t { on a if w > 100 fail \"x\" after 1d -> done } }"))
         .containsExactly("violation 6000");
   }
 
@@ -426,7 +429,8 @@ final class IndirectDoubtTest extends StampedScenarios {
     emit(1201, 50, "y", "a", 1);
     emit(1500, 0, "x", "asks");
     emit(20_000, 0, "x", "c");
-    String body = "var t: int = 0 state s { on b set t = n -> u on c fail \"x\" } state u { on b set t = t + n on asks set t = t + m after 1s -> done }";
+    String body =
+        "var t: int = 0 state s { on b set t = n -> u on c fail \"x\" } state u { on b set t = t + n on asks set t = t + m after 1s -> done }";
 
     assertThat(failures(rule(body), 5000)).containsExactly("suspect 20000");
   }
