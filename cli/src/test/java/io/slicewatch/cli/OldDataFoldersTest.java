@@ -20,12 +20,14 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongBinaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
@@ -33,7 +35,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Every version must open the data folders that earlier ones wrote. Never replace one of the
- * archives. Add one for a release with:
+ * archives. Add one for a release, with its backup, by running this on that release's code:
  *
  * <pre>mvn -pl cli -am test -Dtest=OldDataFoldersTest -DwriteFolder=VERSION</pre>
  */
@@ -85,7 +87,7 @@ class OldDataFoldersTest {
 
   /** If this machine has restarted since the archive was made, the outage is a gap. */
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0", "baf7057", "8f41992a"})
+  @ValueSource(strings = {"0.1.0", "baf7057", "8f41992a", "c0e276ff"})
   void opensWithItsOwnMemoryOfTheTime(String version) throws IOException {
     unpack(ARCHIVES.resolve(version + ".zip"));
     try (LocalCluster cluster = LocalCluster.start(folder, NODES, LocalCluster.freePorts(NODES))) {
@@ -137,7 +139,7 @@ class OldDataFoldersTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0-forms", "baf7057", "8f41992a"})
+  @ValueSource(strings = {"0.1.0-forms", "baf7057", "8f41992a", "c0e276ff"})
   void everyOneLineFormKeepsItsInstances(String version) throws IOException {
     try (LocalCluster cluster = open(ARCHIVES.resolve(version + ".zip"))) {
       new StoredForms(new ClusterClient(cluster.endpoints(), null), isFirstRelease(version))
@@ -254,7 +256,7 @@ class OldDataFoldersTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"baf7057", "8f41992a"})
+  @ValueSource(strings = {"baf7057", "8f41992a", "c0e276ff"})
   void keepsItsRacesDoubtsEditsAndReceipts(String version) throws Exception {
     try (LocalCluster cluster = open(ARCHIVES.resolve(version + ".zip"))) {
       List<String> endpoints = cluster.endpoints();
@@ -263,7 +265,7 @@ class OldDataFoldersTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = "8f41992a")
+  @ValueSource(strings = {"8f41992a", "c0e276ff"})
   void keepsEveryVerdictUnderItsIdAndDeliversWhatWasOwed(String version) throws IOException {
     try (LocalCluster cluster = open(ARCHIVES.resolve(version + ".zip"))) {
       ClusterClient client = new ClusterClient(cluster.endpoints(), null);
@@ -279,6 +281,23 @@ class OldDataFoldersTest {
           .as("a replay reports nothing again under another ID")
           .map(Processes::kindAndKey)
           .containsExactly("violation ä-1");
+    }
+  }
+
+  /** Its mute, windows and kept events last 30 days, so it is opened as if on the next day. */
+  @ParameterizedTest
+  @CsvSource({"c0e276ff, 2027-01-10T00:00:00Z, false", "c0e276ff, 2027-01-10T00:00:00Z, true"})
+  void keepsItsTeamWithSievedKeysWindowsAndKeptEvents(String version, Instant date, boolean isFinalized)
+      throws IOException {
+    try (LocalCluster cluster =
+        open(ARCHIVES.resolve(version + ".zip"), (_, _) -> ChronoUnit.NANOS.between(Instant.EPOCH, date))) {
+      String endpoint = cluster.endpoints().getFirst();
+      if (isFinalized) {
+        eventually(
+            () -> Processes.slicewatch("upgrade", "finalize", "--cluster=" + endpoint),
+            ended -> ended.status() == 0);
+      }
+      new StoredTeam(endpoint).check();
     }
   }
 
@@ -328,6 +347,8 @@ class OldDataFoldersTest {
         eventually(() -> verdicts(client, "balance"), found -> !found.isEmpty()).getFirst();
     Files.writeString(folder.resolve("verdict.json"), verdict + "\n");
     forms.write();
+    StoredTeam team = new StoredTeam(endpoint);
+    team.write(folder);
     if (!isFirstRelease) {
       doubts.write();
     } else {
@@ -345,7 +366,11 @@ class OldDataFoldersTest {
     if (!isFirstRelease) {
       doubts.writeTail();
     }
+    team.writeTail();
     new StoredDeliveries(client).write();
+    String backup = "src/test/backups/" + System.getProperty("writeFolder") + ".json";
+    assertThat(Path.of(backup)).doesNotExist();
+    Processes.slicewatch("backup", backup, "--cluster=" + endpoint).outIfOk();
     JsonMapper.shared().writeValue(folder.resolve("verdicts.json"), verdicts(client, ""));
   }
 
@@ -361,6 +386,11 @@ class OldDataFoldersTest {
 
   /** Opens it as if its nodes had only just stopped, since a reboot in between would be a gap. */
   private LocalCluster open(Path archive) throws IOException {
+    return open(archive, Long::sum);
+  }
+
+  /** Takes the cluster's time from a function of the wall clock and of a node's lead over it. */
+  private LocalCluster open(Path archive, LongBinaryOperator time) throws IOException {
     record Stored(long aheadOfWallNs) {}
     record Clock(long clusterNs, long aheadOfWallNs, @Nullable Uptime uptime, long monotonicNs) {}
     unpack(archive);
@@ -371,8 +401,9 @@ class OldDataFoldersTest {
       Path file = folder.resolve("node-" + node + "/state/" + ClockMemory.PATH);
       long aheadNs =
           StoredRecords.read(Files.readAllBytes(file), Stored.class).getFirst().aheadOfWallNs;
+      long clusterNs = time.applyAsLong(wallNs, aheadNs);
       Files.write(
-          file, StoredRecords.frame(new Clock(wallNs + aheadNs, aheadNs, uptime, monotonicNs)));
+          file, StoredRecords.frame(new Clock(clusterNs, clusterNs - wallNs, uptime, monotonicNs)));
     }
     return LocalCluster.start(folder, NODES, LocalCluster.freePorts(NODES));
   }

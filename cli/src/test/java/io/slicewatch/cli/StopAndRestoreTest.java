@@ -11,7 +11,10 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Stopping a node, and going on from a backup, on clusters of node processes. */
 class StopAndRestoreTest {
@@ -77,6 +80,36 @@ class StopAndRestoreTest {
         run(fresh, "rules", "apply", "--fresh", rules.toString()).outIfOk();
         assertThat(run(fresh, "restore", backup).err()).contains("was restored before");
       }
+    }
+  }
+
+  /** {@link OldDataFoldersTest} writes these backups. Never replace one. */
+  @ParameterizedTest
+  @ValueSource(strings = "c0e276ff")
+  void theBackupOfAnEarlierReleaseGivesItsRulesTeamsAndDestinations(String release)
+      throws IOException {
+    try (WebhookInbox inbox = new WebhookInbox();
+        ScratchCluster fresh = new ScratchCluster(2, LocalCluster.freePorts(2))) {
+      // The receiver that it names has gone, so this one takes its address.
+      String stored = Files.readString(Path.of("src/test/backups", release + ".json"));
+      Path backup =
+          Files.writeString(
+              folder.resolve("backup.json"),
+              stored.replaceFirst("http://127.0.0.1:\\d+/secret-path", inbox.url()));
+      run(fresh, "restore", backup.toString()).outIfOk();
+      String chime = "{\"event\":\"chime\",\"clock\":\"restored\"}";
+      assertThat(described(fresh).post("/v1/events", chime).status()).isEqualTo(200);
+
+      new StoredTeam(fresh.cluster().endpoints().getFirst()).checkSettings();
+      eventually(() -> inbox.got("\"clock\":\"restored\""), got -> got);
+      JsonNode before = JsonMapper.shared().readTree(stored);
+      JsonNode after =
+          new ClusterClient(fresh.cluster().endpoints(), null).call("GET", "/v1/backup", null);
+      for (String member : List.of("rule_files", "source_wait_ns", "verdict_retention_ns")) {
+        assertThat(after.required(member)).as(member).isEqualTo(before.required(member));
+      }
+      assertThat(after.path("values").propertyNames())
+          .containsAll(before.path("values").propertyNames());
     }
   }
 
