@@ -471,9 +471,9 @@ N was found while those were being fixed, and some of those came from a fix. Mos
 | [N2407](N2407-first-batch-across-rule-change.md) | open | a new or changed rule gets no `past` gap for a sender's first batch |
 | [N2408](N2408-otlp-receiver-delays.md) | fixed | the OTLP receiver's own delays made records and alerts late |
 | [N2410](N2410-posts-without-times-during-fault.md) | open | posts without times are blamed for faults |
-| [N2411](N2411-field-named-source-after-or-lost.md) | open | a field that is spelt like a reserved member is misread |
+| [N2411](N2411-field-spelt-like-a-reserved-member.md) | fixed | a field that JSON spells `source`, `after` or `lost` also had its reserved meaning |
 | [N2412](N2412-announced-delay-in-failover.md) | open | an announced delay is lost in a failover |
-| [N2413](N2413-stray-quotes-nulls-and-cut-rows-in-check.md) | open | `check` misreads three kinds of table without a word |
+| [N2413](N2413-damaged-tables.md) | fixed | `check` misread three kinds of table without a word |
 | [N2415](N2415-record-of-two-events-at-deadline-and-four-smaller.md) | open | a record of two events moves the next past its deadline, and four smaller faults |
 | [N2501](N2501-restored-folders-make-no-gap.md) | fixed | folders that were put back by the manual gave false violations, and no gap |
 | [N2502](N2502-kafka-after-a-restore.md) | fixed | after a restore, a running `kafka` never relayed again |
