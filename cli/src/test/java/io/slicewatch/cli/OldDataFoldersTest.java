@@ -287,10 +287,12 @@ class OldDataFoldersTest {
   /** Its mute, windows and kept events last 30 days, so it is opened as if on the next day. */
   @ParameterizedTest
   @CsvSource({"c0e276ff, 2027-01-10T00:00:00Z, false", "c0e276ff, 2027-01-10T00:00:00Z, true"})
-  void keepsItsTeamWithSievedKeysWindowsAndKeptEvents(String version, Instant date, boolean isFinalized)
-      throws IOException {
+  void keepsItsTeamWithSievedKeysWindowsAndKeptEvents(
+      String version, Instant date, boolean isFinalized) throws IOException {
     try (LocalCluster cluster =
-        open(ARCHIVES.resolve(version + ".zip"), (_, _) -> ChronoUnit.NANOS.between(Instant.EPOCH, date))) {
+        open(
+            ARCHIVES.resolve(version + ".zip"),
+            (_, _) -> ChronoUnit.NANOS.between(Instant.EPOCH, date))) {
       String endpoint = cluster.endpoints().getFirst();
       if (isFinalized) {
         eventually(

@@ -152,7 +152,6 @@ final class StoredTeam {
 
   private Processes.Ended attempt(String... words) {
     return Processes.slicewatch(
-            Stream.concat(Stream.of(words), Stream.of("--cluster=" + endpoint))
-                .toArray(String[]::new));
+        Stream.concat(Stream.of(words), Stream.of("--cluster=" + endpoint)).toArray(String[]::new));
   }
 }

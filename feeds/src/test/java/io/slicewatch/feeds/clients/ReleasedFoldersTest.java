@@ -11,7 +11,16 @@ import tools.jackson.databind.json.JsonMapper;
 /** Each folder is what a released client left when it was killed. Never replace one. */
 class ReleasedFoldersTest {
   @ParameterizedTest
-  @ValueSource(strings = {"baf7057-python", "baf7057-node", "8f41992a-python", "8f41992a-node", "c0e276ff-python", "c0e276ff-node", "c0e276ff-go"})
+  @ValueSource(
+      strings = {
+        "baf7057-python",
+        "baf7057-node",
+        "8f41992a-python",
+        "8f41992a-node",
+        "c0e276ff-python",
+        "c0e276ff-node",
+        "c0e276ff-go"
+      })
   void theAgentReadsEveryEvent(String name) throws IOException {
     ClientFolder folder = new ClientFolder(Path.of("src/test/client-folders", name));
 
