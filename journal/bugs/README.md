@@ -351,7 +351,7 @@ N was found while those were being fixed, and some of those came from a fix. Mos
 | [N664](N664-answers-tags-that-prove-nothing.md) | partly fixed | the tags in two kinds of answer proved nothing |
 | [N665](N665-gap-reaches-back-twice-the-delay.md) | fixed | a failover's gap reached back twice `max_delay_ms`, and withdrew true violations |
 | [N666](N666-busy-port-hides-silence.md) | fixed | on a node with many HTTPS clients, a dead source held its rules for six times the source wait |
-| [N667](N667-bridge-repeats-an-event.md) | partly fixed | a bridge that relayed the same event at each start held its rules for ever |
+| [N667](N667-bridge-repeats-an-event.md) | fixed | a bridge that relayed the same event at each start held its rules for ever |
 | [N680](N680-children-without-an-agent.md) | fixed | with `cluster`, a child process lost its events, and the loss was no gap |
 | [N681](N681-edit-leaves-a-storm-running.md) | fixed | `apply` said that a changed rule's instances are forgotten, while its storm went on |
 | [N682](N682-agent-stopped-while-it-starts.md) | fixed | an agent that got SIGTERM while it started sent nothing |
@@ -445,26 +445,13 @@ N was found while those were being fixed, and some of those came from a fix. Mos
 | [N2205](N2205-log-files-use-up-open-files.md) | fixed | log files used up a node's open files, and it stopped |
 | [N2207](N2207-lost-bundle-blocks-readers.md) | fixed | after `give-up`, a lost bundle blocked every list of verdicts |
 | [N2208](N2208-slow-disk.md) | open | logs keep returning to a slow disk |
-| [N2304](N2304-overflow-before-agent-starts.md) | open | the gap for an overflow is cut short if the agent started after the application |
-| [N2305](N2305-flushasync-confirms-refused-event.md) | open | `flushAsync` says `ACCEPTED` of a refused event |
-| [N2306](N2306-drops-of-source-that-acts-once-accepted.md) | open | a source that acts once accepted can close with drops that are no gap |
-| [N2307](N2307-mayrelayanytype.md) | open | `mayRelayAnyType()` relays no type that was not declared |
+| [N2301](N2301-bridges-lifts-and-promises.md) | fixed | a bridge was held to promises that it never made, and its events were moved with narrow bounds |
+| [N2302](N2302-successor-before-predecessor.md) | fixed | a bridge's successor was sorted before its predecessor, and took over types that it lacked |
+| [N2304](N2304-emitters-losses-without-a-gap.md) | fixed | some of an emitter's losses had no gap, or too short a one, and a flush did not tell |
+| [N2307](N2307-any-type-bridge-dropped-new-types.md) | fixed | `mayRelayAnyType()` relayed no type that was not declared |
 | [N2308](N2308-agent-follows-links.md) | fixed | an agent that ran as root followed users' symbolic links |
-| [N2309](N2309-host-suspended-while-cut-off.md) | open | without an agent, a suspension during a cut misdates events |
-| [N2310](N2310-containers-own-monotonic-clock.md) | open | the agent takes another monotonic clock for its own |
-| [N2311](N2311-second-emit-of-one-event.md) | open | a second `emit()` of one `Event` is lost with no gap |
-| [N2312](N2312-deleted-spool-in-go.md) | open | Go never notices that its spool was deleted, if `Tag()` comes before `Emit` |
-| [N2313](N2313-tag-made-under-fast-wall-clock.md) | open | a tag from before the first reading proves a false order |
-| [N2314](N2314-reboot-before-java-source-was-heard.md) | open | after a reboot, the gap for a Java source that was never heard misses its events |
-| [N2315](N2315-awaitroom-on-tight-volume.md) | open | on a tight volume, `awaitRoom` never waits |
-| [N2316](N2316-worker-that-gives-up-root.md) | open | a worker that gives up root drops everything after its first MiB |
-| [N2317](N2317-node-emitter-in-preloaded-module.md) | open | Node starts workers without end if its emitter is made in a preloaded module |
-| [N2318](N2318-applications-start-on-full-spool-volume.md) | open | a full spool volume stops a Python or Node application at its start |
-| [N2319](N2319-second-close-without-agent.md) | open | without an agent, a second `close()` never waits |
-| [N2320](N2320-container-with-its-own-boot-id.md) | open | the agent deletes the live spool of a container with its own boot ID |
-| [N2321](N2321-field-named-time.md) | open | a field named `@time` becomes the event's time |
-| [N2322](N2322-problem-while-cluster-is-down.md) | open | with an agent, nothing says that the cluster is down while one node lives |
-| [N2323](N2323-sources-with-spool-path-of-76-bytes-stay-open.md) | open | with a spool path of 76 bytes, no source ever closes |
+| [N2309](N2309-clients-misdated-events.md) | fixed | clients' events were misdated, with narrow bounds |
+| [N2312](N2312-clients-in-ordinary-settings.md) | fixed | the Python, Node and Go clients lost events or stopped in ordinary settings |
 | [N2402](N2402-otlp-discards-overtaken-records.md) | fixed | `otlp` answered 200 for records that it discarded |
 | [N2403](N2403-dismissed-sampling.md) | fixed | dismissing the `sampled` gap by its ID gave false violations for ten minutes |
 | [N2406](N2406-otlp-repeats.md) | fixed | OTLP's repeats counted twice, and new records passed for repeats |
@@ -474,7 +461,7 @@ N was found while those were being fixed, and some of those came from a fix. Mos
 | [N2411](N2411-field-spelt-like-a-reserved-member.md) | fixed | a field that JSON spells `source`, `after` or `lost` also had its reserved meaning |
 | [N2412](N2412-announced-delay-in-failover.md) | open | an announced delay is lost in a failover |
 | [N2413](N2413-damaged-tables.md) | fixed | `check` misread three kinds of table without a word |
-| [N2415](N2415-record-of-two-events-at-deadline-and-four-smaller.md) | open | a record of two events moves the next past its deadline, and four smaller faults |
+| [N2415](N2415-refused-posts-and-planned-restarts.md) | open | refused posts and planned restarts give needless or misnamed gaps |
 | [N2501](N2501-restored-folders-make-no-gap.md) | fixed | folders that were put back by the manual gave false violations, and no gap |
 | [N2502](N2502-kafka-after-a-restore.md) | fixed | after a restore, a running `kafka` never relayed again |
 | [N2503](N2503-emitters-on-lanes-that-a-restore-lost.md) | fixed | after a restore, emitters on newer lanes were never heard |
@@ -537,18 +524,17 @@ N was found while those were being fixed, and some of those came from a fix. Mos
 | [N2928](N2928-axis-without-dates.md) | open | the axis of a day's trends has no dates |
 | [N2929](N2929-overprinted-text-on-phones.md) | open | a label overprints its value at phone width |
 | [N2930](N2930-lost-focus.md) | open | submitting a look-up drops the focus |
+| [N2945](N2945-digests-omit-windows.md) | open | twins do not compare their windows, look-ups or races |
 | [N3040](N3040-dropped-sum-stamped-later.md) | fixed | a failure was a violation though a dropped sum may have come first |
+| [N3041](N3041-interrupted-rule-forgets-later-racers.md) | fixed | an interrupted rule forgot the later events whose matches were open |
 | [N3101](N3101-stale-witness-sets-the-time.md) | fixed | a node that had been down for long set the time after an outage |
 | [N3104](N3104-old-rules-from-cut-off-node.md) | open | a paused or cut-off node gives old rules as the present ones |
 | [N3105](N3105-expired-verdict-stored-again.md) | open | a replay stores an expired verdict again |
 | [N3201](N3201-lost-debezium-slot.md) | open | a new Debezium slot loses changes with no gap |
 | [N3202](N3202-snapshots-with-event-column.md) | open | with `--debezium --event-column`, a snapshot's rows count as events |
-| [N3203](N3203-wall-clock-far-behind-credentials.md) | open | a wall clock over 30 days behind the credentials locks Node out of a secured cluster |
-| [N3205](N3205-cleaner-of-old-spool-files.md) | open | Python never leaves a spool whose old files a cleaner has deleted |
 | [N3301](N3301-debezium-during-batch-job.md) | open | Debezium by the recipe loses changes during a batch job |
 | [N3302](N3302-long-kafka-transaction.md) | open | a Kafka transaction that is written for over 30 s is refused whole |
 | [N3303](N3303-restart-with-seldom-heartbeats.md) | open | a prompt restart loses records if heartbeats are over about 15 s apart |
-| [N3304](N3304-agent-all-users-after-application.md) | open | `agent --all-users` does not start if an application was first |
 | [N3305](N3305-old-times-in-topic.md) | open | old times in a topic hold rules up, with no gap |
 | [N3401](N3401-race-blamed-on-a-harmless-gap.md) | fixed | a race's suspect named a gap that made no difference |
 | [N3402](N3402-examples-test-fails-at-weekends.md) | fixed | a test of the examples failed on Saturdays and Sundays |
