@@ -14,4 +14,4 @@ State: partly fixed
 
 **Cost.** None.
 
-**Left.** The analyses have no budget, and still run on the shard's thread. A search costs about states times table cells. Treating a large rule as "in any state" would bound it, but could doubt it for ever.
+**Left.** Case `states` still fails: 18 s on a busy machine, against a limit of 8 s. The analyses have no budget, and still run on the shard's thread. A search costs about states times table cells. Treating a large rule as "in any state" would bound it, but could doubt it for ever.

@@ -10,6 +10,8 @@ State: fixed
 
 **Fix.** What they know holds for the name's heirs. `apply` refuses while an open emitter declares only the old name, and one that starts later is a gap for the new one. [The decision](../renamed-events.md) has the options.
 
+At first `gaps dismiss --all` ended such an emitter's gap for good, which a tester, also a model, showed with `old_name_gap_can_be_ended.py`: 340 false violations. A source that is still heard, or still kept out, now gets a new gap from the dismissal on.
+
 **Test.** `RenamesTest`, `StandInsTest`, `RelayedEventsTest.aListedTypeIsReadUnderItsNewName`, `SameFileNameTest.anEventCannotBeRenamedWhileAnEmitterKnowsOnlyItsOldName`.
 
 **Cost.** Emitters must send both names for a rename. A token gains the events that take over its types' spellings. A backup has no history, so in a cluster restored from one, the old name is unknown like any other.

@@ -34,6 +34,9 @@ final class StandIns {
   private final Supplier<Renames> renames;
   private long reviewedNs;
 
+ /** When this primary last dismissed a gap. */
+ private long dismissedNs = Long.MAX_VALUE;
+
   StandIns(
       EntryDraft draft,
       SourceGaps gaps,
@@ -53,6 +56,13 @@ final class StandIns {
     SourceInfo info =
         new SourceInfo(kept.name(), kept.incarnation(), kept.host(), 0, true, List.of());
     Source real = draft.state().find(info, 0);
+Source old = findOpen(info, KEPT_OUT);
+boolean wasDismissed = old != null && old.phase == Note.Phase.DISMISSED;
+if (old != null && wasDismissed) {
+  // It is still trying, so it is still losing events.
+  bridges.endPause(old);
+  giveUp(old);
+}
     if ((real != null && real.phase != Note.Phase.RETIRED)
         || findOpen(info, KEPT_OUT) != null
         || draft.state().openSources() >= SourceRegistry.MAX_OPEN_SOURCES) {
@@ -63,8 +73,10 @@ final class StandIns {
         kept.earliestNs() > 0
             ? Math.min(kept.earliestNs(), clock.nowNs()) - 1
             : draft.state().floorNs(standIn);
-    watch.heard(standIn);
-    gaps.noteArrears(standIn);
+    if (wasDismissed) {
+  standIn.promiseNs = Math.min(draft.state().floorNs(standIn), dismissedNs);
+  gaps.open(standIn);
+} else { watch.heard(standIn); gaps.noteArrears(standIn); }
     if (kept.isBridge()) {
       bridges.pause(standIn);
     }
@@ -83,7 +95,10 @@ final class StandIns {
     gaps.handOver(standIn, real, Note.Phase.RETIRED);
   }
 
-  /** A source that may have been kept out must now go to another lane. */
+  /** A dismissal does not cover the future, so a source that still loses events gets a new gap. */
+void dismissed() { dismissedNs = clock.nowNs(); reviewedNs = 0; }
+
+/** A source that may have been kept out must now go to another lane. */
   void sentAway(SourceInfo real) {
     giveUp(findOpen(real, KEPT_OUT));
   }
@@ -121,9 +136,12 @@ final class StandIns {
 
   private void doubt(Source emitter, List<String> missed) {
     Source standIn = findOpen(emitter.info, emitter.visit);
-    if (standIn != null && standIn.declarations.names.equals(missed)) {
-      return;
-    }
+    boolean wasDismissed = standIn != null && standIn.phase == Note.Phase.DISMISSED;
+if (wasDismissed && emitter.phase == Note.Phase.DISMISSED && !emitter.holdsFrontier) {
+  // It may return before any frontier.
+  reviewedNs = 0;
+  return;
+} else if (standIn != null && !wasDismissed && standIn.declarations.names.equals(missed)) { return; }
     giveUp(standIn);
     if (!missed.isEmpty()) {
       LOG.warn(
@@ -131,8 +149,7 @@ final class StandIns {
           emitter.info.name(),
           String.join(", ", missed));
       standIn = open(emitter.info, emitter.visit, PostIntake.HOST, missed);
-      standIn.promiseNs =
-          emitter.promiseNs > 0 ? emitter.promiseNs : draft.state().floorNs(standIn);
+      standIn.promiseNs = emitter.promiseNs > 0 && !wasDismissed ? emitter.promiseNs : draft.state().floorNs(standIn);
       gaps.open(standIn);
     }
   }
