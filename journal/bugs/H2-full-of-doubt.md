@@ -26,4 +26,4 @@ removal is placed at the present, which is beyond that frontier.
 
 **Later.** Held-back violations, cases and marks now go to disk: [W7](W7-held-back-fills-memory.md), [N413](N413-out-of-memory-after-a-dismissal.md). The way out above remains for a node whose disk is full too.
 
-**Left.** The place of a dismissal is in the primary's memory, so if a shard is out of memory at a failover, the operator must dismiss again.
+**After a failover.** The place of a dismissal was in the primary's memory, so the operator had to dismiss again. Both copies of a lane now take it from the log. A head does not name it, so after a restart the lane tells the latest time in its log, and a full copy may use its reserve for that much. `ReliefTest` covers it.

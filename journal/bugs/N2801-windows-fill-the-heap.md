@@ -2,7 +2,7 @@
 
 State: fixed
 
-**Found by** a tester, which is a model, with `finds/verdicts/backlog_with_window_rules_fills_the_heap.py` and `finds/verdicts/window_rule_fills_the_heap.py`.
+**Found by** a tester, which is a model, with `finds/verdicts/backlog_with_window_rules_fills_the_heap.py` and `finds/verdicts/window_rule_fills_the_heap.py` (N2802).
 
 **How it showed.** A backlog of 20 s under 30 rules with a window, or 100 with a look-up, killed nodes of 1g. Under one rule with a window, so did a million events of one instant, and a parent's event that failed a million children.
 

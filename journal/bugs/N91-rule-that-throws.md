@@ -18,4 +18,4 @@ checkpoint, and finding one rule among 3,000 takes four. An exception that does 
 
 **Rejected.** Freezing the rule keeps its instances, but pins every lane's log until the disks are full.
 
-**Left.** Running out of heap, a failed disk, and an exception while a checkpoint is written or read or the program changes still stop the node.
+**Later.** Other exceptions are contained too: [N2943](N2943-exception-outside-a-rule.md). Running out of heap and a failed disk still stop the node.

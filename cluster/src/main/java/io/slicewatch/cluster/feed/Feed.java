@@ -1,4 +1,5 @@
 package io.slicewatch.cluster.feed;
+import io.slicewatch.cluster.services.Bugs;
 
 import io.slicewatch.cluster.entries.LaneEntries;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
@@ -73,7 +74,7 @@ public final class Feed {
   /** When some range has taken nothing this recent, every further pass over the log delays it. */
   private static final long BEHIND_NS = TimeUnit.SECONDS.toNanos(3);
 
-  private static final int SIDE_PASS_PAUSES = 9;
+  private static final int SIDE_PASS_PAUSES = 9; private static final long BUG_PAUSE_NS = TimeUnit.SECONDS.toNanos(2);
 
   private final Context context;
   private final NodeServices services;
@@ -90,7 +91,7 @@ public final class Feed {
   private ClusterMap map;
   private Context.@Nullable Timer tick;
   private Context.@Nullable Timer catchUp;
-  private boolean reading;
+  private boolean reading; private long pausedUntilNs;
 
   /** When the log may next be read for copies that do not hold up intake, if some do. */
   private long sidePassNs;
@@ -127,7 +128,7 @@ public final class Feed {
         new RecentEntries(
             liveOffset, Math.min(MAX_RECENT_BYTES, shareOf(HeapShare.RECENT_ENTRIES)));
     this.takenAtNs = context.monotonicNs();
-    this.sidePassNs = takenAtNs;
+    this.sidePassNs = takenAtNs; this.pausedUntilNs = takenAtNs;
     this.upkeep = context.every(IDLE_NS, this::keepUp);
   }
 
@@ -217,8 +218,8 @@ public final class Feed {
     }
   }
 
-  private NavigableMap<Long, List<Subscriber>> waiting() {
-    return subscribers.waiting(
+  private NavigableMap<Long, List<Subscriber>> waiting() { if (pausedUntilNs - context.monotonicNs() > 0) { return new TreeMap<>(); }
+return subscribers.waiting(
         map.inForce().number(),
         map.log(lane).trimOffset(),
         recent.endOffset(),
@@ -314,8 +315,16 @@ public final class Feed {
     catchUp = context.schedule(awaited ? workedNs / 2 : workedNs * 2, this::catchUp);
   }
 
-  /** Sends the first group one delivery of its next entries, stopping where the second group is. */
-  private void serve(NavigableMap<Long, List<Subscriber>> groups, List<byte[]> available) {
+  /** After an exception the group starts again, since its sessions may have missed a batch. */
+private void serve(NavigableMap<Long, List<Subscriber>> groups, List<byte[]> available) {
+  if (!Bugs.finishes(context, () -> serveFirst(groups, available))) {
+    routersByChange.clear();
+    subscribers.all().removeAll(groups.firstEntry().getValue());
+    pausedUntilNs = context.monotonicNs() + BUG_PAUSE_NS;
+  }
+}
+
+/** Sends the first group one delivery of its next entries, stopping where the second group is. */ private void serveFirst(NavigableMap<Long, List<Subscriber>> groups, List<byte[]> available) {
     long fromOffset = groups.firstKey();
     Long nextGroup = groups.higherKey(fromOffset);
     long limit =

@@ -44,7 +44,7 @@ final class SourceGaps {
   private final Map<Long, Set<Source>> sourcesByOpenGap = new HashMap<>();
   private final Map<List<String>, Gap> sharedByTypes = new HashMap<>();
   private final Queue<Long> endedSilences = new ArrayDeque<>();
-  private long reliefNs;
+  
   private long periodEndNs;
   private int gapsInPeriod;
 
@@ -314,7 +314,6 @@ final class SourceGaps {
       ids.add(gapId);
     }
     ids.forEach(id -> draft.gap(new GapNotice.Dismissed(atNs, id)));
-    reliefNs = Math.max(reliefNs, atNs);
     if (atNs - commonNs() > HELD_NS) {
       // All that a silence held back is reported when it is dismissed, so sooner changes no more.
       Stream.concat(sourcesByOpenGap.keySet().stream(), endedSilences.stream())
@@ -351,17 +350,13 @@ final class SourceGaps {
     return gaps;
   }
 
-  /** The place of the latest notice of this term that may end doubt, or 0. */
-  long reliefNs() {
-    return reliefNs;
-  }
+  
 
   private void endKnown(Source source) {
     long untilNs = Math.max(source.sinceNs, draft.state().floorNs(source));
     if (leave(source)) {
       long atNs = Math.max(untilNs, commonNs()) + 1;
       draft.gap(new GapNotice.Ended(atNs, source.gapId, untilNs, true));
-      reliefNs = Math.max(reliefNs, atNs);
     }
   }
 

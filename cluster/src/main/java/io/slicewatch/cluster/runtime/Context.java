@@ -88,7 +88,10 @@ public interface Context {
     return false;
   }
 
-  /** How many more standby connections this node has room for. */
+  /** Hears of an exception that the actor goes on after. A simulation fails on it all the same. */
+default void survivesBug(Throwable thrown) {}
+
+/** How many more standby connections this node has room for. */
   default int standbyRoom() {
     return Integer.MAX_VALUE;
   }

@@ -70,7 +70,10 @@ final class CheckpointFile {
     list(site).stream().filter(other -> other != number).forEach(n -> disk.delete(path(site, n)));
   }
 
-  void append(byte[] chunk) {
+  /** Closes and removes one that will not be finished. */
+void discard(ShardSite site) { close(); site.context.disk().delete(path(site, number)); }
+
+void append(byte[] chunk) {
     ByteBuffer head = ByteBuffer.allocate(HEAD_BYTES);
     head.putInt(chunk.length).putInt(checksum(chunk));
     file.write(position, head.array(), 0, HEAD_BYTES);

@@ -1,4 +1,5 @@
 package io.slicewatch.cluster.shard;
+import java.util.concurrent.Executor;
 
 import io.slicewatch.cluster.runtime.Address;
 import java.util.List;
@@ -35,7 +36,7 @@ final class Checkpoints {
 
   private final ShardSite site;
   private final Checker checker;
-  private final Runnable afterEach;
+  private final Runnable afterEach; private final Executor guarded;
   private long nextNumber;
   private @Nullable Writing writing;
   private @Nullable CopyCheckpointed synced;
@@ -51,7 +52,7 @@ final class Checkpoints {
 
   private boolean closed;
 
-  Checkpoints(ShardSite site, Checker checker, Runnable afterEach) {
+  Checkpoints(ShardSite site, Checker checker, Runnable afterEach, Executor guarded) { this.guarded = guarded;
     this.site = site;
     this.checker = checker;
     this.afterEach = afterEach;
@@ -125,7 +126,7 @@ final class Checkpoints {
       }
       current.file.append(chunk);
     }
-    current.file.sync(() -> writeSome(current));
+    current.file.sync(() -> guarded.execute(() -> writeSome(current)));
   }
 
   private void finished(Writing done) {
@@ -172,7 +173,7 @@ final class Checkpoints {
     site.services.diskBudget().forget(site.copy.id());
     if (writing != null) {
       writing.state.close();
-      writing.file.close();
+      writing.file.discard(site);
     }
   }
 }

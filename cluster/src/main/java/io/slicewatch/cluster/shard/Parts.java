@@ -1,4 +1,6 @@
 package io.slicewatch.cluster.shard;
+import io.slicewatch.rules.program.RuleVersion;
+import java.util.Optional;
 
 import io.slicewatch.engine.Restore;
 import io.slicewatch.engine.Snapshot;
@@ -126,7 +128,12 @@ final class Parts {
     return cutNs;
   }
 
-  /** The latest time that any rule has judged, or 0. */
+  /** A rule that is in force, and that this copy has abandoned. */
+Optional<RuleVersion> givenUpRule() {
+  return site.program().rules().stream().filter(rule -> rule.untilNs() == Long.MAX_VALUE && cutNs(rule.index()) == Engine.ABANDONED).findFirst();
+}
+
+/** The latest time that any rule has judged, or 0. */
   long latestCutNs() {
     long latestNs = 0;
     for (Engine engine : engines) {
@@ -146,8 +153,7 @@ final class Parts {
   }
 
   /** Merges a little if the parts' cuts are equal, and tells whether it did. */
-  boolean merge() {
-    if (isWhole()) {
+  boolean merge() { if (isWhole() || engines.stream().anyMatch(Engine::hasQueuedVerdicts)) {
       return false;
     }
     for (int rule = 0; rule < site.program().rules().size(); rule++) {

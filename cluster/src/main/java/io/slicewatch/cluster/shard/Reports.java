@@ -160,15 +160,8 @@ final class Reports {
     if (checker.isOutOfMemory()) {
       return "out of memory: add a node, or give this one more memory or disk. Or dismiss gaps, or remove a rule";
     }
-    for (RuleVersion rule : site.program().rules()) {
-      if (rule.untilNs() == Long.MAX_VALUE
-          && checker.parts().cutNs(rule.index()) == Engine.ABANDONED) {
-        return "not checking rule %s, which met an error in Slicewatch: remove or change the rule"
-            .formatted(rule.name());
-      }
-    }
-    return checker.parts().isWhole() ? "running" : "merging";
-  }
+return checker.parts().givenUpRule().map(rule -> "not checking rule %s, which met an error in Slicewatch: remove or change the rule".formatted(rule.name())).orElse(checker.parts().isWhole() ? "running" : "merging");
+}
 
   private static long countVerdicts(byte[] batch) {
     long count = 0;

@@ -1,4 +1,6 @@
 package io.slicewatch.cluster.shard;
+import java.util.function.Supplier;
+import io.slicewatch.cluster.services.Bugs;
 
 import io.slicewatch.cluster.feed.FeedMessage.Piece;
 import io.slicewatch.cluster.map.ClusterMap;
@@ -33,7 +35,13 @@ public final class Shard implements Actor {
 
   private static final long REPORT_NS = TimeUnit.SECONDS.toNanos(2);
 
-  /** The parts of a copy that has its state. */
+  /** An exception that comes again at once costs no more than a load of the state in this time. */
+private static final long BUG_PAUSE_NS = TimeUnit.SECONDS.toNanos(2);
+
+/** A copy that gives up a rule again and again takes its twin's state no more often than this. */
+private static final long MENDING_PERIOD_NS = TimeUnit.SECONDS.toNanos(60);
+
+/** The parts of a copy that has its state. */
   private record Running(
       Checker checker, Checkpoints checkpoints, StateSender stateSender, Reports reports) {}
 
@@ -41,11 +49,15 @@ public final class Shard implements Actor {
   private final TwinDigests digests;
   private StateRecovery recovery;
   private @Nullable Running running;
+private long nextMendingNs;
+
+/** Until then the twin is known to check a rule that this copy has given up. */
+private long twinIsSoundUntilNs;
 
   public Shard(Context context, NodeServices services, ClusterMap map, ShardCopy copy) {
     this.site = new ShardSite(context, services, map, copy);
     this.digests = new TwinDigests(site);
-    this.recovery = new StateRecovery(site, this::run);
+    this.recovery = newRecovery(); this.nextMendingNs = context.monotonicNs(); this.twinIsSoundUntilNs = nextMendingNs;
   }
 
   @Override
@@ -56,11 +68,11 @@ public final class Shard implements Actor {
 
   private void run(List<Part> state) {
     LoadSample sample = new LoadSample(site);
-    Checker checker = new Checker(site, state, digests, sample, this::recover);
+    Checker checker = new Checker(site, state, digests, sample, this::recover, this::guarded);
     running =
         new Running(
             checker,
-            new Checkpoints(site, checker, this::shedOldSources),
+            new Checkpoints(site, checker, this::shedOldSources, this::guarded),
             new StateSender(site, checker),
             new Reports(site, checker, sample));
     recoverIfTrimmed(running);
@@ -73,13 +85,10 @@ public final class Shard implements Actor {
     if (message instanceof MapUpdate update) {
       site.setMap(update.map());
     } else if (message instanceof Digest digest) {
-      digests.receive(from, digest);
+      digests.receive(from, digest); heardDigestOf(from.id());
     }
-    if (running == null) {
-      receiveWithoutState(from, message);
-    } else {
-      receive(running, from, message);
-    }
+    Running now = running;
+if (now == null) { receiveWithoutState(from, message); } else { guarded(() -> receive(now, from, message)); }
   }
 
   private void receiveWithoutState(Address from, Message message) {
@@ -106,12 +115,12 @@ public final class Shard implements Actor {
       }
       case ShardMessage.Progress progress -> now.checker.twinProgressed(progress);
       case ShardMessage.Standing standing -> now.checker.pace().heard(from.id(), standing);
-      case FetchState request -> site.context.send(from, now.stateSender.answer(request));
+      case FetchState request when hasBetterDonor(now, request) -> site.context.send(from, new StateRefused(request.transfer(), false));
+case FetchState request -> site.context.send(from, now.stateSender.answer(request));
       case ShardStatus.Query _ ->
-          site.context.send(from, now.reports.status(now.checkpoints, digests));
+          answer(from, () -> now.reports.status(now.checkpoints, digests), Reports.waiting(site, "cannot give its status, for an error in Slicewatch"));
       case Inspection.Query query ->
-          site.context.send(
-              from, parts.isWhole() ? Inspection.of(parts.whole(), query) : Inspection.NOT_RUNNING);
+          answer(from, () -> parts.isWhole() ? Inspection.of(parts.whole(), query) : Inspection.NOT_RUNNING, Inspection.NOT_RUNNING);
       default -> {}
     }
   }
@@ -141,9 +150,43 @@ public final class Shard implements Actor {
   private void dropState() {
     stop();
     running = null;
-    site.renewSources();
-    recovery = new StateRecovery(site, this::run);
+    site.renewSources(); recovery = newRecovery(); }
+
+private StateRecovery newRecovery() { return new StateRecovery(site, state -> guarded(() -> run(state))); }
+
+/**
+ * The boundary around all that changes the engine. A state that has thrown is never used again. If
+ * a rule's own steps threw, {@link RuleCrashes} has dealt with that already.
+ */
+private void guarded(Runnable work) {
+  if (!Bugs.finishes(site.context, work)) {
+    dropState();
+    recovery.startAfterBug(BUG_PAUSE_NS);
   }
+}
+
+/** The boundary around what only reads the engine, whose failure need not stop the checking. */
+private void answer(Address to, Supplier<Message> reading, Message otherwise) {
+  if (!Bugs.finishes(site.context, () -> site.context.send(to, reading.get()))) { site.context.send(to, otherwise); }
+}
+
+/** A twin sends no digest while it has given up a rule, so this copy's failure was its own. */
+private void heardDigestOf(long twin) {
+  long nowNs = site.context.monotonicNs();
+  if (running != null && running.checker.parts().givenUpRule().isPresent()) {
+    twinIsSoundUntilNs = nowNs + 3 * TwinDigests.PERIOD_NS;
+    if (nowNs - nextMendingNs >= 0) {
+      nextMendingNs = nowNs + MENDING_PERIOD_NS;
+      digests.prefer(twin);
+    }
+  }
+}
+
+/** Whether the asker can get a state with a rule that this copy has given up. */
+private boolean hasBetterDonor(Running now, FetchState request) {
+  return request.page() == 0 && now.checker.parts().givenUpRule().isPresent()
+      && (request.onlyIfCaughtUp() || twinIsSoundUntilNs - site.context.monotonicNs() > 0);
+}
 
   private void report() {
     site.services.sources().charge();
@@ -157,11 +200,8 @@ public final class Shard implements Actor {
     if (running != null) {
       recoverIfTrimmed(running);
     }
-    if (running != null) {
-      running.stateSender.expire();
-      running.checkpoints.report();
-      site.context.send(Address.agent(site.copy.node()), running.reports.load());
-    }
+    Running now = running;
+if (now != null) { now.stateSender.expire(); now.checkpoints.report(); Bugs.finishes(site.context, () -> site.context.send(Address.agent(site.copy.node()), now.reports.load())); }
   }
 
   @Override

@@ -1,4 +1,5 @@
 package io.slicewatch.cluster.shard;
+import io.slicewatch.cluster.services.Bugs;
 
 import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.map.Member;
@@ -101,7 +102,12 @@ final class StateRecovery {
     load(CheckpointFile.list(site));
   }
 
-  /** Starts with a twin's state, and goes back to its own checkpoint only if that fails. */
+  void startAfterBug(long delayNs) {
+phase = "met an error in Slicewatch, and loads its state again: see the node's log";
+after(delayNs, this::start);
+}
+
+/** Starts with a twin's state, and goes back to its own checkpoint only if that fails. */
   void startFrom(ShardCopy twin, Map<Integer, Long> reported) {
     ownOffsets = reported;
     triedTwin = true;
@@ -147,8 +153,7 @@ final class StateRecovery {
         phase = "waiting for the cluster's newest rules";
         reader.close();
         after(PAUSE_NS, () -> load(numbers));
-      } catch (IllegalArgumentException e) {
-        Shard.LOG.warn("{} cannot use checkpoint {}: {}", site, numbers.getLast(), e.getMessage());
+      } catch (RuntimeException e) { Shard.LOG.warn("{} cannot use checkpoint {}: {}", site, numbers.getLast(), whyUnusable(e));
         reader.close();
         after(0, () -> load(numbers.subList(0, numbers.size() - 1)));
       }
@@ -160,7 +165,13 @@ final class StateRecovery {
     });
   }
 
-  private boolean switchToTwin(CheckpointFile file, StateReader reader, List<Long> numbers) {
+  /** A state that meets a bug as it is read is of no more use than a damaged one. */
+private String whyUnusable(RuntimeException thrown) {
+  if (!(thrown instanceof IllegalArgumentException)) { Bugs.survive(site.context, thrown); }
+  return String.valueOf(thrown.getMessage());
+}
+
+private boolean switchToTwin(CheckpointFile file, StateReader reader, List<Long> numbers) {
     ShardCopy twin =
         site.twins().stream().filter(each -> each.live() && isUp(each)).findFirst().orElse(null);
     boolean isBetter = !triedTwin && (isTwinCheaper(file, reader) || reader.lacksLostEntries());
@@ -368,8 +379,7 @@ final class StateRecovery {
         return;
       }
       parts.add(current.reader.finish());
-    } catch (IllegalArgumentException e) {
-      fail(current, String.valueOf(e.getMessage()));
+    } catch (RuntimeException e) { fail(current, whyUnusable(e));
       return;
     }
     transfer = null;

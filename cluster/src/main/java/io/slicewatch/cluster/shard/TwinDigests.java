@@ -165,7 +165,9 @@ final class TwinDigests {
     return true;
   }
 
-  /** The twin whose state this copy should take, if any. The copy's digests are then forgotten. */
+  void prefer(long twin) { betterTwin = site.map().shard(twin); }
+
+/** The twin whose state this copy should take, if any. The copy's digests are then forgotten. */
   @Nullable ShardCopy takeBetterTwin() {
     ShardCopy twin = betterTwin;
     if (twin != null) {

@@ -165,7 +165,13 @@ public interface Engine extends EngineCore, AutoCloseable {
    */
   void limitMemory(MemoryBudget budget, Supplier<ColdStore> store);
 
-  /** Sends some rows to disk and lets go of working memory, in a pause between passes. */
+  /**
+ * Whether verdicts wait for room in the sink. They are in no snapshot, so none can be taken until
+ * later turns have handed them on.
+ */
+boolean hasQueuedVerdicts();
+
+/** Sends some rows to disk and lets go of working memory, in a pause between passes. */
   default void makeRoom() {
     Sieve sieve = sieve();
     if (sieve != null) {

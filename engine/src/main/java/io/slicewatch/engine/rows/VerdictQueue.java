@@ -1,4 +1,6 @@
 package io.slicewatch.engine.rows;
+import java.util.List;
+import java.util.TreeMap;
 
 import io.slicewatch.engine.Pile;
 import io.slicewatch.engine.Verdict;
@@ -18,7 +20,7 @@ final class VerdictQueue implements VerdictSink {
 
   private final VerdictSink sink;
   private final SpillSpace space;
-  private final Map<String, Pile> byRule = new HashMap<>();
+  private final Map<String, Pile> byRule = new TreeMap<>();
   private int pastOverflow;
 
   VerdictQueue(VerdictSink sink, SpillSpace space) {
@@ -37,7 +39,12 @@ final class VerdictQueue implements VerdictSink {
     }
   }
 
-  /** Hands on what the sink has room for, and tells whether that was all of a rule's. */
+  boolean isEmpty() { return byRule.isEmpty(); }
+
+/** Hands on what the sink has room for, also of a rule that will never advance again. */
+void flushAll() { List.copyOf(byRule.keySet()).forEach(this::flush); }
+
+/** Hands on what the sink has room for, and tells whether that was all of a rule's. */
   boolean flush(String rule) {
     Pile waiting = byRule.get(rule);
     while (waiting != null && !sink.isOverflowing()) {

@@ -53,7 +53,10 @@ final class FakeContext implements Context {
     this.disk = host.disk().viewFor(callback -> schedule(0, callback));
   }
 
-  void start() {
+  @Override public void survivesBug(Throwable thrown) {
+if (!world.hasPlantedBugs()) { throw thrown instanceof RuntimeException plain ? plain : new IllegalStateException(thrown); } }
+
+void start() {
     if (actor == null) {
       actor = factory.apply(this);
       actor.start();

@@ -33,7 +33,9 @@ public final class SimulatedWorld {
   private long scheduled;
   private int splits;
 
-  public SimulatedWorld(long seed) {
+  private boolean hasPlantedBugs;
+
+public SimulatedWorld(long seed) {
     this.seed = seed;
     random = new SplittableRandom(seed);
     network = new Network(this, newRandom());
@@ -68,7 +70,12 @@ public final class SimulatedWorld {
     };
   }
 
-  public Costs costs() {
+  /** Lets actors go on after exceptions, as they do on real nodes. */
+public void plantBugs() { hasPlantedBugs = true; }
+
+boolean hasPlantedBugs() { return hasPlantedBugs; }
+
+public Costs costs() {
     return costs;
   }
 
