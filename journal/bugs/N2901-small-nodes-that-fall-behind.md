@@ -1,49 +1,36 @@
-# N2901: small nodes that fall behind run out of heap, and keep doing so after restarts
+# N2901: small nodes that fell behind ran out of heap, and `pile-up` does not finish
 
-State: open
+State: partly fixed
 
-**Found by** a tester, which is a model, at commit c0e276ff, with `finds/pressure/falling_behind_fills_the_heap.py`. This is its account. No fix has been merged.
+**Found by** a tester, which is a model, with `finds/pressure/falling_behind_fills_the_heap.py`.
 
-**Kind:** crash or hang. **Takes:** plain use on small nodes: the product's own `bench`, faster than they can check, with no fault.
- **Script:** `falling_behind_fills_the_heap.py`.
+**How it showed.** Three nodes of 512m got `bench --profile pile-up` at 250,000 events/s. Backpressure started, and they still died, 16 times in 130 s. `bench/targets pile-up` stopped alerting in six runs of six.
 
-Three nodes with `--memory 512m --cores 2` get `bench --profile pile-up` at 250,000 events/s from 1,000 sources. Backpressure starts
-within 15 s. About 10 s later nodes exit with 3 and `OutOfMemoryError: Java heap space`. Without restarts, two of three died, and
-`bench` showed "0 alerts" and "Connection refused" from then on. Those are the symptoms of `bench/targets pile-up`.
-With a restart after each death, they died 16 times in 130 s, and still did so over a minute after the load's planned end.
+| Cause | Fix |
+|---|---|
+| Every copy's sieve kept the arrays of its largest pass, though copies take large windows in turn | They are dropped after a large window, like the others |
+| A copy that is out of memory takes no input, and only input made its rings go to disk | `Engine.makeRoom` moves them in each pause |
+| The heap's shares and one large window left nothing for what does not grow with the memory | A node with `--memory` gets 64 MiB more heap. That comes out of the 512 MiB that rows already leave free |
 
-**Cause** (from one heap dump and from reading; no patch confirms it). Of 117 MiB that were live in a heap of 128:
+**The wrong guess** was that the first cause was all of it. With it mended, nodes died 6, 0 and 4 times in three runs, the second of which was cut at 125 s and starved of CPU. Two dumps had about 120 MiB live in 128:
 
 | About | What |
 |---|---|
-| 38 MiB | The sieves' working arrays: `PassMatches` 18, `KeyGroups` 9, `TimeSort` 8, `MatchWindow` 3. `HeapShare.WINDOWS` is 12 MiB |
-| 20 MiB | Held batches |
-| 11 MiB | Deliveries in mailboxes and in `Subscriber` queues |
-| 7 MiB | The routers' `BatchWriter` buffers |
-| 6 MiB | `RingBridge`'s `BoundKeys`, and `WideKeys` |
+| 45 MiB | The one large window. Its limit is 32, but events that the sieve hands on cost more than their weight |
+| 25 MiB | Batches, within their shares |
+| 13 MiB | Libraries and threads |
+| 12 MiB | The routers' buffers |
+| 3 to 11 MiB | Entries being written, and emitters' half-read frames |
 
-`HeapShare` hands out 42 of the heap's 64 parts, which all fill when a cluster is behind. The sieves alone then hold three times the
-share for windows. Likely reasons:
+With a heap of 192 MiB no node died in one run of 330 s, on four busy cores.
 
-- `Passes.lengthened` lets a filtered pass hold `FILTERED_WINDOWS` (4) windows, and `ShardIntake.limitCrowds` allows a large window at least 32 MiB, whatever the heap.
-- `LargeWindows` lets copies take large windows in turn, and relies on each to drop its arrays afterwards. `Passes.inLargeWindow` drops its own
-  and the lookahead's, but not the filter's. `Sieve.take` lets go only after 256 small passes in a row, which do not come while the copy is behind.
-  So every copy keeps the arrays of its largest pass at once.
+**Not used.** Smaller shares would lower the limit for crowds, and so give gaps where there were none.
 
-**Fix:** give `PassFilter` a `dropArrays` and call it in `inLargeWindow`. Drop them too when `Sieve.bytes()` is over the copy's share. Scale the
-floors with the heap, or refuse a `--memory` that is too small: 512m is accepted without a warning.
-**Elsewhere:** `BatchWriter`'s buffers have no entry in `HeapShare`. Links and mailboxes are known to be outside it (L8).
+**Test.** `HeapOfPassesTest` covers the first two causes, and the script the third.
 
-**Not shown:** that the full-size `pile-up` (1300m) dies for this reason. Nor whether accepted events or alerts are lost: the cluster never
-caught up, so `bench` never made its final check.
+**Cost.** A small node can take 64 MiB more. In that run the three took 1,688 MiB together, which is over their `--memory`.
 
-**At 1g** a second dump agrees. Of 232 MiB live in a heap of 256, the sieves' arrays held 92 (the share for windows is 24), batches 42,
-spill writes that waited for the disk 21 (`DiskSpill`), and `RingBridge`'s `BoundKeys` 15.
+**Left.**
 
-| `MEMORY` | `RATE` | Cores, with the load | Result |
-|---|---|---|---|
-| 512m | 250,000 | 6, and 3 | Nodes died in 2 runs of 2 |
-| 512m | 20,000 (`control`, cut at 60 s) | 6, shared | No death in 1 run |
-| 1g | 250,000 | 3 | No death in 110 s, though 45 s behind (1 run) |
-| 1g | 450,000 | 6, shared | 7 deaths in 75 s (1 run) |
-| 1300m | 600,000 | 6 | No death in about 62 s (1 run) |
+- That run had not caught up when it was cut off, so its verdicts were not checked. Nor were those of `bench/targets pile-up`, which kept alerting with the first two fixes, but was 317 s behind at its time limit. It has not been run with the third.
+- A node without `--memory` does not get the 64 MiB, since the launcher does not know its container's size.
