@@ -2,10 +2,13 @@ package io.slicewatch.emitter;
 
 import static io.slicewatch.emitter.Holds.hold;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.slicewatch.wire.Request;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 
 /** Events that an emitter cannot take, and what its callers hear of gaps. */
@@ -81,5 +84,45 @@ class StrayEventsTest {
     CompletableFuture<Delivery> flushed = emitter.flushAsync();
     host.run(10);
     assertThat(flushed).isCompletedWithValue(Delivery.WITH_GAPS);
+  }
+
+  @Test
+  void everyOpenFlushHearsOfAGap() {
+    Emitter emitter = host.connect(Holds.source());
+    hold(emitter, "").emit();
+    CompletableFuture<Delivery> first = emitter.flushAsync();
+    CompletableFuture<Delivery> second = emitter.flushAsync();
+    host.run(10);
+
+    assertThat(first).isCompletedWithValue(Delivery.WITH_GAPS);
+    assertThat(second).isCompletedWithValue(Delivery.WITH_GAPS);
+  }
+
+  @Test
+  void aFlushThatWasGivenUpDoesNotUseUpTheNews() {
+    Emitter emitter = host.connect(Holds.source());
+    hold(emitter, "").emit();
+    assertThatThrownBy(() -> emitter.flushAsync().get(0, TimeUnit.SECONDS))
+        .isInstanceOf(TimeoutException.class);
+    host.run(10);
+    CompletableFuture<Delivery> retry = emitter.flushAsync();
+    host.run(10);
+
+    assertThat(retry).isCompletedWithValue(Delivery.WITH_GAPS);
+  }
+
+  @Test
+  void aSecondEmitAndAnEventWithoutATypeAreGaps() {
+    Emitter emitter = host.connect(Holds.source());
+    Event event = hold(emitter, "h");
+    event.emit();
+
+    assertThat(event.emit()).isEqualTo(EmitStatus.MALFORMED);
+    assertThat(emitter.event(Recorder.NO_TYPE).emit()).isEqualTo(EmitStatus.UNDECLARED);
+    CompletableFuture<Delivery> flushed = emitter.flushAsync();
+    host.run(10);
+
+    assertThat(flushed).isCompletedWithValue(Delivery.WITH_GAPS);
+    assertThat(emitter.stats().dropped()).isEqualTo(2);
   }
 }
