@@ -12,7 +12,10 @@ class QueuedVerdictsTest {
 
   @Test
   void theGapsOfRulesThatAreAbandonedDuringAnOverflowComeOutBeforeAnySnapshot() {
-    String rules = IntStream.range(0, RULES).mapToObj(" rule r%d per k { expect pay at most once }"::formatted).collect(joining());
+    String rules =
+        IntStream.range(0, RULES)
+            .mapToObj(" rule r%d per k { expect pay at most once }"::formatted)
+            .collect(joining());
     try (EngineDriver driver = new EngineDriver("event pay(k: key)" + rules)) {
       driver.room = 0;
       IntStream.range(0, RULES).forEach(rule -> driver.engine.abandon(rule, 0));

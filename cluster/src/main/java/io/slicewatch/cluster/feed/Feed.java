@@ -1,5 +1,4 @@
 package io.slicewatch.cluster.feed;
-import io.slicewatch.cluster.services.Bugs;
 
 import io.slicewatch.cluster.entries.LaneEntries;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
@@ -14,6 +13,7 @@ import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.services.Bugs;
 import io.slicewatch.cluster.services.HeapShare;
 import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.engine.PositionRange;
@@ -74,7 +74,8 @@ public final class Feed {
   /** When some range has taken nothing this recent, every further pass over the log delays it. */
   private static final long BEHIND_NS = TimeUnit.SECONDS.toNanos(3);
 
-  private static final int SIDE_PASS_PAUSES = 9; private static final long BUG_PAUSE_NS = TimeUnit.SECONDS.toNanos(2);
+  private static final int SIDE_PASS_PAUSES = 9;
+  private static final long BUG_PAUSE_NS = TimeUnit.SECONDS.toNanos(2);
 
   private final Context context;
   private final NodeServices services;
@@ -91,7 +92,8 @@ public final class Feed {
   private ClusterMap map;
   private Context.@Nullable Timer tick;
   private Context.@Nullable Timer catchUp;
-  private boolean reading; private long pausedUntilNs;
+  private boolean reading;
+  private long pausedUntilNs;
 
   /** When the log may next be read for copies that do not hold up intake, if some do. */
   private long sidePassNs;
@@ -128,7 +130,8 @@ public final class Feed {
         new RecentEntries(
             liveOffset, Math.min(MAX_RECENT_BYTES, shareOf(HeapShare.RECENT_ENTRIES)));
     this.takenAtNs = context.monotonicNs();
-    this.sidePassNs = takenAtNs; this.pausedUntilNs = takenAtNs;
+    this.sidePassNs = takenAtNs;
+    this.pausedUntilNs = takenAtNs;
     this.upkeep = context.every(IDLE_NS, this::keepUp);
   }
 
@@ -218,8 +221,11 @@ public final class Feed {
     }
   }
 
-  private NavigableMap<Long, List<Subscriber>> waiting() { if (pausedUntilNs - context.monotonicNs() > 0) { return new TreeMap<>(); }
-return subscribers.waiting(
+  private NavigableMap<Long, List<Subscriber>> waiting() {
+    if (pausedUntilNs - context.monotonicNs() > 0) {
+      return new TreeMap<>();
+    }
+    return subscribers.waiting(
         map.inForce().number(),
         map.log(lane).trimOffset(),
         recent.endOffset(),
@@ -316,15 +322,16 @@ return subscribers.waiting(
   }
 
   /** After an exception the group starts again, since its sessions may have missed a batch. */
-private void serve(NavigableMap<Long, List<Subscriber>> groups, List<byte[]> available) {
-  if (!Bugs.finishes(context, () -> serveFirst(groups, available))) {
-    routersByChange.clear();
-    subscribers.all().removeAll(groups.firstEntry().getValue());
-    pausedUntilNs = context.monotonicNs() + BUG_PAUSE_NS;
+  private void serve(NavigableMap<Long, List<Subscriber>> groups, List<byte[]> available) {
+    if (!Bugs.finishes(context, () -> serveFirst(groups, available))) {
+      routersByChange.clear();
+      subscribers.all().removeAll(groups.firstEntry().getValue());
+      pausedUntilNs = context.monotonicNs() + BUG_PAUSE_NS;
+    }
   }
-}
 
-/** Sends the first group one delivery of its next entries, stopping where the second group is. */ private void serveFirst(NavigableMap<Long, List<Subscriber>> groups, List<byte[]> available) {
+  /** Sends the first group one delivery of its next entries, stopping where the second group is. */
+  private void serveFirst(NavigableMap<Long, List<Subscriber>> groups, List<byte[]> available) {
     long fromOffset = groups.firstKey();
     Long nextGroup = groups.higherKey(fromOffset);
     long limit =

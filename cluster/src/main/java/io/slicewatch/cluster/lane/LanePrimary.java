@@ -164,7 +164,13 @@ final class LanePrimary implements ClientListener {
 
     feed =
         new Feed(
-            context, services, map, lane, log, new CommittedEntries(committed), committed::reliefNs);
+            context,
+            services,
+            map,
+            lane,
+            log,
+            new CommittedEntries(committed),
+            committed::reliefNs);
     admission =
         new Admission(
             log,

@@ -78,7 +78,8 @@ final class LaneState implements RecordSink {
   private long accepted;
   private long greatestNs;
   private long beganNs;
-  private long guessedAtNs; private long reliefNs;
+  private long guessedAtNs;
+  private long reliefNs;
   private long offset;
 
   /** The state of an empty lane that accepts nothing before {@code fromNs}. */
@@ -90,18 +91,27 @@ final class LaneState implements RecordSink {
     LaneHead head = Codec.unpack(bytes, LaneHead.class);
     if (head.version() > HEAD_VERSION) {
       throw new IllegalStateException("a lane's head has the unknown version " + head.version());
-    } LaneState state = of(head);
-// A head does not name that notice. No notice is later than this.
-state.reliefNs = state.greatestNs; return state; }
+    }
+    LaneState state = of(head);
+    // A head does not name that notice. No notice is later than this.
+    state.reliefNs = state.greatestNs;
+    return state;
+  }
 
   byte[] toHead() {
     return Codec.pack(head(true));
   }
 
-  LaneState copy() { LaneState copy = of(head(false)); copy.reliefNs = reliefNs; return copy; }
+  LaneState copy() {
+    LaneState copy = of(head(false));
+    copy.reliefNs = reliefNs;
+    return copy;
+  }
 
-/** No earlier than the latest notice that may end doubt, or 0. */
-long reliefNs() { return reliefNs; }
+  /** No earlier than the latest notice that may end doubt, or 0. */
+  long reliefNs() {
+    return reliefNs;
+  }
 
   void apply(long entryOffset, byte[] entry) {
     offset = entryOffset;
@@ -350,7 +360,10 @@ long reliefNs() { return reliefNs; }
   public void gap(GapNotice notice) {
     greatestNs = Math.max(greatestNs, notice.atNs());
     gapsAhead.take(notice, greatestNs());
-if (notice instanceof GapNotice.Dismissed || (notice instanceof GapNotice.Ended end && end.known())) { reliefNs = Math.max(reliefNs, notice.atNs()); }
+    if (notice instanceof GapNotice.Dismissed
+        || (notice instanceof GapNotice.Ended end && end.known())) {
+      reliefNs = Math.max(reliefNs, notice.atNs());
+    }
     if (notice instanceof GapNotice.Stretch) {
       stretches.add(new LaneHead.Placed(notice.gapId(), notice.atNs()));
       if (stretches.size() > REMEMBERED_STRETCHES) {

@@ -44,7 +44,7 @@ final class SourceGaps {
   private final Map<Long, Set<Source>> sourcesByOpenGap = new HashMap<>();
   private final Map<List<String>, Gap> sharedByTypes = new HashMap<>();
   private final Queue<Long> endedSilences = new ArrayDeque<>();
-  
+
   private long periodEndNs;
   private int gapsInPeriod;
 
@@ -349,8 +349,6 @@ final class SourceGaps {
         });
     return gaps;
   }
-
-  
 
   private void endKnown(Source source) {
     long untilNs = Math.max(source.sinceNs, draft.state().floorNs(source));

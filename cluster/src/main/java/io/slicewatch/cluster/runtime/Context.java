@@ -89,9 +89,9 @@ public interface Context {
   }
 
   /** Hears of an exception that the actor goes on after. A simulation fails on it all the same. */
-default void survivesBug(Throwable thrown) {}
+  default void survivesBug(Throwable thrown) {}
 
-/** How many more standby connections this node has room for. */
+  /** How many more standby connections this node has room for. */
   default int standbyRoom() {
     return Integer.MAX_VALUE;
   }

@@ -1,5 +1,4 @@
 package io.slicewatch.cluster.shard;
-import java.util.concurrent.Executor;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
@@ -23,6 +22,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
@@ -64,7 +64,8 @@ final class Checker {
   private final TurnPace pace;
   private final StormTurns stormTurns;
 
-  private final Runnable reload; private final Executor guarded;
+  private final Runnable reload;
+  private final Executor guarded;
   private Context.@Nullable Timer turn;
 
   /** Brings a turn for input that was left to the twin, unless another comes first. */
@@ -75,9 +76,18 @@ final class Checker {
   private boolean turnedAtEnd;
   private boolean closed;
 
-  /** {@code reload} must close this, and get the state anew. So must {@code guarded}, if a turn throws. */
+  /**
+   * {@code reload} must close this, and get the state anew. So must {@code guarded}, if a turn
+   * throws.
+   */
   Checker(
-      ShardSite site, List<Part> state, TwinDigests digests, LoadSample sample, Runnable reload, Executor guarded) { this.guarded = guarded;
+      ShardSite site,
+      List<Part> state,
+      TwinDigests digests,
+      LoadSample sample,
+      Runnable reload,
+      Executor guarded) {
+    this.guarded = guarded;
     this.reload = reload;
     this.site = site;
     this.digests = digests;
@@ -166,7 +176,9 @@ final class Checker {
   private void turnAfter(long delayNs) {
     if (turn == null && !closed) {
       turn =
-          site.context.schedule(Math.max(delayNs, pace.restNs()), () -> guarded.execute(() -> site.measured(this::turn)));
+          site.context.schedule(
+              Math.max(delayNs, pace.restNs()),
+              () -> guarded.execute(() -> site.measured(this::turn)));
     }
   }
 

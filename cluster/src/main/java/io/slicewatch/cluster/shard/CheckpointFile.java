@@ -71,9 +71,12 @@ final class CheckpointFile {
   }
 
   /** Closes and removes one that will not be finished. */
-void discard(ShardSite site) { close(); site.context.disk().delete(path(site, number)); }
+  void discard(ShardSite site) {
+    close();
+    site.context.disk().delete(path(site, number));
+  }
 
-void append(byte[] chunk) {
+  void append(byte[] chunk) {
     ByteBuffer head = ByteBuffer.allocate(HEAD_BYTES);
     head.putInt(chunk.length).putInt(checksum(chunk));
     file.write(position, head.array(), 0, HEAD_BYTES);

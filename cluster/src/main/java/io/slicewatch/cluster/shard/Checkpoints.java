@@ -1,9 +1,9 @@
 package io.slicewatch.cluster.shard;
-import java.util.concurrent.Executor;
 
 import io.slicewatch.cluster.runtime.Address;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +36,8 @@ final class Checkpoints {
 
   private final ShardSite site;
   private final Checker checker;
-  private final Runnable afterEach; private final Executor guarded;
+  private final Runnable afterEach;
+  private final Executor guarded;
   private long nextNumber;
   private @Nullable Writing writing;
   private @Nullable CopyCheckpointed synced;
@@ -52,7 +53,8 @@ final class Checkpoints {
 
   private boolean closed;
 
-  Checkpoints(ShardSite site, Checker checker, Runnable afterEach, Executor guarded) { this.guarded = guarded;
+  Checkpoints(ShardSite site, Checker checker, Runnable afterEach, Executor guarded) {
+    this.guarded = guarded;
     this.site = site;
     this.checker = checker;
     this.afterEach = afterEach;

@@ -1,6 +1,4 @@
 package io.slicewatch.cluster.shard;
-import io.slicewatch.rules.program.RuleVersion;
-import java.util.Optional;
 
 import io.slicewatch.engine.Restore;
 import io.slicewatch.engine.Snapshot;
@@ -9,10 +7,12 @@ import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.order.Crowds;
 import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.program.RuleVersion;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -129,11 +129,13 @@ final class Parts {
   }
 
   /** A rule that is in force, and that this copy has abandoned. */
-Optional<RuleVersion> givenUpRule() {
-  return site.program().rules().stream().filter(rule -> rule.untilNs() == Long.MAX_VALUE && cutNs(rule.index()) == Engine.ABANDONED).findFirst();
-}
+  Optional<RuleVersion> givenUpRule() {
+    return site.program().rules().stream()
+        .filter(rule -> rule.untilNs() == Long.MAX_VALUE && cutNs(rule.index()) == Engine.ABANDONED)
+        .findFirst();
+  }
 
-/** The latest time that any rule has judged, or 0. */
+  /** The latest time that any rule has judged, or 0. */
   long latestCutNs() {
     long latestNs = 0;
     for (Engine engine : engines) {
@@ -153,7 +155,8 @@ Optional<RuleVersion> givenUpRule() {
   }
 
   /** Merges a little if the parts' cuts are equal, and tells whether it did. */
-  boolean merge() { if (isWhole() || engines.stream().anyMatch(Engine::hasQueuedVerdicts)) {
+  boolean merge() {
+    if (isWhole() || engines.stream().anyMatch(Engine::hasQueuedVerdicts)) {
       return false;
     }
     for (int rule = 0; rule < site.program().rules().size(); rule++) {

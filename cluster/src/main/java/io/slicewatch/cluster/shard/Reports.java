@@ -160,8 +160,14 @@ final class Reports {
     if (checker.isOutOfMemory()) {
       return "out of memory: add a node, or give this one more memory or disk. Or dismiss gaps, or remove a rule";
     }
-return checker.parts().givenUpRule().map(rule -> "not checking rule %s, which met an error in Slicewatch: remove or change the rule".formatted(rule.name())).orElse(checker.parts().isWhole() ? "running" : "merging");
-}
+    return checker
+        .parts()
+        .givenUpRule()
+        .map(rule ->
+            "not checking rule %s, which met an error in Slicewatch: remove or change the rule"
+                .formatted(rule.name()))
+        .orElse(checker.parts().isWhole() ? "running" : "merging");
+  }
 
   private static long countVerdicts(byte[] batch) {
     long count = 0;

@@ -1,6 +1,4 @@
 package io.slicewatch.cluster.shard;
-import java.util.function.Supplier;
-import io.slicewatch.cluster.services.Bugs;
 
 import io.slicewatch.cluster.feed.FeedMessage.Piece;
 import io.slicewatch.cluster.map.ClusterMap;
@@ -10,6 +8,7 @@ import io.slicewatch.cluster.runtime.Actor;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.services.Bugs;
 import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.cluster.shard.ShardMessage.Digest;
 import io.slicewatch.cluster.shard.ShardMessage.FetchState;
@@ -18,6 +17,7 @@ import io.slicewatch.cluster.shard.StateReader.Part;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,12 +36,12 @@ public final class Shard implements Actor {
   private static final long REPORT_NS = TimeUnit.SECONDS.toNanos(2);
 
   /** An exception that comes again at once costs no more than a load of the state in this time. */
-private static final long BUG_PAUSE_NS = TimeUnit.SECONDS.toNanos(2);
+  private static final long BUG_PAUSE_NS = TimeUnit.SECONDS.toNanos(2);
 
-/** A copy that gives up a rule again and again takes its twin's state no more often than this. */
-private static final long MENDING_PERIOD_NS = TimeUnit.SECONDS.toNanos(60);
+  /** A copy that gives up a rule again and again takes its twin's state no more often than this. */
+  private static final long MENDING_PERIOD_NS = TimeUnit.SECONDS.toNanos(60);
 
-/** The parts of a copy that has its state. */
+  /** The parts of a copy that has its state. */
   private record Running(
       Checker checker, Checkpoints checkpoints, StateSender stateSender, Reports reports) {}
 
@@ -49,15 +49,17 @@ private static final long MENDING_PERIOD_NS = TimeUnit.SECONDS.toNanos(60);
   private final TwinDigests digests;
   private StateRecovery recovery;
   private @Nullable Running running;
-private long nextMendingNs;
+  private long nextMendingNs;
 
-/** Until then the twin is known to check a rule that this copy has given up. */
-private long twinIsSoundUntilNs;
+  /** Until then the twin is known to check a rule that this copy has given up. */
+  private long twinIsSoundUntilNs;
 
   public Shard(Context context, NodeServices services, ClusterMap map, ShardCopy copy) {
     this.site = new ShardSite(context, services, map, copy);
     this.digests = new TwinDigests(site);
-    this.recovery = newRecovery(); this.nextMendingNs = context.monotonicNs(); this.twinIsSoundUntilNs = nextMendingNs;
+    this.recovery = newRecovery();
+    this.nextMendingNs = context.monotonicNs();
+    this.twinIsSoundUntilNs = nextMendingNs;
   }
 
   @Override
@@ -85,10 +87,15 @@ private long twinIsSoundUntilNs;
     if (message instanceof MapUpdate update) {
       site.setMap(update.map());
     } else if (message instanceof Digest digest) {
-      digests.receive(from, digest); heardDigestOf(from.id());
+      digests.receive(from, digest);
+      heardDigestOf(from.id());
     }
     Running now = running;
-if (now == null) { receiveWithoutState(from, message); } else { guarded(() -> receive(now, from, message)); }
+    if (now == null) {
+      receiveWithoutState(from, message);
+    } else {
+      guarded(() -> receive(now, from, message));
+    }
   }
 
   private void receiveWithoutState(Address from, Message message) {
@@ -115,12 +122,19 @@ if (now == null) { receiveWithoutState(from, message); } else { guarded(() -> re
       }
       case ShardMessage.Progress progress -> now.checker.twinProgressed(progress);
       case ShardMessage.Standing standing -> now.checker.pace().heard(from.id(), standing);
-      case FetchState request when hasBetterDonor(now, request) -> site.context.send(from, new StateRefused(request.transfer(), false));
-case FetchState request -> site.context.send(from, now.stateSender.answer(request));
+      case FetchState request when hasBetterDonor(now, request) ->
+          site.context.send(from, new StateRefused(request.transfer(), false));
+      case FetchState request -> site.context.send(from, now.stateSender.answer(request));
       case ShardStatus.Query _ ->
-          answer(from, () -> now.reports.status(now.checkpoints, digests), Reports.waiting(site, "cannot give its status, for an error in Slicewatch"));
+          answer(
+              from,
+              () -> now.reports.status(now.checkpoints, digests),
+              Reports.waiting(site, "cannot give its status, for an error in Slicewatch"));
       case Inspection.Query query ->
-          answer(from, () -> parts.isWhole() ? Inspection.of(parts.whole(), query) : Inspection.NOT_RUNNING, Inspection.NOT_RUNNING);
+          answer(
+              from,
+              () -> parts.isWhole() ? Inspection.of(parts.whole(), query) : Inspection.NOT_RUNNING,
+              Inspection.NOT_RUNNING);
       default -> {}
     }
   }
@@ -150,43 +164,50 @@ case FetchState request -> site.context.send(from, now.stateSender.answer(reques
   private void dropState() {
     stop();
     running = null;
-    site.renewSources(); recovery = newRecovery(); }
-
-private StateRecovery newRecovery() { return new StateRecovery(site, state -> guarded(() -> run(state))); }
-
-/**
- * The boundary around all that changes the engine. A state that has thrown is never used again. If
- * a rule's own steps threw, {@link RuleCrashes} has dealt with that already.
- */
-private void guarded(Runnable work) {
-  if (!Bugs.finishes(site.context, work)) {
-    dropState();
-    recovery.startAfterBug(BUG_PAUSE_NS);
+    site.renewSources();
+    recovery = newRecovery();
   }
-}
 
-/** The boundary around what only reads the engine, whose failure need not stop the checking. */
-private void answer(Address to, Supplier<Message> reading, Message otherwise) {
-  if (!Bugs.finishes(site.context, () -> site.context.send(to, reading.get()))) { site.context.send(to, otherwise); }
-}
+  private StateRecovery newRecovery() {
+    return new StateRecovery(site, state -> guarded(() -> run(state)));
+  }
 
-/** A twin sends no digest while it has given up a rule, so this copy's failure was its own. */
-private void heardDigestOf(long twin) {
-  long nowNs = site.context.monotonicNs();
-  if (running != null && running.checker.parts().givenUpRule().isPresent()) {
-    twinIsSoundUntilNs = nowNs + 3 * TwinDigests.PERIOD_NS;
-    if (nowNs - nextMendingNs >= 0) {
-      nextMendingNs = nowNs + MENDING_PERIOD_NS;
-      digests.prefer(twin);
+  /**
+   * The boundary around all that changes the engine. A state that has thrown is never used again.
+   * If a rule's own steps threw, {@link RuleCrashes} has dealt with that already.
+   */
+  private void guarded(Runnable work) {
+    if (!Bugs.finishes(site.context, work)) {
+      dropState();
+      recovery.startAfterBug(BUG_PAUSE_NS);
     }
   }
-}
 
-/** Whether the asker can get a state with a rule that this copy has given up. */
-private boolean hasBetterDonor(Running now, FetchState request) {
-  return request.page() == 0 && now.checker.parts().givenUpRule().isPresent()
-      && (request.onlyIfCaughtUp() || twinIsSoundUntilNs - site.context.monotonicNs() > 0);
-}
+  /** The boundary around what only reads the engine, whose failure need not stop the checking. */
+  private void answer(Address to, Supplier<Message> reading, Message otherwise) {
+    if (!Bugs.finishes(site.context, () -> site.context.send(to, reading.get()))) {
+      site.context.send(to, otherwise);
+    }
+  }
+
+  /** A twin sends no digest while it has given up a rule, so this copy's failure was its own. */
+  private void heardDigestOf(long twin) {
+    long nowNs = site.context.monotonicNs();
+    if (running != null && running.checker.parts().givenUpRule().isPresent()) {
+      twinIsSoundUntilNs = nowNs + 3 * TwinDigests.PERIOD_NS;
+      if (nowNs - nextMendingNs >= 0) {
+        nextMendingNs = nowNs + MENDING_PERIOD_NS;
+        digests.prefer(twin);
+      }
+    }
+  }
+
+  /** Whether the asker can get a state with a rule that this copy has given up. */
+  private boolean hasBetterDonor(Running now, FetchState request) {
+    return request.page() == 0
+        && now.checker.parts().givenUpRule().isPresent()
+        && (request.onlyIfCaughtUp() || twinIsSoundUntilNs - site.context.monotonicNs() > 0);
+  }
 
   private void report() {
     site.services.sources().charge();
@@ -201,7 +222,13 @@ private boolean hasBetterDonor(Running now, FetchState request) {
       recoverIfTrimmed(running);
     }
     Running now = running;
-if (now != null) { now.stateSender.expire(); now.checkpoints.report(); Bugs.finishes(site.context, () -> site.context.send(Address.agent(site.copy.node()), now.reports.load())); }
+    if (now != null) {
+      now.stateSender.expire();
+      now.checkpoints.report();
+      Bugs.finishes(
+          site.context,
+          () -> site.context.send(Address.agent(site.copy.node()), now.reports.load()));
+    }
   }
 
   @Override

@@ -1,5 +1,4 @@
 package io.slicewatch.cluster.shard;
-import io.slicewatch.cluster.services.Bugs;
 
 import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.map.Member;
@@ -7,6 +6,7 @@ import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.services.Bugs;
 import io.slicewatch.cluster.shard.ShardMessage.FetchState;
 import io.slicewatch.cluster.shard.ShardMessage.StatePage;
 import io.slicewatch.cluster.shard.ShardMessage.StateRefused;
@@ -103,11 +103,11 @@ final class StateRecovery {
   }
 
   void startAfterBug(long delayNs) {
-phase = "met an error in Slicewatch, and loads its state again: see the node's log";
-after(delayNs, this::start);
-}
+    phase = "met an error in Slicewatch, and loads its state again: see the node's log";
+    after(delayNs, this::start);
+  }
 
-/** Starts with a twin's state, and goes back to its own checkpoint only if that fails. */
+  /** Starts with a twin's state, and goes back to its own checkpoint only if that fails. */
   void startFrom(ShardCopy twin, Map<Integer, Long> reported) {
     ownOffsets = reported;
     triedTwin = true;
@@ -153,7 +153,8 @@ after(delayNs, this::start);
         phase = "waiting for the cluster's newest rules";
         reader.close();
         after(PAUSE_NS, () -> load(numbers));
-      } catch (RuntimeException e) { Shard.LOG.warn("{} cannot use checkpoint {}: {}", site, numbers.getLast(), whyUnusable(e));
+      } catch (RuntimeException e) {
+        Shard.LOG.warn("{} cannot use checkpoint {}: {}", site, numbers.getLast(), whyUnusable(e));
         reader.close();
         after(0, () -> load(numbers.subList(0, numbers.size() - 1)));
       }
@@ -166,12 +167,14 @@ after(delayNs, this::start);
   }
 
   /** A state that meets a bug as it is read is of no more use than a damaged one. */
-private String whyUnusable(RuntimeException thrown) {
-  if (!(thrown instanceof IllegalArgumentException)) { Bugs.survive(site.context, thrown); }
-  return String.valueOf(thrown.getMessage());
-}
+  private String whyUnusable(RuntimeException thrown) {
+    if (!(thrown instanceof IllegalArgumentException)) {
+      Bugs.survive(site.context, thrown);
+    }
+    return String.valueOf(thrown.getMessage());
+  }
 
-private boolean switchToTwin(CheckpointFile file, StateReader reader, List<Long> numbers) {
+  private boolean switchToTwin(CheckpointFile file, StateReader reader, List<Long> numbers) {
     ShardCopy twin =
         site.twins().stream().filter(each -> each.live() && isUp(each)).findFirst().orElse(null);
     boolean isBetter = !triedTwin && (isTwinCheaper(file, reader) || reader.lacksLostEntries());
@@ -379,7 +382,8 @@ private boolean switchToTwin(CheckpointFile file, StateReader reader, List<Long>
         return;
       }
       parts.add(current.reader.finish());
-    } catch (RuntimeException e) { fail(current, whyUnusable(e));
+    } catch (RuntimeException e) {
+      fail(current, whyUnusable(e));
       return;
     }
     transfer = null;

@@ -137,7 +137,10 @@ final class StormTurns {
   /** Whether a whole state can be saved now. If not, it can be once the present storms are over. */
   boolean makeWayForSave() {
     Engine engine = parts.whole();
-    boolean isClear = engine.interrupted().isEmpty() && !engine.hasQueuedVerdicts() && !parts.crowds(engine).isAnyInside();
+    boolean isClear =
+        engine.interrupted().isEmpty()
+            && !engine.hasQueuedVerdicts()
+            && !parts.crowds(engine).isAnyInside();
     wantedUntilNs = isClear ? Long.MIN_VALUE : site.context.monotonicNs() + WANTED_NS;
     return isClear;
   }

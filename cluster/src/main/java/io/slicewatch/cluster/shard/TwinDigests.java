@@ -165,9 +165,11 @@ final class TwinDigests {
     return true;
   }
 
-  void prefer(long twin) { betterTwin = site.map().shard(twin); }
+  void prefer(long twin) {
+    betterTwin = site.map().shard(twin);
+  }
 
-/** The twin whose state this copy should take, if any. The copy's digests are then forgotten. */
+  /** The twin whose state this copy should take, if any. The copy's digests are then forgotten. */
   @Nullable ShardCopy takeBetterTwin() {
     ShardCopy twin = betterTwin;
     if (twin != null) {

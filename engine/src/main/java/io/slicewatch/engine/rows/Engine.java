@@ -166,12 +166,12 @@ public interface Engine extends EngineCore, AutoCloseable {
   void limitMemory(MemoryBudget budget, Supplier<ColdStore> store);
 
   /**
- * Whether verdicts wait for room in the sink. They are in no snapshot, so none can be taken until
- * later turns have handed them on.
- */
-boolean hasQueuedVerdicts();
+   * Whether verdicts wait for room in the sink. They are in no snapshot, so none can be taken until
+   * later turns have handed them on.
+   */
+  boolean hasQueuedVerdicts();
 
-/** Sends some rows to disk and lets go of working memory, in a pause between passes. */
+  /** Sends some rows to disk and lets go of working memory, in a pause between passes. */
   default void makeRoom() {
     Sieve sieve = sieve();
     if (sieve != null) {

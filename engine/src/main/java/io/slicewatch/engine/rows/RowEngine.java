@@ -136,9 +136,14 @@ public final class RowEngine implements Engine {
   @Override
   public void startTurn(int steps, IntPredicate rules) {
     interruptions.startTurn(steps, rules);
-    races.startTurn(steps, rules); verdicts.flushAll(); }
+    races.startTurn(steps, rules);
+    verdicts.flushAll();
+  }
 
-@Override public boolean hasQueuedVerdicts() { return !verdicts.isEmpty(); }
+  @Override
+  public boolean hasQueuedVerdicts() {
+    return !verdicts.isEmpty();
+  }
 
   @Override
   public void charge(int rule, int steps) {
@@ -318,7 +323,10 @@ public final class RowEngine implements Engine {
     if (!range.contains(part)) {
       throw new IllegalArgumentException(part + " is not inside " + range);
     } else if (!interruptions.isEmpty()) {
-      throw new IllegalStateException("a rule is interrupted"); } else if (hasQueuedVerdicts()) { throw new IllegalStateException("verdicts are queued"); }
+      throw new IllegalStateException("a rule is interrupted");
+    } else if (hasQueuedVerdicts()) {
+      throw new IllegalStateException("verdicts are queued");
+    }
     ByteWriter head = new ByteWriter(256);
     head.writeVarint(cutsNs.length);
     for (int rule = 0; rule < cutsNs.length; rule++) {

@@ -1,13 +1,12 @@
 package io.slicewatch.engine.rows;
-import java.util.List;
-import java.util.TreeMap;
 
 import io.slicewatch.engine.Pile;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.memory.SpillSpace;
-import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Keeps verdicts from a sink that {@linkplain VerdictSink#isOverflowing overflows}. Rows can stop
@@ -39,12 +38,16 @@ final class VerdictQueue implements VerdictSink {
     }
   }
 
-  boolean isEmpty() { return byRule.isEmpty(); }
+  boolean isEmpty() {
+    return byRule.isEmpty();
+  }
 
-/** Hands on what the sink has room for, also of a rule that will never advance again. */
-void flushAll() { List.copyOf(byRule.keySet()).forEach(this::flush); }
+  /** Hands on what the sink has room for, also of a rule that will never advance again. */
+  void flushAll() {
+    List.copyOf(byRule.keySet()).forEach(this::flush);
+  }
 
-/** Hands on what the sink has room for, and tells whether that was all of a rule's. */
+  /** Hands on what the sink has room for, and tells whether that was all of a rule's. */
   boolean flush(String rule) {
     Pile waiting = byRule.get(rule);
     while (waiting != null && !sink.isOverflowing()) {

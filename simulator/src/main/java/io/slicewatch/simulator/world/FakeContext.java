@@ -53,10 +53,14 @@ final class FakeContext implements Context {
     this.disk = host.disk().viewFor(callback -> schedule(0, callback));
   }
 
-  @Override public void survivesBug(Throwable thrown) {
-if (!world.hasPlantedBugs()) { throw thrown instanceof RuntimeException plain ? plain : new IllegalStateException(thrown); } }
+  @Override
+  public void survivesBug(Throwable thrown) {
+    if (!world.hasPlantedBugs()) {
+      throw thrown instanceof RuntimeException plain ? plain : new IllegalStateException(thrown);
+    }
+  }
 
-void start() {
+  void start() {
     if (actor == null) {
       actor = factory.apply(this);
       actor.start();

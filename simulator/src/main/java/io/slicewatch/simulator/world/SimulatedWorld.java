@@ -35,7 +35,7 @@ public final class SimulatedWorld {
 
   private boolean hasPlantedBugs;
 
-public SimulatedWorld(long seed) {
+  public SimulatedWorld(long seed) {
     this.seed = seed;
     random = new SplittableRandom(seed);
     network = new Network(this, newRandom());
@@ -71,11 +71,15 @@ public SimulatedWorld(long seed) {
   }
 
   /** Lets actors go on after exceptions, as they do on real nodes. */
-public void plantBugs() { hasPlantedBugs = true; }
+  public void plantBugs() {
+    hasPlantedBugs = true;
+  }
 
-boolean hasPlantedBugs() { return hasPlantedBugs; }
+  boolean hasPlantedBugs() {
+    return hasPlantedBugs;
+  }
 
-public Costs costs() {
+  public Costs costs() {
     return costs;
   }
 

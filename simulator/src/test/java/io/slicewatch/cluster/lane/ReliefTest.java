@@ -15,10 +15,15 @@ class ReliefTest {
     rig.run(100);
     rig.failOver(100);
 
-    rig.tell(new FeedMessage.Subscribe(List.of(new FeedMessage.Subscription(0, 0, 0, -1, 0, 0, 0, 1, 0, 0)), true));
+    rig.tell(
+        new FeedMessage.Subscribe(
+            List.of(new FeedMessage.Subscription(0, 0, 0, -1, 0, 0, 0, 1, 0, 0)), true));
     rig.run(1000);
 
-    assertThat(rig.toAgent.stream().filter(FeedMessage.Delivery.class::isInstance).map(FeedMessage.Delivery.class::cast))
+    assertThat(
+            rig.toAgent.stream()
+                .filter(FeedMessage.Delivery.class::isInstance)
+                .map(FeedMessage.Delivery.class::cast))
         .isNotEmpty()
         .allMatch(delivery -> delivery.reliefNs() >= rig.notices.getFirst().atNs());
   }

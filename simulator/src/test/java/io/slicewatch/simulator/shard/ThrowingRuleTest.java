@@ -1,28 +1,28 @@
 package io.slicewatch.simulator.shard;
-import io.slicewatch.testing.KnownBug;
-import io.slicewatch.cluster.shard.ShardLoad;
-import io.slicewatch.cluster.shard.ShardMessage;
-import io.slicewatch.cluster.feed.FeedMessage;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.function.IntPredicate;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.control.OperatorRequest.Shuffle.Move;
+import io.slicewatch.cluster.feed.FeedMessage;
 import io.slicewatch.cluster.shard.Inspection;
+import io.slicewatch.cluster.shard.ShardLoad;
+import io.slicewatch.cluster.shard.ShardMessage;
 import io.slicewatch.cluster.shard.ShardStatus;
 import io.slicewatch.cluster.verdicts.VerdictMessage;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.Host;
+import io.slicewatch.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * One rule among many meets a mistake in the engine. It is planted where the rule's storm hands
@@ -47,7 +47,7 @@ class ThrowingRuleTest {
   private final ShardRig rig = new ShardRig(SOUND + UNLUCKY);
   private final Application bank = rig.source("bank", "hold", "close", "pay");
   private int throwsLeft;
-private IntPredicate failingNodes = _ -> true;
+  private IntPredicate failingNodes = _ -> true;
 
   @AfterEach
   void shutDown() {
@@ -85,19 +85,20 @@ private IntPredicate failingNodes = _ -> true;
   }
 
   @Test
-@KnownBug("N2944")
-void aMergeKeepsTheRuleWhereItWasSound() {
-  throwsLeft = Integer.MAX_VALUE;
-  meetTheMistake();
-  rig.play(40, 1, i -> bank.emit("hold", Map.of("account", "a" + i, "hold", "h")));
+  @KnownBug("N2944")
+  void aMergeKeepsTheRuleWhereItWasSound() {
+    throwsLeft = Integer.MAX_VALUE;
+    meetTheMistake();
+    rig.play(40, 1, i -> bank.emit("hold", Map.of("account", "a" + i, "hold", "h")));
 
-  rig.operator.await(new OperatorRequest.Shuffle(Move.MERGE_SHARDS, 0));
-  rig.run(700);
+    rig.operator.await(new OperatorRequest.Shuffle(Move.MERGE_SHARDS, 0));
+    rig.run(700);
 
-  assertThat(rig.subscriber.violations()).extracting(Verdict::message).contains("never closed");
-}
+    assertThat(rig.subscriber.violations()).extracting(Verdict::message).contains("never closed");
+  }
 
-@Test void aMistakeThatDoesNotComeAgainCostsNothing() {
+  @Test
+  void aMistakeThatDoesNotComeAgainCostsNothing() {
     throwsLeft = 1;
     meetTheMistake();
 
@@ -108,53 +109,84 @@ void aMergeKeepsTheRuleWhereItWasSound() {
   }
 
   @Test
-void aTwinThatGaveUpAloneTakesTheOthersState() {
-  throwsLeft = Integer.MAX_VALUE;
-  int node = rig.copies().getFirst().node();
-  failingNodes = each -> each == node || each == rig.copies().stream().filter(copy -> copy.firstPosition() != rig.copies().getFirst().firstPosition()).findFirst().orElseThrow().node();
-  meetTheMistake();
-  assertThat(rig.inconclusive()).isNotEmpty();
-  rig.run(20);
+  void aTwinThatGaveUpAloneTakesTheOthersState() {
+    throwsLeft = Integer.MAX_VALUE;
+    int node = rig.copies().getFirst().node();
+    failingNodes =
+        each ->
+            each == node
+                || each
+                    == rig.copies().stream()
+                        .filter(
+                            copy -> copy.firstPosition() != rig.copies().getFirst().firstPosition())
+                        .findFirst()
+                        .orElseThrow()
+                        .node();
+    meetTheMistake();
+    assertThat(rig.inconclusive()).isNotEmpty();
+    rig.run(20);
 
-  assertThat(phases()).containsOnly("running");
-  assertThat(rig.violated("unlucky", "hold")).hasSize(HOLDS);
-  assertThat(rig.total(ShardStatus::digestMismatches)).isZero();
-}
-
-/** Each case names the class and method in which the mistake is, outside any rule's steps. */
-@ParameterizedTest
-@ValueSource(strings = {"Checker.turn", "Checker.mapChanged", "Shard.report", "Shard.answer", "Feed.serveFirst"})
-void aMistakeOutsideTheRulesStopsNoNodeAndLosesNothing(String place) {
-  rig.world.plantBugs();
-  List.of("a", "b").forEach(id -> bank.emit("pay", Map.of("id", id)));
-  throwsLeft = 8;
-  rig.world.network().addObserver((_, _, message) -> {
-    boolean isPlanted = message instanceof ShardMessage.Following || message instanceof ShardLoad || message instanceof FeedMessage.Delivery || (message instanceof Inspection answer && answer.running());
-    if (isPlanted && throwsLeft > 0 && isIn(place)) {
-      throwsLeft--;
-      throw new IllegalStateException("a planted mistake");
-    }
-  });
-  for (int round = 0; round < 2; round++) {
-    rig.operator.await(new OperatorRequest.ApplyRules(Map.of("all", SOUND + UNLUCKY.replace("unlucky", "round" + round) + UNLUCKY), false, false));
-    gapsOfAHold();
-    rig.run(10);
+    assertThat(phases()).containsOnly("running");
+    assertThat(rig.violated("unlucky", "hold")).hasSize(HOLDS);
+    assertThat(rig.total(ShardStatus::digestMismatches)).isZero();
   }
 
-  assertThat(throwsLeft).isZero();
-  assertSoundRulesRemember("a");
-  assertThat(phases()).containsOnly("running");
-  assertThat(rig.total(ShardStatus::digestMismatches)).isZero();
-}
-
-private static boolean isIn(String place) {
-  return StackWalker.getInstance().walk(frames -> frames.anyMatch(f -> (f.getClassName() + "." + f.getMethodName()).endsWith("." + place)));
-}
-
-private void meetTheMistake() {
+  /** Each case names the class and method in which the mistake is, outside any rule's steps. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Checker.turn",
+        "Checker.mapChanged",
+        "Shard.report",
+        "Shard.answer",
+        "Feed.serveFirst"
+      })
+  void aMistakeOutsideTheRulesStopsNoNodeAndLosesNothing(String place) {
+    rig.world.plantBugs();
+    List.of("a", "b").forEach(id -> bank.emit("pay", Map.of("id", id)));
+    throwsLeft = 8;
     rig.world
         .network()
-        .addObserver((from, _, message) -> { if (failingNodes.test(from.node()) && message instanceof VerdictMessage.Relay relay
+        .addObserver((_, _, message) -> {
+          boolean isPlanted =
+              message instanceof ShardMessage.Following
+                  || message instanceof ShardLoad
+                  || message instanceof FeedMessage.Delivery
+                  || (message instanceof Inspection answer && answer.running());
+          if (isPlanted && throwsLeft > 0 && isIn(place)) {
+            throwsLeft--;
+            throw new IllegalStateException("a planted mistake");
+          }
+        });
+    for (int round = 0; round < 2; round++) {
+      rig.operator.await(
+          new OperatorRequest.ApplyRules(
+              Map.of("all", SOUND + UNLUCKY.replace("unlucky", "round" + round) + UNLUCKY),
+              false,
+              false));
+      gapsOfAHold();
+      rig.run(10);
+    }
+
+    assertThat(throwsLeft).isZero();
+    assertSoundRulesRemember("a");
+    assertThat(phases()).containsOnly("running");
+    assertThat(rig.total(ShardStatus::digestMismatches)).isZero();
+  }
+
+  private static boolean isIn(String place) {
+    return StackWalker.getInstance()
+        .walk(frames ->
+            frames.anyMatch(
+                f -> (f.getClassName() + "." + f.getMethodName()).endsWith("." + place)));
+  }
+
+  private void meetTheMistake() {
+    rig.world
+        .network()
+        .addObserver((from, _, message) -> {
+          if (failingNodes.test(from.node())
+              && message instanceof VerdictMessage.Relay relay
               && relay.rule().equals("unlucky")
               && StackWalker.getInstance()
                   .walk(frames -> frames.anyMatch(f -> f.getClassName().endsWith(".Stepper")))
