@@ -170,7 +170,7 @@ final class LanePrimary implements ClientListener {
             lane,
             log,
             new CommittedEntries(committed),
-            committed::reliefNs);
+            committed.noticePlaces()::reliefNs);
     admission =
         new Admission(
             log,

@@ -40,8 +40,6 @@ final class LaneState implements RecordSink {
   /** The most recently retired emitters are kept whole, and the others leave {@link Receipts}. */
   private static final int REMEMBERED_RETIRED = 10_000;
 
-  private static final int REMEMBERED_STRETCHES = 100;
-
   private record Identity(String name, long incarnation, int visit) {}
 
   private final Map<Integer, Source> byRef = new LinkedHashMap<>();
@@ -56,7 +54,7 @@ final class LaneState implements RecordSink {
   /** The values of {@link #byRef}. Each tick visits all, and in an array their misses overlap. */
   private @Nullable List<Source> listed;
 
-  private final Deque<LaneHead.Placed> stretches = new ArrayDeque<>();
+  private final NoticePlaces noticePlaces = new NoticePlaces();
   private final Map<Integer, Long> leases = new TreeMap<>();
   private final Map<String, Note.SenderDelay> senderDelays = new TreeMap<>();
   private final GapsAhead gapsAhead = new GapsAhead();
@@ -79,7 +77,6 @@ final class LaneState implements RecordSink {
   private long greatestNs;
   private long beganNs;
   private long guessedAtNs;
-  private long reliefNs;
   private long offset;
 
   /** The state of an empty lane that accepts nothing before {@code fromNs}. */
@@ -92,10 +89,7 @@ final class LaneState implements RecordSink {
     if (head.version() > HEAD_VERSION) {
       throw new IllegalStateException("a lane's head has the unknown version " + head.version());
     }
-    LaneState state = of(head);
-    // A head does not name that notice. No notice is later than this.
-    state.reliefNs = state.greatestNs;
-    return state;
+    return of(head);
   }
 
   byte[] toHead() {
@@ -103,14 +97,7 @@ final class LaneState implements RecordSink {
   }
 
   LaneState copy() {
-    LaneState copy = of(head(false));
-    copy.reliefNs = reliefNs;
-    return copy;
-  }
-
-  /** No earlier than the latest notice that may end doubt, or 0. */
-  long reliefNs() {
-    return reliefNs;
+    return of(head(false));
   }
 
   void apply(long entryOffset, byte[] entry) {
@@ -360,24 +347,11 @@ final class LaneState implements RecordSink {
   public void gap(GapNotice notice) {
     greatestNs = Math.max(greatestNs, notice.atNs());
     gapsAhead.take(notice, greatestNs());
-    if (notice instanceof GapNotice.Dismissed
-        || (notice instanceof GapNotice.Ended end && end.known())) {
-      reliefNs = Math.max(reliefNs, notice.atNs());
-    }
-    if (notice instanceof GapNotice.Stretch) {
-      stretches.add(new LaneHead.Placed(notice.gapId(), notice.atNs()));
-      if (stretches.size() > REMEMBERED_STRETCHES) {
-        stretches.remove();
-      }
-    }
+    noticePlaces.take(notice);
   }
 
-  /** The IDs of those of the last closed gaps that are placed after a time. */
-  List<Long> stretchesAfter(long timeNs) {
-    return stretches.stream()
-        .filter(each -> each.atNs() > timeNs)
-        .map(LaneHead.Placed::gapId)
-        .toList();
+  NoticePlaces noticePlaces() {
+    return noticePlaces;
   }
 
   @Override
@@ -532,7 +506,7 @@ final class LaneState implements RecordSink {
         beganNs,
         lastPostedRef,
         lastTimes.stored(),
-        List.copyOf(stretches),
+        noticePlaces.stretches(),
         guessedAtNs,
         keyOwners.stored(),
         sources().stream().filter(source -> source.isBack).map(Source::ref).toList(),
@@ -571,7 +545,7 @@ final class LaneState implements RecordSink {
     state.unsettled = Objects.requireNonNullElse(head.unsettled(), state.unsettled);
     state.receipts = head.receipts() == null ? state.receipts : new Receipts(head.receipts());
     state.lastPostedRef = head.lastPostedRef();
-    state.stretches.addAll(Objects.requireNonNullElse(head.stretches(), List.of()));
+    state.noticePlaces.restore(head);
     if (head.keyOwners() != null) {
       state.keyOwners = new KeyOwners(head.keyOwners());
     }

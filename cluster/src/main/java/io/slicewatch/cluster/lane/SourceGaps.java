@@ -309,7 +309,7 @@ final class SourceGaps {
     if (gapId == Gap.ALL) {
       draft.gap(new GapNotice.Dismissed(atNs, gapId, logged.commonNs(), logged.lagging()));
       ids.addAll(sourcesByOpenGap.keySet());
-      ids.addAll(draft.state().stretchesAfter(logged.leastNs()));
+      ids.addAll(draft.state().noticePlaces().stretchesAfter(logged.leastNs()));
     } else {
       ids.add(gapId);
     }
