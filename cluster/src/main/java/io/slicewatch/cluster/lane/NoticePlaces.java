@@ -19,7 +19,8 @@ final class NoticePlaces {
       if (stretches.size() > REMEMBERED_STRETCHES) {
         stretches.remove();
       }
-    } else if (notice instanceof GapNotice.Dismissed || (notice instanceof GapNotice.Ended end && end.known())) {
+    } else if (notice instanceof GapNotice.Dismissed
+        || (notice instanceof GapNotice.Ended end && end.known())) {
       reliefNs = Math.max(reliefNs, notice.atNs());
     }
   }
@@ -31,9 +32,13 @@ final class NoticePlaces {
   }
 
   /** No earlier than the latest notice that may end doubt, or 0. */
-  long reliefNs() { return reliefNs; }
+  long reliefNs() {
+    return reliefNs;
+  }
 
-  List<LaneHead.Placed> stretches() { return List.copyOf(stretches); }
+  List<LaneHead.Placed> stretches() {
+    return List.copyOf(stretches);
+  }
 
   /** The IDs of those of the last closed gaps that are placed after a time. */
   List<Long> stretchesAfter(long timeNs) {
