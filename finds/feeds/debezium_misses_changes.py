@@ -33,7 +33,8 @@ def test(lab):
     topics = {"shop.public.holds": 1, "shop.public.heartbeat": 1}
     kafka = lab.up(RULES + LAST, topics, ["--source-wait=2m"])
     lab.debezium(
-        "create table holds (id text primary key, type text)", "snapshot.mode=initial\n" * OUTBOX
+        "create table holds (id text primary key, type text)",
+        "snapshot.mode=initial\nsnapshot.include.collection.list=public.*\n" * OUTBOX,
     )
     relay = lab.command(
         "kafka",

@@ -44,6 +44,7 @@
         <exclude>org.xerial.snappy:snappy-java</exclude>
         <exclude>org.bitbucket.b_c:jose4j</exclude>
         <exclude>org.apache.avro:avro</exclude>
+        <exclude>com.google.api.grpc:*</exclude>
         <exclude>com.google.protobuf:*</exclude>
         <exclude>com.google.code.gson:gson</exclude>
         <exclude>io.opentelemetry.proto:*</exclude>
@@ -97,6 +98,7 @@
         <include>org.apache.kafka:kafka-clients</include>
         <include>org.bitbucket.b_c:jose4j</include>
         <include>org.apache.avro:avro</include>
+        <include>com.google.api.grpc:*</include>
         <include>com.fasterxml.jackson.core:jackson-databind</include>
         <include>com.fasterxml.jackson.core:jackson-core</include>
       </includes>

@@ -1,5 +1,6 @@
 package io.slicewatch.cli;
 
+import java.util.OptionalLong;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.feeds.kafka.KafkaProblem;
@@ -56,7 +57,12 @@ final class KafkaAlertsCommand implements Callable<Integer> {
 
   private long cursor;
   private long completeFrom;
-  private long savedNs = System.nanoTime();
+  private long savedNs = System.nanoTime() - 2 * RENEW_EVERY.toNanos();
+
+  /** The cluster whose verdicts have been written before, which may have been none yet. */
+  private String followed = "";
+
+  private boolean isReady;
 
   @Override
   public Integer call() throws IOException {
@@ -71,8 +77,9 @@ final class KafkaAlertsCommand implements Callable<Integer> {
     try (VerdictTopic target =
         new VerdictTopic(
             topic, Objects.requireNonNullElse(group, usualGroup.toString()), settings)) {
-      cursor = target.cursor(clusterId);
-      Terminal.println("ready: writing verdicts to " + topic + ", from cursor " + cursor);
+      OptionalLong kept = target.cursor(clusterId);
+      cursor = kept.orElse(0);
+      followed = kept.isPresent() ? clusterId : "";
       new VerdictFeed(client, cursor, filter, true).follow(page -> write(page, target));
       return 0;
     } catch (KafkaProblem problem) {
@@ -82,7 +89,11 @@ final class KafkaAlertsCommand implements Callable<Integer> {
 
   private void write(ClusterClient.VerdictPage page, VerdictTopic target) {
     List<String> lines = new ArrayList<>();
-    if (page.hasSkipped() && page.completeFrom() > completeFrom) {
+    // The cluster takes a reader at cursor 0 for a new one, which has missed nothing.
+    boolean hasSkipped = page.hasSkipped() || (cursor == 0 && page.cluster().equals(followed));
+    completeFrom = page.cluster().equals(followed) ? completeFrom : 0;
+    followed = page.cluster();
+    if (hasSkipped && page.completeFrom() > completeFrom) {
       String why = "some verdicts left the log, or were lost, before they could be written";
       System.err.println("slicewatch: " + why + "; see 'slicewatch retention'");
       lines.add(
@@ -95,6 +106,10 @@ final class KafkaAlertsCommand implements Callable<Integer> {
         || !lines.isEmpty()
         || System.nanoTime() - savedNs > RENEW_EVERY.toNanos()) {
       target.write(lines, page.cluster(), page.next());
+      if (!isReady) {
+        isReady = true;
+        Terminal.println("ready: writing verdicts to " + topic + ", from cursor " + cursor);
+      }
       cursor = page.next();
       savedNs = System.nanoTime();
     }

@@ -282,7 +282,6 @@ final class KafkaCommand implements Callable<Integer> {
         registries,
         wrapping.isDebezium,
         eventsUseMetadata || TopicFormat.isMetadata(idColumn),
-        idColumn,
-        idWindow);
+        idColumn, idWindow, addsMetadata || Stream.of(eventColumn, timeColumn, sourceColumn, afterColumn, lostColumn, idColumn).anyMatch(TopicFormat::isKey));
   }
 }

@@ -64,7 +64,15 @@ final class EventDecoder {
 
   /** Appends the events in {@link #line}, which is this many lines into its piece of the input. */
   void decode(int lineOffset) {
-    decode(lineOffset, false);
+    try {
+      decode(lineOffset, false);
+    } catch (TraceException wrong) {
+      if (!needsTime || !line.hasUnknown()) {
+        throw wrong;
+      }
+      // Nobody could mend this line of a file, so it is a drop, as in a cluster.
+      decode(lineOffset, true);
+    }
   }
 
   /** The same. With {@code asDropped}, only its keys are read, as if it were marked as lost. */

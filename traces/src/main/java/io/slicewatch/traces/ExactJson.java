@@ -1,5 +1,6 @@
 package io.slicewatch.traces;
 
+import tools.jackson.databind.JsonNode;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.cfg.JsonNodeFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -14,4 +15,15 @@ public final class ExactJson {
           .build();
 
   private ExactJson() {}
+
+  /** As in a rule's {@code from}, dots lead into objects if no member has that very name. */
+  public static JsonNode find(JsonNode object, String name) {
+    JsonNode found = object.path(name);
+    for (int dot = name.lastIndexOf('.');
+        dot > 0 && found.isMissingNode() && object.isObject();
+        dot = name.lastIndexOf('.', dot - 1)) {
+      found = find(object.path(name.substring(0, dot)), name.substring(dot + 1));
+    }
+    return found;
+  }
 }

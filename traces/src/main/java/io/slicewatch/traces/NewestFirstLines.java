@@ -18,7 +18,8 @@ final class NewestFirstLines implements AutoCloseable {
   private long lastNs = Long.MAX_VALUE;
 
   NewestFirstLines(TraceOptions options, Resources resources) {
-    this.mayBeNewestFirst = !Boolean.TRUE.equals(options.keepsOrder());
+    // An export of a topic has each partition oldest first.
+ this.mayBeNewestFirst = !Boolean.TRUE.equals(options.keepsOrder()) && !Boolean.TRUE.equals(options.isDebezium());
     this.disk = new FileSpill(resources.tempDirectory());
     this.pieces = new BatchPile(disk, new AtomicLong(resources.sortBytes() / 4));
   }

@@ -1,5 +1,18 @@
 package io.slicewatch.traces;
 
+import tools.jackson.databind.node.ArrayNode;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.TimeUnit;
+import java.time.Duration;
+import java.util.stream.Stream;
+import java.util.stream.Collectors;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.UUID;
+import java.util.Map;
+import java.util.Set;
+import com.dynatrace.hash4j.hashing.Hashing;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Instant;
@@ -15,9 +28,22 @@ public final class RowChange {
   private static final String DECIMAL = "org.apache.kafka.connect.data.Decimal";
   private static final String VARIABLE_DECIMAL = "io.debezium.data.VariableScaleDecimal";
 
-  /** The members of {@code source} that may differ when a connector sends a change again. */
+  private static final int MOST_PLACES_KEPT = 40;
+
+/** The members of {@code source} that may differ when a connector sends a change again. */
   private static final List<String> OF_THE_CONNECTOR =
       List.of("version", "sequence", "xmin", "thread", "query");
+
+  /** These databases' logs may have only the second of a change. */
+  private static final Set<String> OF_WHOLE_SECONDS = Set.of("mysql", "mariadb", "mongodb", "oracle", "informix", "vitess");
+
+  /** Postgres does not log a large value that an update has left alone. Debezium writes this. */
+  private static final String PLACEHOLDER = "__debezium_unavailable_value";
+
+  /** The placeholder in JSON, as it stands in each type of column. */
+  private static final Set<String> PLACEHOLDERS = placeholders();
+
+  private static final int LONGEST_PLACEHOLDER = 2 * PLACEHOLDER.length() + 16;
 
   private final ObjectNode envelope;
   private final ObjectNode source;
@@ -45,6 +71,23 @@ public final class RowChange {
     operation = object.path("op").asString();
   }
 
+  private static Set<String> placeholders() {
+    byte[] bytes = PLACEHOLDER.getBytes(UTF_8);
+    Map<String, String> map = Map.of(PLACEHOLDER, PLACEHOLDER);
+    List<String> texts = List.of(PLACEHOLDER, Base64.getEncoder().encodeToString(bytes), HexFormat.of().formatHex(bytes),
+        UUID.nameUUIDFromBytes(bytes).toString(), ExactJson.MAPPER.writeValueAsString(map));
+    List<Object> forms = new ArrayList<>(texts);
+    texts.forEach(text -> forms.add(List.of(text)));
+    List<Integer> numbers = PLACEHOLDER.chars().boxed().toList();
+    forms.addAll(List.of(map, numbers, numbers.stream().map(String::valueOf).toList()));
+    return forms.stream().map(ExactJson.MAPPER::writeValueAsString).collect(Collectors.toSet());
+  }
+
+  private static boolean isPlaceholder(JsonNode value) {
+    int length = value.isString() ? value.asString().length() : value.size();
+    return length > 0 && length <= LONGEST_PLACEHOLDER && PLACEHOLDERS.contains(value.toString());
+  }
+
   /** Replaces each number that the schema says is in Base64. */
   private static JsonNode withDecimals(JsonNode value, JsonNode schema) {
     String name = schema.path("name").asString("");
@@ -70,26 +113,69 @@ public final class RowChange {
 
   private static JsonNode decimal(JsonNode base64, JsonNode scale) {
     BigInteger unscaled = new BigInteger(Base64.getDecoder().decode(base64.asString("")));
-    return DecimalNode.valueOf(new BigDecimal(unscaled, Integer.parseInt(scale.asString(""))));
+    return exactly(unscaled, Integer.parseInt(scale.asString("")));
+  }
+
+  /** Gives a decimal as a number. Debezium pads a column of a negative scale with 2,000 zeros. */
+  public static JsonNode exactly(BigInteger unscaled, int scale) {
+    BigDecimal number = new BigDecimal(unscaled, scale);
+    if (scale > MOST_PLACES_KEPT) {
+      number = number.stripTrailingZeros();
+      number = number.scale() < 0 ? number.setScale(0) : number;
+    }
+    return DecimalNode.valueOf(number);
   }
 
   /** The envelope's members, with the table as its type, the database's time, and {@code row}. */
   public ObjectNode toEvent() {
     ObjectNode event = envelope.objectNode().setAll(envelope);
-    event.put("event", type()).put("time", time().toString());
-    return event.set("row", envelope.get(operation.equals("d") ? "before" : "after"));
+    String table = source.path(source.has("collection") ? "collection" : "table").asString("");
+    event.put("event", (operation.equals("m") ? "" : table) + suffix()).put("time", time().toString());
+    for (String side : List.of("before", "after")) {
+      if (envelope.get(side) instanceof ObjectNode row) {
+        event.set(side, withoutPlaceholders(row));
+      }
+    }
+    return event.set("row", event.get(operation.equals("d") ? "before" : "after"));
+  }
+
+  /** A value that an update has left alone is the old row's, if that has it. */
+  private ObjectNode withoutPlaceholders(ObjectNode row) {
+    ObjectNode known = row.objectNode();
+    row.forEachEntry((column, value) -> {
+      JsonNode old = envelope.path("before").path(column);
+      boolean hasOld = !old.isMissingNode() && !old.isNull() && !old.asString("?").isEmpty() && !isPlaceholder(old);
+      known.set(column, !isPlaceholder(value) ? value : hasOld ? old : UnknownValue.node());
+    });
+    return known;
+  }
+
+  /** Gives the suffix also to a type that an option takes from another member of the event. */
+  public void markType(ObjectNode event, String eventColumn) {
+    JsonNode type = ExactJson.find(event, eventColumn);
+    if (!List.of("event", "op").contains(eventColumn) && type.isString() && !suffix().isEmpty()) {
+      event.put(eventColumn, type.asString() + suffix());
+    }
   }
 
   /** A row that was only read is no change, so it must not pass for an event of its table. */
-  private String type() {
-    String table = source.path(source.has("collection") ? "collection" : "table").asString("");
+  private String suffix() {
     return switch (operation) {
-      case "c", "u", "d" -> table;
-      case "r" -> table + ".snapshot";
-      case "t" -> table + ".truncate";
+      case "c", "u", "d" -> "";
+      case "r" -> ".snapshot";
+      case "t" -> ".truncate";
       case "m" -> ".message";
       default -> throw new IllegalArgumentException("its 'op' is none of c, u, d, r, t and m");
     };
+  }
+
+  public long timeNs() {
+    return TimeUnit.NANOSECONDS.convert(Duration.between(Instant.EPOCH, time()));
+  }
+
+  /** Whether the change may have been made up to a second after its time. */
+  public boolean hasOnlyItsSecond() {
+    return time().getNano() == 0 && OF_WHOLE_SECONDS.contains(source.path("connector").asString(""));
   }
 
   private Instant time() {
@@ -108,13 +194,25 @@ public final class RowChange {
     return isSnapshot() && !source.path("snapshot").asString("").equals("incremental");
   }
 
-  /** What is the same each time that a connector sends this change: its place and its rows. */
-  public JsonNode identity() {
-    return envelope
-        .arrayNode()
-        .add(source.objectNode().setAll(source).remove(OF_THE_CONNECTOR))
-        .add(operation)
-        .add(envelope.get("before"))
-        .add(envelope.get("after"));
+  /**
+   * What is the same each time that a connector sends this change.
+   *
+   * @param key its record's, or null
+   */
+  public Repeats.Id identity(byte @Nullable [] key) {
+    ObjectNode place = source.objectNode().setAll(source);
+    place.remove(OF_THE_CONNECTOR);
+    ArrayNode identity = envelope.arrayNode().add(place).add(operation).add(key);
+    String rows = Stream.of("before", "after", "updateDescription", "message").map(envelope::path).toList().toString();
+    if (key != null && source.path("connector").asString("").equals("postgresql") && !isSnapshot()) {
+      // Rows may read otherwise after a migration. But those of one COPY share a place, and a key
+      // need not be unique.
+      return new Repeats.Id(Repeats.Id.of(identity.toString()).hash(), 0, Hashing.komihash5_0().hashCharsToLong(rows));
+    } else if (source.hasNonNull("gtid")) {
+      // After a failover a change is in another file. In one file, it may have been made twice.
+      place.remove(List.of("file", "pos"));
+      return new Repeats.Id(Repeats.Id.of(identity + rows).hash(), source.path("file").asString("").hashCode(), source.path("pos").asLong(0));
+    }
+    return Repeats.Id.of(identity + rows);
   }
 }

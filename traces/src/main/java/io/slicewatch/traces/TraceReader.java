@@ -48,7 +48,7 @@ public final class TraceReader {
   private final Pieces pieces;
   private final SourceClocks clocks = new SourceClocks();
   private final TableKeys tableKeys = new TableKeys();
-  private final Ignored ignored;
+  private final Ignored ignored; private final ChangeExport changes;
   private long piecesTaken;
   private long linesDone;
   private boolean unreadable;
@@ -68,10 +68,10 @@ public final class TraceReader {
     this.declared = declared;
     this.sources = sources;
     this.guesses = guesses;
-    this.ignored = new Ignored(guesses);
+    this.ignored = new Ignored(guesses); this.changes = new ChangeExport(declared.options().eventColumn());
     try {
       this.pieces =
-          new Pieces(Unwrapper.of(input.open(), declared.options()), declared, pieceBytes, false);
+          new Pieces(Unwrapper.of(input.open(), declared.options(), changes), declared, pieceBytes, false);
     } catch (IOException e) {
       throw explain(e);
     }
@@ -120,7 +120,7 @@ public final class TraceReader {
           clocks.firstNs,
           clocks.lastNs,
           ignored,
-          notes(falling.areNewestFirst()));
+          notes(falling.areNewestFirst()), changes.missed());
     }
   }
 
@@ -146,7 +146,7 @@ public final class TraceReader {
   }
 
   private List<String> notes(boolean wasReversed) {
-    List<String> notes = new ArrayList<>();
+    List<String> notes = new ArrayList<>(changes.notes());
     if (pieces.format() instanceof TableFormat table) {
       notes.addAll(table.notes());
     }

@@ -10,6 +10,7 @@ import java.util.List;
  * @param firstNs the earliest effective time, if there is an event
  * @param lastNs the latest effective time, if there is an event
  * @param notes what its reader should know about how it was read
+ * @param missed where the trace itself shows that it may lack events of any type
  */
 public record TraceSummary(
     long events,
@@ -20,4 +21,7 @@ public record TraceSummary(
     long firstNs,
     long lastNs,
     Ignored ignored,
-    List<String> notes) {}
+    List<String> notes, List<Missed> missed) {
+ /** A stretch of time, with both its ends. */
+ public record Missed(long fromNs, long untilNs) {}
+}

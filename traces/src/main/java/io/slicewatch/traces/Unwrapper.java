@@ -29,21 +29,20 @@ public final class Unwrapper extends ChunkedInput {
 
   private final InputStream wrapped;
   private final @Nullable String member;
-  private final boolean isDebezium;
+  private final @Nullable ChangeExport changes;
   private @Nullable JsonParser parser;
   private long eventLine;
   private long nextLine = 1;
   private boolean hasFoundMember;
 
-  private Unwrapper(InputStream wrapped, TraceOptions options) {
-    this.wrapped = wrapped;
+  private Unwrapper(InputStream wrapped, TraceOptions options, ChangeExport changes) { this.wrapped = wrapped;
     this.member = options.eventsIn();
-    this.isDebezium = Boolean.TRUE.equals(options.isDebezium());
+    this.changes = Boolean.TRUE.equals(options.isDebezium()) ? changes : null;
   }
 
   /** Gives the input itself, unless the options say that its events are wrapped. */
-  static InputStream of(InputStream input, TraceOptions options) {
-    return options.wrapsEvents() ? new Unwrapper(input, options) : input;
+  static InputStream of(InputStream input, TraceOptions options, ChangeExport changes) {
+    return options.wrapsEvents() ? new Unwrapper(input, options, changes) : input;
   }
 
   /**
@@ -52,7 +51,7 @@ public final class Unwrapper extends ChunkedInput {
    * @throws TraceException if it is not laid out as the options say
    */
   public static List<byte[]> eventsOf(byte[] record, TraceOptions options) {
-    Unwrapper unwrapper = new Unwrapper(new ByteArrayInputStream(record), options);
+    Unwrapper unwrapper = new Unwrapper(new ByteArrayInputStream(record), options, new ChangeExport(options.eventColumn()));
     List<byte[]> events = new ArrayList<>();
     try {
       for (byte[] event = unwrapper.nextEvent(); event != null; event = unwrapper.nextEvent()) {
@@ -70,13 +69,15 @@ public final class Unwrapper extends ChunkedInput {
   private byte @Nullable [] nextEvent() throws IOException {
     try {
       parser = parser != null ? parser : TREES.createParser(wrapped);
-      if (!findEvent(parser)) {
-        return null;
+      while (findEvent(parser)) {
+        eventLine = parser.currentTokenLocation().getLineNr();
+        JsonNode value = TREES.readTree(parser);
+        JsonNode event = changes != null ? changes.eventOf(value) : value;
+        if (event != null) {
+          return ExactJson.MAPPER.writeValueAsBytes(event);
+        }
       }
-      eventLine = parser.currentTokenLocation().getLineNr();
-      JsonNode event = TREES.readTree(parser);
-      return ExactJson.MAPPER.writeValueAsBytes(
-          isDebezium ? new RowChange(event).toEvent() : event);
+      return null;
     } catch (JacksonIOException e) {
       throw requireNonNull(e.getCause());
     } catch (JacksonException e) {

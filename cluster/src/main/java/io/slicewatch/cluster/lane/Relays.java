@@ -38,6 +38,12 @@ final class Relays {
   /** A log whose producers sample says so for a while ahead, so that it makes few gaps. */
   private static final long MOST_SAMPLED_AHEAD_NS = TimeUnit.MINUTES.toNanos(15);
 
+  /**
+   * A connector that restarts repeats this much before it goes on. A backlog that is further behind
+   * its log's promise would only be late, so it is not waited for.
+   */
+  private static final long MOST_REPEATED_NS = TimeUnit.SECONDS.toNanos(90);
+
   private final EntryDraft draft;
   private final PostedSources sources;
   private final FrameIntake intake;
@@ -117,7 +123,8 @@ final class Relays {
     if (!Objects.equals(relay.bookmark(), source.bookmark)) {
       draft.note(new Note.Bookmarked(source.ref(), relay.bookmark()));
     }
-    if (post.parts().size() > 1 && post.parts().getLast().lines().isEmpty()) {
+    Post.Part last = post.parts().getLast();
+    if (post.parts().size() > 1 && last.lines().isEmpty() && requireNonNull(last.ownTimes()).promiseNs() >= source.promiseNs - MOST_REPEATED_NS) {
       sources.catchesUp(source);
     }
     sources.finish(log, source, nowNs);

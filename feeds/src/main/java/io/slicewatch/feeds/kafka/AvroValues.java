@@ -1,5 +1,6 @@
 package io.slicewatch.feeds.kafka;
 
+import io.slicewatch.traces.RowChange;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -100,7 +101,7 @@ final class AvroValues implements SchemaRegistry.ValueReader {
     private JsonNode struct(Schema schema, int depth) throws IOException {
       if (schema.getFullName().equals(VARIABLE_DECIMAL)) {
         int scale = input.readInt();
-        return JSON.numberNode(new BigDecimal(new BigInteger(bytes(input.readLong())), scale));
+        return RowChange.exactly(new BigInteger(bytes(input.readLong())), scale);
       }
       ObjectNode struct = JSON.objectNode();
       for (Schema.Field field : schema.getFields()) {
@@ -133,19 +134,21 @@ final class AvroValues implements SchemaRegistry.ValueReader {
   private static JsonNode numberOrTime(long number, Schema schema) {
     ChronoUnit unit =
         switch (schema.getLogicalType()) {
-          case LogicalTypes.TimestampMillis _ -> ChronoUnit.MILLIS;
-          case LogicalTypes.TimestampMicros _ -> ChronoUnit.MICROS;
-          case LogicalTypes.TimestampNanos _ -> ChronoUnit.NANOS;
+          case LogicalTypes.TimestampMillis _, LogicalTypes.LocalTimestampMillis _ -> ChronoUnit.MILLIS;
+          case LogicalTypes.TimestampMicros _, LogicalTypes.LocalTimestampMicros _ -> ChronoUnit.MICROS;
+          case LogicalTypes.TimestampNanos _, LogicalTypes.LocalTimestampNanos _ -> ChronoUnit.NANOS;
           case null, default -> null;
         };
-    return unit == null
-        ? JSON.numberNode(number)
-        : JSON.stringNode(Instant.EPOCH.plus(number, unit).toString());
+    if (unit == null) {
+      return JSON.numberNode(number);
+    }
+    String time = Instant.EPOCH.plus(number, unit).toString();
+    return JSON.stringNode(schema.getLogicalType().getName().startsWith("local-") ? time.replace("Z", "") : time);
   }
 
   private static JsonNode binary(byte[] bytes, Schema schema) {
     if (schema.getLogicalType() instanceof LogicalTypes.Decimal decimal) {
-      return JSON.numberNode(new BigDecimal(new BigInteger(bytes), decimal.getScale()));
+      return RowChange.exactly(new BigInteger(bytes), decimal.getScale());
     } else if (schema.getLogicalType() instanceof LogicalTypes.Uuid) {
       ByteBuffer halves = ByteBuffer.wrap(bytes);
       return JSON.stringNode(new UUID(halves.getLong(), halves.getLong()).toString());

@@ -1,5 +1,7 @@
 package io.slicewatch.feeds.kafka;
 
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.errors.RetriableException;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -105,6 +107,11 @@ final class Brokers implements AutoCloseable {
     /** For a topic whose settings cannot be read, and which may need every replica. */
     static final Policy UNKNOWN = new Policy(true, Integer.MAX_VALUE);
 
+    /** Offsets are missing. Unless transactions can explain that, compaction was on for a while. */
+    Policy withHoles(boolean mayHaveTransactions) {
+      return new Policy(mayBeCompacted || !mayHaveTransactions, leastInSync);
+    }
+
     boolean takesWrites(Copies copies) {
       return 1 + copies.followers.size() >= Math.min(leastInSync, copies.count);
     }
@@ -206,6 +213,24 @@ final class Brokers implements AutoCloseable {
    */
   void connectTo(Copies copies) {
     copies.inSync.stream().map(this::answers).toList().forEach(CompletableFuture::join);
+  }
+
+  /** Whether a producer that the partition remembers has used transactions, or it will not say. */
+  CompletableFuture<Boolean> mayHaveTransactions(TopicPartition partition) {
+    return of(admin.describeProducers(List.of(partition)).partitionResult(partition))
+        .thenApply(state -> state.activeProducers().stream().anyMatch(each -> each.coordinatorEpoch().isPresent() || each.currentTransactionStartOffset().isPresent()))
+        .exceptionallyCompose(failure -> failure.getCause() instanceof RetriableException ? CompletableFuture.failedFuture(failure) : CompletableFuture.completedFuture(true));
+  }
+
+  /** The note on a group's offset in a partition, or an empty one. */
+  String noteOf(String group, TopicPartition partition) {
+    OffsetAndMetadata kept = of(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata()).join().get(partition);
+    return kept == null ? "" : kept.metadata();
+  }
+
+  /** The epoch of a partition's leader, or -1. */
+  int epoch(TopicPartition partition) {
+    return offset(partition, OffsetSpec.latest()).leaderEpoch().orElse(-1);
   }
 
   Policy policy(String topic) {

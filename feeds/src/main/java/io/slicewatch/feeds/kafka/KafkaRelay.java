@@ -120,19 +120,20 @@ public final class KafkaRelay {
                 : new SchemaRegistry(format.registries(), settings.client()));
     try (Brokers brokers = new Brokers(settings.client());
         HeartbeatTopics heartbeats = new HeartbeatTopics(settings, reader);
-        NewestRecords newest = new NewestRecords(settings.topics(), consumers, reader)) {
+        NewestRecords newest = new NewestRecords(settings, consumers, reader)) {
       settings.topics().forEach(brokers::require);
       heartbeats.topics().forEach(brokers::require);
       ClusterTimes times = ClusterTimes.start(nodes, null);
-      if (!heartbeats.topics().isEmpty()) {
-        heartbeats.start(
-            consumers.alone("latest"), () -> times.readings().earliestAt(System.nanoTime()));
-      }
+      boolean awaitsHeartbeats = !heartbeats.topics().isEmpty();
       for (boolean isFresh = settings.fresh(); !stop.isDone(); isFresh = false) {
         StartOffsets starts =
             new StartOffsets(settings, nodes, brokers, times, consumers, reader, newest);
         try (KafkaConsumer<byte[], byte[]> consumer = consumers.inGroup(starts.groupId())) {
           starts.begin(settings.topics().stream().map(brokers::require).toList(), isFresh);
+          if (awaitsHeartbeats) {
+            awaitsHeartbeats = false;
+            heartbeats.start(consumers.alone("latest"), () -> times.readings().earliestAt(System.nanoTime()), starts.missesUntoldFromNs());
+          }
           new KafkaRelay(nodes, out, brokers, consumer, times, starts, heartbeats)
               .run(settings.topics(), stop);
         } catch (StartOffsets.Forgotten _) {
@@ -250,7 +251,7 @@ public final class KafkaRelay {
         if (look.policy != null) {
           partition.follow(look.policy.join(), nowNs());
         }
-        partition.producersReached(look.writtenUntilNs, look.comingNs);
+        partition.setAtStableEnd(consumer.currentLag(id).orElse(1) <= 0); partition.producersMissed(heartbeats.missedUntilNs(), nowNs()); partition.producersReached(look.writtenUntilNs, look.comingNs);
         partition.looked(look.end.join(), copies, look.fetched, look.askedNs, nowNs());
       } catch (CompletionException e) {
         trouble.warn("cannot find the end of " + id + ": " + e.getMessage());
@@ -315,8 +316,10 @@ public final class KafkaRelay {
               opened(id).needsPolicy()
                   ? policies.computeIfAbsent(id.topic(), this::policyOf)
                   : null;
-          entryOf(id).look =
-              new Look(
+          if (policy != null && opened(id).hasUncheckedHoles()) {
+            policy = policy.thenCombine(brokers.mayHaveTransactions(id), Brokers.Policy::withHoles);
+          }
+          entryOf(id).look = new Look(
                   askedNs,
                   writtenUntilNs,
                   heartbeats.comingNs(),
@@ -359,13 +362,13 @@ public final class KafkaRelay {
         Thread::startVirtualThread);
   }
 
-  /** Committed offsets are never read. They are for the tools that show a group's lag. */
+  /** Committed offsets are never read. They are for the tools that show a group's lag, and carry a note. */
   private void commit() {
     committedNs = System.nanoTime();
     Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
     assigned.forEach((id, entry) -> {
       if (entry.partition != null) {
-        offsets.put(id, new OffsetAndMetadata(entry.partition.position()));
+        offsets.put(id, new OffsetAndMetadata(entry.partition.position(), entry.partition.noteForSuccessor()));
       }
     });
     if (!offsets.isEmpty()) {

@@ -1,5 +1,15 @@
 package io.slicewatch.feeds.kafka;
 
+import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.NavigableSet;
 import io.slicewatch.traces.Events;
 import java.time.Duration;
 import java.util.List;
@@ -11,30 +21,37 @@ import org.apache.kafka.common.TopicPartition;
 
 /**
  * Samples the times of the records that producers are writing now, for {@link Standstill}. It looks
- * at every partition, since a producer's backlog may be in one that another command reads. It reads
- * only while it is being asked.
+ * at every partition, since a producer's backlog may be in one that another command reads. So it
+ * does at a connector's other tables. It reads only while it is being asked.
  */
 final class NewestRecords implements AutoCloseable {
   private static final Duration PAUSE = Duration.ofMillis(300);
   private static final long RECENT_NS = Duration.ofSeconds(2).toNanos();
 
-  private record Sample(long timeNs, long takenNs) {}
+  private record Sample(NavigableSet<Long> timesNs, long takenNs) {}
 
   private final List<String> topics;
+  /** What the names of all of each connector's topics start with. */
+  private final List<String> prefixes;
+
+  private final Set<String> forbidden = ConcurrentHashMap.newKeySet();
   private final Consumers consumers;
   private final RecordReader reader;
   private CompletableFuture<Void> sampling = CompletableFuture.allOf();
-  private volatile Sample latest = new Sample(Long.MAX_VALUE, 0);
+  private volatile Sample latest = new Sample(new TreeSet<>(), 0);
   private volatile long wantedUntilNs;
 
-  NewestRecords(List<String> topics, Consumers consumers, RecordReader reader) {
-    this.topics = topics;
+  NewestRecords(KafkaSettings settings, Consumers consumers, RecordReader reader) {
+    this.topics = settings.topics();
+    this.prefixes = settings.heartbeats().stream()
+        .filter(name -> settings.format().isDebezium() && name.matches("[^:.]+\\..*"))
+        .map(name -> name.substring(0, name.indexOf('.') + 1)).toList();
     this.consumers = consumers;
     this.reader = reader;
   }
 
-  /** The earliest time among the records that have just come, or {@link Long#MAX_VALUE}. */
-  long oldestNs() {
+  /** The latest time up to this one among the records that have just come, or 0. */
+ long latestUpTo(long timeNs) {
     wantedUntilNs = System.nanoTime() + RECENT_NS;
     if (sampling.isDone()) {
       sampling.join();
@@ -43,29 +60,42 @@ final class NewestRecords implements AutoCloseable {
               this::sample, Thread.ofPlatform().daemon().name("newest-records")::start);
     }
     Sample sample = latest;
-    return System.nanoTime() - sample.takenNs < RECENT_NS ? sample.timeNs : Long.MAX_VALUE;
+    return System.nanoTime() - sample.takenNs < RECENT_NS ? Objects.requireNonNullElse(sample.timesNs.floor(timeNs), 0L) : 0;
   }
 
   private void sample() {
     try (Consumer<byte[], byte[]> consumer = consumers.alone("latest")) {
+      List<String> sampled = withOtherTables(consumer);
       while (System.nanoTime() - wantedUntilNs < 0) {
-        ConsumerRecords<byte[], byte[]> records = Consumers.pollAll(consumer, topics, PAUSE);
-        long oldestNs = Long.MAX_VALUE;
+        ConsumerRecords<byte[], byte[]> records = Consumers.pollAll(consumer, sampled, PAUSE);
+        NavigableSet<Long> timesNs = new TreeSet<>();
         for (TopicPartition id : records.partitions()) {
-          oldestNs =
-              records.records(id).reversed().stream()
-                  .filter(record -> record.value() != null)
-                  .limit(1)
-                  .mapToLong(record -> reader.timeOf(reader.readOrWait(record).json()))
-                  .filter(timeNs -> timeNs != Events.ABSENT)
-                  .reduce(oldestNs, Math::min);
+          records.records(id).reversed().stream().filter(record -> record.value() != null).limit(1).map(this::timeOf).filter(timeNs -> timeNs > 0).forEach(timesNs::add);
         }
         if (!records.isEmpty()) {
-          latest = new Sample(oldestNs, System.nanoTime());
+          latest = new Sample(timesNs, System.nanoTime());
           consumer.seekToEnd(records.partitions());
         }
         LockSupport.parkNanos(PAUSE.toNanos());
       }
+    } catch (TopicAuthorizationException e) {
+      forbidden.addAll(e.unauthorizedTopics());
+    } catch (TimeoutException _) {
+      // The next question starts another sampling.
+    }
+  }
+
+  private List<String> withOtherTables(Consumer<byte[], byte[]> consumer) {
+    Stream<String> all = prefixes.isEmpty() ? Stream.empty() : consumer.listTopics(Duration.ofNanos(RECENT_NS)).keySet().stream();
+    return Stream.concat(topics.stream(), all.filter(name -> prefixes.stream().anyMatch(name::startsWith) && !forbidden.contains(name))).distinct().toList();
+  }
+
+  /** A schema that cannot be used stops the command only if a record that it relays needs it. */
+  private long timeOf(ConsumerRecord<byte[], byte[]> record) {
+    try {
+      return reader.timeOf(reader.readOrWait(record).json());
+    } catch (CompletionException _) {
+      return Events.ABSENT;
     }
   }
 

@@ -1,5 +1,8 @@
 package io.slicewatch.feeds.kafka;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+import io.slicewatch.traces.RowChange;
+import io.slicewatch.traces.Repeats;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.dynatrace.hash4j.hashing.HashValue128;
@@ -48,9 +51,9 @@ final class Partition {
    * @param producers how many producers' heartbeats are followed
    * @param standstill used if those or the records are
    */
-  record Reading(RecordReader reader, RecentIds ids, int producers, Standstill standstill) {}
+  record Reading(RecordReader reader, Repeats ids, int producers, Standstill standstill) {}
 
-  private record Fetched(Place place, RelayBatch.Entry entry, boolean isSnapshot) {}
+  private record Fetched(Place place, RelayBatch.Entry entry, boolean isSnapshot, boolean hasOnlyItsSecond) {}
 
   /** A batch that the cluster has not answered yet, with the position that it will answer. */
   private record Sent(
@@ -85,7 +88,7 @@ final class Partition {
   private @Nullable Sent sent;
   private long sentAtNs = System.nanoTime() - Relay.PROMISE_EVERY.toNanos();
   private boolean watched;
-  private boolean lacksReplicas;
+  private boolean lacksReplicas; private boolean isAtStableEnd; private long sentLookNs;
 
   /** Whether the look that is being taken has read the topic's settings. */
   private boolean isPolicyFresh;
@@ -104,6 +107,11 @@ final class Partition {
   private long holesUntil;
 
   private Brokers.Policy policy;
+
+  // If this partition tells of what the producers have missed: up to what time the cluster has
+  // been told, and will have been with the next batch.
+  private long toldUntilNs = Long.MAX_VALUE;
+  private long tellingUntilNs = Long.MAX_VALUE;
 
   Partition(
       Brokers.Topic topic,
@@ -148,6 +156,9 @@ final class Partition {
     return fetchedBytes >= 2L * Relay.BATCH_BYTES;
   }
 
+  /** Says whether the consumer has fetched all that no open transaction holds back. */
+  void setAtStableEnd(boolean isAtStableEnd) { this.isAtStableEnd = isAtStableEnd; }
+
   boolean awaitsSchema() {
     return awaitedSchema != null && !awaitedSchema.isDone();
   }
@@ -155,43 +166,44 @@ final class Partition {
   /**
    * Takes a poll's records. A tombstone is no event.
    *
-   * @return false if it took none, since a schema has to be fetched first
+   * @return false if it took only those before {@link #fetchedUntil}, since a schema is awaited
    */
   boolean add(List<ConsumerRecord<byte[], byte[]>> records, OffsetAndMetadata next, long nowNs) {
-    List<ConsumerRecord<byte[], byte[]>> valued =
-        records.stream().filter(record -> record.value() != null).toList();
-    List<RecordReader.Content> contents = new ArrayList<>(valued.size());
-    try {
-      for (ConsumerRecord<byte[], byte[]> record : valued) {
-        contents.add(reading.reader.read(record));
+    for (ConsumerRecord<byte[], byte[]> record : records) {
+      try {
+        if (record.value() != null) {
+          add(record, reading.reader.read(record, reading.ids), nowNs);
+        }
+      } catch (SchemaRegistry.Awaited awaited) {
+        awaitedSchema = awaited.answer;
+        records.stream().filter(later -> later.offset() > record.offset() && later.value() != null).forEach(reading.reader::prepare);
+        return false;
       }
-    } catch (SchemaRegistry.Awaited awaited) {
-      awaitedSchema = awaited.answer;
-      return false;
+      passTo(new Place(record.offset() + 1, record.leaderEpoch().orElse(-1)), 1, nowNs);
     }
-    for (int i = 0; i < valued.size(); i++) {
-      add(valued.get(i), contents.get(i), nowNs);
-    }
-    boolean hasHoles = next.offset() - fetchedUntil.offset > records.size();
-    if (hasHoles && progress.isBehind(nowNs)) {
-      holesUntil = next.offset();
-    }
-    fetchedUntil = new Place(next.offset(), next.leaderEpoch().orElse(-1));
+    passTo(new Place(next.offset(), next.leaderEpoch().orElse(-1)), 0, nowNs);
     return true;
+  }
+
+  private void passTo(Place next, int records, long nowNs) {
+    if (next.offset - fetchedUntil.offset > records && progress.isBehind(nowNs)) {
+      holesUntil = next.offset;
+    }
+    fetchedUntil = next;
   }
 
   private void add(
       ConsumerRecord<byte[], byte[]> record, RecordReader.Content content, long nowNs) {
-    HashValue128 id = content.id();
+    RowChange change = content.change();
     if (content.problem() != null) {
       unreadable.warn(nameOf(record) + " is a gap: " + content.problem());
-    } else if (id == null && reading.reader.format().dropsRepeats()) {
+    } else if (content.repetition() == RecordReader.Repetition.NO_ID) {
       lacksId.warn(nameOf(record) + " has no --id-column, so a repeat of it would count again");
-    } else if (id != null && reading.ids.isRepeat(id, record.offset())) {
+    } else if (content.repetition() == RecordReader.Repetition.REPEAT) {
       repeated.warn(nameOf(record) + " repeats an earlier one, and does not count");
       return;
     }
-    if (content.followsLoss()) {
+    if (change != null && change.replacesMissedChanges()) {
       snapshot.warn(nameOf(record) + " is of a snapshot. The changes that led to it are a gap");
       loseUntil(nowNs);
     }
@@ -203,7 +215,7 @@ final class Partition {
         new Fetched(
             new Place(record.offset(), record.leaderEpoch().orElse(-1)),
             entry,
-            content.isSnapshot()));
+            change != null && change.isSnapshot(), change != null && change.hasOnlyItsSecond()));
     fetchedBytes += RelayBatch.sizeOf(entry);
   }
 
@@ -212,7 +224,7 @@ final class Partition {
   }
 
   /** Makes a gap from the last promise on, which covers any that has not been sent yet. */
-  private void loseUntil(long nowNs) {
+ void loseUntil(long nowNs) {
     losses.clear();
     losses.add(new RelayBatch.Loss(RelayBatch.Cause.LATE, 0, nowNs + errorNs));
   }
@@ -233,7 +245,7 @@ final class Partition {
     return hasUncheckedHoles() || lacksReplicas;
   }
 
-  private boolean hasUncheckedHoles() {
+  boolean hasUncheckedHoles() {
     return holesUntil > checkedUntil.offset;
   }
 
@@ -244,6 +256,26 @@ final class Partition {
     }
     policy = newer;
     isPolicyFresh = true;
+  }
+
+  /** Has this partition make the gaps for what its producers miss after a time. */
+  void tellOfMissesAfter(long timeNs) {
+    toldUntilNs = timeNs;
+    tellingUntilNs = timeNs;
+  }
+
+  /** What the partition's next relay must pass to {@link #tellOfMissesAfter}, or else nothing. */
+  String noteForSuccessor() {
+    return toldUntilNs == Long.MAX_VALUE ? "" : String.valueOf(toldUntilNs);
+  }
+
+  /** Takes the latest time before which a producer has missed events, before a look's progress. */
+  void producersMissed(long untilNs, long nowNs) {
+    if (untilNs > tellingUntilNs) {
+      LOG.warn("a connector has taken a new snapshot. The changes that led to it are a gap");
+      tellingUntilNs = untilNs;
+      loseUntil(nowNs);
+    }
   }
 
   /** Takes how far the heartbeats had got before a look was asked for, before that look itself. */
@@ -295,7 +327,7 @@ final class Partition {
       if (position != answered.header.next()) {
         return false;
       }
-      watched = true;
+      watched = true; toldUntilNs = Math.max(toldUntilNs, answered.header.promiseNs());
       batchBytes = Math.min(Relay.BATCH_BYTES, batchBytes + batchBytes / 8 + 1);
     }
     boolean hasChecked = !fetched.isEmpty() && isChecked(fetched.getFirst());
@@ -318,7 +350,7 @@ final class Partition {
           refused.records.size() > 1
               ? record.entry
               : new RelayBatch.Entry(record.entry.timeNs(), new byte[0]);
-      fetched.addFirst(new Fetched(record.place, entry, record.isSnapshot));
+      fetched.addFirst(new Fetched(record.place, entry, record.isSnapshot, record.hasOnlyItsSecond));
       bytes += RelayBatch.sizeOf(entry);
     }
     fetchedBytes += bytes;
@@ -363,26 +395,23 @@ final class Partition {
       // Heartbeats ask for no order among the records, so with them a record vouches for nothing.
       vouchedNs = progress.writableNs(next.offset);
     }
-    boolean isCatchingUp =
-        (Boolean.TRUE.equals(log.followsRecords())
-                && lookedNs > 0
-                && reading.standstill.isCatchingUp(provedNs, comingNs, lookedNs))
-            || (next.offset > position
-                && progress.hasBacklog(next.offset)
-                && progress.isBehind(lookedNs));
+    long backlogNs =
+        Boolean.TRUE.equals(log.followsRecords()) && lookedNs > 0 ? reading.standstill.backlogNs(provedNs, comingNs, lookedNs) : 0;
+    boolean isReading = next.offset > position && progress.hasBacklog(next.offset) && progress.isBehind(lookedNs);
+    if (isReading || (isAtStableEnd && lookedNs > sentLookNs && progress.awaitsTransaction(next.offset, log.delayNs()))) {
+      backlogNs = RelayBatch.ANY_TIME;
+    }
+    sentLookNs = lookedNs;
     RelayBatch.Header header =
         new RelayBatch.Header(
             log,
             position,
-            next.offset,
-            errorNs,
-            followsRecords ? 0 : Math.max(0, readUntilNs - log.delayNs()),
+            next.offset, errorNs > 0 && taken.stream().anyMatch(Fetched::hasOnlyItsSecond) ? errorNs + SECONDS.toNanos(1) : errorNs, followsRecords ? 0 : Math.max(0, readUntilNs - log.delayNs()),
             Math.max(0, vouchedNs - log.delayNs()),
             List.copyOf(losses),
             false,
             progress.bookmark(next.epoch).pack(),
-            isCatchingUp,
-            null);
+            backlogNs == 0 ? null : backlogNs, null);
     losses.clear();
     RelayBatch batch = new RelayBatch(header, taken.stream().map(Fetched::entry).toList());
     sentAtNs = System.nanoTime();

@@ -30,7 +30,10 @@ final class PartitionProgress {
    */
   private static final long LONGEST_HIDDEN_NS = Duration.ofSeconds(45).toNanos();
 
-  private static final int MOST_LOOKS = 1000;
+  /** Brokers end a transaction that is older, by default. */
+ private static final long LONGEST_TRANSACTION_NS = Duration.ofMinutes(15).toNanos();
+
+ private static final int MOST_LOOKS = 1000;
 
   private record Look(long askedNs, long timeNs, long end) {}
 
@@ -47,7 +50,7 @@ final class PartitionProgress {
   private long answeredNs;
   private long graceUntilNs;
   private long lastEnd = -1;
-  private long shownNs;
+  private long grewNs; private long shownNs;
   private long lostLeaderNs;
   private int epoch;
 
@@ -80,7 +83,7 @@ final class PartitionProgress {
    */
   void ended(Brokers.End end, long askedNs, long nowNs) {
     boolean hasMoved = end.offset() != lastEnd;
-    lastEnd = end.offset();
+    lastEnd = end.offset(); grewNs = hasMoved ? nowNs : grewNs;
     shownNs = hasMoved || end.isWhole() ? nowNs : shownNs;
     boolean isWhole = end.isWhole() || nowNs - shownNs > LONGEST_HIDDEN_NS;
     if (!isWhole && !hasMoved) {
@@ -138,6 +141,16 @@ final class PartitionProgress {
         && (offset < watchedFrom
             || (unreached.isEmpty() ? Math.min(latestNs, mostNs) : unreached.getLast().timeNs)
                 > reachedNs);
+  }
+
+  /**
+   * Whether a reader that cannot pass an offset is behind a transaction that is worth waiting for:
+   * records have been written behind it lately, or within the delay.
+   */
+  boolean awaitsTransaction(long offset, long delayNs) {
+    return offset < lastEnd && !unreached.isEmpty()
+        && answeredNs - grewNs < Math.max(delayNs, 2 * OUTAGE_NS)
+        && answeredNs - unreached.getFirst().askedNs < LONGEST_TRANSACTION_NS;
   }
 
   /** Goes back to an earlier answer of {@link #readUntilNs}, since a batch was not taken. */

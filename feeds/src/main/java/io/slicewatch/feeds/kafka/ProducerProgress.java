@@ -15,22 +15,37 @@ final class ProducerProgress {
 
   private record Beat(long timeNs, long arrivedNs) {}
 
-  private final long delayNs;
+  private final long delayNs; private final boolean repeatsAfterRestart;
   private final Deque<Beat> waiting = new ArrayDeque<>();
   private Beat last = new Beat(Long.MAX_VALUE, 0);
-  private volatile long writtenUntilNs;
+  private long lastSentNs; private volatile long writtenUntilNs;
   private volatile long comingNs;
 
-  ProducerProgress(long delayNs) {
+  /**
+   * Starts with no heartbeat heard.
+   *
+   * @param repeatsAfterRestart whether the producer, once restarted, first sends again all that
+   *     followed a record which it had not written, as Debezium does. A break after which its
+   *     heartbeats go on in time was then no restart
+   */
+  ProducerProgress(long delayNs, boolean repeatsAfterRestart) { this.repeatsAfterRestart = repeatsAfterRestart;
     this.delayNs = delayNs;
   }
 
-  /** Takes a heartbeat's own time, and the moment of its arrival on the monotonic clock. */
-  void heard(long timeNs, long arrivedNs) {
+  /** Takes a heartbeat's own time, the moment of its arrival on the monotonic clock, and
+   * when its producer says that it sent it.
+   */
+  void heard(long timeNs, long arrivedNs, long sentNs) {
+    // If they were not sent that far apart too, it was their reader that paused.
+    boolean wasBusy = repeatsAfterRestart && timeNs > last.timeNs && sentNs - lastSentNs >= delayNs;
+    lastSentNs = sentNs;
+    boolean isBreak = arrivedNs - last.arrivedNs > delayNs && !wasBusy;
     // A producer that goes back in time has restarted.
-    if (timeNs < last.timeNs || arrivedNs - last.arrivedNs > delayNs) {
+    boolean follows = timeNs >= last.timeNs && !isBreak;
+    if (!follows) {
       waiting.clear();
-    } else {
+    }
+    if (follows || last.timeNs == Long.MAX_VALUE) {
       comingNs = timeNs;
     }
     last = new Beat(timeNs, arrivedNs);
@@ -42,12 +57,15 @@ final class ProducerProgress {
     }
   }
 
+  /** Takes a heartbeat from before this command started. It proves nothing, but is a sign of life. */
+  void recalled(long timeNs) { comingNs = timeNs; }
+
   /** The time up to which all its records are in their partitions, or 0. For any thread. */
   long writtenUntilNs() {
     return writtenUntilNs;
   }
 
-  /** The time of the last heartbeat that followed another without a break, or 0. For any thread. */
+  /** The time of the last heartbeat that may come to count, or 0. For any thread. */
   long comingNs() {
     return comingNs;
   }

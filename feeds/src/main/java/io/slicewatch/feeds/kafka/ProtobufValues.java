@@ -1,5 +1,15 @@
 package io.slicewatch.feeds.kafka;
 
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import java.math.BigInteger;
+import io.slicewatch.traces.UnknownValue;
+import io.slicewatch.traces.RowChange;
+import com.google.protobuf.Descriptors.EnumValueDescriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import com.google.protobuf.AnyProto;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.DescriptorProtos;
@@ -25,26 +35,19 @@ import java.util.Map;
 import java.util.Objects;
 import tools.jackson.databind.JsonNode;
 
-/** Reads Protobuf as its standard JSON, with the fields' own names and with default values. */
+/**
+ * Reads Protobuf as its standard JSON, with the fields' own names and with default values. The
+ * standard printer fails for a whole message, so it is given only one well-known value at a time.
+ */
 final class ProtobufValues implements SchemaRegistry.ValueReader {
-  /** Registries let a schema import these without listing them. */
-  private static final List<FileDescriptor> WELL_KNOWN =
-      List.of(
-          AnyProto.getDescriptor(),
-          DescriptorProtos.getDescriptor(),
-          DurationProto.getDescriptor(),
-          EmptyProto.getDescriptor(),
-          FieldMaskProto.getDescriptor(),
-          StructProto.getDescriptor(),
-          TimestampProto.getDescriptor(),
-          WrappersProto.getDescriptor());
+  private static final JsonNodeFactory JSON = JsonNodeFactory.instance;
 
   private final FileDescriptor file;
   private final JsonFormat.Printer printer;
 
   ProtobufValues(SchemaRegistry.Registered registered) {
     Map<String, FileDescriptor> files = new HashMap<>();
-    WELL_KNOWN.forEach(known -> files.put(known.getName(), known));
+    ProtobufImports.ALL.forEach(known -> files.put(known.getName(), known));
     registered.references().forEach((name, text) -> files.put(name, build(name, text, files)));
     file = build("", registered.text(), files);
     printer =
@@ -55,7 +58,7 @@ final class ProtobufValues implements SchemaRegistry.ValueReader {
             .omittingInsignificantWhitespace();
   }
 
-  /** A message from an import that is not known has no fields, and the others can still be read. */
+  /** A field whose type is from an import that is not known does not spoil the others. */
   private static FileDescriptor build(String name, String text, Map<String, FileDescriptor> files) {
     try {
       FileDescriptorProto proto = FileDescriptorProto.parseFrom(Base64.getDecoder().decode(text));
@@ -85,6 +88,81 @@ final class ProtobufValues implements SchemaRegistry.ValueReader {
     for (int i = 1; i < indexes; i++) {
       type = type.getNestedTypes().get(input.readSInt32());
     }
-    return ExactJson.MAPPER.readTree(printer.print(DynamicMessage.parseFrom(type, input)));
+    return message(DynamicMessage.parseFrom(type, input));
+  }
+
+  private JsonNode message(Message message) {
+    Descriptor type = message.getDescriptorForType();
+    if (type.getFile().getPackage().equals("google.protobuf")) {
+      return printed(message);
+    } else if (type.getFullName().equals(ProtobufImports.DECIMAL)) {
+      byte[] unscaled = ((ByteString) message.getField(type.findFieldByName("value"))).toByteArray();
+      return RowChange.exactly(unscaled.length == 0 ? BigInteger.ZERO : new BigInteger(unscaled), (int) message.getField(type.findFieldByName("scale")));
+    }
+    ObjectNode object = JSON.objectNode();
+    for (FieldDescriptor field : type.getFields()) {
+      // The parser sets aside a field whose bytes do not fit its type.
+      if (message.getUnknownFields().hasField(field.getNumber()) || isOfUnknownImport(field)) {
+        object.set(field.getName(), UnknownValue.node());
+      } else if (field.isRepeated()) {
+        object.set(field.getName(), several(field, (List<?>) message.getField(field)));
+      } else if (message.hasField(field)) {
+        object.set(field.getName(), value(field, message.getField(field)));
+      } else if (!field.hasPresence()) {
+        JsonNode usual = value(field, field.getDefaultValue());
+        // The wrapper is not written. It only keeps a default value from being taken for an ID.
+        object.set(field.getName(), usual.asString("?").isEmpty() ? usual : JSON.pojoNode(usual));
+      }
+    }
+    return object;
+  }
+
+  private static boolean isOfUnknownImport(FieldDescriptor field) {
+    return field.getJavaType() == FieldDescriptor.JavaType.MESSAGE
+        && field.getMessageType().getFile().getName().endsWith(".placeholder.proto");
+  }
+
+  private JsonNode several(FieldDescriptor field, List<?> items) {
+    if (!field.isMapField()) {
+      return JSON.arrayNode().addAll(items.stream().map(item -> value(field, item)).toList());
+    }
+    ObjectNode map = JSON.objectNode();
+    FieldDescriptor key = field.getMessageType().findFieldByName("key");
+    FieldDescriptor value = field.getMessageType().findFieldByName("value");
+    for (Object item : items) {
+      Message entry = (Message) item;
+      map.set(value(key, entry.getField(key)).asString(), isOfUnknownImport(value) ? UnknownValue.node() : value(value, entry.getField(value)));
+    }
+    return map;
+  }
+
+  private JsonNode value(FieldDescriptor field, Object value) {
+    return switch (field.getType()) {
+      case INT32, SINT32, SFIXED32 -> JSON.numberNode((int) value);
+      case UINT32, FIXED32 -> JSON.numberNode(Integer.toUnsignedLong((int) value));
+      case INT64, SINT64, SFIXED64, STRING -> JSON.stringNode(value.toString());
+      case UINT64, FIXED64 -> JSON.stringNode(Long.toUnsignedString((long) value));
+      case FLOAT -> JSON.numberNode((float) value);
+      case DOUBLE -> JSON.numberNode((double) value);
+      case BOOL -> JSON.booleanNode((boolean) value);
+      case BYTES -> JSON.stringNode(Base64.getEncoder().encodeToString(((ByteString) value).toByteArray()));
+      case ENUM -> constant((EnumValueDescriptor) value);
+      case MESSAGE, GROUP -> message((Message) value);
+    };
+  }
+
+  private static JsonNode constant(EnumValueDescriptor value) {
+    if (value.getType().getFullName().equals("google.protobuf.NullValue")) {
+      return JSON.nullNode();
+    }
+    return value.getIndex() < 0 ? JSON.numberNode(value.getNumber()) : JSON.stringNode(value.getName());
+  }
+
+  private JsonNode printed(Message wellKnown) {
+    try {
+      return ExactJson.MAPPER.readTree(printer.print(wellKnown));
+    } catch (InvalidProtocolBufferException | IllegalArgumentException _) {
+      return UnknownValue.node();
+    }
   }
 }

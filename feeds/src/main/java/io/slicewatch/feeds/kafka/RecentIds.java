@@ -19,7 +19,7 @@ import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The IDs at a partition's latest offsets. Whether a record is a repeat depends only on the
+ * Recalls the IDs at a partition's latest offsets. Whether a record is a repeat depends only on the
  * partition's records, so a relay that takes over reads those again and decides alike.
  */
 final class RecentIds {
@@ -35,22 +35,7 @@ final class RecentIds {
           Runtime.getRuntime().availableProcessors(),
           Thread.ofPlatform().daemon().name("recent-ids-", 0).factory());
 
-  private final int window;
-
-  /** In order of offset. */
-  private final SequencedMap<HashValue128, Long> offsets = new LinkedHashMap<>();
-
-  RecentIds(int window) {
-    this.window = window;
-  }
-
-  /** Notes a record's ID, and tells whether one of the offsets in the window before it had that. */
-  boolean isRepeat(HashValue128 id, long offset) {
-    while (!offsets.isEmpty() && offsets.firstEntry().getValue() < offset - window) {
-      offsets.pollFirstEntry();
-    }
-    return offsets.putLast(id, offset) != null;
-  }
+  private RecentIds() {}
 
   /**
    * Reads the window before an offset, with a consumer that resets to the earliest. It blocks.
@@ -58,12 +43,10 @@ final class RecentIds {
    * @param moved is run each time that it has got further
    * @throws CancellationException once the partition has been given up
    */
-  void recall(
+  static void recall(
       Consumer<byte[], byte[]> consumer,
       TopicPartition id,
-      long until,
-      Function<ConsumerRecord<byte[], byte[]>, @Nullable HashValue128> idOf,
-      BooleanSupplier isGivenUp,
+      long until, int window, java.util.function.Consumer<ConsumerRecord<byte[], byte[]>> note, BooleanSupplier isGivenUp,
       Runnable moved) {
     consumer.assign(Set.of(id));
     long end = Math.min(until, consumer.endOffsets(Set.of(id), PATIENCE).getOrDefault(id, 0L));
@@ -74,7 +57,7 @@ final class RecentIds {
         throw new CancellationException();
       }
       ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL);
-      CompletableFuture.runAsync(() -> note(records, until, idOf), DECODERS).join();
+      CompletableFuture.runAsync(() -> records.forEach(record -> { if (record.value() != null && record.offset() < until) { note.accept(record); } }), DECODERS).join();
       long next = consumer.position(id, PATIENCE);
       if (next > at) {
         moved.run();
@@ -87,15 +70,5 @@ final class RecentIds {
     }
   }
 
-  private void note(
-      ConsumerRecords<byte[], byte[]> records,
-      long until,
-      Function<ConsumerRecord<byte[], byte[]>, @Nullable HashValue128> idOf) {
-    for (ConsumerRecord<byte[], byte[]> record : records) {
-      if (record.value() != null && record.offset() < until) {
-        HashValue128 seen = idOf.apply(record);
-        var _ = seen != null && isRepeat(seen, record.offset());
-      }
-    }
-  }
+  
 }

@@ -1,5 +1,12 @@
 package io.slicewatch.feeds.kafka;
 
+import tools.jackson.databind.node.MissingNode;
+import tools.jackson.databind.node.ArrayNode;
+import java.util.Iterator;
+import java.util.Objects;
+import java.util.Set;
+import io.slicewatch.traces.UnknownValue;
+import io.slicewatch.traces.Repeats;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dynatrace.hash4j.hashing.HashValue128;
@@ -32,20 +39,23 @@ final class RecordReader {
    *
    * @param json empty if it cannot be read, which makes it a gap
    * @param problem why it cannot, or null
-   * @param id a hash of what its repeats share, or null
-   * @param followsLoss whether its producer says that it has missed events before this
-   * @param isSnapshot whether it is dated when its producer read it, which may be far behind
+   * @param change null unless it is Debezium's
    */
-  record Content(
-      byte[] json,
-      @Nullable String problem,
-      @Nullable HashValue128 id,
-      boolean followsLoss,
-      boolean isSnapshot) {
+  record Content(byte[] json, @Nullable String problem, Repetition repetition, @Nullable RowChange change) {
     static Content unreadable(@Nullable String problem) {
-      return new Content(new byte[0], String.valueOf(problem), null, false, false);
+      return new Content(new byte[0], String.valueOf(problem), Repetition.NONE, null);
     }
   }
+
+  /** What the search for a record's ID has found. */
+  enum Repetition {
+    NONE,
+    NO_ID,
+    REPEAT
+  }
+
+  /** The bytes of a number and of a UUID, as keys. */
+  private static final Set<Integer> BARE_KEY_BYTES = Set.of(8, 16);
 
   private final TopicFormat format;
   private final TraceOptions layout;
@@ -63,14 +73,28 @@ final class RecordReader {
     return format;
   }
 
-  /** Reads a record that is no tombstone. */
-  Content read(ConsumerRecord<byte[], byte[]> record) throws SchemaRegistry.Awaited {
+  /** Asks for the schemas that a record needs, and does not wait for them. */
+  void prepare(ConsumerRecord<byte[], byte[]> record) {
+    if (registry != null && SchemaRegistry.namesSchema(record.value())) {
+      registry.prepare(record.topic() + "-value", record.value());
+    }
+    if (registry != null && format.addsKey() && keyNamesSchema(record.key())) {
+      registry.prepare(record.topic() + "-key", record.key());
+    }
+  }
+
+  /**
+   * Reads a record that is no tombstone.
+   *
+   * @param repeats its partition's, or null if it is not to be searched for
+   */
+  Content read(ConsumerRecord<byte[], byte[]> record, @Nullable Repeats repeats) throws SchemaRegistry.Awaited {
     boolean isRewritten = format.isDebezium() || format.addsMetadata();
     if (!isRewritten && !format.dropsRepeats() && !SchemaRegistry.namesSchema(record.value())) {
-      return new Content(record.value(), null, null, false, false);
+      return new Content(record.value(), null, Repetition.NONE, null);
     }
     try {
-      JsonNode value = parse(record.value());
+      JsonNode value = parse(record.topic() + "-value", record.value());
       RowChange change = format.isDebezium() ? new RowChange(value) : null;
       if (!((change != null ? change.toEvent() : value) instanceof ObjectNode event)) {
         return Content.unreadable("its value has no members");
@@ -78,17 +102,11 @@ final class RecordReader {
       if (format.addsMetadata()) {
         addMetadata(record, event);
       }
-      String idMember = format.idMember();
-      JsonNode id =
-          idMember != null
-              ? find(event, idMember)
-              : change != null ? change.identity() : NullNode.getInstance();
-      return new Content(
-          ExactJson.MAPPER.writeValueAsBytes(event),
-          null,
-          hash(id),
-          change != null && change.replacesMissedChanges(),
-          change != null && change.isSnapshot());
+      if (change != null) {
+        change.markType(event, layout.eventColumn());
+      }
+      Repetition repetition = repeats == null || !format.dropsRepeats() ? Repetition.NONE : search(record, event, change, repeats);
+      return new Content(ExactJson.MAPPER.writeValueAsBytes(event), null, repetition, change);
     } catch (JacksonException e) {
       return Content.unreadable("it is not JSON: " + e.getOriginalMessage());
     } catch (IOException | IllegalArgumentException e) {
@@ -96,11 +114,55 @@ final class RecordReader {
     }
   }
 
-  /** The same, for a thread that may wait for the registry. */
+  /** A record's own ID counts first. Otherwise each event that it wraps has one. */
+  private Repetition search(ConsumerRecord<byte[], byte[]> record, ObjectNode value, @Nullable RowChange change, Repeats repeats) throws IOException {
+    Repeats.Id own = format.idMember() == null && change != null ? change.identity(record.key()) : idOf(value);
+    JsonNode wrapped = layout.eventsIn() == null ? MissingNode.getInstance() : value.path(layout.eventsIn());
+    if (own != null || !(wrapped instanceof ArrayNode events)) {
+      return search(own != null ? own : idOf(wrapped), record.offset(), repeats);
+    }
+    Repetition ofAll = Repetition.NONE;
+    for (Iterator<JsonNode> each = events.iterator(); each.hasNext(); ) {
+      switch (search(idOf(each.next()), record.offset(), repeats)) {
+        case REPEAT -> each.remove();
+        case NO_ID -> ofAll = Repetition.NO_ID;
+        case NONE -> {}
+      }
+    }
+    return ofAll;
+  }
+
+  private static Repetition search(Repeats.@Nullable Id id, long offset, Repeats repeats) throws IOException {
+    return id == null ? Repetition.NO_ID : switch (repeats.add(id, offset)) {
+      case NO -> Repetition.NONE;
+      case YES -> Repetition.REPEAT;
+      case PERHAPS -> throw new IOException("it may or may not repeat an earlier change");
+    };
+  }
+
+  /** An empty text is no ID, and nor is what Protobuf gives for a field that was not set. */
+  private Repeats.@Nullable Id idOf(JsonNode event) {
+    String member = Objects.requireNonNullElse(format.idMember(), "");
+    JsonNode id = ExactJson.find(event, member);
+    String text = id.isContainer() ? id.toString() : id.isNull() || id.isPojo() ? "" : id.asString("");
+    // A CloudEvent's ID is unique only within its source.
+    String source = switch (member) {
+      case "id" -> event.has("specversion") ? event.path("source").asString("") : "";
+      case "@header.ce_id" -> event.path(TopicFormat.HEADER).path("ce_source").asString("");
+      default -> "";
+    };
+    return text.isEmpty() || id.equals(UnknownValue.node()) ? null : Repeats.Id.of(source + "\n" + text);
+  }
+
+  /** Does as {@link #read}, for a thread that may wait for the registry. */
   Content readOrWait(ConsumerRecord<byte[], byte[]> record) {
+    return readOrWait(record, null);
+  }
+
+  Content readOrWait(ConsumerRecord<byte[], byte[]> record, @Nullable Repeats repeats) {
     while (true) {
       try {
-        return read(record);
+        return read(record, repeats);
       } catch (SchemaRegistry.Awaited awaited) {
         awaited.answer.join();
       }
@@ -121,37 +183,41 @@ final class RecordReader {
     }
   }
 
-  private JsonNode parse(byte[] bytes) throws IOException, SchemaRegistry.Awaited {
+  private JsonNode parse(String subject, byte[] bytes) throws IOException, SchemaRegistry.Awaited {
     if (!SchemaRegistry.namesSchema(bytes)) {
       return ExactJson.MAPPER.readTree(bytes);
     } else if (registry == null) {
       throw new IOException("it seems to be Avro or Protobuf, which need --schema-registry");
     }
-    return registry.read(bytes);
+    return registry.read(subject, bytes);
   }
 
   private void addMetadata(ConsumerRecord<byte[], byte[]> record, ObjectNode event)
       throws SchemaRegistry.Awaited {
     event.put(TopicFormat.TOPIC, record.topic());
-    event.set(TopicFormat.KEY, key(record.key()));
+    event.set(TopicFormat.KEY, format.addsKey() ? key(record.topic(), record.key()) : UnknownValue.node());
     ObjectNode headers = event.putObject(TopicFormat.HEADER);
     for (Header header : record.headers()) {
       headers.set(header.key(), textOrBase64(header.value()));
     }
   }
 
-  /** A key that cannot be read is null, so it spoils only the events that use it. */
-  private JsonNode key(byte @Nullable [] key) throws SchemaRegistry.Awaited {
-    boolean hasMembers =
-        key != null
-            && key.length > 0
-            && (key[0] == '{' || (registry != null && SchemaRegistry.namesSchema(key)));
+  /** No schema has the ID 0, which is how a small number of 8 bytes starts. */
+  private boolean keyNamesSchema(byte @Nullable [] key) {
+    return registry != null && key != null && SchemaRegistry.namesSchema(key) && SchemaRegistry.idIn(key) != 0;
+  }
+
+  /** A key that cannot be read spoils only the events that use it. */
+  private JsonNode key(String topic, byte @Nullable [] key) throws SchemaRegistry.Awaited {
+    if (key == null || key.length == 0 || (key[0] != '{' && !keyNamesSchema(key))) {
+      return textOrBase64(key);
+    }
     try {
-      return key != null && hasMembers ? parse(key) : textOrBase64(key);
+      return parse(topic + "-key", key);
     } catch (JacksonException notJson) {
       return textOrBase64(key);
     } catch (IOException damaged) {
-      return NullNode.getInstance();
+      return BARE_KEY_BYTES.contains(key.length) ? textOrBase64(key) : UnknownValue.node();
     }
   }
 
@@ -173,20 +239,5 @@ final class RecordReader {
     return new String(utf8, UTF_8);
   }
 
-  /** As in a rule's {@code from}, dots lead into objects if no member has that very name. */
-  private static JsonNode find(JsonNode object, String name) {
-    JsonNode found = object.path(name);
-    for (int dot = name.lastIndexOf('.');
-        dot > 0 && found.isMissingNode() && object.isObject();
-        dot = name.lastIndexOf('.', dot - 1)) {
-      found = find(object.path(name.substring(0, dot)), name.substring(dot + 1));
-    }
-    return found;
-  }
-
-  /** An empty text is no ID: that is what Protobuf gives for one that was not set. */
-  private static @Nullable HashValue128 hash(JsonNode id) {
-    String text = id.isContainer() ? id.toString() : id.isNull() ? "" : id.asString("");
-    return text.isEmpty() ? null : Hashing.murmur3_128().hashCharsTo128Bits(text);
-  }
+  
 }

@@ -1,5 +1,17 @@
 package io.slicewatch.feeds.kafka;
 
+import org.apache.kafka.common.security.ssl.DefaultSslEngineFactory;
+import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.KafkaException;
+import java.security.cert.CertificateException;
+import javax.net.ssl.SSLHandshakeException;
+import java.util.stream.Collectors;
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Semaphore;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.feeds.RareWarning;
@@ -40,10 +52,21 @@ final class SchemaRegistry {
   /** The name that Confluent's clients have for the setting with USER:PASSWORD. */
   private static final String USER_INFO = "basic.auth.user.info";
 
-  private static final int PREFIX_BYTES = 1 + Integer.BYTES;
-  private static final int NO_SUCH_SCHEMA = 40403;
-  private static final int MAX_REFERENCE_DEPTH = 50;
-  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+  /** What starts the settings that are for the registry alone. */
+ private static final String OWN = "schema.registry.";
+
+ private static final int PREFIX_BYTES = 1 + Integer.BYTES;
+  /** The codes for no such subject, version and schema. */
+ private static final Set<Integer> MISSING = Set.of(40401, 40402, 40403);
+
+ /** How often the registry is asked for what it has said that it has. */
+ private static final int TRIES = 12;
+
+ private static final int MOST_AT_ONCE = 16;
+  private static final String SERIALIZED = "format=serialized";
+ private static final int MAX_REFERENCE_DEPTH = 50;
+  private static final Pattern CONTEXT = Pattern.compile(":\\.[^:]+:");
+ private static final Duration TIMEOUT = Duration.ofSeconds(5);
   private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
 
   /** A registry's replica may only have been behind, so a missing schema is asked for again. */
@@ -68,16 +91,47 @@ final class SchemaRegistry {
     }
   }
 
+  /** A registry's contexts each number their schemas, and the subject says which is meant. */
+  private record Name(String subject, int id) {}
+
   private final List<URI> addresses;
   private final @Nullable String userInfo;
-  private final HttpClient http =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(TIMEOUT).build();
-  private final Map<Integer, CompletableFuture<ValueReader>> readers = new ConcurrentHashMap<>();
+  private final HttpClient http;
+  private final Semaphore turns = new Semaphore(MOST_AT_ONCE, true);
+  private final Map<Name, CompletableFuture<ValueReader>> readers = new ConcurrentHashMap<>();
+
+  /** The address that answered last. */
+  private volatile int answering;
   private final RareWarning down = new RareWarning(LoggerFactory.getLogger(SchemaRegistry.class));
 
   SchemaRegistry(List<URI> addresses, Map<String, String> client) {
     this.addresses = addresses;
-    this.userInfo = client.get(USER_INFO);
+    this.userInfo = client.getOrDefault(OWN + USER_INFO, client.get(USER_INFO));
+    HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(TIMEOUT);
+    Map<String, String> tls = client.entrySet().stream().filter(each -> each.getKey().startsWith(OWN + "ssl."))
+        .collect(Collectors.toMap(each -> each.getKey().substring(OWN.length()), Map.Entry::getValue));
+    if (!tls.isEmpty()) {
+      try (DefaultSslEngineFactory factory = new DefaultSslEngineFactory()) {
+        factory.configure(new ConfigDef().withClientSslSupport().parse(tls));
+        builder.sslContext(factory.sslContext());
+      } catch (KafkaException e) {
+        throw new KafkaProblem(OWN + "ssl.* is wrong: " + e.getMessage(), true);
+      }
+    }
+    this.http = builder.build();
+  }
+
+  static int idIn(byte[] value) {
+    return ByteBuffer.wrap(value).getInt(1);
+  }
+
+  /** Asks for the schema that a value names, and does not wait for it. */
+  void prepare(String subject, byte[] value) {
+    var _ = ask(new Name(subject, idIn(value)));
+  }
+
+  private CompletableFuture<ValueReader> ask(Name name) {
+    return readers.computeIfAbsent(name, _ -> CompletableFuture.supplyAsync(() -> fetch(name), Thread::startVirtualThread));
   }
 
   static boolean namesSchema(byte[] value) {
@@ -89,11 +143,9 @@ final class SchemaRegistry {
    *
    * @throws IOException if the value is wrong
    */
-  JsonNode read(byte[] value) throws IOException, Awaited {
-    int id = ByteBuffer.wrap(value).getInt(1);
-    CompletableFuture<ValueReader> asked =
-        readers.computeIfAbsent(
-            id, _ -> CompletableFuture.supplyAsync(() -> fetch(id), Thread::startVirtualThread));
+  JsonNode read(String subject, byte[] value) throws IOException, Awaited {
+    int id = idIn(value);
+    CompletableFuture<ValueReader> asked = ask(new Name(subject, id));
     if (!asked.isDone()) {
       throw new Awaited(asked);
     }
@@ -106,22 +158,33 @@ final class SchemaRegistry {
     }
   }
 
-  private ValueReader fetch(int id) {
-    String path = "/schemas/ids/" + id;
-    JsonNode plain = get(path);
-    if (plain.isMissingNode()) {
-      LATER.execute(() -> readers.keySet().remove(id));
+  private ValueReader fetch(Name name) {
+    int id = name.id;
+    String path = "/schemas/ids/" + id + "?subject=" + encoded(name.subject);
+    JsonNode schema = get(path, 1);
+    if (schema.isMissingNode()) {
+      // Subjects need not be named after topics.
+      path = "/schemas/ids/" + id;
+      schema = get(path, 1);
+    }
+    String type = schema.path("schemaType").asString("AVRO");
+    if (type.equals("PROTOBUF")) {
+      schema = get(path + (path.contains("?") ? "&" : "?") + SERIALIZED, TRIES);
+    }
+    if (schema.isMissingNode()) {
+      // This answer is kept until it has been used, however many others a partition waits for.
+      AtomicBoolean isUsed = new AtomicBoolean();
       return (_, _) -> {
+        if (!isUsed.getAndSet(true)) {
+          LATER.execute(() -> readers.keySet().remove(name));
+        }
         throw new IOException("the registry has no such schema");
       };
     }
     try {
-      return switch (plain.path("schemaType").asString("AVRO")) {
-        case "AVRO" -> new AvroValues(withReferences(plain, ""));
-        case "PROTOBUF" -> {
-          String query = "?format=serialized";
-          yield new ProtobufValues(withReferences(get(path + query), query));
-        }
+      return switch (type) {
+        case "AVRO" -> new AvroValues(withReferences(schema, ""));
+        case "PROTOBUF" -> new ProtobufValues(withReferences(schema, "&" + SERIALIZED));
         case "JSON" -> (bytes, at) -> ExactJson.MAPPER.readTree(bytes, at, bytes.length - at);
         default -> throw new IllegalArgumentException("it is not Avro, Protobuf or JSON");
       };
@@ -144,39 +207,66 @@ final class SchemaRegistry {
     for (JsonNode reference : schema.path("references")) {
       String name = reference.path("name").asString("");
       if (!found.containsKey(name)) {
-        String subject =
-            URLEncoder.encode(reference.path("subject").asString(""), UTF_8).replace("+", "%20");
+        String subject = reference.path("subject").asString("");
+        Matcher context = CONTEXT.matcher(schema.path("subject").asString(""));
+        if (context.lookingAt() && !CONTEXT.matcher(subject).lookingAt()) {
+          subject = context.group() + subject;
+        }
         int version = reference.path("version").asInt(0);
-        JsonNode needed = get("/subjects/" + subject + "/versions/" + version + query);
+        JsonNode needed = get("/subjects/" + encoded(subject) + "/versions/" + version + "?deleted=true" + query, TRIES);
+        if (needed.isMissingNode()) {
+          throw new IllegalArgumentException("it refers to version " + version + " of " + subject + ", which the registry lacks");
+        }
         addReferences(needed, query, found, depth + 1);
         found.put(name, needed.path("schema").asString(""));
       }
     }
   }
 
-  /** Asks each address in turn until one answers. A schema that is not there is a missing node. */
-  private JsonNode get(String path) {
-    for (int next = 0; ; next = (next + 1) % addresses.size()) {
+  private static String encoded(String subject) {
+    return URLEncoder.encode(subject, UTF_8).replace("+", "%20");
+  }
+
+  /** Asks each address in turn. A schema that is not there so many times is a missing node. */
+  private JsonNode get(String path, int tries) {
+    for (int next = answering, left = tries; ; next = (next + 1) % addresses.size()) {
       URI uri = URI.create(addresses.get(next).toString().replaceFirst("/+$", "") + path);
       try {
-        HttpResponse<String> response =
-            http.send(request(uri), HttpResponse.BodyHandlers.ofString());
+        HttpResponse<String> response = send(uri);
         int status = response.statusCode();
         if (status < 500 && status != 408 && status != 429) {
-          return schemaIn(response);
+          answering = next;
+          JsonNode schema = schemaIn(response);
+          if (!schema.isMissingNode() || --left == 0) {
+            return schema;
+          }
+        } else {
+          down.warn("waiting for the schema registry: " + uri + " answers " + status);
         }
-        down.warn("waiting for the schema registry: " + uri + " answers " + status);
-      } catch (IOException e) {
-        down.warn("waiting for the schema registry: " + uri + ": " + e);
-      } catch (InterruptedException e) {
-        throw new KafkaProblem("stopped while waiting for the schema registry", false);
+      } catch (CompletionException e) {
+        if (e.getCause() instanceof SSLHandshakeException refused && refused.getCause() instanceof CertificateException) {
+          throw new KafkaProblem("cannot trust " + uri + ": " + refused.getMessage() + ". Put " + OWN + "ssl.truststore.location in the --config file", true);
+        }
+        down.warn("waiting for the schema registry: " + uri + ": " + e.getCause());
       }
       LockSupport.parkNanos(RETRY_PAUSE.toNanos());
     }
   }
 
+  /** A request's own timeout would end with the answer's headers. */
+  private HttpResponse<String> send(URI uri) {
+    turns.acquireUninterruptibly();
+    CompletableFuture<HttpResponse<String>> answer = http.sendAsync(request(uri), HttpResponse.BodyHandlers.ofString());
+    try {
+      return answer.copy().orTimeout(TIMEOUT.toNanos(), TimeUnit.NANOSECONDS).join();
+    } finally {
+      answer.cancel(true);
+      turns.release();
+    }
+  }
+
   private HttpRequest request(URI uri) {
-    HttpRequest.Builder request = HttpRequest.newBuilder(uri).timeout(TIMEOUT);
+    HttpRequest.Builder request = HttpRequest.newBuilder(uri);
     if (userInfo != null) {
       request.header(
           "Authorization", "Basic " + Base64.getEncoder().encodeToString(userInfo.getBytes(UTF_8)));
@@ -190,7 +280,7 @@ final class SchemaRegistry {
       JsonNode body = ExactJson.MAPPER.readTree(response.body());
       if (status == 200 && body.path("schema").isString()) {
         return body;
-      } else if (status == 404 && body.path("error_code").asInt(0) == NO_SUCH_SCHEMA) {
+      } else if (status == 404 && MISSING.contains(body.path("error_code").asInt(0))) {
         return MissingNode.getInstance();
       }
     } catch (JacksonException _) {

@@ -1,7 +1,7 @@
 package io.slicewatch.feeds.kafka;
 
 import java.time.Duration;
-import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Tells producers that are catching up from one that is down, while what they have proved stands
@@ -21,41 +21,51 @@ final class Standstill {
   /** A record that is younger when it is written is no backlog from such a stop. */
   private static final long STALE_NS = Duration.ofSeconds(5).toNanos();
 
+  /**
+   * A producer with a stopped clock looks like one that writes a transaction, so the wait has an
+   * end. A database's transactions are the longest.
+   */
+  private static final Duration LONGEST = Duration.ofMinutes(10);
+
+  private static final Duration LONGEST_OF_A_DATABASE = Duration.ofHours(2);
+
+  private final long longestNs;
   private final long delayNs;
-  private final LongSupplier oldestArrivalNs;
-  private long provedNs = -1;
+  private final LongUnaryOperator latestArrivalNs;
+  private long provedNs;
   private long comingNs;
   private long sinceNs;
 
   /**
    * Starts with nothing proved.
    *
-   * @param oldestArrivalNs gives the earliest time in the records that are being written now, to
-   *     any partition, or {@link Long#MAX_VALUE}
+   * @param latestArrivalNs gives the latest time up to a given one in the records that are being
+   *     written now, to any partition, or 0
    */
-  Standstill(long delayNs, LongSupplier oldestArrivalNs) {
+  Standstill(long delayNs, boolean isDatabase, LongUnaryOperator latestArrivalNs) { this.longestNs = delayNs + (isDatabase ? LONGEST_OF_A_DATABASE : LONGEST).toNanos();
     this.delayNs = delayNs;
-    this.oldestArrivalNs = oldestArrivalNs;
+    this.latestArrivalNs = latestArrivalNs;
   }
 
   /**
-   * Whether the producers are at work on what keeps the promise back.
+   * The time that the producers have got to, if they are at work on what keeps the promise back, and
+   * otherwise 0.
    *
    * @param provedNs the time up to which they are known to have written everything
    * @param comingNs how far heartbeats have got that do not count yet, or 0
    */
-  boolean isCatchingUp(long provedNs, long comingNs, long nowNs) {
-    boolean isBeating = comingNs > this.comingNs;
+  long backlogNs(long provedNs, long comingNs, long nowNs) {
+    boolean isBeating = comingNs > this.comingNs && provedNs <= this.provedNs;
     this.comingNs = comingNs;
-    if (provedNs > this.provedNs) {
+    if (provedNs > this.provedNs || sinceNs == 0) {
       this.provedNs = provedNs;
       sinceNs = nowNs;
     }
-    if (nowNs - sinceNs < NOTICED_NS) {
-      return false;
+    if (isBeating && comingNs <= sinceNs + STOP_NS + delayNs) {
+      return comingNs;
+    } else if (nowNs - sinceNs < NOTICED_NS || nowNs - sinceNs > longestNs) {
+      return 0;
     }
-    long backlogUntilNs = Math.clamp(nowNs - STALE_NS, sinceNs, sinceNs + STOP_NS);
-    return (isBeating && comingNs <= sinceNs + STOP_NS + delayNs)
-        || oldestArrivalNs.getAsLong() <= backlogUntilNs;
+    return latestArrivalNs.applyAsLong(Math.clamp(nowNs - STALE_NS, sinceNs, sinceNs + STOP_NS));
   }
 }

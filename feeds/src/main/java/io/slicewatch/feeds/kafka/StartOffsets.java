@@ -1,5 +1,8 @@
 package io.slicewatch.feeds.kafka;
 
+import org.jspecify.annotations.Nullable;
+import java.util.OptionalLong;
+import io.slicewatch.traces.Repeats;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -47,8 +50,8 @@ final class StartOffsets {
   /** A topic whose time to start at is more recent is being started by several commands at once. */
   private static final long STARTING_MS = Duration.ofMinutes(1).toMillis();
 
-  /** The positions of a cluster's default group are kept under this name. */
-  private static final String DEFAULT_GROUP = "slicewatch";
+  /** How far back heartbeats are searched for a snapshot's, if no note says. */
+ private static final long UNNOTED_NS = Duration.ofHours(1).toNanos();
 
   /** The cluster lacks a position that it had, since it was restored or has given up a lane. */
   static final class Forgotten extends RuntimeException {
@@ -59,8 +62,11 @@ final class StartOffsets {
   private final String clusterId;
   private final NewestRecords newest;
 
-  /** By topic, the name under which its positions are kept. */
+  /** By a topic's ID and a log's name, the name under which the default group keeps that log. */
   private final Map<String, String> keptUnder = new ConcurrentHashMap<>();
+
+  /** By topic, the time that it started at. */
+  private final Map<String, Long> startedNs = new ConcurrentHashMap<>();
 
   private final Nodes nodes;
   private final Brokers brokers;
@@ -93,7 +99,7 @@ final class StartOffsets {
 
   /** Kafka's consumer group. Two clusters in one would each get half of a topic. */
   String groupId() {
-    return Objects.requireNonNullElse(settings.group(), DEFAULT_GROUP + "-" + clusterId);
+    return Objects.requireNonNullElse(settings.group(), DefaultGroup.NAME + "-" + clusterId);
   }
 
   /** Waits for the cluster, and throws {@link Forgotten} if another has taken its place. */
@@ -103,20 +109,7 @@ final class StartOffsets {
     }
   }
 
-  /**
-   * One group has one set of positions, however it is named. Release 0.2.0 kept those of the
-   * default group under its full name, if the operator gave that.
-   */
-  private String findPositions(Brokers.Topic topic, Relay relay) {
-    Predicate<String> exist =
-        name ->
-            relay.ask(logOf(name, topic, topic.name() + "-0")).position() != RelayBatch.NO_POSITION;
-    boolean isDefault = groupId().equals(DEFAULT_GROUP + "-" + clusterId);
-    return isDefault
-            && (!exist.test(groupId()) || (settings.group() == null && exist.test(DEFAULT_GROUP)))
-        ? DEFAULT_GROUP
-        : groupId();
-  }
+  
 
   /**
    * Registers the topics when the command starts. The records so far are too old to judge.
@@ -126,7 +119,7 @@ final class StartOffsets {
   synchronized void begin(List<Brokers.Topic> topics, boolean isFresh) {
     this.isFresh = isFresh;
     Relay relay = new Relay(nodes.forLog(0));
-    topics.forEach(topic -> keptUnder.put(topic.name(), findPositions(topic, relay)));
+    
     long nowMs = NANOSECONDS.toMillis(nowNs());
     long proposedMs = nowMs;
     Map<Brokers.Topic, Long> startsMs = new LinkedHashMap<>();
@@ -134,10 +127,27 @@ final class StartOffsets {
         topics.stream().sorted(Comparator.comparing(Brokers.Topic::name)).toList()) {
       long startMs = agreeOnStart(topic, proposedMs, relay);
       proposedMs = nowMs - startMs < STARTING_MS ? startMs : proposedMs;
-      startsMs.put(topic, startMs);
+      startsMs.put(topic, startMs); startedNs.put(topic.name(), MILLISECONDS.toNanos(startMs));
     }
     startsMs.forEach(this::registerPartitions);
     startsMs.forEach((topic, _) -> close(logOf(topic, topic.name()), List.of(), relay));
+  }
+
+  /**
+   * From what time on the cluster may not have been told what Debezium's connectors have missed.
+   * Only their heartbeats may show that, and each topic's first partition tells it.
+   */
+  OptionalLong missesUntoldFromNs() {
+    return settings.topics().stream().filter(_ -> followsConnectors()).mapToLong(this::missesToldUntilNs).min();
+  }
+
+  private boolean followsConnectors() {
+    return settings.format().isDebezium() && !settings.heartbeats().isEmpty();
+  }
+
+  private long missesToldUntilNs(String topic) {
+    String note = brokers.noteOf(groupId(), new TopicPartition(topic, 0));
+    return note.matches("[1-8][0-9]{18}") ? Long.parseLong(note) : Math.max(startedNs.getOrDefault(topic, 0L), nowNs() - UNNOTED_NS);
   }
 
   boolean isRegistered(Brokers.Topic topic) {
@@ -177,7 +187,7 @@ final class StartOffsets {
     }
     // An earlier release kept no such time, so a partition that it never read is an added one.
     boolean wasRead = !where(topic.all(), id -> isKnown(topic, id)).isEmpty();
-    return send(log, wasRead ? FROM_THE_START : proposedMs, List.of(), relay).position();
+    return send(log, wasRead ? FROM_THE_START : proposedMs, List.of(), null, relay).position();
   }
 
   private void registerPartitions(Brokers.Topic topic, long startMs) {
@@ -225,7 +235,7 @@ final class StartOffsets {
   private boolean register(Brokers.Topic topic, TopicPartition id, long startNs) {
     Relay relay = new Relay(nodes.forLog(id.partition()));
     RelayedLog log = logOf(topic, id);
-    long first = brokers.start(id);
+    int epoch = brokers.epoch(id); long first = brokers.start(id);
     long start = startNs == FROM_THE_START ? first : brokers.firstFrom(id, startNs);
     Brokers.Oldest oldest = brokers.oldest(id);
     List<RelayBatch.Loss> losses = new ArrayList<>();
@@ -242,7 +252,7 @@ final class StartOffsets {
           new RelayBatch.Loss(RelayBatch.Cause.LATE, Math.max(1, startNs), nowNs() + errorNs));
       LOG.warn("offsets 0 to {} of {} were deleted unread, and are a gap", first - 1, id);
     }
-    return send(log, start, losses, relay).position() == start;
+    return send(log, start, losses, new Bookmark(epoch, epoch, false).pack(), relay).position() == start;
   }
 
   /** Starts at the cluster's position. */
@@ -258,7 +268,7 @@ final class StartOffsets {
     }
     LOG.info("{} goes on from offset {}", id, kept.position());
     brokers.connectTo(topic.copiesOf(id));
-    RecentIds ids = new RecentIds(settings.format().idWindow());
+    Repeats ids = new Repeats(settings.format().idWindow());
     if (settings.format().dropsRepeats() && kept.position() > 0) {
       RelayBatch.Header catchingUp =
           new RelayBatch.Header(
@@ -270,20 +280,14 @@ final class StartOffsets {
               0,
               List.of(),
               false,
-              kept.bookmark(),
-              true,
-              null);
+              kept.bookmark(), RelayBatch.ANY_TIME, null);
       try (KafkaConsumer<byte[], byte[]> consumer = consumers.alone("earliest")) {
-        ids.recall(
-            consumer,
-            id,
-            kept.position(),
-            record -> reader.readOrWait(record).id(),
+        RecentIds.recall(consumer, id, kept.position(), settings.format().idWindow(), record -> reader.readOrWait(record, ids),
             relay::isStopped,
             () -> relay.send(new RelayBatch(catchingUp, List.of()), _ -> ""));
       }
     }
-    return new Partition(
+    Partition partition = new Partition(
         topic,
         brokers.policy(id.topic()),
         log,
@@ -295,7 +299,15 @@ final class StartOffsets {
             reader,
             ids,
             settings.heartbeats().size(),
-            new Standstill(log.delayNs(), newest::oldestNs)));
+            new Standstill(log.delayNs(), settings.format().isDebezium(), newest::latestUpTo)));
+    if (id.partition() == 0 && followsConnectors()) {
+      partition.tellOfMissesAfter(missesToldUntilNs(id.topic()));
+    }
+    if (kept.bookmark() == null && topic.isReplicated() && brokers.epoch(id) > 0) {
+      LOG.warn("an early release left {} with no epoch, so its offsets may have been used again. That is a gap", id);
+      partition.loseUntil(nowNs());
+    }
+    return partition;
   }
 
   /**
@@ -339,9 +351,9 @@ final class StartOffsets {
 
   /** Sends a batch without records or a promise. */
   private RelayBatch.Receipt send(
-      RelayedLog log, long position, List<RelayBatch.Loss> losses, Relay relay) {
+      RelayedLog log, long position, List<RelayBatch.Loss> losses, @Nullable Long bookmark, Relay relay) {
     RelayBatch.Header header =
-        new RelayBatch.Header(log, position, position, errorNs, 0, 0, losses, false);
+        new RelayBatch.Header(log, position, position, errorNs, 0, 0, losses, false, bookmark);
     return relay.receiptOf(new RelayBatch(header, List.of()), _ -> "");
   }
 
@@ -350,7 +362,16 @@ final class StartOffsets {
   }
 
   private RelayedLog logOf(Brokers.Topic topic, String name) {
-    return logOf(Objects.requireNonNull(keptUnder.get(topic.name())), topic, name);
+    if (!groupId().equals(DefaultGroup.NAME + "-" + clusterId)) {
+      return logOf(groupId(), topic, name);
+    }
+    String keeper = keptUnder.get(topic.id() + name);
+    if (keeper == null) {
+      Relay relay = new Relay(nodes.forLog(0));
+      keeper = DefaultGroup.keeperOf(groupId(), group -> logOf(group, topic, name), relay, other -> close(other, List.of(), relay));
+      keptUnder.put(topic.id() + name, keeper);
+    }
+    return logOf(keeper, topic, name);
   }
 
   /** The cluster keeps a position under this name and hash, so neither may ever change. */

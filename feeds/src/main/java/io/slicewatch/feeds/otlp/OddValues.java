@@ -1,5 +1,6 @@
 package io.slicewatch.feeds.otlp;
 
+import io.slicewatch.traces.UnknownValue;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
@@ -24,8 +25,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Parses requests with values that SDKs send and Protobuf's parsers refuse: whole numbers beyond 64
- * bits, text that is not UTF-8, and deep nesting. Each becomes an empty array, which fits no field
- * of a rule. So it spoils only an event that reads it.
+ * bits, text that is not UTF-8, and deep nesting. Each becomes an {@link UnknownValue}.
  */
 final class OddValues {
   /** The parsers allow 100. */
@@ -35,7 +35,7 @@ final class OddValues {
   private static final String DAMAGED = "\uFFFF";
 
   private static final ByteString UNUSABLE =
-      AnyValue.newBuilder().setArrayValue(ArrayValue.getDefaultInstance()).build().toByteString();
+      AnyValue.newBuilder().setArrayValue(ArrayValue.newBuilder().addValues(AnyValue.newBuilder().setStringValue(UnknownValue.TEXT))).build().toByteString();
   private static final JsonMapper DEEP =
       JsonMapper.builder(
               JsonFactory.builder()
@@ -79,7 +79,7 @@ final class OddValues {
 
   private static void mend(JsonNode node, int depth) {
     if (node instanceof ObjectNode value && (depth > MAX_DEPTH || isOdd(value))) {
-      value.removeAll().putObject("arrayValue");
+      value.removeAll().putObject("arrayValue").putArray("values").addObject().put("stringValue", UnknownValue.TEXT);
     } else if (depth <= MAX_DEPTH + 1) {
       node.forEach(inner -> mend(inner, depth + 1));
     }

@@ -158,7 +158,7 @@ final class ReceiverLog {
             losses,
             false,
             bookmark,
-            open.isInGrace(),
+            open.isInGrace() ? RelayBatch.ANY_TIME : null,
             new RelayBatch.Ids(
                 records.stream().map(record -> record.id().getLeastSignificantBits()).toList(),
                 seen.forgottenUntilNs()));

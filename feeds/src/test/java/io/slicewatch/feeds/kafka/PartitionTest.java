@@ -1,5 +1,6 @@
 package io.slicewatch.feeds.kafka;
 
+import io.slicewatch.traces.Repeats;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,11 +24,14 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 class PartitionTest implements Nodes {
   private static final long NOW_NS = 1_000_000_000_000L;
-  private static final Brokers.Copies ALONE = new Brokers.Copies(1, List.of(), List.of(0));
+  private static final long CHANGE_MS = 1_800_000_000_000L;
+ private static final Brokers.Copies ALONE = new Brokers.Copies(1, List.of(), List.of(0));
 
   private final List<RelayBatch> taken = new CopyOnWriteArrayList<>();
 
-  /** What the brokers say of the topic. */
+  private long errorNs;
+
+/** What the brokers say of the topic. */
   private Brokers.Policy policy = new Brokers.Policy(false, 2);
 
   @Test
@@ -118,7 +122,7 @@ class PartitionTest implements Nodes {
         new Brokers.End(1000, true, 7), ALONE, partition.fetchedUntil(), NOW_NS, NOW_NS);
     advanceUntil(partition, () -> taken.size() >= 2);
 
-    assertThat(taken).extracting(batch -> batch.header().isCatchingUp()).startsWith(true, false);
+    assertThat(taken).extracting(batch -> batch.header().backlogNs() != null).startsWith(true, false);
   }
 
   @Test
@@ -138,6 +142,68 @@ class PartitionTest implements Nodes {
     assertThat(taken.getLast().header().promiseNs()).isZero();
   }
 
+  @Test
+  void holesThatNoTransactionExplainsAreAGapWhateverTheSettingsSayNow() throws InterruptedException {
+    Partition partition = open(false);
+    policy = policy.withHoles(false);
+
+    assertThat(lossesAfterHoles(partition)).hasSize(1);
+  }
+
+  @Test
+  void aChangeThatHasOnlyItsSecondHasABoundOfOverASecond() throws InterruptedException {
+    errorNs = 50;
+    assertThat(batchOf(false, "c", "mariadb").errorNs()).isEqualTo(1_000_000_050);
+    assertThat(batchOf(false, "c", "postgresql").errorNs()).isEqualTo(50);
+  }
+
+  @Test
+  void aRowOfASnapshotPromisesNothing() throws InterruptedException {
+    assertThat(batchOf(true, "r", "postgresql").mostImpliedNs()).isZero();
+    assertThat(batchOf(true, "c", "postgresql").mostImpliedNs()).isEqualTo(CHANGE_MS * 1_000_000);
+  }
+
+  @Test
+  void whatAConnectorHasMissedIsOneGapUnlessAPredecessorToldOfIt() throws InterruptedException {
+    Partition partition = open(true, 1);
+    partition.tellOfMissesAfter(100);
+    for (long missedNs : new long[] {99, 200, 200}) {
+      partition.producersMissed(missedNs, NOW_NS);
+      int sent = taken.size();
+      advanceUntil(partition, () -> taken.size() > sent);
+    }
+    assertThat(taken).extracting(batch -> batch.header().losses().size()).containsExactly(0, 1, 0);
+    assertThat(partition.noteForSuccessor()).isEqualTo("100");
+
+    partition.producersReached(300, 0);
+    look(partition);
+    advanceUntil(partition, () -> partition.noteForSuccessor().equals("300"));
+  }
+
+  private RelayBatch.Header batchOf(boolean followsRecords, String op, String connector) throws InterruptedException {
+    Partition partition = open(followsRecords, 0, reader(true));
+    String json = "{'op':'%s','source':{'connector':'%s','table':'t','ts_ms':%d,'snapshot':'incremental'}}".formatted(op, connector, CHANGE_MS).replace('\'', '"');
+    long nowNs = (CHANGE_MS + 5000) * 1_000_000;
+    partition.add(List.of(new ConsumerRecord<>("pay", 0, 0, new byte[0], json.getBytes(UTF_8))), new OffsetAndMetadata(1), nowNs);
+    partition.looked(new Brokers.End(1, true, 7), ALONE, partition.fetchedUntil(), nowNs, nowNs);
+    advanceUntil(partition, () -> partition.position() == 1);
+    return taken.stream().filter(batch -> !batch.records().isEmpty()).toList().getLast().header();
+  }
+
+  @Test
+  void anOpenTransactionIsWaitedForWhileItGrows() throws InterruptedException {
+    Partition partition = open(false);
+    partition.setAtStableEnd(true);
+    for (int look = 0; look < 8; look++) {
+      long nowNs = NOW_NS + look * 900_000_000L;
+      partition.looked(new Brokers.End(Math.min(look, 3) + 1, true, 7), ALONE, partition.fetchedUntil(), nowNs, nowNs);
+      int sent = taken.size();
+      advanceUntil(partition, () -> taken.size() > sent);
+    }
+
+    assertThat(taken).extracting(batch -> batch.header().backlogNs() != null).containsExactly(true, true, true, true, true, true, false, false);
+  }
+
   private List<RelayBatch.Loss> lossesAfterHoles(Partition partition) throws InterruptedException {
     fetch(partition, 5, 10);
     look(partition);
@@ -155,17 +221,23 @@ class PartitionTest implements Nodes {
   }
 
   private Partition open(boolean followsRecords, int producers) {
+    return open(followsRecords, producers, reader(false));
+  }
+
+  private static RecordReader reader(boolean isDebezium) {
+    return new RecordReader(new TopicFormat(List.of(), isDebezium, false, null, 0), TraceOptions.DEFAULT, null);
+  }
+
+  Partition open(boolean followsRecords, int producers, RecordReader reader) {
     Brokers.Topic topic = new Brokers.Topic("pay", Uuid.ONE_UUID, List.of(ALONE));
     RelayedLog log =
         new RelayedLog(
             "pay-0", 1, null, TraceOptions.DEFAULT, 0, null, null, null, followsRecords, null);
-    RecordReader reader =
-        new RecordReader(
-            new TopicFormat(List.of(), false, false, null, 0), TraceOptions.DEFAULT, null);
+    
     Partition.Reading reading =
         new Partition.Reading(
-            reader, new RecentIds(0), producers, new Standstill(0, () -> Long.MAX_VALUE));
-    return new Partition(topic, policy, log, 0, new Relay(this), 0, Bookmark.NONE, reading);
+            reader, new Repeats(0), producers, new Standstill(0, false, _ -> 0));
+    return new Partition(topic, policy, log, errorNs, new Relay(this), 0, Bookmark.NONE, reading);
   }
 
   private static void fetch(Partition partition, long next, int... sizes) {

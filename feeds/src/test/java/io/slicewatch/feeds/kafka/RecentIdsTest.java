@@ -1,5 +1,6 @@
 package io.slicewatch.feeds.kafka;
 
+import io.slicewatch.traces.Repeats;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,7 +21,7 @@ class RecentIdsTest {
   private static final TopicPartition PARTITION = new TopicPartition("pay", 0);
 
   private int moves;
-  private final RecentIds ids = new RecentIds(10);
+  private final Repeats ids = new Repeats(10);
   private final List<Thread> decoders = new ArrayList<>();
 
   @Test
@@ -28,8 +29,8 @@ class RecentIdsTest {
     CompletableFuture.runAsync(() -> recall(() -> false), Thread::startVirtualThread).join();
 
     assertThat(decoders).hasSize(3).noneMatch(Thread::isVirtual);
-    assertThat(ids.isRepeat(new HashValue128(0, 1), 3)).isTrue();
-    assertThat(ids.isRepeat(new HashValue128(0, 4), 4)).isFalse();
+    assertThat(ids.add(Repeats.Id.of("1"), 3)).isEqualTo(Repeats.Seen.YES);
+    assertThat(ids.add(Repeats.Id.of("4"), 4)).isEqualTo(Repeats.Seen.NO);
   }
 
   @Test
@@ -54,12 +55,12 @@ class RecentIdsTest {
             new ConsumerRecord<>("pay", 0, offset, new byte[0], new byte[0]);
         consumer.schedulePollTask(() -> consumer.addRecord(record));
       }
-      ids.recall(consumer, PARTITION, 3, this::idOf, isGivenUp, () -> moves++);
+      RecentIds.recall(consumer, PARTITION, 3, 10, this::note, isGivenUp, () -> moves++);
     }
   }
 
-  private HashValue128 idOf(ConsumerRecord<byte[], byte[]> record) {
+  private void note(ConsumerRecord<byte[], byte[]> record) {
     decoders.add(Thread.currentThread());
-    return new HashValue128(0, record.offset());
+    ids.add(Repeats.Id.of("" + record.offset()), record.offset());
   }
 }

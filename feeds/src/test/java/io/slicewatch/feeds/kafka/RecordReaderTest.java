@@ -1,5 +1,19 @@
 package io.slicewatch.feeds.kafka;
 
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import com.google.protobuf.DescriptorProtos.DescriptorProto;
+import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.Any;
+import com.google.type.Money;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import io.slicewatch.traces.Repeats;
+import static io.slicewatch.feeds.kafka.RecordReader.Repetition.REPEAT;
+import static io.slicewatch.feeds.kafka.RecordReader.Repetition.NO_ID;
+import static io.slicewatch.feeds.kafka.RecordReader.Repetition.NONE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -57,7 +71,7 @@ class RecordReaderTest {
 
   private final HttpServer server;
   private final Map<String, Map<String, Object>> answers = new ConcurrentHashMap<>();
-  private final AtomicInteger outages = new AtomicInteger();
+  private final Repeats repeats = new Repeats(10); private final AtomicInteger outages = new AtomicInteger();
 
   RecordReaderTest() throws IOException {
     server =
@@ -65,7 +79,7 @@ class RecordReaderTest {
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::serve);
     server.start();
     answers.put("/schemas/ids/1", Map.of("schema", PAYMENT, "references", reference("Money")));
-    answers.put("/subjects/Money/versions/3", Map.of("schema", MONEY));
+    answers.put("/subjects/Money/versions/3?deleted=true", Map.of("schema", MONEY));
   }
 
   @AfterEach
@@ -79,7 +93,7 @@ class RecordReaderTest {
     RecordReader reader = reader("a:b", false, null);
     ConsumerRecord<byte[], byte[]> record = record(null, payment());
 
-    assertThatThrownBy(() -> reader.read(record)).isInstanceOf(SchemaRegistry.Awaited.class);
+    assertThatThrownBy(() -> reader.read(record, null)).isInstanceOf(SchemaRegistry.Awaited.class);
     assertThat(json(reader.readOrWait(record)))
         .isEqualTo(
             "{'id':'é1','time':'2027-01-04T10:00:00.000001Z','state':'PAID','parts':[{'amount':2.58}],'tags':{'fee':0.1}}");
@@ -93,7 +107,7 @@ class RecordReaderTest {
         "/schemas/ids/2?format=serialized",
         Map.of("schema", serialized(Span.getDescriptor()), "references", reference(imported)));
     answers.put(
-        "/subjects/" + imported.replace("/", "%2F") + "/versions/3?format=serialized",
+        "/subjects/" + imported.replace("/", "%2F") + "/versions/3?deleted=true&format=serialized",
         Map.of("schema", serialized(KeyValue.getDescriptor())));
     byte[] indexes = {
       4,
@@ -154,7 +168,7 @@ class RecordReaderTest {
 
     assertThat(json(reader.readOrWait(record)))
         .isEqualTo("{'n':1.10,'@topic':'pay','@key':'007','@header':{'ce_id':'e1','empty':null}}");
-    assertThat(reader.readOrWait(record).id()).isNotNull();
+    assertThat(reader.readOrWait(record, new Repeats(1)).repetition()).isEqualTo(NONE);
     assertThat(json(reader.readOrWait(record(utf8("{'id':4}"), utf8("{}")))))
         .contains("'@key':{'id':4}");
     assertThat(json(reader.readOrWait(record(payment(), utf8("{}")))))
@@ -164,19 +178,128 @@ class RecordReaderTest {
   @Test
   void aRepeatIsKnownByItsIdWithinTheWindow() {
     RecordReader reader = reader("a:b", false, "meta.id");
-    RecentIds ids = new RecentIds(10);
-
-    assertThat(ids.isRepeat(idOf(reader, "{'meta':{'id':42}}"), 0)).isFalse();
-    assertThat(ids.isRepeat(idOf(reader, "{'meta':{'id':'042'}}"), 1)).isFalse();
-    assertThat(ids.isRepeat(idOf(reader, "{'meta.id':'42','try':2}"), 10)).isTrue();
-    assertThat(ids.isRepeat(idOf(reader, "{'meta':{'id':'042'}}"), 12)).isFalse();
+    assertThat(search(reader, 0, "{'meta':{'id':42}}")).isEqualTo(NONE);
+    assertThat(search(reader, 1, "{'meta':{'id':'042'}}")).isEqualTo(NONE);
+    assertThat(search(reader, 10, "{'meta.id':'42','try':2}")).isEqualTo(REPEAT);
+    assertThat(search(reader, 12, "{'meta':{'id':'042'}}")).isEqualTo(NONE);
     for (String none : List.of("{}", "{'meta':{'id':null}}", "{'meta':{'id':''}}")) {
-      assertThat(reader.readOrWait(record(null, utf8(none))).id()).isNull();
+      assertThat(search(reader, 13, none)).isEqualTo(NO_ID);
     }
   }
 
-  private static HashValue128 idOf(RecordReader reader, String json) {
-    return requireNonNull(reader.readOrWait(record(null, utf8(json))).id());
+  @Test
+  void cloudEventsOfTwoSourcesMayHaveOneId() {
+    RecordReader reader = reader("a:b", false, "id");
+
+    assertThat(Stream.of("a", "b", "a").map(source -> search(reader, 0, "{'specversion':'1.0','id':'1','source':'" + source + "'}"))).containsExactly(NONE, NONE, REPEAT);
+  }
+
+  @Test
+  void eachWrappedEventMayHaveItsOwnId() {
+    RecordReader reader = new RecordReader(new TopicFormat(List.of(), false, false, "id", 10),
+        new TraceOptions("event", "time", null, null, null, null, null, false, null, "e", null), null);
+
+    assertThat(search(reader, 0, "{'e':{'id':1}}")).isEqualTo(NONE);
+    assertThat(search(reader, 1, "{'e':{'id':1}}")).isEqualTo(REPEAT);
+    assertThat(json(reader.readOrWait(record(null, utf8("{'e':[{'id':1},{'id':2}]}")), repeats))).isEqualTo("{'e':[{'id':2}]}");
+  }
+
+  @Test
+  void aProtobufNumberThatIsNotSetIsNoId() {
+    protobuf(2, Money.getDescriptor().getFile().toProto());
+    RecordReader reader = reader("a:b", false, "units");
+
+    assertThat(LongStream.of(0, 0, 7, 7).mapToObj(units -> reader.readOrWait(record(null, framed(2, new byte[1], Money.newBuilder().setUnits(units).build().toByteArray())), repeats).repetition()))
+        .containsExactly(NO_ID, NO_ID, NONE, REPEAT);
+  }
+
+  @Test
+  void protobufsUsualImportsAreKnownAndAFieldSpoilsOnlyItself() throws IOException {
+    FileDescriptorProto.Builder file = FileDescriptorProto.newBuilder().setSyntax("proto3").addAllDependency(
+        List.of("google/type/money.proto", "google/type/dayofweek.proto", "confluent/type/decimal.proto", "google/protobuf/any.proto", "ours.proto"));
+    DescriptorProto.Builder pay = file.addMessageTypeBuilder().setName("Pay");
+    for (String type : List.of("google.type.Money", "google.type.DayOfWeek", "confluent.type.Decimal", "google.protobuf.Any", "ours.Card")) {
+      int number = pay.getFieldCount() + 1;
+      pay.addFieldBuilder().setName("f" + number).setNumber(number).setTypeName("." + type);
+    }
+    protobuf(2, file.build());
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    CodedOutputStream out = CodedOutputStream.newInstance(bytes);
+    out.writeMessage(1, Money.newBuilder().setCurrencyCode("EUR").setUnits(12).build());
+    out.writeEnum(2, 1);
+    out.writeByteArray(3, new byte[] {10, 2, 4, (byte) 0xD2, 24, 2});
+    out.writeMessage(4, Any.newBuilder().setTypeUrl("type.googleapis.com/ours.Card").build());
+    out.writeByteArray(5, new byte[] {8, 1});
+    out.flush();
+
+    assertThat(json(reader("a:b", false, null).readOrWait(record(null, framed(2, new byte[1], bytes.toByteArray())))))
+        .isEqualTo("{'f1':{'currency_code':'EUR','units':'12','nanos':0},'f2':'MONDAY','f3':12.34,'f4':['@unknown'],'f5':['@unknown']}");
+  }
+
+  @Test
+  void aSchemaIsThatOfItsTopicsContextAndALocalTimeHasNoZone() {
+    answers.put("/schemas/ids/1?subject=pay-value", Map.of("schema", "{'type':'record','name':'R','fields':[{'name':'at','type':{'type':'long','logicalType':'local-timestamp-millis'}}]}".replace('\'', '"')));
+
+    assertThat(json(reader("a:b", false, null).readOrWait(record(null, framed(1, new byte[] {2}))))).isEqualTo("{'at':'1970-01-01T00:00:00.001'}");
+  }
+
+  @Test
+  void aReplicaThatIsBehindOrStopsInAnAnswerIsAskedAgain() {
+    protobuf(2, Money.getDescriptor().getFile().toProto());
+    AtomicInteger asked = new AtomicInteger();
+    server.createContext("/schemas/ids/2", exchange -> {
+      int turn = exchange.getRequestURI().toString().contains("serialized") ? asked.incrementAndGet() : 0;
+      if (turn == 1 || turn == 2) {
+        exchange.sendResponseHeaders(404, 0);
+        exchange.getResponseBody().write(utf8("{'error_code':40403}"));
+        exchange.getResponseBody().flush();
+        if (turn == 2) { exchange.close(); }
+      } else {
+        serve(exchange);
+      }
+    });
+
+    assertThat(json(reader("a:b", false, null).readOrWait(record(null, framed(2, new byte[1]))))).contains("'units':'0'");
+  }
+
+  @Test
+  void theRegistrysOwnSettingsAreRead() {
+    assertThatThrownBy(() -> new SchemaRegistry(List.of(), Map.of("schema.registry.ssl.truststore.location", "no-such-file")))
+        .isInstanceOf(KafkaProblem.class).hasMessageContaining("no-such-file");
+  }
+
+  @Test
+  void aNumberOfEightBytesIsAKeyThoughItSeemsToNameASchema() {
+    RecordReader without = new RecordReader(new TopicFormat(List.of(), false, true, null, 0), TraceOptions.DEFAULT, null);
+    for (long number : new long[] {42, 99L << 24}) {
+      ConsumerRecord<byte[], byte[]> record = record(ByteBuffer.allocate(8).putLong(number).array(), utf8("{}"));
+      assertThat(json(reader("a:b", true, null).readOrWait(record))).isEqualTo(json(without.readOrWait(record)));
+    }
+  }
+
+  @Test
+  void aPartitionKeepsTheRecordsBeforeOneThatWaitsAndAsksForAllTheirSchemas() throws InterruptedException {
+    CountDownLatch asked = new CountDownLatch(50);
+    server.createContext("/schemas", exchange -> {
+      if (exchange.getRequestURI().getQuery() != null) { asked.countDown(); }
+      serve(exchange);
+    });
+    Partition partition = new PartitionTest().open(false, 0, reader("a:b", false, null));
+    List<ConsumerRecord<byte[], byte[]>> records = IntStream.rangeClosed(0, 50)
+        .mapToObj(n -> new ConsumerRecord<>("pay", 0, n, new byte[0], n == 0 ? utf8("{}") : framed(100 + n))).toList();
+
+    assertThat(partition.add(records, new OffsetAndMetadata(51), 0)).isFalse();
+    assertThat(partition.fetchedUntil().offset()).isOne();
+    asked.await();
+  }
+
+  private void protobuf(int id, FileDescriptorProto file) {
+    answers.put("/schemas/ids/" + id, Map.of("schemaType", "PROTOBUF", "schema", "syntax = ..."));
+    answers.put("/schemas/ids/" + id + "?format=serialized", Map.of("schema", Base64.getEncoder().encodeToString(file.toByteArray())));
+  }
+
+  private RecordReader.Repetition search(RecordReader reader, long offset, String json) {
+    return reader.readOrWait(new ConsumerRecord<>("pay", 0, offset, new byte[0], utf8(json)), repeats).repetition();
   }
 
   private static byte[] payment() throws IOException {

@@ -11,7 +11,7 @@ class VerdictTopicTest {
   void aWithdrawalHasTheKeyOfItsViolation() {
     String line = "{\"id\":\"b\",\"verdict\":\"inconclusive\",\"rule\":\"r\",\"withdraws\":\"a\"}";
 
-    ProducerRecord<String, String> record = VerdictTopic.recordOf("verdicts", line);
+    ProducerRecord<String, String> record = VerdictTopic.recordOf("verdicts", line, 1000);
 
     assertThat(record.key()).isEqualTo("a");
     assertThat(record.value()).isEqualTo(line);
@@ -24,7 +24,14 @@ class VerdictTopicTest {
   void aVerdictThatKafkaWouldRefuseLosesOnlyItsEvidence() {
     String line = "{\"id\":\"a\",\"verdict\":\"violation\",\"rule\":\"r\",\"evidence\":[%s]}";
 
-    assertThat(VerdictTopic.recordOf("verdicts", line.formatted("1,".repeat(600_000) + 1)).value())
-        .isEqualTo(line.formatted(""));
+    assertThat(VerdictTopic.recordOf("verdicts", line.formatted("1,".repeat(600_000) + 1), 1000).value()).isEqualTo(line.formatted("")); }
+
+  @Test
+  void thenTheEndOfItsMessageAndAtLastAllThatItCan() {
+    String start = "{\"id\":\"a\",\"verdict\":\"violation\",\"rule\":\"r\",\"binding\":{\"k\":\"1\"}";
+    String line = start + ",\"message\":\"" + "😀".repeat(300_000) + "\"}";
+
+    assertThat(VerdictTopic.recordOf("verdicts", line, 900_000).value()).startsWith(start).contains("😀...\"").hasSizeLessThan(3000);
+    assertThat(VerdictTopic.recordOf("verdicts", line, 200).value()).isEqualTo(start + "}");
   }
 }

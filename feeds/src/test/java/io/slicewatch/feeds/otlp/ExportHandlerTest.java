@@ -134,7 +134,7 @@ class ExportHandlerTest {
                   .entry()
                   .value())
           .asString(UTF_8)
-          .contains("\"n\":7", odd.equals(deep) ? "{\"a\":" : "\"@body\":[]");
+          .contains("\"n\":7", odd.equals(deep) ? "{\"a\":" : "\"@body\":[\"@unknown\"]");
     }
     LogsData.Builder logs = LogsData.newBuilder();
     logs.addResourceLogsBuilder()
@@ -151,7 +151,7 @@ class ExportHandlerTest {
             .getBytes(ISO_8859_1);
     assertThat(new ExportReader(false, 9).logs(damaged).getFirst().entry().value())
         .asString(UTF_8)
-        .contains("\"@body\":[]", "\"@time\":5");
+        .contains("\"@body\":[\"@unknown\"]", "\"@time\":5");
   }
 
   private List<Seen> seenBy(SeenRecords seen) {

@@ -20,12 +20,7 @@ class RelayedLogsTest {
   @Test
   void aLogIsNotSilentWhileItsBacklogIsBeingWorkedOff() {
     long stoppedNs = rig.nowNs();
-    Post same = OwnTimesTest.relayed(new Posted(RULES), 0, stoppedNs, false);
-    Post.Part empty = same.parts().getFirst();
-    for (int ms = 0; ms < PAST_THE_SOURCE_WAIT_MS; ms += 200) {
-      send(new Post(same.schemas(), List.of(empty, empty), same.values(), null, same.relay()));
-    }
-    Posted last = new Posted(RULES).line("", "tick", "a", stoppedNs + 10 * MS, Post.ABSENT, false);
+    sendBacklogSigns(stoppedNs, stoppedNs); Posted last = new Posted(RULES).line("", "tick", "a", stoppedNs + 10 * MS, Post.ABSENT, false);
     send(OwnTimesTest.relayed(last, 0, rig.nowNs(), false));
 
     assertThat(rig.notices).isEmpty();
@@ -84,6 +79,22 @@ class RelayedLogsTest {
             List.of(part.lines().getFirst().withId(id, timeNs <= forgottenUntilNs)));
     Post.Relay relay = new Post.Relay(position + 1, 0, false, List.of(), Set.of(), null, timeNs);
     send(new Post(post.schemas(), List.of(part), post.values(), null, relay));
+  }
+
+  @Test
+  void butItIsIfThatBacklogWasJudgedLongAgo() {
+    sendBacklogSigns(rig.nowNs(), rig.nowNs() - 3_600_000 * MS);
+
+    assertThat(rig.transcript).containsExactly("Opened");
+  }
+
+  private void sendBacklogSigns(long promiseNs, long backlogNs) {
+    Post same = OwnTimesTest.relayed(new Posted(RULES), 0, promiseNs, false);
+    Post.Part log = same.parts().getFirst();
+    Post.Part sign = new Post.Part(log.source(), log.numbering(), log.incarnation(), 0, new Post.OwnTimes(0, backlogNs, false), List.of());
+    for (int ms = 0; ms < PAST_THE_SOURCE_WAIT_MS; ms += 200) {
+      send(new Post(same.schemas(), List.of(log, sign), same.values(), null, same.relay()));
+    }
   }
 
   private void send(Post post) {

@@ -1,5 +1,6 @@
 package io.slicewatch.traces.check;
 
+import io.slicewatch.traces.TraceSummary;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Positions;
 import io.slicewatch.engine.Sources;
@@ -72,10 +73,15 @@ final class MassLosses {
   }
 
   /**
-   * Returns a sink that passes on the gaps in place of their lines. The whole file must be read.
+   * Returns a sink that passes on the gaps in place of their lines, and a gap for each
+   * stretch that was missed. The whole file must be read.
    */
-  TraceSink playedTo(TraceSink sink, Program program, Sources sources) {
-    Queue<GapNotice> gaps = new PriorityQueue<>(GapNotice.ORDER);
+  TraceSink playedTo(TraceSink sink, Program program, Sources sources, List<TraceSummary.Missed> missed) { Queue<GapNotice> gaps = new PriorityQueue<>(GapNotice.ORDER);
+    List<String> all = program.declaredTypes().stream().map(type -> type.schema().name()).distinct().toList();
+    for (TraceSummary.Missed each : missed) {
+      long id = Positions.eventHash(each.fromNs(), each.untilNs()) | 1;
+      gaps.add(new Stretch(each.fromNs(), new Gap(id, "the connector", all, each.fromNs(), Gap.Reason.LATE), each.untilNs()));
+    }
     longRunsBySource.forEach((source, runs) ->
         runs.values().forEach(run -> gaps.add(gap(source, run, program, sources))));
     return gaps.isEmpty() ? sink : new Substitution(sink, gaps);

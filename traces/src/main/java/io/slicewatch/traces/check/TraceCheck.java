@@ -264,7 +264,7 @@ public final class TraceCheck {
       engine.useSieve();
       sorted.play(
           range,
-          massLosses.playedTo(new EngineSink(engine), program, sources),
+          massLosses.playedTo(new EngineSink(engine), program, sources, trace.missed()),
           untilNs.orElse(trace.lastNs()),
           cutNs ->
               permilleByRange.set(

@@ -23,8 +23,11 @@ public record RelayBatch(Header header, List<Entry> records) {
   /** Stands for the position of a log that the cluster has never had. */
   public static final long NO_POSITION = -1;
 
-  /**
-   * All but the records.
+  /** Stands for the time of a backlog that is known to be needed. */
+ public static final long ANY_TIME = Long.MAX_VALUE;
+
+/**
+ * All but the records.
    *
    * @param from the position of its start. {@link #NO_POSITION} only asks for the cluster's
    * @param next the position after its end, which has advanced by at least one for each record
@@ -33,8 +36,9 @@ public record RelayBatch(Header header, List<Entry> records) {
    * @param mostImpliedNs up to this time, its last records promise their own times less the delay
    * @param closes whether the log ends here
    * @param bookmark what the cluster is to keep with the next position, or null
-   * @param isCatchingUp true if a backlog is being worked off that keeps the promise from rising.
-   *     The log is then not silent
+   * @param backlogNs null unless a backlog is being worked off that keeps the promise from rising.
+   *     It is then the time that this has got to, or {@link #ANY_TIME}. The log is not silent,
+   *     unless that time has long been judged
    * @param ids if given, the receipt names the records that are gaps
    */
   public record Header(
@@ -47,7 +51,7 @@ public record RelayBatch(Header header, List<Entry> records) {
       List<Loss> losses,
       boolean closes,
       @Nullable Long bookmark,
-      @Nullable Boolean isCatchingUp,
+      @Nullable Long backlogNs,
       @Nullable Ids ids) {
     public Header(
         RelayedLog log,

@@ -1,0 +1,68 @@
+package io.slicewatch.traces;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Reads a file of Debezium's changes as the {@code kafka} command reads their topic. */
+final class ChangeExport {
+  /** An export has several partitions, so it is searched further back than one of those. */
+  private static final int WINDOW = 400_000;
+
+  /** Past this many, stretches are joined even if they do not touch. */
+  private static final int MOST_STRETCHES = 1000;
+
+  private final String eventColumn;
+  private final Repeats repeats = new Repeats(WINDOW);
+  private final List<TraceSummary.Missed> missed = new ArrayList<>();
+  private long changes;
+  private long repeated;
+  private long lastChangeNs;
+  private long firstChangeNs = Long.MAX_VALUE;
+
+  ChangeExport(String eventColumn) {
+    this.eventColumn = eventColumn;
+  }
+
+  /** Gives the next change as an event, or null if it does not count. */
+  @Nullable JsonNode eventOf(JsonNode value) {
+    RowChange change = new RowChange(value);
+    ObjectNode event = change.toEvent();
+    change.markType(event, eventColumn);
+    long timeNs = change.timeNs();
+    Repeats.Seen seen = repeats.add(change.identity(null), changes++);
+    if (seen == Repeats.Seen.PERHAPS) {
+      miss(timeNs, timeNs);
+    } else if (seen == Repeats.Seen.YES) {
+      repeated++;
+    } else if (change.replacesMissedChanges()) {
+      // A connector misses nothing that is earlier than a change which it has sent.
+      miss(lastChangeNs <= timeNs ? lastChangeNs : 0, timeNs);
+    } else if (!change.isSnapshot()) {
+      lastChangeNs = timeNs;
+ firstChangeNs = Math.min(firstChangeNs, timeNs);
+    }
+    return seen == Repeats.Seen.NO ? event : null;
+  }
+
+  private void miss(long fromNs, long untilNs) {
+    TraceSummary.Missed last = missed.isEmpty() ? null : missed.getLast();
+    if (last != null && (missed.size() >= MOST_STRETCHES || (fromNs <= last.untilNs() && untilNs >= last.fromNs()))) {
+      missed.set(missed.size() - 1, new TraceSummary.Missed(Math.min(fromNs, last.fromNs()), Math.max(untilNs, last.untilNs())));
+    } else {
+      missed.add(new TraceSummary.Missed(fromNs, untilNs));
+    }
+  }
+
+  /** Where changes may be missing. A snapshot before the first change is only the file's start. */
+  List<TraceSummary.Missed> missed() {
+    return missed.stream().filter(each -> each.untilNs() >= firstChangeNs)
+        .map(each -> new TraceSummary.Missed(Math.max(each.fromNs(), firstChangeNs), each.untilNs())).toList();
+  }
+
+  List<String> notes() {
+    return repeated == 0 ? List.of() : List.of("changes that repeat earlier ones do not count: " + repeated);
+  }
+}
