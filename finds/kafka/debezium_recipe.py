@@ -44,7 +44,9 @@ def test(lab):
     lab.debezium(
         f"create table holds (id text primary key, status text {default}, terms text)",
         "skipped.operations=none\n" * (CASE == "truncate" and CONTROL)
-        + "snapshot.mode=initial\n" * (CASE == "emptied"),
+        + "snapshot.mode=initial\n" * (CASE == "emptied")
+        # With no saved offsets, a snapshot would take the place of the repeats.
+        + "snapshot.mode=no_data\n" * (CASE == "migrated"),
     )
     relay = lab.command(
         "kafka",

@@ -29,5 +29,9 @@ same holes. A batch and its receipt have a new optional member. A tester saw an 
 Reading the settings every few seconds was the first idea, and would not do: a command that wakes from a pause fetches before it reads them. The look now also does the rereading for `min.insync.replicas`, which had a mechanism of its own.
 `PartitionTest` has the first two rows, and `PartitionProgressTest` the third. Without `DescribeConfigs`, any topic with transactions now gets a gap after a stop of over 2 s.
 
-**Limits.** Kafka keeps no history of settings, so compaction that was turned off while no command ran cannot be known. A position that baf7057 stored has no epoch until its next record, so until then an unclean election that refills
-the same offsets is not seen. On a busy topic, records from the moment of the first start may be late in their lanes, so that `--fresh` still leaves some gaps.
+**Two more ways** were once limits, and are now gaps (`PartitionTest` has the first).
+
+- Compaction that was turned off again while no command ran. Holes in a backlog are a gap unless a producer that the partition remembers has used transactions.
+- A position with no epoch, which baf7057 stored. It is a gap if its topic is replicated and has ever changed its leader. New positions get an epoch at once.
+
+**Limits.** With transactions, a consumer cannot tell a marker or an aborted record from one that was compacted away, and Kafka keeps no history of settings. Only a gap after every stop would cover that. On a busy topic, records from the moment of the first start may be late in their lanes, so that `--fresh` still leaves some gaps.

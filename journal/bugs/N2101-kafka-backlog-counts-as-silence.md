@@ -10,4 +10,4 @@ State: fixed
 
 **Test.** `RelayedLogsTest`, `StandstillTest`, `PartitionTest`, `RecentIdsTest`.
 
-**Cost.** Rules wait for the whole backlog. During a standstill each command samples all partitions with one more consumer. Beside a producer that lags, a dead one becomes a gap up to 30 s and that lag later. A producer that keeps writing with a stopped clock looks like one long transaction, and holds its rules.
+**Cost.** Rules wait for the whole backlog. During a standstill each command samples all partitions with one more consumer. Beside a producer that lags, a dead one becomes a gap up to 30 s and that lag later. [N3301](N3301-batch-jobs-are-lost.md) and [N3305](N3305-old-times-hold-rules.md) have what this fix missed and caused.

@@ -8,6 +8,6 @@ State: fixed
 
 **Fix.** With heartbeats, records promise nothing. Times are checked against the cluster's. A snapshot's rows promise nothing with `--progress records`.
 
-**Test.** `PartitionTest`, `HeartbeatTopicsTest`. Only the script checks the snapshot.
+**Test.** `PartitionTest`, `HeartbeatTopicsTest`. 
 
 **Cost.** With heartbeats, a backlog is judged once it has been read, and not on the way.

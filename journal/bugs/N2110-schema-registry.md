@@ -1,0 +1,17 @@
+# N2110: the schema registry gave wrong schemas, or stopped a partition for ever
+
+State: fixed
+
+**Found by** a tester, which is a model, with `finds/kafka/registry_troubles.py` and `finds/kafka/unknown_schemas_stop_partition.py` (N2106). The registry was a stand-in.
+
+| What went wrong | Cause | Fix |
+|---|---|---|
+| A record was read by another context's schema | It was asked for by its number alone | It is asked for, and kept, by its topic's subject. If the registry lacks that, by its number |
+| One answer from a replica that was behind spoilt a Protobuf schema for good | The second question's "no such schema" became an empty schema | What the registry has said that it has is asked for 12 times |
+| An answer that stopped halfway was waited for without end | The timeout ended with the headers | It covers the whole answer |
+| A soft-deleted reference ended the command | | It asks with `deleted=true` |
+| A private CA looked like an outage | `schema.registry.ssl.*` was ignored | It is read, and a certificate that is not trusted ends the command with 2 |
+| About 100 unknown schemas in one poll stopped its partition | The whole poll was given up at each, and the answers were forgotten after 5 s | The records before it are kept, all are asked for at once, and an answer stays until it has been used |
+| A number of 8 bytes as a key was null | It seemed to name a schema | A key is read only if something uses it. One of 8 or 16 bytes that no schema fits is plain bytes |
+
+**Test.** `RecordReaderTest`. Only the script makes a TLS handshake. **Cost.** A schema is fetched once for each topic, and an unknown one is asked for twice.
