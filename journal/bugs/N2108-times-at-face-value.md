@@ -6,7 +6,7 @@ State: fixed
 
 **Cause.** MariaDB and MongoDB give only a change's second, which got a bound of 50 ms. Avro's `local-timestamp` was a plain number, and so in UTC.
 
-**Fix.** A batch with such a change has 1 s more error. Demanding `--time-error 1s` would have stopped running commands. A local timestamp is written with no zone, so `--zone` applies.
+**Fix.** A batch with such a change has a bound of 1 s. Adding the second to the stated error came first, and failed: a bound of over 1 s is a `clock` gap. Demanding `--time-error 1s` would have stopped running commands. A local timestamp is written with no zone, so `--zone` applies.
 
 **Test.** `PartitionTest`, `RecordReaderTest`. The envelopes follow Debezium's source, and no such database was run.
 

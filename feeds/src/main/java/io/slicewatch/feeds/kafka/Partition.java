@@ -1,6 +1,6 @@
 package io.slicewatch.feeds.kafka;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.slicewatch.traces.RowChange;
 import io.slicewatch.traces.Repeats;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -406,7 +406,7 @@ final class Partition {
         new RelayBatch.Header(
             log,
             position,
-            next.offset, errorNs > 0 && taken.stream().anyMatch(Fetched::hasOnlyItsSecond) ? errorNs + SECONDS.toNanos(1) : errorNs, followsRecords ? 0 : Math.max(0, readUntilNs - log.delayNs()),
+            next.offset, errorNs > 0 && taken.stream().anyMatch(Fetched::hasOnlyItsSecond) ? Protocol.MAX_ERROR_NS : errorNs, followsRecords ? 0 : Math.max(0, readUntilNs - log.delayNs()),
             Math.max(0, vouchedNs - log.delayNs()),
             List.copyOf(losses),
             false,

@@ -151,9 +151,9 @@ class PartitionTest implements Nodes {
   }
 
   @Test
-  void aChangeThatHasOnlyItsSecondHasABoundOfOverASecond() throws InterruptedException {
+  void aChangeThatHasOnlyItsSecondHasABoundOfASecond() throws InterruptedException {
     errorNs = 50;
-    assertThat(batchOf(false, "c", "mariadb").errorNs()).isEqualTo(1_000_000_050);
+    assertThat(batchOf(false, "c", "mariadb").errorNs()).isEqualTo(1_000_000_000);
     assertThat(batchOf(false, "c", "postgresql").errorNs()).isEqualTo(50);
   }
 

@@ -49,7 +49,7 @@ class ExportHandlerTest {
                 new OpenExports(() -> 9, () -> 0),
                 records -> {
                   relayed.addAll(records);
-                  return Outcome.COUNTED;
+                  return ExportOutcome.COUNTED;
                 }));
     server.start();
   }
