@@ -145,12 +145,13 @@ final class PartitionProgress {
 
   /**
    * Whether a reader that cannot pass an offset is behind a transaction that is worth waiting for:
-   * records have been written behind it lately, or within the delay.
+   * records have been written behind it lately, or within the delay. A busy partition is also
+   * short of its end, but only for a moment.
    */
   boolean awaitsTransaction(long offset, long delayNs) {
     return offset < lastEnd && !unreached.isEmpty()
         && answeredNs - grewNs < Math.max(delayNs, 2 * OUTAGE_NS)
-        && answeredNs - unreached.getFirst().askedNs < LONGEST_TRANSACTION_NS;
+        && answeredNs - unreached.getFirst().askedNs > 2 * OUTAGE_NS && answeredNs - unreached.getFirst().askedNs < LONGEST_TRANSACTION_NS;
   }
 
   /** Goes back to an earlier answer of {@link #readUntilNs}, since a batch was not taken. */

@@ -52,7 +52,7 @@ final class ExportHandler implements HttpHandler {
   private final @Nullable String token;
   private final LongSupplier clock;
   private final OpenExports open;
-  private final Function<List<OtlpRecord>, ExportOutcome> relay;
+  private final Function<List<OtlpRecord>, Outcome> relay;
   private final Semaphore freeBytes = new Semaphore(2 * MAX_BODY_BYTES);
   private final Map<Integer, RareWarning> warningsByStatus = new ConcurrentHashMap<>();
 
@@ -61,7 +61,7 @@ final class ExportHandler implements HttpHandler {
       @Nullable String token,
       LongSupplier clock,
       OpenExports open,
-      Function<List<OtlpRecord>, ExportOutcome> relay) {
+      Function<List<OtlpRecord>, Outcome> relay) {
     this.token = token;
     this.clock = clock;
     this.open = open;
@@ -137,7 +137,7 @@ final class ExportHandler implements HttpHandler {
     }
   }
 
-  private ExportOutcome relay(List<OtlpRecord> records) throws Refusal {
+  private Outcome relay(List<OtlpRecord> records) throws Refusal {
     try {
       return relay.apply(records);
     } catch (RuntimeException e) {
@@ -149,8 +149,8 @@ final class ExportHandler implements HttpHandler {
     return Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst(name), "");
   }
 
-  private static byte[] responseTo(ExportOutcome outcome, HttpExchange exchange, boolean isJson) {
-    if (outcome.equals(ExportOutcome.COUNTED)) {
+  private static byte[] responseTo(Outcome outcome, HttpExchange exchange, boolean isJson) {
+    if (outcome.equals(Outcome.COUNTED)) {
       return isJson ? "{}".getBytes(UTF_8) : new byte[0];
     } else if (isJson) {
       String count =

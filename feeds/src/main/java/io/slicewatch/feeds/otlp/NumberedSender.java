@@ -49,7 +49,7 @@ final class NumberedSender {
   record Shared(
       OtlpSettings settings,
       LongSupplier clock,
-      Function<List<OtlpRecord>, ExportOutcome> unordered,
+      Function<List<OtlpRecord>, Outcome> unordered,
       RareWarning missing,
       RareWarning reused) {}
 
@@ -95,11 +95,11 @@ final class NumberedSender {
   }
 
   /** Returns once the cluster has each record, or a gap in its place. */
-  ExportOutcome add(List<OtlpRecord> records) {
+  Outcome add(List<OtlpRecord> records) {
     if (position == RelayBatch.NO_POSITION) {
       adopt(relay.ask(log));
     }
-    ExportOutcome outcome = ExportOutcome.COUNTED;
+    Outcome outcome = Outcome.COUNTED;
     NavigableMap<Long, OtlpRecord> unsent = new TreeMap<>();
     List<OtlpRecord> clashing = new ArrayList<>();
     for (OtlpRecord record : records) {
@@ -113,7 +113,7 @@ final class NumberedSender {
       RelayBatch.Receipt receipt = send(run);
       for (int i = 0; receipt != null && i < run.size(); i++) {
         unsent.remove(run.get(i).sequence());
-        outcome = outcome.and(ExportOutcome.of(run.get(i), i, receipt));
+        outcome = outcome.and(Outcome.of(run.get(i), i, receipt));
       }
     }
     List<OtlpRecord> overtaken = new ArrayList<>();
@@ -124,7 +124,7 @@ final class NumberedSender {
       } else if (record.timeNs() > latestNs) {
         clashing.add(record);
       } else if (record.sequence() < wholeFrom) {
-        outcome = outcome.and(ExportOutcome.rejected(record, "it came too late, unless it is a repeat"));
+        outcome = outcome.and(Outcome.rejected(record, "it came too late, unless it is a repeat"));
       }
     }
     outcome = outcome.and(shared.unordered.apply(overtaken)).and(lose(clashing));
@@ -274,9 +274,9 @@ final class NumberedSender {
     return run;
   }
 
-  private ExportOutcome lose(List<OtlpRecord> clashing) {
+  private Outcome lose(List<OtlpRecord> clashing) {
     if (clashing.isEmpty()) {
-      return ExportOutcome.COUNTED;
+      return Outcome.COUNTED;
     }
     String message =
         "%s is a gap, since %s has used that number already. Each process needs its own %s"
@@ -288,6 +288,6 @@ final class NumberedSender {
             RelayBatch.Cause.LATE,
             Math.max(1, fromNs - DISORDER_NS),
             shared.clock.getAsLong() + DISORDER_NS));
-    return new ExportOutcome(clashing.size(), message);
+    return new Outcome(clashing.size(), message);
   }
 }

@@ -26,7 +26,7 @@ final class NumberedSenders {
   private static final long REMEMBERED_NS = Duration.ofSeconds(30).toNanos();
 
   /** A sender, with the last work that it has been given. */
-  private record Turn(NumberedSender sender, CompletableFuture<ExportOutcome> work, long givenNs) {}
+  private record Turn(NumberedSender sender, CompletableFuture<Outcome> work, long givenNs) {}
 
   private final NumberedSender.Shared shared;
   private final Nodes nodes;
@@ -39,7 +39,7 @@ final class NumberedSenders {
       OtlpSettings settings,
       Nodes nodes,
       LongSupplier clock,
-      Function<List<OtlpRecord>, ExportOutcome> unordered) {
+      Function<List<OtlpRecord>, Outcome> unordered) {
     this.nodes = nodes;
     this.shared =
         new NumberedSender.Shared(
@@ -47,7 +47,7 @@ final class NumberedSenders {
   }
 
   /** Completes once the cluster has each of a sender's records, or a gap in its place. */
-  CompletableFuture<ExportOutcome> add(String name, List<OtlpRecord> records) {
+  CompletableFuture<Outcome> add(String name, List<OtlpRecord> records) {
     return turns.compute(
             name,
             (_, last) -> after(last != null ? last : first(name), sender -> sender.add(records)))
@@ -70,7 +70,7 @@ final class NumberedSenders {
                   if (!last.work.isDone()) {
                     return last;
                   } else if (last.sender.awaitsNumbers()) {
-                    return after(last, _ -> ExportOutcome.COUNTED);
+                    return after(last, _ -> Outcome.COUNTED);
                   }
                   return settledUntilNs - last.givenNs < REMEMBERED_NS ? last : null;
                 }));
@@ -80,11 +80,11 @@ final class NumberedSenders {
     Relay relay = new Relay(nodes.forLog(Math.floorMod(name.hashCode(), CALLERS)));
     return new Turn(
         new NumberedSender(name, shared, relay),
-        CompletableFuture.completedFuture(ExportOutcome.COUNTED),
+        CompletableFuture.completedFuture(Outcome.COUNTED),
         0);
   }
 
-  private Turn after(Turn last, Function<NumberedSender, ExportOutcome> work) {
+  private Turn after(Turn last, Function<NumberedSender, Outcome> work) {
     return new Turn(
         last.sender,
         last.work.handleAsync(

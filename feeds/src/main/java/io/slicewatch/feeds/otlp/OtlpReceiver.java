@@ -62,7 +62,7 @@ public final class OtlpReceiver {
     }
   }
 
-  private ExportOutcome take(List<OtlpRecord> records) {
+  private Outcome take(List<OtlpRecord> records) {
     List<OtlpRecord> unnumbered = new ArrayList<>();
     Map<String, List<OtlpRecord>> bySender = new LinkedHashMap<>();
     for (OtlpRecord record : records) {
@@ -75,10 +75,10 @@ public final class OtlpReceiver {
         bySender.computeIfAbsent(record.sender(), _ -> new ArrayList<>()).add(record);
       }
     }
-    List<CompletableFuture<ExportOutcome>> numbered =
+    List<CompletableFuture<Outcome>> numbered =
         bySender.entrySet().stream()
             .map(each -> senders.add(each.getKey(), each.getValue()))
             .toList();
-    return numbered.stream().map(CompletableFuture::join).reduce(own.add(unnumbered), ExportOutcome::and);
+    return numbered.stream().map(CompletableFuture::join).reduce(own.add(unnumbered), Outcome::and);
   }
 }

@@ -34,8 +34,8 @@ final class ReceiverLog {
 
   private static final class Export {
     final List<OtlpRecord> records;
-    final CompletableFuture<ExportOutcome> accepted = new CompletableFuture<>();
-    ExportOutcome outcome = ExportOutcome.COUNTED;
+    final CompletableFuture<Outcome> accepted = new CompletableFuture<>();
+    Outcome outcome = Outcome.COUNTED;
 
     Export(List<OtlpRecord> records) {
       this.records = records;
@@ -81,9 +81,9 @@ final class ReceiverLog {
   }
 
   /** Returns once the cluster has the records. Any thread may call it. */
-  ExportOutcome add(List<OtlpRecord> records) {
+  Outcome add(List<OtlpRecord> records) {
     if (records.isEmpty()) {
-      return ExportOutcome.COUNTED;
+      return Outcome.COUNTED;
     }
     Export export = new Export(records);
     waiting.add(export);
@@ -165,7 +165,7 @@ final class ReceiverLog {
     RelayBatch batch = new RelayBatch(header, records.stream().map(OtlpRecord::entry).toList());
     RelayBatch.Receipt receipt = relay.receiptOf(batch, index -> records.get(index).describe());
     for (int i = 0; i < unsent.size(); i++) {
-      ExportOutcome outcome = ExportOutcome.of(records.get(i), i, receipt);
+      Outcome outcome = Outcome.of(records.get(i), i, receipt);
       if (outcome.rejected() > 0) {
         seen.remove(records.get(i).id());
       }

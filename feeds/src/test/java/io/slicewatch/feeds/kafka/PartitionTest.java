@@ -201,7 +201,7 @@ class PartitionTest implements Nodes {
       advanceUntil(partition, () -> taken.size() > sent);
     }
 
-    assertThat(taken).extracting(batch -> batch.header().backlogNs() != null).containsExactly(true, true, true, true, true, true, false, false);
+    assertThat(taken).extracting(batch -> batch.header().backlogNs() != null).containsExactly(false, false, false, true, true, true, false, false);
   }
 
   private List<RelayBatch.Loss> lossesAfterHoles(Partition partition) throws InterruptedException {

@@ -49,7 +49,7 @@ class ExportHandlerTest {
                 new OpenExports(() -> 9, () -> 0),
                 records -> {
                   relayed.addAll(records);
-                  return ExportOutcome.COUNTED;
+                  return Outcome.COUNTED;
                 }));
     server.start();
   }

@@ -58,7 +58,7 @@ class NumberedSendersTest implements Nodes {
     send(100, 0, 3, 4);
     assertThat(promiseNs).isEqualTo(99 * SECOND);
 
-    assertThat(send(100, 2).and(send(100, 1, 2)).and(send(100, 1))).isEqualTo(ExportOutcome.COUNTED);
+    assertThat(send(100, 2).and(send(100, 1, 2)).and(send(100, 1))).isEqualTo(Outcome.COUNTED);
     assertThat(takenSeconds).containsExactly(100L, 103L, 104L, 102L, 101L);
     assertThat(promiseNs).isEqualTo(103 * SECOND);
     assertThat(losses).isEmpty();
@@ -92,15 +92,15 @@ class NumberedSendersTest implements Nodes {
     assertThat(isClosed).isTrue();
 
     senders = receiver();
-    assertThat(send(100, 2, 3)).isEqualTo(ExportOutcome.COUNTED);
+    assertThat(send(100, 2, 3)).isEqualTo(Outcome.COUNTED);
     assertThat(isClosed).isTrue();
     assertThat(losses).isEmpty();
   }
 
   @Test
   void sendersAreRelayedSideBySide() {
-    CompletableFuture<ExportOutcome> held = senders.add("held", records(100, 0));
-    assertThat(send(100, 0)).isEqualTo(ExportOutcome.COUNTED);
+    CompletableFuture<Outcome> held = senders.add("held", records(100, 0));
+    assertThat(send(100, 0)).isEqualTo(Outcome.COUNTED);
     assertThat(held).isNotDone();
     release.complete(true);
     held.join();
@@ -120,12 +120,12 @@ class NumberedSendersTest implements Nodes {
         () -> 1000 * SECOND,
         overtaken -> {
           overtaken.forEach(record -> takenSeconds.add(record.timeNs() / SECOND));
-          return ExportOutcome.COUNTED;
+          return Outcome.COUNTED;
         });
   }
 
   /** Each record's time is its number, in seconds after a start. */
-  private ExportOutcome send(long start, long... numbers) {
+  private Outcome send(long start, long... numbers) {
     return senders.add("shop", records(start, numbers)).join();
   }
 

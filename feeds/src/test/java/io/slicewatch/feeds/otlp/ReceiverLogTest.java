@@ -51,7 +51,7 @@ class ReceiverLogTest implements Nodes {
             _ -> {
               held.countDown();
               relayed.join();
-              return ExportOutcome.COUNTED;
+              return Outcome.COUNTED;
             });
     HttpServer server = HttpServer.create(address, 0, "/", handler);
     server.start();

@@ -9,20 +9,20 @@ import java.util.Set;
  * @param rejected how many do not count, and are gaps
  * @param message why one of them does not, or a warning. It is empty if all is well
  */
-record ExportOutcome(int rejected, String message) {
-  static final ExportOutcome COUNTED = new ExportOutcome(0, "");
+record Outcome(int rejected, String message) {
+  static final Outcome COUNTED = new Outcome(0, "");
 
-  static ExportOutcome rejected(OtlpRecord record, String why) {
-    return new ExportOutcome(1, record.describe() + " is a gap: " + why);
+  static Outcome rejected(OtlpRecord record, String why) {
+    return new Outcome(1, record.describe() + " is a gap: " + why);
   }
 
   /** What a receipt says of one record of a batch that the cluster has taken. */
-  static ExportOutcome of(OtlpRecord record, int index, RelayBatch.Receipt receipt) {
+  static Outcome of(OtlpRecord record, int index, RelayBatch.Receipt receipt) {
     Set<Integer> uncounted = receipt.uncounted();
     if (uncounted == null) {
       return receipt.bookmark() == null && receipt.refused() + receipt.malformed() == 0
           ? COUNTED
-          : new ExportOutcome(
+          : new Outcome(
               0,
               "the cluster has the records, but has not said which were late or wrong. Any such is a gap");
     } else if (!uncounted.contains(index)) {
@@ -36,8 +36,8 @@ record ExportOutcome(int rejected, String message) {
             : "it is late, over 1 s in the future, wrong, or perhaps a repeat");
   }
 
-  ExportOutcome and(ExportOutcome other) {
+  Outcome and(Outcome other) {
     boolean saysMore = rejected == 0 && !other.message.isEmpty();
-    return new ExportOutcome(rejected + other.rejected, saysMore ? other.message : message);
+    return new Outcome(rejected + other.rejected, saysMore ? other.message : message);
   }
 }
