@@ -63,6 +63,9 @@ public final class Protocol {
 
   private static final int FIRST_STANDBY = 1 << 16;
 
+  /** See {@link #driftNs}. */
+  public static final long DRIFT_DIVISOR = 800;
+
   private Protocol() {}
 
   /**
@@ -70,7 +73,7 @@ public final class Protocol {
    * 1,250 parts in a million. That is 500 for it, 500 for the leader's, and some to spare.
    */
   public static long driftNs(long elapsedNs) {
-    return Math.abs(elapsedNs) / 800;
+    return Math.abs(elapsedNs) / DRIFT_DIVISOR;
   }
 
   /** Returns whether a connection's first four bytes are those of an emitter that nodes take. */
@@ -86,6 +89,14 @@ public final class Protocol {
   /** Returns the lane number that asks a lane's backup to hold a connection until it takes over. */
   public static int standbyFor(int lane) {
     return FIRST_STANDBY + lane;
+  }
+
+  /** Returns the lane that a number names, be it that of a detour or of a standby connection. */
+  public static int laneOf(int laneNumber) {
+    if (isStandby(laneNumber)) {
+      return laneNumber - FIRST_STANDBY;
+    }
+    return laneNumber < DIRECTORY ? DIRECTORY - 1 - laneNumber : laneNumber;
   }
 
   public static boolean isStandby(int laneNumber) {

@@ -13,6 +13,7 @@ import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.cluster.services.Programs;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.program.Renames;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -65,6 +66,10 @@ final class ChangeMarks {
   /** The event types that the newest change declares. */
   Set<String> newestTypes(ClusterMap map) {
     return programs.latest(map).latest().events().keySet();
+  }
+
+  Renames renames(ClusterMap map) {
+    return programs.latest(map).renames();
   }
 
   /** Adds the marker of the newest change to a frontier that lacks it. */

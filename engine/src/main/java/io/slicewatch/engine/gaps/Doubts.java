@@ -72,6 +72,7 @@ public final class Doubts implements GapHooks {
   private final LateNewsMaker newsMaker;
   private final BitSet started = new BitSet();
   private final Set<Told> told = new HashSet<>();
+  private boolean keepsPasts;
   private @Nullable Tracker[] trackers = {};
 
   /** Reasons for an engine, which it does not call before the engine calls it. */
@@ -152,6 +153,11 @@ public final class Doubts implements GapHooks {
   /** Sets who hears of events in a stretch that was judged without them. At first nobody does. */
   public void onLateNews(Consumer<LateNews> listener) {
     newsMaker.listener = listener;
+  }
+
+  /** Has no dismissal cover a rule's past. An operator who gave one never saw a backtest's. */
+  public void keepPasts() {
+    keepsPasts = true;
   }
 
   /** Has a new engine add the skews that it hears of or restores to these, and save them all. */
@@ -251,7 +257,10 @@ public final class Doubts implements GapHooks {
       case Stretch stretch -> open(rule, stretch);
       case Ended ended when tracker != null -> tracker.end(ended);
       case Dismissed word when tracker != null ->
-          tracker.dismiss(word.covering(rule.eventNames()), word.atNs());
+          tracker.dismiss(
+              word.covering(rule.eventNames())
+                  .and(gap -> !keepsPasts || gap.gap().reason() != Gap.Reason.PAST),
+              word.atNs());
       case Ended _, Dismissed _ -> {}
     }
   }
@@ -400,10 +409,15 @@ public final class Doubts implements GapHooks {
   public List<Verdict.Gap> gapsDoubting(int rule, Binding binding) {
     Tracker tracker = find(rule);
     if (tracker != null && engine.cutNs(rule) != EngineCore.ABANDONED) {
-      return Explanations.describe(tracker.gapsDoubting(binding, engine.cutNs(rule) + 1));
+      List<Stretch> own = tracker.gapsDoubting(binding, engine.cutNs(rule) + 1);
+      return own.isEmpty()
+          ? engine.others().gapsDoubting(rule, binding)
+          : Explanations.describe(own);
+    } else if (tracker == null) {
+      return engine.others().gapsDoubting(rule, binding);
     }
     boolean isInForce = engine.program().rule(rule).untilNs() == Long.MAX_VALUE;
-    return Explanations.describe(tracker != null && isInForce ? gapsOf(tracker) : List.of());
+    return Explanations.describe(isInForce ? gapsOf(tracker) : List.of());
   }
 
   @Override
@@ -549,6 +563,11 @@ public final class Doubts implements GapHooks {
     start(rule, rule.fromNs());
     List<Stretch> had = Optional.ofNullable(find(index)).map(Doubts::gapsOf).orElse(List.of());
     return Stream.concat(had.stream(), ledger.starting(rule, afterNs, Long.MAX_VALUE).stream());
+  }
+
+  /** Returns what a rule's windows and look-ups may ask about its gaps. */
+  public RuleGaps of(int rule) {
+    return new RuleGaps(engine.program().rule(rule), find(rule), ledger);
   }
 
   /** Returns the gaps with unknown keys that a rule's doubt may rest on. */

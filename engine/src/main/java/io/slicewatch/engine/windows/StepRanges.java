@@ -4,15 +4,21 @@ import io.slicewatch.engine.Times;
 import io.slicewatch.engine.gaps.Reckoner;
 import io.slicewatch.engine.gaps.Value;
 import io.slicewatch.rules.ast.Expr;
+import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.ast.State;
 import io.slicewatch.rules.ast.Transition;
 import io.slicewatch.rules.ast.Window;
 import io.slicewatch.wire.EventSchema;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +35,7 @@ final class StepRanges {
   private final Value[] variables;
   private final Map<String, Value> fields;
   private boolean mayOverflow;
+  private boolean heedsDrops = true;
 
   StepRanges(WindowPlan plan, WindowStep step) {
     this.plan = plan;
@@ -59,6 +66,51 @@ final class StepRanges {
         || holdsThroughout(hasGap, true);
   }
 
+  /** The same, as if no event had been dropped. */
+  StepRanges withoutDrops() {
+    heedsDrops = false;
+    return this;
+  }
+
+  /** Whether another order may give the step a sum that overflows. */
+  boolean mayFreeze() {
+    return !isSettled(false) && mayOverflow;
+  }
+
+  /** Whether a message must not state a window's value, even with no gap. */
+  boolean isUnknown(int window) {
+    Value excess = fields.get(plan.windows.get(window).excess().name());
+    return mayHaveDrop(window) || (excess != null && !excess.equals(Value.of(0)));
+  }
+
+  /**
+   * The message of a line that the stamped windows lead to fail, in any state, with the initial
+   * variables.
+   */
+  @Nullable String failureByWindow() {
+    Rule text = plan.version.textAt(step.timeNs).getValue();
+    Arrays.setAll(
+        variables, i -> Objects.requireNonNull(valueOf(text.variables().get(i).initial())));
+    for (State state : text.states()) {
+      boolean hasRead = false;
+      for (Transition line :
+          WindowPlan.lines(state, text.triggers().get(step.route.trigger())).toList()) {
+        hasRead |= plan.windows.stream().anyMatch(window -> window.isReadIn(line.guard()));
+        Value holds = line.guard() == null ? Value.TRUE : valueOf(line.guard());
+        List<Expr> parts = line.failure();
+        if (Value.FALSE.equals(holds)) {
+          continue;
+        } else if (holds != null && hasRead && parts != null) {
+          return parts.stream()
+              .map(part -> Objects.requireNonNull(valueOf(part)).show(part.type()))
+              .collect(Collectors.joining());
+        }
+        break;
+      }
+    }
+    return null;
+  }
+
   /** Whether the ranges leave open what the step does to an instance, and not only if it fails. */
   boolean leavesInstanceOpen() {
     return !isSettled(false) && (mayOverflow || plan.steers(step.route.trigger()));
@@ -76,7 +128,7 @@ final class StepRanges {
     List<Window> inexact = new ArrayList<>();
     for (int index = 0; index < owner.logs.length; index++) {
       WindowRange range = range(index, weighsEach);
-      if (hasGap || mayHaveDrop(index)) {
+      if (hasGap || (heedsDrops && mayHaveDrop(index))) {
         range.open();
       }
       Window window = plan.windows.get(index);
@@ -149,7 +201,7 @@ final class StepRanges {
       range.add(start, end, true);
       return range;
     }
-    boolean isAlike = plan.countsLikeEvents && step.hasEntered(window);
+    boolean isAlike = plan.countsLikeEvents(step.timeNs) && step.hasEntered(window);
     // An event that is like its racers stands for whichever of them truly had its place.
     long earliestNs = isAlike ? step.timeNs - errorNs : step.earliestNs;
     long latestNs = isAlike ? step.timeNs + errorNs : step.latestNs;
@@ -198,21 +250,24 @@ final class StepRanges {
 
   private void weighEach(WindowRange range, int window, long first, long sureFrom, long sureEnd) {
     WindowLog log = owner.logs[window];
-    Set<Long> racers = new HashSet<>();
+    Set<Long> provedEarlier = new HashSet<>();
     for (int place = step.place - 1;
         place >= 0 && owner.steps.get(place).timeNs + owner.worstErrorNs > step.earliestNs;
         place--) {
       WindowStep earlier = owner.steps.get(place);
-      if (earlier.hasEntered(window) && !earlier.precedes(step)) {
-        racers.add(earlier.ends[window] - 1);
+      if (earlier.hasEntered(window) && earlier.precedes(step)) {
+        provedEarlier.add(earlier.ends[window] - 1);
       }
     }
     long own = step.ends[window] - (step.hasEntered(window) ? 1 : 0);
+    // An entry has no step here if it was judged before this one's source was known.
+    LongPredicate isEarlier =
+        entry -> log.latestNs(entry) <= step.earliestNs || provedEarlier.contains(entry);
     LongStream.concat(LongStream.range(first, sureFrom), LongStream.range(sureEnd, own))
         .filter(entry -> mayBeInside(log, entry, step.earliestNs))
         .forEach(entry ->
             range.add(
-                entry, entry + 1, !racers.contains(entry) && isInside(log, entry, step.latestNs)));
+                entry, entry + 1, isEarlier.test(entry) && isInside(log, entry, step.latestNs)));
     laterRacers()
         .filter(later -> later.hasEntered(window))
         .forEach(later -> range.add(later.ends[window] - 1, later.ends[window], false));

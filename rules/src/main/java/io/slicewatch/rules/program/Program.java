@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
@@ -31,12 +32,14 @@ public final class Program {
   private final Map<String, List<RoutedType>> typesByName;
   private final Map<String, RoutedType> latestTypes;
   private final Map<String, List<RuleVersion>> rulesByName;
+  private final Renames renames;
 
-  private Program(List<AppliedRules> history, long seed) {
+  private Program(
+      List<AppliedRules> history, long seed, Function<String, Set<String>> addedFields) {
     this.seed = seed;
     this.hasher = Hashing.komihash5_0(seed);
     this.history = List.copyOf(history);
-    Linker linker = new Linker();
+    Linker linker = new Linker(addedFields);
     history.forEach(linker::apply);
     this.rules = linker.finish();
     this.stoppedEarly =
@@ -45,6 +48,7 @@ public final class Program {
     this.typesByName = linker.typesByName;
     this.latestTypes = linker.inForce;
     this.rulesByName = rules.stream().collect(Collectors.groupingBy(RuleVersion::name));
+    this.renames = new Renames(this.history, latest());
   }
 
   /**
@@ -54,7 +58,17 @@ public final class Program {
    * @param seed the cluster's seed for positions
    */
   public static Program of(List<AppliedRules> history, long seed) {
-    return new Program(history, seed);
+    return new Program(history, seed, _ -> Set.of());
+  }
+
+  /**
+   * The program for events that were logged under earlier declarations, with seed 0.
+   *
+   * @param addedFields by event, the fields that one of those lacked
+   */
+  public static Program ofPastEvents(
+      List<AppliedRules> history, Function<String, Set<String>> addedFields) {
+    return new Program(history, 0, addedFields);
   }
 
   /** The program for rules that have always been in force, with seed 0. */
@@ -77,7 +91,7 @@ public final class Program {
             true,
             true,
             true,
-            !history.isEmpty() && history.getLast().needsFieldsByTeam()));
+            !history.isEmpty() && history.getLast().isAtSecondLevel()));
     return of(longer, seed);
   }
 
@@ -92,6 +106,10 @@ public final class Program {
   /** The rules that were applied last. */
   public RuleSet latest() {
     return history.isEmpty() ? RuleSet.EMPTY : history.getLast().rules();
+  }
+
+  public Renames renames() {
+    return renames;
   }
 
   /** Every rule version, by index. */

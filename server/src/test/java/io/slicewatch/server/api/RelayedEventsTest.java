@@ -151,6 +151,42 @@ class RelayedEventsTest {
   }
 
   @Test
+  void aListedTypeIsReadUnderItsNewName() {
+    Post post = readOnly("former", "event former from \"New\"(id: key)");
+
+    assertThat(post.parts().getFirst().lines())
+        .extracting(line -> post.schemas().get(line.schema()).name())
+        .containsExactly("paid");
+    assertThat(relayOf(post).losses()).isEmpty();
+  }
+
+  /** Reads a record of `paid` from a log that has only one type. */
+  private static Post readOnly(String type, String rulesBefore) {
+    RelayedLog log =
+        new RelayedLog(
+            "otlp", 1, List.of(type), TraceOptions.DEFAULT, 0, null, null, null, null, true);
+    RelayBatch.Header header = new RelayBatch.Header(log, 0, 1, 0, 0, at(100), List.of(), false);
+    return new RelayedEvents(
+            new RelayBatch(header, List.of(record("New", 1))),
+            readings(rulesBefore),
+            0,
+            _ -> true,
+            Release.SECOND_LEVEL)
+        .toPost();
+  }
+
+  private static Readings readings(String rulesBefore) {
+    Program program =
+        Program.of(
+            List.of(
+                AppliedRules.always(RuleSet.compile(rulesBefore)),
+                new AppliedRules(RuleSet.compile(RULES.formatted("New")), CHANGE_NS, Set.of())),
+            0);
+    return new Readings(
+        program, new Change(1, Map.of(), false, CHANGE_NS, Set.of(), true), at(100));
+  }
+
+  @Test
   void aDeclaredTypeThatTheLogDoesNotListIsAGap() {
     RelayedLog log =
         new RelayedLog(
@@ -188,16 +224,10 @@ class RelayedEventsTest {
       List<RelayBatch.Entry> records,
       long errorNs,
       long skewNs) {
-    Program program =
-        Program.of(
-            List.of(
-                AppliedRules.always(RuleSet.compile(RULES.formatted("Old"))),
-                new AppliedRules(RuleSet.compile(RULES.formatted("New")), CHANGE_NS, Set.of())),
-            0);
-    Change change = new Change(1, Map.of(), false, CHANGE_NS, Set.of(), true);
+
     RelayBatch.Header header =
         new RelayBatch.Header(log, 0, records.size(), errorNs, 0, at(100), losses, false);
-    Readings readings = new Readings(program, change, at(100));
+    Readings readings = readings(RULES.formatted("Old"));
     return new RelayedEvents(
             new RelayBatch(header, records), readings, skewNs, _ -> true, Release.SECOND_LEVEL)
         .toPost();
