@@ -12,6 +12,8 @@ State: fixed
 | A soft-deleted reference ended the command | | It asks with `deleted=true` |
 | A private CA looked like an outage | `schema.registry.ssl.*` was ignored | It is read, and a certificate that is not trusted ends the command with 2 |
 | About 100 unknown schemas in one poll stopped its partition | The whole poll was given up at each, and the answers were forgotten after 5 s | The records before it are kept, all are asked for at once, and an answer stays until it has been used |
-| A number of 8 bytes as a key was null | It seemed to name a schema | A key is read only if something uses it. One of 8 or 16 bytes that no schema fits is plain bytes |
+| A number of 8 bytes as a key was null | It seemed to name a schema | A key of 8 or 16 bytes that no schema fits is plain bytes |
+
+**What failed.** Keys were at first read only with `--metadata`, or if an option named them. But any option that names metadata lets rules read the key, and `KafkaTest` does so.
 
 **Test.** `RecordReaderTest`. Only the script makes a TLS handshake. **Cost.** A schema is fetched once for each topic, and an unknown one is asked for twice.

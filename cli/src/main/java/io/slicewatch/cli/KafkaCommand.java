@@ -282,6 +282,7 @@ final class KafkaCommand implements Callable<Integer> {
         registries,
         wrapping.isDebezium,
         eventsUseMetadata || TopicFormat.isMetadata(idColumn),
-        idColumn, idWindow, addsMetadata || Stream.of(eventColumn, timeColumn, sourceColumn, afterColumn, lostColumn, idColumn).anyMatch(TopicFormat::isKey));
+        idColumn,
+        idWindow);
   }
 }

@@ -78,7 +78,7 @@ final class RecordReader {
     if (registry != null && SchemaRegistry.namesSchema(record.value())) {
       registry.prepare(record.topic() + "-value", record.value());
     }
-    if (registry != null && format.addsKey() && keyNamesSchema(record.key())) {
+    if (registry != null && format.addsMetadata() && keyNamesSchema(record.key())) {
       registry.prepare(record.topic() + "-key", record.key());
     }
   }
@@ -195,7 +195,7 @@ final class RecordReader {
   private void addMetadata(ConsumerRecord<byte[], byte[]> record, ObjectNode event)
       throws SchemaRegistry.Awaited {
     event.put(TopicFormat.TOPIC, record.topic());
-    event.set(TopicFormat.KEY, format.addsKey() ? key(record.topic(), record.key()) : UnknownValue.node());
+    event.set(TopicFormat.KEY, key(record.topic(), record.key()));
     ObjectNode headers = event.putObject(TopicFormat.HEADER);
     for (Header header : record.headers()) {
       headers.set(header.key(), textOrBase64(header.value()));

@@ -12,18 +12,13 @@ import org.jspecify.annotations.Nullable;
  * @param addsMetadata whether a record's topic, key and headers become members
  * @param idMember the member by which a repeat of a record is known, or null
  * @param idWindow how many offsets before a record are searched for its ID
- * @param addsKey false if nothing reads the key, which may take a schema to read
  */
 public record TopicFormat(
     List<URI> registries,
     boolean isDebezium,
     boolean addsMetadata,
     @Nullable String idMember,
-    int idWindow, boolean addsKey) {
-  /** A format whose metadata, if it has any, has the key. */
-  public TopicFormat(List<URI> registries, boolean isDebezium, boolean addsMetadata, @Nullable String idMember, int idWindow) {
-    this(registries, isDebezium, addsMetadata, idMember, idWindow, addsMetadata);
-  }
+    int idWindow) {
   static final String TOPIC = "@topic";
   static final String KEY = "@key";
   static final String HEADER = "@header";
@@ -32,9 +27,6 @@ public record TopicFormat(
   public static boolean isMetadata(@Nullable String name) {
     return name != null && List.of(TOPIC, KEY, HEADER).contains(name.split("\\.", 2)[0]);
   }
-
-  /** Whether a member's name leads to a record's key. */
-  public static boolean isKey(@Nullable String name) { return name != null && name.split("\\.", 2)[0].equals(KEY); }
 
   boolean dropsRepeats() {
     return idWindow > 0 && (isDebezium || idMember != null);
