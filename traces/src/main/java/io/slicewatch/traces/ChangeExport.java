@@ -42,15 +42,20 @@ final class ChangeExport {
       miss(lastChangeNs <= timeNs ? lastChangeNs : 0, timeNs);
     } else if (!change.isSnapshot()) {
       lastChangeNs = timeNs;
- firstChangeNs = Math.min(firstChangeNs, timeNs);
+      firstChangeNs = Math.min(firstChangeNs, timeNs);
     }
     return seen == Repeats.Seen.NO ? event : null;
   }
 
   private void miss(long fromNs, long untilNs) {
     TraceSummary.Missed last = missed.isEmpty() ? null : missed.getLast();
-    if (last != null && (missed.size() >= MOST_STRETCHES || (fromNs <= last.untilNs() && untilNs >= last.fromNs()))) {
-      missed.set(missed.size() - 1, new TraceSummary.Missed(Math.min(fromNs, last.fromNs()), Math.max(untilNs, last.untilNs())));
+    if (last != null
+        && (missed.size() >= MOST_STRETCHES
+            || (fromNs <= last.untilNs() && untilNs >= last.fromNs()))) {
+      missed.set(
+          missed.size() - 1,
+          new TraceSummary.Missed(
+              Math.min(fromNs, last.fromNs()), Math.max(untilNs, last.untilNs())));
     } else {
       missed.add(new TraceSummary.Missed(fromNs, untilNs));
     }
@@ -58,11 +63,16 @@ final class ChangeExport {
 
   /** Where changes may be missing. A snapshot before the first change is only the file's start. */
   List<TraceSummary.Missed> missed() {
-    return missed.stream().filter(each -> each.untilNs() >= firstChangeNs)
-        .map(each -> new TraceSummary.Missed(Math.max(each.fromNs(), firstChangeNs), each.untilNs())).toList();
+    return missed.stream()
+        .filter(each -> each.untilNs() >= firstChangeNs)
+        .map(
+            each -> new TraceSummary.Missed(Math.max(each.fromNs(), firstChangeNs), each.untilNs()))
+        .toList();
   }
 
   List<String> notes() {
-    return repeated == 0 ? List.of() : List.of("changes that repeat earlier ones do not count: " + repeated);
+    return repeated == 0
+        ? List.of()
+        : List.of("changes that repeat earlier ones do not count: " + repeated);
   }
 }

@@ -1,7 +1,7 @@
 package io.slicewatch.traces;
 
-import tools.jackson.databind.JsonNode;
 import tools.jackson.core.StreamReadFeature;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.cfg.JsonNodeFeature;
 import tools.jackson.databind.json.JsonMapper;
 

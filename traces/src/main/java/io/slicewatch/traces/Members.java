@@ -64,9 +64,9 @@ final class Members {
   private final int[] depthById;
 
   /** The members that are an {@link UnknownValue}, and have a declared name or lead to one. */
- private final BitSet unknown = new BitSet();
+  private final BitSet unknown = new BitSet();
 
- private byte[] path = new byte[64];
+  private byte[] path = new byte[64];
 
   Members(Declarations declared) {
     this.names = declared.members;
@@ -89,7 +89,8 @@ final class Members {
         depthById[ids[member]] = 0;
       }
     }
-    unknown.clear(); this.count = 0;
+    unknown.clear();
+    this.count = 0;
     this.values = 0;
     this.nameBytes = nameBytes;
     this.bytes = bytes;
@@ -113,8 +114,11 @@ final class Members {
     if (id >= 0) {
       memberById[id] = memberById[id] == ABSENT ? count : REPEATED;
     }
-    if (kind == Kind.ARRAY && id >= 0 && UnknownValue.isAt(bytes, start, end)) { unknown.set(count); }
- count++; values += kind == Kind.NULL || (kind == Kind.CELL && start == end) || isReserved(id) ? 0 : 1;
+    if (kind == Kind.ARRAY && id >= 0 && UnknownValue.isAt(bytes, start, end)) {
+      unknown.set(count);
+    }
+    count++;
+    values += kind == Kind.NULL || (kind == Kind.CELL && start == end) || isReserved(id) ? 0 : 1;
   }
 
   /** Whether a declared name leads into the object with this name. */
@@ -165,15 +169,21 @@ final class Members {
   int find(int id) {
     int member = id == Declarations.NONE ? ABSENT : memberById[id];
     if (member == REPEATED) {
-      throw new TraceException(1, names.name(id), "is given twice"); }
+      throw new TraceException(1, names.name(id), "is given twice");
+    }
     return member == ABSENT && id != Declarations.NONE && hasUnknown() ? unknownAround(id) : member;
   }
 
-  boolean hasUnknown() { return !unknown.isEmpty(); }
+  boolean hasUnknown() {
+    return !unknown.isEmpty();
+  }
 
   /** The unknown value that a path leads into, or {@link #ABSENT}. */
   private int unknownAround(int id) {
-    return unknown.stream().filter(member -> names.name(id).startsWith(name(member) + ".")).findFirst().orElse(ABSENT);
+    return unknown.stream()
+        .filter(member -> names.name(id).startsWith(name(member) + "."))
+        .findFirst()
+        .orElse(ABSENT);
   }
 
   /** Whether a member is there, and is neither null nor an empty cell. */
@@ -209,7 +219,10 @@ final class Members {
     String shown =
         switch (kind(member)) {
           case STRING, CELL -> RuleText.quote(text);
-          case OBJECT, ARRAY -> unknown.get(member) ? "a value that its feed left out or cannot read" : "an object or an array";
+          case OBJECT, ARRAY ->
+              unknown.get(member)
+                  ? "a value that its feed left out or cannot read"
+                  : "an object or an array";
           case BROKEN -> "a string with half of a surrogate pair";
           default -> text;
         };

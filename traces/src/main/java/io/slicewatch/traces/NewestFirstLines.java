@@ -19,7 +19,8 @@ final class NewestFirstLines implements AutoCloseable {
 
   NewestFirstLines(TraceOptions options, Resources resources) {
     // An export of a topic has each partition oldest first.
- this.mayBeNewestFirst = !Boolean.TRUE.equals(options.keepsOrder()) && !Boolean.TRUE.equals(options.isDebezium());
+    this.mayBeNewestFirst =
+        !Boolean.TRUE.equals(options.keepsOrder()) && !Boolean.TRUE.equals(options.isDebezium());
     this.disk = new FileSpill(resources.tempDirectory());
     this.pieces = new BatchPile(disk, new AtomicLong(resources.sortBytes() / 4));
   }

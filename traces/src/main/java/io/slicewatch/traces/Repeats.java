@@ -39,7 +39,8 @@ public final class Repeats {
 
   /** Notes a record's ID, and tells whether the window before it had that. */
   public Seen add(Id id, long offset) {
-    while (!lasts.isEmpty() && (lasts.size() > window || lasts.firstEntry().getValue().offset < offset - window)) {
+    while (!lasts.isEmpty()
+        && (lasts.size() > window || lasts.firstEntry().getValue().offset < offset - window)) {
       lasts.pollFirstEntry();
     }
     Last last = lasts.putLast(id.hash, new Last(offset, id.scope, id.detail));

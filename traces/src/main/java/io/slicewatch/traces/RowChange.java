@@ -1,25 +1,26 @@
 package io.slicewatch.traces;
 
-import tools.jackson.databind.node.ArrayNode;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.TimeUnit;
-import java.time.Duration;
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
-import java.util.ArrayList;
-import java.util.HexFormat;
-import java.util.UUID;
-import java.util.Map;
-import java.util.Set;
-import com.dynatrace.hash4j.hashing.Hashing;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.dynatrace.hash4j.hashing.Hashing;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.DecimalNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -30,12 +31,13 @@ public final class RowChange {
 
   private static final int MOST_PLACES_KEPT = 40;
 
-/** The members of {@code source} that may differ when a connector sends a change again. */
+  /** The members of {@code source} that may differ when a connector sends a change again. */
   private static final List<String> OF_THE_CONNECTOR =
       List.of("version", "sequence", "xmin", "thread", "query");
 
   /** These databases' logs may have only the second of a change. */
-  private static final Set<String> OF_WHOLE_SECONDS = Set.of("mysql", "mariadb", "mongodb", "oracle", "informix", "vitess");
+  private static final Set<String> OF_WHOLE_SECONDS =
+      Set.of("mysql", "mariadb", "mongodb", "oracle", "informix", "vitess");
 
   /** Postgres does not log a large value that an update has left alone. Debezium writes this. */
   private static final String PLACEHOLDER = "__debezium_unavailable_value";
@@ -74,8 +76,13 @@ public final class RowChange {
   private static Set<String> placeholders() {
     byte[] bytes = PLACEHOLDER.getBytes(UTF_8);
     Map<String, String> map = Map.of(PLACEHOLDER, PLACEHOLDER);
-    List<String> texts = List.of(PLACEHOLDER, Base64.getEncoder().encodeToString(bytes), HexFormat.of().formatHex(bytes),
-        UUID.nameUUIDFromBytes(bytes).toString(), ExactJson.MAPPER.writeValueAsString(map));
+    List<String> texts =
+        List.of(
+            PLACEHOLDER,
+            Base64.getEncoder().encodeToString(bytes),
+            HexFormat.of().formatHex(bytes),
+            UUID.nameUUIDFromBytes(bytes).toString(),
+            ExactJson.MAPPER.writeValueAsString(map));
     List<Object> forms = new ArrayList<>(texts);
     texts.forEach(text -> forms.add(List.of(text)));
     List<Integer> numbers = PLACEHOLDER.chars().boxed().toList();
@@ -130,7 +137,9 @@ public final class RowChange {
   public ObjectNode toEvent() {
     ObjectNode event = envelope.objectNode().setAll(envelope);
     String table = source.path(source.has("collection") ? "collection" : "table").asString("");
-    event.put("event", (operation.equals("m") ? "" : table) + suffix()).put("time", time().toString());
+    event
+        .put("event", (operation.equals("m") ? "" : table) + suffix())
+        .put("time", time().toString());
     for (String side : List.of("before", "after")) {
       if (envelope.get(side) instanceof ObjectNode row) {
         event.set(side, withoutPlaceholders(row));
@@ -144,7 +153,11 @@ public final class RowChange {
     ObjectNode known = row.objectNode();
     row.forEachEntry((column, value) -> {
       JsonNode old = envelope.path("before").path(column);
-      boolean hasOld = !old.isMissingNode() && !old.isNull() && !old.asString("?").isEmpty() && !isPlaceholder(old);
+      boolean hasOld =
+          !old.isMissingNode()
+              && !old.isNull()
+              && !old.asString("?").isEmpty()
+              && !isPlaceholder(old);
       known.set(column, !isPlaceholder(value) ? value : hasOld ? old : UnknownValue.node());
     });
     return known;
@@ -175,7 +188,8 @@ public final class RowChange {
 
   /** Whether the change may have been made up to a second after its time. */
   public boolean hasOnlyItsSecond() {
-    return time().getNano() == 0 && OF_WHOLE_SECONDS.contains(source.path("connector").asString(""));
+    return time().getNano() == 0
+        && OF_WHOLE_SECONDS.contains(source.path("connector").asString(""));
   }
 
   private Instant time() {
@@ -203,15 +217,27 @@ public final class RowChange {
     ObjectNode place = source.objectNode().setAll(source);
     place.remove(OF_THE_CONNECTOR);
     ArrayNode identity = envelope.arrayNode().add(place).add(operation).add(key);
-    String rows = Stream.of("before", "after", "updateDescription", "message").map(envelope::path).toList().toString();
-    if (key != null && source.path("connector").asString("").equals("postgresql") && !isSnapshot()) {
+    String rows =
+        Stream.of("before", "after", "updateDescription", "message")
+            .map(envelope::path)
+            .toList()
+            .toString();
+    if (key != null
+        && source.path("connector").asString("").equals("postgresql")
+        && !isSnapshot()) {
       // Rows may read otherwise after a migration. But those of one COPY share a place, and a key
       // need not be unique.
-      return new Repeats.Id(Repeats.Id.of(identity.toString()).hash(), 0, Hashing.komihash5_0().hashCharsToLong(rows));
+      return new Repeats.Id(
+          Repeats.Id.of(identity.toString()).hash(),
+          0,
+          Hashing.komihash5_0().hashCharsToLong(rows));
     } else if (source.hasNonNull("gtid")) {
       // After a failover a change is in another file. In one file, it may have been made twice.
       place.remove(List.of("file", "pos"));
-      return new Repeats.Id(Repeats.Id.of(identity + rows).hash(), source.path("file").asString("").hashCode(), source.path("pos").asLong(0));
+      return new Repeats.Id(
+          Repeats.Id.of(identity + rows).hash(),
+          source.path("file").asString("").hashCode(),
+          source.path("pos").asLong(0));
     }
     return Repeats.Id.of(identity + rows);
   }

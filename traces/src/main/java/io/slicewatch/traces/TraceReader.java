@@ -48,7 +48,8 @@ public final class TraceReader {
   private final Pieces pieces;
   private final SourceClocks clocks = new SourceClocks();
   private final TableKeys tableKeys = new TableKeys();
-  private final Ignored ignored; private final ChangeExport changes;
+  private final Ignored ignored;
+  private final ChangeExport changes;
   private long piecesTaken;
   private long linesDone;
   private boolean unreadable;
@@ -68,10 +69,12 @@ public final class TraceReader {
     this.declared = declared;
     this.sources = sources;
     this.guesses = guesses;
-    this.ignored = new Ignored(guesses); this.changes = new ChangeExport(declared.options().eventColumn());
+    this.ignored = new Ignored(guesses);
+    this.changes = new ChangeExport(declared.options().eventColumn());
     try {
       this.pieces =
-          new Pieces(Unwrapper.of(input.open(), declared.options(), changes), declared, pieceBytes, false);
+          new Pieces(
+              Unwrapper.of(input.open(), declared.options(), changes), declared, pieceBytes, false);
     } catch (IOException e) {
       throw explain(e);
     }
@@ -120,7 +123,8 @@ public final class TraceReader {
           clocks.firstNs,
           clocks.lastNs,
           ignored,
-          notes(falling.areNewestFirst()), changes.missed());
+          notes(falling.areNewestFirst()),
+          changes.missed());
     }
   }
 

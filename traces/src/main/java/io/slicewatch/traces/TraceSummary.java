@@ -21,7 +21,8 @@ public record TraceSummary(
     long firstNs,
     long lastNs,
     Ignored ignored,
-    List<String> notes, List<Missed> missed) {
- /** A stretch of time, with both its ends. */
- public record Missed(long fromNs, long untilNs) {}
+    List<String> notes,
+    List<Missed> missed) {
+  /** A stretch of time, with both its ends. */
+  public record Missed(long fromNs, long untilNs) {}
 }

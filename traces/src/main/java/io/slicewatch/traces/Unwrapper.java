@@ -35,7 +35,8 @@ public final class Unwrapper extends ChunkedInput {
   private long nextLine = 1;
   private boolean hasFoundMember;
 
-  private Unwrapper(InputStream wrapped, TraceOptions options, ChangeExport changes) { this.wrapped = wrapped;
+  private Unwrapper(InputStream wrapped, TraceOptions options, ChangeExport changes) {
+    this.wrapped = wrapped;
     this.member = options.eventsIn();
     this.changes = Boolean.TRUE.equals(options.isDebezium()) ? changes : null;
   }
@@ -51,7 +52,9 @@ public final class Unwrapper extends ChunkedInput {
    * @throws TraceException if it is not laid out as the options say
    */
   public static List<byte[]> eventsOf(byte[] record, TraceOptions options) {
-    Unwrapper unwrapper = new Unwrapper(new ByteArrayInputStream(record), options, new ChangeExport(options.eventColumn()));
+    Unwrapper unwrapper =
+        new Unwrapper(
+            new ByteArrayInputStream(record), options, new ChangeExport(options.eventColumn()));
     List<byte[]> events = new ArrayList<>();
     try {
       for (byte[] event = unwrapper.nextEvent(); event != null; event = unwrapper.nextEvent()) {

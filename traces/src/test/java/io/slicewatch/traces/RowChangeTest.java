@@ -32,18 +32,35 @@ class RowChangeTest {
   @TempDir Path folder;
 
   @ParameterizedTest
-  @ValueSource(strings = {"'__debezium_unavailable_value'", "['__debezium_unavailable_value']", "'X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ=='", "{'__debezium_unavailable_value':'__debezium_unavailable_value'}"})
+  @ValueSource(
+      strings = {
+        "'__debezium_unavailable_value'",
+        "['__debezium_unavailable_value']",
+        "'X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ=='",
+        "{'__debezium_unavailable_value':'__debezium_unavailable_value'}"
+      })
   void aValueThatWasLeftOutIsNeverJudged(String placeholder) {
     for (String path : List.of("row.big", "row.big.inner")) {
-      String rules = "event e from \"t\"(id: key from \"row.id\", big: optional text from \"" + path + "\") rule r per id { state s { on e if not has(big) or big != \"x\" fail \"other\" } }";
-      assertThat(check(rules, "event", change("u", 1, "{'id':1,'big':" + placeholder + "}"))).isNotEmpty().allMatch(verdict -> verdict.startsWith("inconclusive"));
+      String rules =
+          "event e from \"t\"(id: key from \"row.id\", big: optional text from \""
+              + path
+              + "\") rule r per id { state s { on e if not has(big) or big != \"x\" fail \"other\" } }";
+      assertThat(check(rules, "event", change("u", 1, "{'id':1,'big':" + placeholder + "}")))
+          .isNotEmpty()
+          .allMatch(verdict -> verdict.startsWith("inconclusive"));
     }
-    assertThat(check(EVENTS + "rule r per id { state s { on changed fail \"seen\" } }", "event", change("u", 1, "{'id':1,'big':" + placeholder + "}"))).containsExactly("violation");
+    assertThat(
+            check(
+                EVENTS + "rule r per id { state s { on changed fail \"seen\" } }",
+                "event",
+                change("u", 1, "{'id':1,'big':" + placeholder + "}")))
+        .containsExactly("violation");
   }
 
   @Test
   void itIsTheOldRowsIfThatHasIt() {
-    RowChange change = parse(change("u", 1, "{'big':'__debezium_unavailable_value'},'before':{'big':'x'}"));
+    RowChange change =
+        parse(change("u", 1, "{'big':'__debezium_unavailable_value'},'before':{'big':'x'}"));
 
     assertThat(change.toEvent().at("/row/big").asString()).isEqualTo("x");
   }
@@ -52,8 +69,10 @@ class RowChangeTest {
   void aFileCountsARepeatOnce() {
     String rules = EVENTS + "rule r per id { expect made at most once in any 1h }";
 
-    assertThat(check(rules, "event", change("c", 1, "{'id':1}"), change("c", 1, "{'id':1}"))).isEmpty();
-    assertThat(check(rules, "event", change("c", 1, "{'id':1}"), change("c", 2, "{'id':1}"))).containsExactly("violation");
+    assertThat(check(rules, "event", change("c", 1, "{'id':1}"), change("c", 1, "{'id':1}")))
+        .isEmpty();
+    assertThat(check(rules, "event", change("c", 1, "{'id':1}"), change("c", 2, "{'id':1}")))
+        .containsExactly("violation");
   }
 
   @Test
@@ -61,45 +80,79 @@ class RowChangeTest {
     String rules = EVENTS + "rule r per id { expect made followed by changed within 2s }";
     String last = change("u", 20, "{'id':9}");
 
-    assertThat(check(rules, "event", change("c", 1, "{'id':1}"), change("r", 9, "{'id':2}"), last)).containsExactly("inconclusive", "inconclusive");
-    assertThat(check(rules, "event", change("r", 0, "{'id':2}"), change("c", 1, "{'id':1}"), last)).containsExactly("violation");
+    assertThat(check(rules, "event", change("c", 1, "{'id':1}"), change("r", 9, "{'id':2}"), last))
+        .containsExactly("inconclusive", "inconclusive");
+    assertThat(check(rules, "event", change("r", 0, "{'id':2}"), change("c", 1, "{'id':1}"), last))
+        .containsExactly("violation");
   }
 
   @Test
   void anExportIsNeverReadBackwards() {
-    assertThat(check(EVENTS + "rule r per id { expect changed only after made within 1h }", "event",
-        change("c", 2, "{'id':2}"), change("u", 2, "{'id':2}"), change("c", 1, "{'id':1}"), change("u", 1, "{'id':1}"))).isEmpty();
+    assertThat(
+            check(
+                EVENTS + "rule r per id { expect changed only after made within 1h }",
+                "event",
+                change("c", 2, "{'id':2}"),
+                change("u", 2, "{'id':2}"),
+                change("c", 1, "{'id':1}"),
+                change("u", 1, "{'id':1}")))
+        .isEmpty();
   }
 
   @Test
   void aSnapshotsRowIsNoEventWhicheverMemberHasTheType() {
-    String rules = "event made(id: key from \"row.id\") rule r per id { state s { on made fail \"seen\" } }";
+    String rules =
+        "event made(id: key from \"row.id\") rule r per id { state s { on made fail \"seen\" } }";
 
-    assertThat(check(rules, "row.type", change("r", 1, "{'id':1,'type':'made'}"), change("c", 2, "{'id':2,'type':'made'}"))).containsExactly("violation");
+    assertThat(
+            check(
+                rules,
+                "row.type",
+                change("r", 1, "{'id':1,'type':'made'}"),
+                change("c", 2, "{'id':2,'type':'made'}")))
+        .containsExactly("violation");
   }
 
   @Test
   void changesAtOnePlaceAreToldApartByTheirKeys() {
-    assertThat(List.of(seen("1", "'connector':'mongodb'", "null"), seen("2", "'connector':'mongodb'", "null"), seen("1", "'connector':'mongodb'", "null"))).containsExactly(NO, NO, YES);
+    assertThat(
+            List.of(
+                seen("1", "'connector':'mongodb'", "null"),
+                seen("2", "'connector':'mongodb'", "null"),
+                seen("1", "'connector':'mongodb'", "null")))
+        .containsExactly(NO, NO, YES);
   }
 
   @Test
   void aChangeOfPostgresThatReadsOtherwiseMayBeARepeat() {
-    assertThat(List.of(seen("1", "'connector':'postgresql'", "{'a':null}"), seen("1", "'connector':'postgresql'", "{'a':1}"))).containsExactly(NO, PERHAPS);
+    assertThat(
+            List.of(
+                seen("1", "'connector':'postgresql'", "{'a':null}"),
+                seen("1", "'connector':'postgresql'", "{'a':1}")))
+        .containsExactly(NO, PERHAPS);
   }
 
   @Test
   void aChangeIsKnownByItsGtidAfterAFailover() {
-    assertThat(List.of(seen("1", "'gtid':'g','file':'a','pos':1", "{}"), seen("1", "'gtid':'g','file':'b','pos':2", "{}"), seen("1", "'gtid':'g','file':'b','pos':3", "{}"))).containsExactly(NO, YES, PERHAPS);
+    assertThat(
+            List.of(
+                seen("1", "'gtid':'g','file':'a','pos':1", "{}"),
+                seen("1", "'gtid':'g','file':'b','pos':2", "{}"),
+                seen("1", "'gtid':'g','file':'b','pos':3", "{}")))
+        .containsExactly(NO, YES, PERHAPS);
   }
 
   @Test
   void aDecimalLosesItsPadding() {
-    assertThat(RowChange.exactly(BigInteger.valueOf(12).multiply(BigInteger.TEN.pow(2048)), 2046)).hasToString("1200");
+    assertThat(RowChange.exactly(BigInteger.valueOf(12).multiply(BigInteger.TEN.pow(2048)), 2046))
+        .hasToString("1200");
   }
 
   private Repeats.Seen seen(String key, String source, String after) {
-    return repeats.add(parse("{'op':'u','after':" + after + ",'source':{'ts_ms':1," + source + "}}").identity(key.getBytes(UTF_8)), 0);
+    return repeats.add(
+        parse("{'op':'u','after':" + after + ",'source':{'ts_ms':1," + source + "}}")
+            .identity(key.getBytes(UTF_8)),
+        0);
   }
 
   private static RowChange parse(String json) {
@@ -107,14 +160,24 @@ class RowChangeTest {
   }
 
   private static String change(String op, int second, String after) {
-    return "{'op':'%s','after':%s,'source':{'table':'t','ts_ms':%d}}".formatted(op, after, 1_799_056_800_000L + second * 1000L);
+    return "{'op':'%s','after':%s,'source':{'table':'t','ts_ms':%d}}"
+        .formatted(op, after, 1_799_056_800_000L + second * 1000L);
   }
 
   private List<String> check(String rules, String eventColumn, String... changes) {
-    TraceOptions options = new TraceOptions(eventColumn, "time", null, null, null, null, null, false, null, null, true);
+    TraceOptions options =
+        new TraceOptions(
+            eventColumn, "time", null, null, null, null, null, false, null, null, true);
     byte[] file = String.join("\n", changes).replace('\'', '"').getBytes(UTF_8);
     List<String> verdicts = new CopyOnWriteArrayList<>();
-    new TraceCheck(RuleSet.compile(rules), options, OptionalLong.empty(), new Resources(1, 1 << 20, folder)).run(new TraceInput(new ByteArrayInputStream(file)), verdict -> verdicts.add(verdict.isViolation() ? "violation" : "inconclusive"));
+    new TraceCheck(
+            RuleSet.compile(rules),
+            options,
+            OptionalLong.empty(),
+            new Resources(1, 1 << 20, folder))
+        .run(
+            new TraceInput(new ByteArrayInputStream(file)),
+            verdict -> verdicts.add(verdict.isViolation() ? "violation" : "inconclusive"));
     return verdicts;
   }
 }

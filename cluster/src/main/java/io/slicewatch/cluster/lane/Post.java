@@ -79,7 +79,8 @@ public record Post(
   /**
    * What a post says of the log that it relays. Its first part has the log's name and promise, and
    * the position that it starts at as its first sequence number. A further part with no lines, at
-   * the end, stands for a backlog that is being worked off, and has its time as its promise. See {@link Relays}.
+   * the end, stands for a backlog that is being worked off, and has its time as its promise. See
+   * {@link Relays}.
    *
    * @param next the position after the post
    * @param delayNs how long after their times its events reach the log

@@ -124,7 +124,9 @@ final class Relays {
       draft.note(new Note.Bookmarked(source.ref(), relay.bookmark()));
     }
     Post.Part last = post.parts().getLast();
-    if (post.parts().size() > 1 && last.lines().isEmpty() && requireNonNull(last.ownTimes()).promiseNs() >= source.promiseNs - MOST_REPEATED_NS) {
+    if (post.parts().size() > 1
+        && last.lines().isEmpty()
+        && requireNonNull(last.ownTimes()).promiseNs() >= source.promiseNs - MOST_REPEATED_NS) {
       sources.catchesUp(source);
     }
     sources.finish(log, source, nowNs);

@@ -2,7 +2,6 @@ package io.slicewatch.feeds.kafka;
 
 import io.slicewatch.traces.RowChange;
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.time.Instant;
@@ -134,16 +133,20 @@ final class AvroValues implements SchemaRegistry.ValueReader {
   private static JsonNode numberOrTime(long number, Schema schema) {
     ChronoUnit unit =
         switch (schema.getLogicalType()) {
-          case LogicalTypes.TimestampMillis _, LogicalTypes.LocalTimestampMillis _ -> ChronoUnit.MILLIS;
-          case LogicalTypes.TimestampMicros _, LogicalTypes.LocalTimestampMicros _ -> ChronoUnit.MICROS;
-          case LogicalTypes.TimestampNanos _, LogicalTypes.LocalTimestampNanos _ -> ChronoUnit.NANOS;
+          case LogicalTypes.TimestampMillis _, LogicalTypes.LocalTimestampMillis _ ->
+              ChronoUnit.MILLIS;
+          case LogicalTypes.TimestampMicros _, LogicalTypes.LocalTimestampMicros _ ->
+              ChronoUnit.MICROS;
+          case LogicalTypes.TimestampNanos _, LogicalTypes.LocalTimestampNanos _ ->
+              ChronoUnit.NANOS;
           case null, default -> null;
         };
     if (unit == null) {
       return JSON.numberNode(number);
     }
     String time = Instant.EPOCH.plus(number, unit).toString();
-    return JSON.stringNode(schema.getLogicalType().getName().startsWith("local-") ? time.replace("Z", "") : time);
+    return JSON.stringNode(
+        schema.getLogicalType().getName().startsWith("local-") ? time.replace("Z", "") : time);
   }
 
   private static JsonNode binary(byte[] bytes, Schema schema) {

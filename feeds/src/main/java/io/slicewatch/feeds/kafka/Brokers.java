@@ -1,7 +1,5 @@
 package io.slicewatch.feeds.kafka;
 
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.common.errors.RetriableException;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -27,6 +25,7 @@ import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
@@ -36,6 +35,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.slf4j.Logger;
@@ -218,13 +218,23 @@ final class Brokers implements AutoCloseable {
   /** Whether a producer that the partition remembers has used transactions, or it will not say. */
   CompletableFuture<Boolean> mayHaveTransactions(TopicPartition partition) {
     return of(admin.describeProducers(List.of(partition)).partitionResult(partition))
-        .thenApply(state -> state.activeProducers().stream().anyMatch(each -> each.coordinatorEpoch().isPresent() || each.currentTransactionStartOffset().isPresent()))
-        .exceptionallyCompose(failure -> failure.getCause() instanceof RetriableException ? CompletableFuture.failedFuture(failure) : CompletableFuture.completedFuture(true));
+        .thenApply(state ->
+            state.activeProducers().stream()
+                .anyMatch(each ->
+                    each.coordinatorEpoch().isPresent()
+                        || each.currentTransactionStartOffset().isPresent()))
+        .exceptionallyCompose(failure ->
+            failure.getCause() instanceof RetriableException
+                ? CompletableFuture.failedFuture(failure)
+                : CompletableFuture.completedFuture(true));
   }
 
   /** The note on a group's offset in a partition, or an empty one. */
   String noteOf(String group, TopicPartition partition) {
-    OffsetAndMetadata kept = of(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata()).join().get(partition);
+    OffsetAndMetadata kept =
+        of(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata())
+            .join()
+            .get(partition);
     return kept == null ? "" : kept.metadata();
   }
 

@@ -21,7 +21,11 @@ final class DefaultGroup {
    *
    * @param logUnder gives the log as it is kept under a name
    */
-  static String keeperOf(String fullName, Function<String, RelayedLog> logUnder, Relay relay, Consumer<RelayedLog> close) {
+  static String keeperOf(
+      String fullName,
+      Function<String, RelayedLog> logUnder,
+      Relay relay,
+      Consumer<RelayedLog> close) {
     long named = relay.ask(logUnder.apply(fullName)).position();
     if (named == RelayBatch.NO_POSITION) {
       return NAME;

@@ -1,25 +1,25 @@
 package io.slicewatch.feeds.kafka;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
-import org.apache.kafka.common.errors.TimeoutException;
-import org.apache.kafka.common.TopicPartition;
-import io.slicewatch.traces.RowChange;
-import java.util.OptionalLong;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.slicewatch.feeds.RareWarning;
 import io.slicewatch.traces.Events;
+import io.slicewatch.traces.RowChange;
 import io.slicewatch.wire.Protocol;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,12 +31,14 @@ final class HeartbeatTopics implements AutoCloseable {
 
   private static final long CLOCKS_APART_NS = Duration.ofMinutes(1).toNanos();
 
- private static final class Producer {
+  private static final class Producer {
     final ProducerProgress progress;
     final RareWarning stopped = new RareWarning(LOG);
     long movedNs = System.nanoTime();
 
-    Producer(long delayNs, boolean isDebezium) { progress = new ProducerProgress(delayNs, isDebezium); }
+    Producer(long delayNs, boolean isDebezium) {
+      progress = new ProducerProgress(delayNs, isDebezium);
+    }
   }
 
   private final Map<String, Producer> producers = new HashMap<>();
@@ -47,13 +49,16 @@ final class HeartbeatTopics implements AutoCloseable {
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
 
   private Map<TopicPartition, Long> liveFrom = Map.of();
- private volatile long missedUntilNs;
+  private volatile long missedUntilNs;
 
- HeartbeatTopics(KafkaSettings settings, RecordReader reader) {
+  HeartbeatTopics(KafkaSettings settings, RecordReader reader) {
     this.reader = reader;
 
     this.delayNs = settings.maxDelay().toNanos();
-    settings.heartbeats().forEach(name -> producers.put(name, new Producer(delayNs, settings.format().isDebezium())));
+    settings
+        .heartbeats()
+        .forEach(
+            name -> producers.put(name, new Producer(delayNs, settings.format().isDebezium())));
   }
 
   /** The topics to read. A producer is named as TOPIC or TOPIC:KEY. */
@@ -72,7 +77,10 @@ final class HeartbeatTopics implements AutoCloseable {
         .name("heartbeats")
         .uncaughtExceptionHandler((_, failure) -> ended.completeExceptionally(failure))
         .start(() -> {
-          try (consumer) { rewind(consumer, Math.min(missesFromNs.orElse(Long.MAX_VALUE), clock.getAsLong() - delayNs));
+          try (consumer) {
+            rewind(
+                consumer,
+                Math.min(missesFromNs.orElse(Long.MAX_VALUE), clock.getAsLong() - delayNs));
 
             while (!ended.isDone()) {
               Consumers.pollAll(consumer, topics(), POLL)
@@ -89,12 +97,15 @@ final class HeartbeatTopics implements AutoCloseable {
       try {
         Map<TopicPartition, Long> times = new HashMap<>();
         for (String topic : topics()) {
-          consumer.partitionsFor(topic).forEach(each -> times.put(new TopicPartition(topic, each.partition()), fromMs));
+          consumer
+              .partitionsFor(topic)
+              .forEach(each -> times.put(new TopicPartition(topic, each.partition()), fromMs));
         }
         consumer.assign(times.keySet());
         liveFrom = consumer.endOffsets(times.keySet());
         Map<TopicPartition, OffsetAndTimestamp> found = consumer.offsetsForTimes(times);
-        liveFrom.forEach((id, end) -> consumer.seek(id, found.get(id) == null ? end : Math.min(end, found.get(id).offset())));
+        liveFrom.forEach((id, end) ->
+            consumer.seek(id, found.get(id) == null ? end : Math.min(end, found.get(id).offset())));
         return;
       } catch (TimeoutException e) {
         LOG.warn("the heartbeats are waiting for Kafka: {}", e.getMessage());
@@ -115,8 +126,9 @@ final class HeartbeatTopics implements AutoCloseable {
         missedUntilNs = Math.max(missedUntilNs + 1, change.timeNs());
       }
       if (change != null && change.isSnapshot()) {
- // It has the connector's clock.
- continue; }
+        // It has the connector's clock.
+        continue;
+      }
       long timeNs = reader.timeOf(content.json());
       if (timeNs == Events.ABSENT || timeNs > nowNs + Protocol.MAX_AHEAD_NS) {
         untimed.warn(
@@ -125,7 +137,8 @@ final class HeartbeatTopics implements AutoCloseable {
                 .formatted(record.offset(), record.topic(), record.partition()));
         continue;
       }
-      if (record.offset() < liveFrom.getOrDefault(new TopicPartition(record.topic(), record.partition()), 0L)) {
+      if (record.offset()
+          < liveFrom.getOrDefault(new TopicPartition(record.topic(), record.partition()), 0L)) {
         // Nobody saw whether a break followed it.
         producer.progress.recalled(timeNs);
         continue;
@@ -165,7 +178,9 @@ final class HeartbeatTopics implements AutoCloseable {
    * The time of the latest snapshot of a table of heartbeats, or 0. Its connector has missed the
    * changes before it. Ask after {@link #writtenUntilNs}, so that this covers all of that time.
    */
-  long missedUntilNs() { return missedUntilNs; }
+  long missedUntilNs() {
+    return missedUntilNs;
+  }
 
   /** How far every producer's heartbeats have got, with those that do not count yet, or 0. */
   long comingNs() {

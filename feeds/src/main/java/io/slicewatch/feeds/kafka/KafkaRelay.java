@@ -132,7 +132,10 @@ public final class KafkaRelay {
           starts.begin(settings.topics().stream().map(brokers::require).toList(), isFresh);
           if (awaitsHeartbeats) {
             awaitsHeartbeats = false;
-            heartbeats.start(consumers.alone("latest"), () -> times.readings().earliestAt(System.nanoTime()), starts.missesUntoldFromNs());
+            heartbeats.start(
+                consumers.alone("latest"),
+                () -> times.readings().earliestAt(System.nanoTime()),
+                starts.missesUntoldFromNs());
           }
           new KafkaRelay(nodes, out, brokers, consumer, times, starts, heartbeats)
               .run(settings.topics(), stop);
@@ -251,7 +254,9 @@ public final class KafkaRelay {
         if (look.policy != null) {
           partition.follow(look.policy.join(), nowNs());
         }
-        partition.setAtStableEnd(consumer.currentLag(id).orElse(1) <= 0); partition.producersMissed(heartbeats.missedUntilNs(), nowNs()); partition.producersReached(look.writtenUntilNs, look.comingNs);
+        partition.setAtStableEnd(consumer.currentLag(id).orElse(1) <= 0);
+        partition.producersMissed(heartbeats.missedUntilNs(), nowNs());
+        partition.producersReached(look.writtenUntilNs, look.comingNs);
         partition.looked(look.end.join(), copies, look.fetched, look.askedNs, nowNs());
       } catch (CompletionException e) {
         trouble.warn("cannot find the end of " + id + ": " + e.getMessage());
@@ -319,7 +324,8 @@ public final class KafkaRelay {
           if (policy != null && opened(id).hasUncheckedHoles()) {
             policy = policy.thenCombine(brokers.mayHaveTransactions(id), Brokers.Policy::withHoles);
           }
-          entryOf(id).look = new Look(
+          entryOf(id).look =
+              new Look(
                   askedNs,
                   writtenUntilNs,
                   heartbeats.comingNs(),
@@ -362,13 +368,18 @@ public final class KafkaRelay {
         Thread::startVirtualThread);
   }
 
-  /** Committed offsets are never read. They are for the tools that show a group's lag, and carry a note. */
+  /**
+   * Committed offsets are never read. They are for the tools that show a group's lag, and carry a
+   * note.
+   */
   private void commit() {
     committedNs = System.nanoTime();
     Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
     assigned.forEach((id, entry) -> {
       if (entry.partition != null) {
-        offsets.put(id, new OffsetAndMetadata(entry.partition.position(), entry.partition.noteForSuccessor()));
+        offsets.put(
+            id,
+            new OffsetAndMetadata(entry.partition.position(), entry.partition.noteForSuccessor()));
       }
     });
     if (!offsets.isEmpty()) {

@@ -1,23 +1,23 @@
 package io.slicewatch.feeds.kafka;
 
-import org.apache.kafka.common.errors.TopicAuthorizationException;
-import org.apache.kafka.common.errors.TimeoutException;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
-import java.util.Objects;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.NavigableSet;
 import io.slicewatch.traces.Events;
 import java.time.Duration;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 
 /**
  * Samples the times of the records that producers are writing now, for {@link Standstill}. It looks
@@ -31,6 +31,7 @@ final class NewestRecords implements AutoCloseable {
   private record Sample(NavigableSet<Long> timesNs, long takenNs) {}
 
   private final List<String> topics;
+
   /** What the names of all of each connector's topics start with. */
   private final List<String> prefixes;
 
@@ -43,15 +44,17 @@ final class NewestRecords implements AutoCloseable {
 
   NewestRecords(KafkaSettings settings, Consumers consumers, RecordReader reader) {
     this.topics = settings.topics();
-    this.prefixes = settings.heartbeats().stream()
-        .filter(name -> settings.format().isDebezium() && name.matches("[^:.]+\\..*"))
-        .map(name -> name.substring(0, name.indexOf('.') + 1)).toList();
+    this.prefixes =
+        settings.heartbeats().stream()
+            .filter(name -> settings.format().isDebezium() && name.matches("[^:.]+\\..*"))
+            .map(name -> name.substring(0, name.indexOf('.') + 1))
+            .toList();
     this.consumers = consumers;
     this.reader = reader;
   }
 
   /** The latest time up to this one among the records that have just come, or 0. */
- long latestUpTo(long timeNs) {
+  long latestUpTo(long timeNs) {
     wantedUntilNs = System.nanoTime() + RECENT_NS;
     if (sampling.isDone()) {
       sampling.join();
@@ -60,7 +63,9 @@ final class NewestRecords implements AutoCloseable {
               this::sample, Thread.ofPlatform().daemon().name("newest-records")::start);
     }
     Sample sample = latest;
-    return System.nanoTime() - sample.takenNs < RECENT_NS ? Objects.requireNonNullElse(sample.timesNs.floor(timeNs), 0L) : 0;
+    return System.nanoTime() - sample.takenNs < RECENT_NS
+        ? Objects.requireNonNullElse(sample.timesNs.floor(timeNs), 0L)
+        : 0;
   }
 
   private void sample() {
@@ -70,7 +75,12 @@ final class NewestRecords implements AutoCloseable {
         ConsumerRecords<byte[], byte[]> records = Consumers.pollAll(consumer, sampled, PAUSE);
         NavigableSet<Long> timesNs = new TreeSet<>();
         for (TopicPartition id : records.partitions()) {
-          records.records(id).reversed().stream().filter(record -> record.value() != null).limit(1).map(this::timeOf).filter(timeNs -> timeNs > 0).forEach(timesNs::add);
+          records.records(id).reversed().stream()
+              .filter(record -> record.value() != null)
+              .limit(1)
+              .map(this::timeOf)
+              .filter(timeNs -> timeNs > 0)
+              .forEach(timesNs::add);
         }
         if (!records.isEmpty()) {
           latest = new Sample(timesNs, System.nanoTime());
@@ -86,8 +96,16 @@ final class NewestRecords implements AutoCloseable {
   }
 
   private List<String> withOtherTables(Consumer<byte[], byte[]> consumer) {
-    Stream<String> all = prefixes.isEmpty() ? Stream.empty() : consumer.listTopics(Duration.ofNanos(RECENT_NS)).keySet().stream();
-    return Stream.concat(topics.stream(), all.filter(name -> prefixes.stream().anyMatch(name::startsWith) && !forbidden.contains(name))).distinct().toList();
+    Stream<String> all =
+        prefixes.isEmpty()
+            ? Stream.empty()
+            : consumer.listTopics(Duration.ofNanos(RECENT_NS)).keySet().stream();
+    return Stream.concat(
+            topics.stream(),
+            all.filter(
+                name -> prefixes.stream().anyMatch(name::startsWith) && !forbidden.contains(name)))
+        .distinct()
+        .toList();
   }
 
   /** A schema that cannot be used stops the command only if a record that it relays needs it. */

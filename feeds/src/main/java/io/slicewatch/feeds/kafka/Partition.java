@@ -1,15 +1,13 @@
 package io.slicewatch.feeds.kafka;
 
-
-import io.slicewatch.traces.RowChange;
-import io.slicewatch.traces.Repeats;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.dynatrace.hash4j.hashing.HashValue128;
 import io.slicewatch.feeds.Nodes;
 import io.slicewatch.feeds.RareWarning;
 import io.slicewatch.feeds.Relay;
 import io.slicewatch.traces.Events;
+import io.slicewatch.traces.Repeats;
+import io.slicewatch.traces.RowChange;
 import io.slicewatch.traces.relay.RelayBatch;
 import io.slicewatch.traces.relay.RelayedLog;
 import io.slicewatch.wire.Protocol;
@@ -53,7 +51,8 @@ final class Partition {
    */
   record Reading(RecordReader reader, Repeats ids, int producers, Standstill standstill) {}
 
-  private record Fetched(Place place, RelayBatch.Entry entry, boolean isSnapshot, boolean hasOnlyItsSecond) {}
+  private record Fetched(
+      Place place, RelayBatch.Entry entry, boolean isSnapshot, boolean hasOnlyItsSecond) {}
 
   /** A batch that the cluster has not answered yet, with the position that it will answer. */
   private record Sent(
@@ -88,7 +87,9 @@ final class Partition {
   private @Nullable Sent sent;
   private long sentAtNs = System.nanoTime() - Relay.PROMISE_EVERY.toNanos();
   private boolean watched;
-  private boolean lacksReplicas; private boolean isAtStableEnd; private long sentLookNs;
+  private boolean lacksReplicas;
+  private boolean isAtStableEnd;
+  private long sentLookNs;
 
   /** Whether the look that is being taken has read the topic's settings. */
   private boolean isPolicyFresh;
@@ -157,7 +158,9 @@ final class Partition {
   }
 
   /** Says whether the consumer has fetched all that no open transaction holds back. */
-  void setAtStableEnd(boolean isAtStableEnd) { this.isAtStableEnd = isAtStableEnd; }
+  void setAtStableEnd(boolean isAtStableEnd) {
+    this.isAtStableEnd = isAtStableEnd;
+  }
 
   boolean awaitsSchema() {
     return awaitedSchema != null && !awaitedSchema.isDone();
@@ -176,7 +179,9 @@ final class Partition {
         }
       } catch (SchemaRegistry.Awaited awaited) {
         awaitedSchema = awaited.answer;
-        records.stream().filter(later -> later.offset() > record.offset() && later.value() != null).forEach(reading.reader::prepare);
+        records.stream()
+            .filter(later -> later.offset() > record.offset() && later.value() != null)
+            .forEach(reading.reader::prepare);
         return false;
       }
       passTo(new Place(record.offset() + 1, record.leaderEpoch().orElse(-1)), 1, nowNs);
@@ -215,7 +220,8 @@ final class Partition {
         new Fetched(
             new Place(record.offset(), record.leaderEpoch().orElse(-1)),
             entry,
-            change != null && change.isSnapshot(), change != null && change.hasOnlyItsSecond()));
+            change != null && change.isSnapshot(),
+            change != null && change.hasOnlyItsSecond()));
     fetchedBytes += RelayBatch.sizeOf(entry);
   }
 
@@ -224,7 +230,7 @@ final class Partition {
   }
 
   /** Makes a gap from the last promise on, which covers any that has not been sent yet. */
- void loseUntil(long nowNs) {
+  void loseUntil(long nowNs) {
     losses.clear();
     losses.add(new RelayBatch.Loss(RelayBatch.Cause.LATE, 0, nowNs + errorNs));
   }
@@ -327,7 +333,8 @@ final class Partition {
       if (position != answered.header.next()) {
         return false;
       }
-      watched = true; toldUntilNs = Math.max(toldUntilNs, answered.header.promiseNs());
+      watched = true;
+      toldUntilNs = Math.max(toldUntilNs, answered.header.promiseNs());
       batchBytes = Math.min(Relay.BATCH_BYTES, batchBytes + batchBytes / 8 + 1);
     }
     boolean hasChecked = !fetched.isEmpty() && isChecked(fetched.getFirst());
@@ -350,7 +357,8 @@ final class Partition {
           refused.records.size() > 1
               ? record.entry
               : new RelayBatch.Entry(record.entry.timeNs(), new byte[0]);
-      fetched.addFirst(new Fetched(record.place, entry, record.isSnapshot, record.hasOnlyItsSecond));
+      fetched.addFirst(
+          new Fetched(record.place, entry, record.isSnapshot, record.hasOnlyItsSecond));
       bytes += RelayBatch.sizeOf(entry);
     }
     fetchedBytes += bytes;
@@ -396,9 +404,15 @@ final class Partition {
       vouchedNs = progress.writableNs(next.offset);
     }
     long backlogNs =
-        Boolean.TRUE.equals(log.followsRecords()) && lookedNs > 0 ? reading.standstill.backlogNs(provedNs, comingNs, lookedNs) : 0;
-    boolean isReading = next.offset > position && progress.hasBacklog(next.offset) && progress.isBehind(lookedNs);
-    if (isReading || (isAtStableEnd && lookedNs > sentLookNs && progress.awaitsTransaction(next.offset, log.delayNs()))) {
+        Boolean.TRUE.equals(log.followsRecords()) && lookedNs > 0
+            ? reading.standstill.backlogNs(provedNs, comingNs, lookedNs)
+            : 0;
+    boolean isReading =
+        next.offset > position && progress.hasBacklog(next.offset) && progress.isBehind(lookedNs);
+    if (isReading
+        || (isAtStableEnd
+            && lookedNs > sentLookNs
+            && progress.awaitsTransaction(next.offset, log.delayNs()))) {
       backlogNs = RelayBatch.ANY_TIME;
     }
     sentLookNs = lookedNs;
@@ -406,12 +420,17 @@ final class Partition {
         new RelayBatch.Header(
             log,
             position,
-            next.offset, errorNs > 0 && taken.stream().anyMatch(Fetched::hasOnlyItsSecond) ? Protocol.MAX_ERROR_NS : errorNs, followsRecords ? 0 : Math.max(0, readUntilNs - log.delayNs()),
+            next.offset,
+            errorNs > 0 && taken.stream().anyMatch(Fetched::hasOnlyItsSecond)
+                ? Protocol.MAX_ERROR_NS
+                : errorNs,
+            followsRecords ? 0 : Math.max(0, readUntilNs - log.delayNs()),
             Math.max(0, vouchedNs - log.delayNs()),
             List.copyOf(losses),
             false,
             progress.bookmark(next.epoch).pack(),
-            backlogNs == 0 ? null : backlogNs, null);
+            backlogNs == 0 ? null : backlogNs,
+            null);
     losses.clear();
     RelayBatch batch = new RelayBatch(header, taken.stream().map(Fetched::entry).toList());
     sentAtNs = System.nanoTime();

@@ -31,9 +31,9 @@ final class PartitionProgress {
   private static final long LONGEST_HIDDEN_NS = Duration.ofSeconds(45).toNanos();
 
   /** Brokers end a transaction that is older, by default. */
- private static final long LONGEST_TRANSACTION_NS = Duration.ofMinutes(15).toNanos();
+  private static final long LONGEST_TRANSACTION_NS = Duration.ofMinutes(15).toNanos();
 
- private static final int MOST_LOOKS = 1000;
+  private static final int MOST_LOOKS = 1000;
 
   private record Look(long askedNs, long timeNs, long end) {}
 
@@ -50,7 +50,8 @@ final class PartitionProgress {
   private long answeredNs;
   private long graceUntilNs;
   private long lastEnd = -1;
-  private long grewNs; private long shownNs;
+  private long grewNs;
+  private long shownNs;
   private long lostLeaderNs;
   private int epoch;
 
@@ -83,7 +84,8 @@ final class PartitionProgress {
    */
   void ended(Brokers.End end, long askedNs, long nowNs) {
     boolean hasMoved = end.offset() != lastEnd;
-    lastEnd = end.offset(); grewNs = hasMoved ? nowNs : grewNs;
+    lastEnd = end.offset();
+    grewNs = hasMoved ? nowNs : grewNs;
     shownNs = hasMoved || end.isWhole() ? nowNs : shownNs;
     boolean isWhole = end.isWhole() || nowNs - shownNs > LONGEST_HIDDEN_NS;
     if (!isWhole && !hasMoved) {
@@ -145,13 +147,15 @@ final class PartitionProgress {
 
   /**
    * Whether a reader that cannot pass an offset is behind a transaction that is worth waiting for:
-   * records have been written behind it lately, or within the delay. A busy partition is also
-   * short of its end, but only for a moment.
+   * records have been written behind it lately, or within the delay. A busy partition is also short
+   * of its end, but only for a moment.
    */
   boolean awaitsTransaction(long offset, long delayNs) {
-    return offset < lastEnd && !unreached.isEmpty()
+    return offset < lastEnd
+        && !unreached.isEmpty()
         && answeredNs - grewNs < Math.max(delayNs, 2 * OUTAGE_NS)
-        && answeredNs - unreached.getFirst().askedNs > 2 * OUTAGE_NS && answeredNs - unreached.getFirst().askedNs < LONGEST_TRANSACTION_NS;
+        && answeredNs - unreached.getFirst().askedNs > 2 * OUTAGE_NS
+        && answeredNs - unreached.getFirst().askedNs < LONGEST_TRANSACTION_NS;
   }
 
   /** Goes back to an earlier answer of {@link #readUntilNs}, since a batch was not taken. */

@@ -15,10 +15,12 @@ final class ProducerProgress {
 
   private record Beat(long timeNs, long arrivedNs) {}
 
-  private final long delayNs; private final boolean repeatsAfterRestart;
+  private final long delayNs;
+  private final boolean repeatsAfterRestart;
   private final Deque<Beat> waiting = new ArrayDeque<>();
   private Beat last = new Beat(Long.MAX_VALUE, 0);
-  private long lastSentNs; private volatile long writtenUntilNs;
+  private long lastSentNs;
+  private volatile long writtenUntilNs;
   private volatile long comingNs;
 
   /**
@@ -28,12 +30,14 @@ final class ProducerProgress {
    *     followed a record which it had not written, as Debezium does. A break after which its
    *     heartbeats go on in time was then no restart
    */
-  ProducerProgress(long delayNs, boolean repeatsAfterRestart) { this.repeatsAfterRestart = repeatsAfterRestart;
+  ProducerProgress(long delayNs, boolean repeatsAfterRestart) {
+    this.repeatsAfterRestart = repeatsAfterRestart;
     this.delayNs = delayNs;
   }
 
-  /** Takes a heartbeat's own time, the moment of its arrival on the monotonic clock, and
-   * when its producer says that it sent it.
+  /**
+   * Takes a heartbeat's own time, the moment of its arrival on the monotonic clock, and when its
+   * producer says that it sent it.
    */
   void heard(long timeNs, long arrivedNs, long sentNs) {
     // If they were not sent that far apart too, it was their reader that paused.
@@ -57,8 +61,12 @@ final class ProducerProgress {
     }
   }
 
-  /** Takes a heartbeat from before this command started. It proves nothing, but is a sign of life. */
-  void recalled(long timeNs) { comingNs = timeNs; }
+  /**
+   * Takes a heartbeat from before this command started. It proves nothing, but is a sign of life.
+   */
+  void recalled(long timeNs) {
+    comingNs = timeNs;
+  }
 
   /** The time up to which all its records are in their partitions, or 0. For any thread. */
   long writtenUntilNs() {

@@ -1,39 +1,31 @@
 package io.slicewatch.feeds.kafka;
 
-import tools.jackson.databind.node.ObjectNode;
-import tools.jackson.databind.node.JsonNodeFactory;
-import java.math.BigInteger;
-import io.slicewatch.traces.UnknownValue;
-import io.slicewatch.traces.RowChange;
-import com.google.protobuf.Descriptors.EnumValueDescriptor;
-import com.google.protobuf.Descriptors.FieldDescriptor;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.Message;
-import com.google.protobuf.AnyProto;
 import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.DescriptorProtos;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.DescriptorValidationException;
+import com.google.protobuf.Descriptors.EnumValueDescriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Descriptors.FileDescriptor;
-import com.google.protobuf.DurationProto;
 import com.google.protobuf.DynamicMessage;
-import com.google.protobuf.EmptyProto;
-import com.google.protobuf.FieldMaskProto;
-import com.google.protobuf.StructProto;
-import com.google.protobuf.TimestampProto;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
 import com.google.protobuf.TypeRegistry;
-import com.google.protobuf.WrappersProto;
 import com.google.protobuf.util.JsonFormat;
 import io.slicewatch.traces.ExactJson;
+import io.slicewatch.traces.RowChange;
+import io.slicewatch.traces.UnknownValue;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Reads Protobuf as its standard JSON, with the fields' own names and with default values. The
@@ -96,8 +88,11 @@ final class ProtobufValues implements SchemaRegistry.ValueReader {
     if (type.getFile().getPackage().equals("google.protobuf")) {
       return printed(message);
     } else if (type.getFullName().equals(ProtobufImports.DECIMAL)) {
-      byte[] unscaled = ((ByteString) message.getField(type.findFieldByName("value"))).toByteArray();
-      return RowChange.exactly(unscaled.length == 0 ? BigInteger.ZERO : new BigInteger(unscaled), (int) message.getField(type.findFieldByName("scale")));
+      byte[] unscaled =
+          ((ByteString) message.getField(type.findFieldByName("value"))).toByteArray();
+      return RowChange.exactly(
+          unscaled.length == 0 ? BigInteger.ZERO : new BigInteger(unscaled),
+          (int) message.getField(type.findFieldByName("scale")));
     }
     ObjectNode object = JSON.objectNode();
     for (FieldDescriptor field : type.getFields()) {
@@ -131,7 +126,9 @@ final class ProtobufValues implements SchemaRegistry.ValueReader {
     FieldDescriptor value = field.getMessageType().findFieldByName("value");
     for (Object item : items) {
       Message entry = (Message) item;
-      map.set(value(key, entry.getField(key)).asString(), isOfUnknownImport(value) ? UnknownValue.node() : value(value, entry.getField(value)));
+      map.set(
+          value(key, entry.getField(key)).asString(),
+          isOfUnknownImport(value) ? UnknownValue.node() : value(value, entry.getField(value)));
     }
     return map;
   }
@@ -145,7 +142,8 @@ final class ProtobufValues implements SchemaRegistry.ValueReader {
       case FLOAT -> JSON.numberNode((float) value);
       case DOUBLE -> JSON.numberNode((double) value);
       case BOOL -> JSON.booleanNode((boolean) value);
-      case BYTES -> JSON.stringNode(Base64.getEncoder().encodeToString(((ByteString) value).toByteArray()));
+      case BYTES ->
+          JSON.stringNode(Base64.getEncoder().encodeToString(((ByteString) value).toByteArray()));
       case ENUM -> constant((EnumValueDescriptor) value);
       case MESSAGE, GROUP -> message((Message) value);
     };
@@ -155,7 +153,9 @@ final class ProtobufValues implements SchemaRegistry.ValueReader {
     if (value.getType().getFullName().equals("google.protobuf.NullValue")) {
       return JSON.nullNode();
     }
-    return value.getIndex() < 0 ? JSON.numberNode(value.getNumber()) : JSON.stringNode(value.getName());
+    return value.getIndex() < 0
+        ? JSON.numberNode(value.getNumber())
+        : JSON.stringNode(value.getName());
   }
 
   private JsonNode printed(Message wellKnown) {

@@ -1,22 +1,17 @@
 package io.slicewatch.feeds.kafka;
 
-import com.dynatrace.hash4j.hashing.HashValue128;
 import java.time.Duration;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Recalls the IDs at a partition's latest offsets. Whether a record is a repeat depends only on the
@@ -46,7 +41,10 @@ final class RecentIds {
   static void recall(
       Consumer<byte[], byte[]> consumer,
       TopicPartition id,
-      long until, int window, java.util.function.Consumer<ConsumerRecord<byte[], byte[]>> note, BooleanSupplier isGivenUp,
+      long until,
+      int window,
+      java.util.function.Consumer<ConsumerRecord<byte[], byte[]>> note,
+      BooleanSupplier isGivenUp,
       Runnable moved) {
     consumer.assign(Set.of(id));
     long end = Math.min(until, consumer.endOffsets(Set.of(id), PATIENCE).getOrDefault(id, 0L));
@@ -57,7 +55,15 @@ final class RecentIds {
         throw new CancellationException();
       }
       ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL);
-      CompletableFuture.runAsync(() -> records.forEach(record -> { if (record.value() != null && record.offset() < until) { note.accept(record); } }), DECODERS).join();
+      CompletableFuture.runAsync(
+              () ->
+                  records.forEach(record -> {
+                    if (record.value() != null && record.offset() < until) {
+                      note.accept(record);
+                    }
+                  }),
+              DECODERS)
+          .join();
       long next = consumer.position(id, PATIENCE);
       if (next > at) {
         moved.run();
@@ -69,6 +75,4 @@ final class RecentIds {
       }
     }
   }
-
-  
 }

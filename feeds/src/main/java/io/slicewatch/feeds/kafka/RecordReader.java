@@ -1,33 +1,31 @@
 package io.slicewatch.feeds.kafka;
 
-import tools.jackson.databind.node.MissingNode;
-import tools.jackson.databind.node.ArrayNode;
-import java.util.Iterator;
-import java.util.Objects;
-import java.util.Set;
-import io.slicewatch.traces.UnknownValue;
-import io.slicewatch.traces.Repeats;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.dynatrace.hash4j.hashing.HashValue128;
-import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.traces.Declarations;
 import io.slicewatch.traces.Events;
 import io.slicewatch.traces.ExactJson;
 import io.slicewatch.traces.RecordDecoder;
+import io.slicewatch.traces.Repeats;
 import io.slicewatch.traces.RowChange;
 import io.slicewatch.traces.TraceException;
 import io.slicewatch.traces.TraceOptions;
+import io.slicewatch.traces.UnknownValue;
 import io.slicewatch.traces.Unwrapper;
 import io.slicewatch.wire.Utf8;
 import java.io.IOException;
 import java.util.Base64;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.MissingNode;
 import tools.jackson.databind.node.NullNode;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.node.StringNode;
@@ -41,7 +39,8 @@ final class RecordReader {
    * @param problem why it cannot, or null
    * @param change null unless it is Debezium's
    */
-  record Content(byte[] json, @Nullable String problem, Repetition repetition, @Nullable RowChange change) {
+  record Content(
+      byte[] json, @Nullable String problem, Repetition repetition, @Nullable RowChange change) {
     static Content unreadable(@Nullable String problem) {
       return new Content(new byte[0], String.valueOf(problem), Repetition.NONE, null);
     }
@@ -88,7 +87,8 @@ final class RecordReader {
    *
    * @param repeats its partition's, or null if it is not to be searched for
    */
-  Content read(ConsumerRecord<byte[], byte[]> record, @Nullable Repeats repeats) throws SchemaRegistry.Awaited {
+  Content read(ConsumerRecord<byte[], byte[]> record, @Nullable Repeats repeats)
+      throws SchemaRegistry.Awaited {
     boolean isRewritten = format.isDebezium() || format.addsMetadata();
     if (!isRewritten && !format.dropsRepeats() && !SchemaRegistry.namesSchema(record.value())) {
       return new Content(record.value(), null, Repetition.NONE, null);
@@ -105,7 +105,10 @@ final class RecordReader {
       if (change != null) {
         change.markType(event, layout.eventColumn());
       }
-      Repetition repetition = repeats == null || !format.dropsRepeats() ? Repetition.NONE : search(record, event, change, repeats);
+      Repetition repetition =
+          repeats == null || !format.dropsRepeats()
+              ? Repetition.NONE
+              : search(record, event, change, repeats);
       return new Content(ExactJson.MAPPER.writeValueAsBytes(event), null, repetition, change);
     } catch (JacksonException e) {
       return Content.unreadable("it is not JSON: " + e.getOriginalMessage());
@@ -115,9 +118,16 @@ final class RecordReader {
   }
 
   /** A record's own ID counts first. Otherwise each event that it wraps has one. */
-  private Repetition search(ConsumerRecord<byte[], byte[]> record, ObjectNode value, @Nullable RowChange change, Repeats repeats) throws IOException {
-    Repeats.Id own = format.idMember() == null && change != null ? change.identity(record.key()) : idOf(value);
-    JsonNode wrapped = layout.eventsIn() == null ? MissingNode.getInstance() : value.path(layout.eventsIn());
+  private Repetition search(
+      ConsumerRecord<byte[], byte[]> record,
+      ObjectNode value,
+      @Nullable RowChange change,
+      Repeats repeats)
+      throws IOException {
+    Repeats.Id own =
+        format.idMember() == null && change != null ? change.identity(record.key()) : idOf(value);
+    JsonNode wrapped =
+        layout.eventsIn() == null ? MissingNode.getInstance() : value.path(layout.eventsIn());
     if (own != null || !(wrapped instanceof ArrayNode events)) {
       return search(own != null ? own : idOf(wrapped), record.offset(), repeats);
     }
@@ -132,26 +142,33 @@ final class RecordReader {
     return ofAll;
   }
 
-  private static Repetition search(Repeats.@Nullable Id id, long offset, Repeats repeats) throws IOException {
-    return id == null ? Repetition.NO_ID : switch (repeats.add(id, offset)) {
-      case NO -> Repetition.NONE;
-      case YES -> Repetition.REPEAT;
-      case PERHAPS -> throw new IOException("it may or may not repeat an earlier change");
-    };
+  private static Repetition search(Repeats.@Nullable Id id, long offset, Repeats repeats)
+      throws IOException {
+    return id == null
+        ? Repetition.NO_ID
+        : switch (repeats.add(id, offset)) {
+          case NO -> Repetition.NONE;
+          case YES -> Repetition.REPEAT;
+          case PERHAPS -> throw new IOException("it may or may not repeat an earlier change");
+        };
   }
 
   /** An empty text is no ID, and nor is what Protobuf gives for a field that was not set. */
   private Repeats.@Nullable Id idOf(JsonNode event) {
     String member = Objects.requireNonNullElse(format.idMember(), "");
     JsonNode id = ExactJson.find(event, member);
-    String text = id.isContainer() ? id.toString() : id.isNull() || id.isPojo() ? "" : id.asString("");
+    String text =
+        id.isContainer() ? id.toString() : id.isNull() || id.isPojo() ? "" : id.asString("");
     // A CloudEvent's ID is unique only within its source.
-    String source = switch (member) {
-      case "id" -> event.has("specversion") ? event.path("source").asString("") : "";
-      case "@header.ce_id" -> event.path(TopicFormat.HEADER).path("ce_source").asString("");
-      default -> "";
-    };
-    return text.isEmpty() || id.equals(UnknownValue.node()) ? null : Repeats.Id.of(source + "\n" + text);
+    String source =
+        switch (member) {
+          case "id" -> event.has("specversion") ? event.path("source").asString("") : "";
+          case "@header.ce_id" -> event.path(TopicFormat.HEADER).path("ce_source").asString("");
+          default -> "";
+        };
+    return text.isEmpty() || id.equals(UnknownValue.node())
+        ? null
+        : Repeats.Id.of(source + "\n" + text);
   }
 
   /** Does as {@link #read}, for a thread that may wait for the registry. */
@@ -204,7 +221,10 @@ final class RecordReader {
 
   /** No schema has the ID 0, which is how a small number of 8 bytes starts. */
   private boolean keyNamesSchema(byte @Nullable [] key) {
-    return registry != null && key != null && SchemaRegistry.namesSchema(key) && SchemaRegistry.idIn(key) != 0;
+    return registry != null
+        && key != null
+        && SchemaRegistry.namesSchema(key)
+        && SchemaRegistry.idIn(key) != 0;
   }
 
   /** A key that cannot be read spoils only the events that use it. */
@@ -238,6 +258,4 @@ final class RecordReader {
     }
     return new String(utf8, UTF_8);
   }
-
-  
 }

@@ -1,17 +1,5 @@
 package io.slicewatch.feeds.kafka;
 
-import org.apache.kafka.common.security.ssl.DefaultSslEngineFactory;
-import org.apache.kafka.common.config.ConfigDef;
-import org.apache.kafka.common.KafkaException;
-import java.security.cert.CertificateException;
-import javax.net.ssl.SSLHandshakeException;
-import java.util.stream.Collectors;
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.Semaphore;
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.feeds.RareWarning;
@@ -24,17 +12,29 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import javax.net.ssl.SSLHandshakeException;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.security.ssl.DefaultSslEngineFactory;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import tools.jackson.core.JacksonException;
@@ -53,20 +53,21 @@ final class SchemaRegistry {
   private static final String USER_INFO = "basic.auth.user.info";
 
   /** What starts the settings that are for the registry alone. */
- private static final String OWN = "schema.registry.";
+  private static final String OWN = "schema.registry.";
 
- private static final int PREFIX_BYTES = 1 + Integer.BYTES;
+  private static final int PREFIX_BYTES = 1 + Integer.BYTES;
+
   /** The codes for no such subject, version and schema. */
- private static final Set<Integer> MISSING = Set.of(40401, 40402, 40403);
+  private static final Set<Integer> MISSING = Set.of(40401, 40402, 40403);
 
- /** How often the registry is asked for what it has said that it has. */
- private static final int TRIES = 12;
+  /** How often the registry is asked for what it has said that it has. */
+  private static final int TRIES = 12;
 
- private static final int MOST_AT_ONCE = 16;
+  private static final int MOST_AT_ONCE = 16;
   private static final String SERIALIZED = "format=serialized";
- private static final int MAX_REFERENCE_DEPTH = 50;
+  private static final int MAX_REFERENCE_DEPTH = 50;
   private static final Pattern CONTEXT = Pattern.compile(":\\.[^:]+:");
- private static final Duration TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
   private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
 
   /** A registry's replica may only have been behind, so a missing schema is asked for again. */
@@ -102,14 +103,20 @@ final class SchemaRegistry {
 
   /** The address that answered last. */
   private volatile int answering;
+
   private final RareWarning down = new RareWarning(LoggerFactory.getLogger(SchemaRegistry.class));
 
   SchemaRegistry(List<URI> addresses, Map<String, String> client) {
     this.addresses = addresses;
     this.userInfo = client.getOrDefault(OWN + USER_INFO, client.get(USER_INFO));
-    HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(TIMEOUT);
-    Map<String, String> tls = client.entrySet().stream().filter(each -> each.getKey().startsWith(OWN + "ssl."))
-        .collect(Collectors.toMap(each -> each.getKey().substring(OWN.length()), Map.Entry::getValue));
+    HttpClient.Builder builder =
+        HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(TIMEOUT);
+    Map<String, String> tls =
+        client.entrySet().stream()
+            .filter(each -> each.getKey().startsWith(OWN + "ssl."))
+            .collect(
+                Collectors.toMap(
+                    each -> each.getKey().substring(OWN.length()), Map.Entry::getValue));
     if (!tls.isEmpty()) {
       try (DefaultSslEngineFactory factory = new DefaultSslEngineFactory()) {
         factory.configure(new ConfigDef().withClientSslSupport().parse(tls));
@@ -131,7 +138,8 @@ final class SchemaRegistry {
   }
 
   private CompletableFuture<ValueReader> ask(Name name) {
-    return readers.computeIfAbsent(name, _ -> CompletableFuture.supplyAsync(() -> fetch(name), Thread::startVirtualThread));
+    return readers.computeIfAbsent(
+        name, _ -> CompletableFuture.supplyAsync(() -> fetch(name), Thread::startVirtualThread));
   }
 
   static boolean namesSchema(byte[] value) {
@@ -213,9 +221,13 @@ final class SchemaRegistry {
           subject = context.group() + subject;
         }
         int version = reference.path("version").asInt(0);
-        JsonNode needed = get("/subjects/" + encoded(subject) + "/versions/" + version + "?deleted=true" + query, TRIES);
+        JsonNode needed =
+            get(
+                "/subjects/" + encoded(subject) + "/versions/" + version + "?deleted=true" + query,
+                TRIES);
         if (needed.isMissingNode()) {
-          throw new IllegalArgumentException("it refers to version " + version + " of " + subject + ", which the registry lacks");
+          throw new IllegalArgumentException(
+              "it refers to version " + version + " of " + subject + ", which the registry lacks");
         }
         addReferences(needed, query, found, depth + 1);
         found.put(name, needed.path("schema").asString(""));
@@ -244,8 +256,17 @@ final class SchemaRegistry {
           down.warn("waiting for the schema registry: " + uri + " answers " + status);
         }
       } catch (CompletionException e) {
-        if (e.getCause() instanceof SSLHandshakeException refused && refused.getCause() instanceof CertificateException) {
-          throw new KafkaProblem("cannot trust " + uri + ": " + refused.getMessage() + ". Put " + OWN + "ssl.truststore.location in the --config file", true);
+        if (e.getCause() instanceof SSLHandshakeException refused
+            && refused.getCause() instanceof CertificateException) {
+          throw new KafkaProblem(
+              "cannot trust "
+                  + uri
+                  + ": "
+                  + refused.getMessage()
+                  + ". Put "
+                  + OWN
+                  + "ssl.truststore.location in the --config file",
+              true);
         }
         down.warn("waiting for the schema registry: " + uri + ": " + e.getCause());
       }
@@ -256,7 +277,8 @@ final class SchemaRegistry {
   /** A request's own timeout would end with the answer's headers. */
   private HttpResponse<String> send(URI uri) {
     turns.acquireUninterruptibly();
-    CompletableFuture<HttpResponse<String>> answer = http.sendAsync(request(uri), HttpResponse.BodyHandlers.ofString());
+    CompletableFuture<HttpResponse<String>> answer =
+        http.sendAsync(request(uri), HttpResponse.BodyHandlers.ofString());
     try {
       return answer.copy().orTimeout(TIMEOUT.toNanos(), TimeUnit.NANOSECONDS).join();
     } finally {

@@ -42,14 +42,15 @@ final class Standstill {
    * @param latestArrivalNs gives the latest time up to a given one in the records that are being
    *     written now, to any partition, or 0
    */
-  Standstill(long delayNs, boolean isDatabase, LongUnaryOperator latestArrivalNs) { this.longestNs = delayNs + (isDatabase ? LONGEST_OF_A_DATABASE : LONGEST).toNanos();
+  Standstill(long delayNs, boolean isDatabase, LongUnaryOperator latestArrivalNs) {
+    this.longestNs = delayNs + (isDatabase ? LONGEST_OF_A_DATABASE : LONGEST).toNanos();
     this.delayNs = delayNs;
     this.latestArrivalNs = latestArrivalNs;
   }
 
   /**
-   * The time that the producers have got to, if they are at work on what keeps the promise back, and
-   * otherwise 0.
+   * The time that the producers have got to, if they are at work on what keeps the promise back,
+   * and otherwise 0.
    *
    * @param provedNs the time up to which they are known to have written everything
    * @param comingNs how far heartbeats have got that do not count yet, or 0

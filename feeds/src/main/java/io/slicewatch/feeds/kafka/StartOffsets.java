@@ -1,8 +1,5 @@
 package io.slicewatch.feeds.kafka;
 
-import org.jspecify.annotations.Nullable;
-import java.util.OptionalLong;
-import io.slicewatch.traces.Repeats;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -11,6 +8,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.feeds.ClusterTimes;
 import io.slicewatch.feeds.Nodes;
 import io.slicewatch.feeds.Relay;
+import io.slicewatch.traces.Repeats;
 import io.slicewatch.traces.relay.RelayBatch;
 import io.slicewatch.traces.relay.RelayedLog;
 import java.time.Duration;
@@ -22,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,6 +29,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,7 +51,7 @@ final class StartOffsets {
   private static final long STARTING_MS = Duration.ofMinutes(1).toMillis();
 
   /** How far back heartbeats are searched for a snapshot's, if no note says. */
- private static final long UNNOTED_NS = Duration.ofHours(1).toNanos();
+  private static final long UNNOTED_NS = Duration.ofHours(1).toNanos();
 
   /** The cluster lacks a position that it had, since it was restored or has given up a lane. */
   static final class Forgotten extends RuntimeException {
@@ -109,8 +109,6 @@ final class StartOffsets {
     }
   }
 
-  
-
   /**
    * Registers the topics when the command starts. The records so far are too old to judge.
    *
@@ -119,7 +117,7 @@ final class StartOffsets {
   synchronized void begin(List<Brokers.Topic> topics, boolean isFresh) {
     this.isFresh = isFresh;
     Relay relay = new Relay(nodes.forLog(0));
-    
+
     long nowMs = NANOSECONDS.toMillis(nowNs());
     long proposedMs = nowMs;
     Map<Brokers.Topic, Long> startsMs = new LinkedHashMap<>();
@@ -127,7 +125,8 @@ final class StartOffsets {
         topics.stream().sorted(Comparator.comparing(Brokers.Topic::name)).toList()) {
       long startMs = agreeOnStart(topic, proposedMs, relay);
       proposedMs = nowMs - startMs < STARTING_MS ? startMs : proposedMs;
-      startsMs.put(topic, startMs); startedNs.put(topic.name(), MILLISECONDS.toNanos(startMs));
+      startsMs.put(topic, startMs);
+      startedNs.put(topic.name(), MILLISECONDS.toNanos(startMs));
     }
     startsMs.forEach(this::registerPartitions);
     startsMs.forEach((topic, _) -> close(logOf(topic, topic.name()), List.of(), relay));
@@ -138,7 +137,10 @@ final class StartOffsets {
    * Only their heartbeats may show that, and each topic's first partition tells it.
    */
   OptionalLong missesUntoldFromNs() {
-    return settings.topics().stream().filter(_ -> followsConnectors()).mapToLong(this::missesToldUntilNs).min();
+    return settings.topics().stream()
+        .filter(_ -> followsConnectors())
+        .mapToLong(this::missesToldUntilNs)
+        .min();
   }
 
   private boolean followsConnectors() {
@@ -147,7 +149,9 @@ final class StartOffsets {
 
   private long missesToldUntilNs(String topic) {
     String note = brokers.noteOf(groupId(), new TopicPartition(topic, 0));
-    return note.matches("[1-8][0-9]{18}") ? Long.parseLong(note) : Math.max(startedNs.getOrDefault(topic, 0L), nowNs() - UNNOTED_NS);
+    return note.matches("[1-8][0-9]{18}")
+        ? Long.parseLong(note)
+        : Math.max(startedNs.getOrDefault(topic, 0L), nowNs() - UNNOTED_NS);
   }
 
   boolean isRegistered(Brokers.Topic topic) {
@@ -235,7 +239,8 @@ final class StartOffsets {
   private boolean register(Brokers.Topic topic, TopicPartition id, long startNs) {
     Relay relay = new Relay(nodes.forLog(id.partition()));
     RelayedLog log = logOf(topic, id);
-    int epoch = brokers.epoch(id); long first = brokers.start(id);
+    int epoch = brokers.epoch(id);
+    long first = brokers.start(id);
     long start = startNs == FROM_THE_START ? first : brokers.firstFrom(id, startNs);
     Brokers.Oldest oldest = brokers.oldest(id);
     List<RelayBatch.Loss> losses = new ArrayList<>();
@@ -252,7 +257,8 @@ final class StartOffsets {
           new RelayBatch.Loss(RelayBatch.Cause.LATE, Math.max(1, startNs), nowNs() + errorNs));
       LOG.warn("offsets 0 to {} of {} were deleted unread, and are a gap", first - 1, id);
     }
-    return send(log, start, losses, new Bookmark(epoch, epoch, false).pack(), relay).position() == start;
+    return send(log, start, losses, new Bookmark(epoch, epoch, false).pack(), relay).position()
+        == start;
   }
 
   /** Starts at the cluster's position. */
@@ -280,31 +286,41 @@ final class StartOffsets {
               0,
               List.of(),
               false,
-              kept.bookmark(), RelayBatch.ANY_TIME, null);
+              kept.bookmark(),
+              RelayBatch.ANY_TIME,
+              null);
       try (KafkaConsumer<byte[], byte[]> consumer = consumers.alone("earliest")) {
-        RecentIds.recall(consumer, id, kept.position(), settings.format().idWindow(), record -> reader.readOrWait(record, ids),
+        RecentIds.recall(
+            consumer,
+            id,
+            kept.position(),
+            settings.format().idWindow(),
+            record -> reader.readOrWait(record, ids),
             relay::isStopped,
             () -> relay.send(new RelayBatch(catchingUp, List.of()), _ -> ""));
       }
     }
-    Partition partition = new Partition(
-        topic,
-        brokers.policy(id.topic()),
-        log,
-        errorNs,
-        relay,
-        kept.position(),
-        Bookmark.unpack(kept.bookmark()),
-        new Partition.Reading(
-            reader,
-            ids,
-            settings.heartbeats().size(),
-            new Standstill(log.delayNs(), settings.format().isDebezium(), newest::latestUpTo)));
+    Partition partition =
+        new Partition(
+            topic,
+            brokers.policy(id.topic()),
+            log,
+            errorNs,
+            relay,
+            kept.position(),
+            Bookmark.unpack(kept.bookmark()),
+            new Partition.Reading(
+                reader,
+                ids,
+                settings.heartbeats().size(),
+                new Standstill(log.delayNs(), settings.format().isDebezium(), newest::latestUpTo)));
     if (id.partition() == 0 && followsConnectors()) {
       partition.tellOfMissesAfter(missesToldUntilNs(id.topic()));
     }
     if (kept.bookmark() == null && topic.isReplicated() && brokers.epoch(id) > 0) {
-      LOG.warn("an early release left {} with no epoch, so its offsets may have been used again. That is a gap", id);
+      LOG.warn(
+          "an early release left {} with no epoch, so its offsets may have been used again. That is a gap",
+          id);
       partition.loseUntil(nowNs());
     }
     return partition;
@@ -351,7 +367,11 @@ final class StartOffsets {
 
   /** Sends a batch without records or a promise. */
   private RelayBatch.Receipt send(
-      RelayedLog log, long position, List<RelayBatch.Loss> losses, @Nullable Long bookmark, Relay relay) {
+      RelayedLog log,
+      long position,
+      List<RelayBatch.Loss> losses,
+      @Nullable Long bookmark,
+      Relay relay) {
     RelayBatch.Header header =
         new RelayBatch.Header(log, position, position, errorNs, 0, 0, losses, false, bookmark);
     return relay.receiptOf(new RelayBatch(header, List.of()), _ -> "");
@@ -368,7 +388,12 @@ final class StartOffsets {
     String keeper = keptUnder.get(topic.id() + name);
     if (keeper == null) {
       Relay relay = new Relay(nodes.forLog(0));
-      keeper = DefaultGroup.keeperOf(groupId(), group -> logOf(group, topic, name), relay, other -> close(other, List.of(), relay));
+      keeper =
+          DefaultGroup.keeperOf(
+              groupId(),
+              group -> logOf(group, topic, name),
+              relay,
+              other -> close(other, List.of(), relay));
       keptUnder.put(topic.id() + name, keeper);
     }
     return logOf(keeper, topic, name);

@@ -221,7 +221,8 @@ final class NumberedSender {
             0,
             List.copyOf(losses),
             closes && awaited.isEmpty(),
-            bookmark, awaited.isEmpty() ? null : RelayBatch.ANY_TIME,
+            bookmark,
+            awaited.isEmpty() ? null : RelayBatch.ANY_TIME,
             RelayBatch.Ids.NONE);
     RelayBatch batch = new RelayBatch(header, run.stream().map(OtlpRecord::entry).toList());
     RelayBatch.Receipt receipt = relay.receiptOf(batch, index -> run.get(index).describe());

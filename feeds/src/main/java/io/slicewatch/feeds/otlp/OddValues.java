@@ -1,6 +1,5 @@
 package io.slicewatch.feeds.otlp;
 
-import io.slicewatch.traces.UnknownValue;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
@@ -12,6 +11,7 @@ import com.google.protobuf.UnknownFieldSet;
 import com.google.protobuf.util.JsonFormat;
 import io.opentelemetry.proto.common.v1.AnyValue;
 import io.opentelemetry.proto.common.v1.ArrayValue;
+import io.slicewatch.traces.UnknownValue;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CodingErrorAction;
@@ -35,7 +35,12 @@ final class OddValues {
   private static final String DAMAGED = "\uFFFF";
 
   private static final ByteString UNUSABLE =
-      AnyValue.newBuilder().setArrayValue(ArrayValue.newBuilder().addValues(AnyValue.newBuilder().setStringValue(UnknownValue.TEXT))).build().toByteString();
+      AnyValue.newBuilder()
+          .setArrayValue(
+              ArrayValue.newBuilder()
+                  .addValues(AnyValue.newBuilder().setStringValue(UnknownValue.TEXT)))
+          .build()
+          .toByteString();
   private static final JsonMapper DEEP =
       JsonMapper.builder(
               JsonFactory.builder()
@@ -79,7 +84,12 @@ final class OddValues {
 
   private static void mend(JsonNode node, int depth) {
     if (node instanceof ObjectNode value && (depth > MAX_DEPTH || isOdd(value))) {
-      value.removeAll().putObject("arrayValue").putArray("values").addObject().put("stringValue", UnknownValue.TEXT);
+      value
+          .removeAll()
+          .putObject("arrayValue")
+          .putArray("values")
+          .addObject()
+          .put("stringValue", UnknownValue.TEXT);
     } else if (depth <= MAX_DEPTH + 1) {
       node.forEach(inner -> mend(inner, depth + 1));
     }

@@ -17,23 +17,42 @@ class DefaultGroupTest implements Nodes {
   private Map<String, Long> positions = Map.of();
 
   @ParameterizedTest
-  @CsvSource({"-1,-1,slicewatch,''", "5,-1,slicewatch,''", "-1,5,full,''", "5,9,full,slicewatch", "9,5,slicewatch,full", "5,5,slicewatch,full"})
-  void theFurtherPositionIsUsedAndTheOtherClosed(long usual, long named, String keeper, String other) {
+  @CsvSource({
+    "-1,-1,slicewatch,''",
+    "5,-1,slicewatch,''",
+    "-1,5,full,''",
+    "5,9,full,slicewatch",
+    "9,5,slicewatch,full",
+    "5,5,slicewatch,full"
+  })
+  void theFurtherPositionIsUsedAndTheOtherClosed(
+      long usual, long named, String keeper, String other) {
     positions = Map.of("slicewatch", usual, "full", named);
     List<String> closed = new ArrayList<>();
 
-    assertThat(DefaultGroup.keeperOf("full", group -> new RelayedLog(group, 1, null, null, 0, null, null), new Relay(this), log -> closed.add(log.name()))).isEqualTo(keeper);
+    assertThat(
+            DefaultGroup.keeperOf(
+                "full",
+                group -> new RelayedLog(group, 1, null, null, 0, null, null),
+                new Relay(this),
+                log -> closed.add(log.name())))
+        .isEqualTo(keeper);
     assertThat(String.join(",", closed)).isEqualTo(other);
   }
 
   @Override
   public RelayBatch.Receipt relay(RelayBatch batch) {
-    return new RelayBatch.Receipt(positions.getOrDefault(batch.header().log().name(), -1L), 0, 0, 0, 0, null);
+    return new RelayBatch.Receipt(
+        positions.getOrDefault(batch.header().log().name(), -1L), 0, 0, 0, 0, null);
   }
 
   @Override
-  public Nodes forLog(int nodesOn) { return this; }
+  public Nodes forLog(int nodesOn) {
+    return this;
+  }
 
   @Override
-  public RelayBatch.Time time() { throw new UnsupportedOperationException(); }
+  public RelayBatch.Time time() {
+    throw new UnsupportedOperationException();
+  }
 }

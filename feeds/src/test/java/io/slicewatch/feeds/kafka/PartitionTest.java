@@ -1,11 +1,11 @@
 package io.slicewatch.feeds.kafka;
 
-import io.slicewatch.traces.Repeats;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.feeds.Nodes;
 import io.slicewatch.feeds.Relay;
+import io.slicewatch.traces.Repeats;
 import io.slicewatch.traces.TraceOptions;
 import io.slicewatch.traces.relay.RelayBatch;
 import io.slicewatch.traces.relay.RelayedLog;
@@ -25,13 +25,13 @@ import org.junit.jupiter.api.Timeout;
 class PartitionTest implements Nodes {
   private static final long NOW_NS = 1_000_000_000_000L;
   private static final long CHANGE_MS = 1_800_000_000_000L;
- private static final Brokers.Copies ALONE = new Brokers.Copies(1, List.of(), List.of(0));
+  private static final Brokers.Copies ALONE = new Brokers.Copies(1, List.of(), List.of(0));
 
   private final List<RelayBatch> taken = new CopyOnWriteArrayList<>();
 
   private long errorNs;
 
-/** What the brokers say of the topic. */
+  /** What the brokers say of the topic. */
   private Brokers.Policy policy = new Brokers.Policy(false, 2);
 
   @Test
@@ -122,7 +122,9 @@ class PartitionTest implements Nodes {
         new Brokers.End(1000, true, 7), ALONE, partition.fetchedUntil(), NOW_NS, NOW_NS);
     advanceUntil(partition, () -> taken.size() >= 2);
 
-    assertThat(taken).extracting(batch -> batch.header().backlogNs() != null).startsWith(true, false);
+    assertThat(taken)
+        .extracting(batch -> batch.header().backlogNs() != null)
+        .startsWith(true, false);
   }
 
   @Test
@@ -143,7 +145,8 @@ class PartitionTest implements Nodes {
   }
 
   @Test
-  void holesThatNoTransactionExplainsAreAGapWhateverTheSettingsSayNow() throws InterruptedException {
+  void holesThatNoTransactionExplainsAreAGapWhateverTheSettingsSayNow()
+      throws InterruptedException {
     Partition partition = open(false);
     policy = policy.withHoles(false);
 
@@ -180,11 +183,18 @@ class PartitionTest implements Nodes {
     advanceUntil(partition, () -> partition.noteForSuccessor().equals("300"));
   }
 
-  private RelayBatch.Header batchOf(boolean followsRecords, String op, String connector) throws InterruptedException {
+  private RelayBatch.Header batchOf(boolean followsRecords, String op, String connector)
+      throws InterruptedException {
     Partition partition = open(followsRecords, 0, reader(true));
-    String json = "{'op':'%s','source':{'connector':'%s','table':'t','ts_ms':%d,'snapshot':'incremental'}}".formatted(op, connector, CHANGE_MS).replace('\'', '"');
+    String json =
+        "{'op':'%s','source':{'connector':'%s','table':'t','ts_ms':%d,'snapshot':'incremental'}}"
+            .formatted(op, connector, CHANGE_MS)
+            .replace('\'', '"');
     long nowNs = (CHANGE_MS + 5000) * 1_000_000;
-    partition.add(List.of(new ConsumerRecord<>("pay", 0, 0, new byte[0], json.getBytes(UTF_8))), new OffsetAndMetadata(1), nowNs);
+    partition.add(
+        List.of(new ConsumerRecord<>("pay", 0, 0, new byte[0], json.getBytes(UTF_8))),
+        new OffsetAndMetadata(1),
+        nowNs);
     partition.looked(new Brokers.End(1, true, 7), ALONE, partition.fetchedUntil(), nowNs, nowNs);
     advanceUntil(partition, () -> partition.position() == 1);
     return taken.stream().filter(batch -> !batch.records().isEmpty()).toList().getLast().header();
@@ -196,12 +206,19 @@ class PartitionTest implements Nodes {
     partition.setAtStableEnd(true);
     for (int look = 0; look < 8; look++) {
       long nowNs = NOW_NS + look * 900_000_000L;
-      partition.looked(new Brokers.End(Math.min(look, 3) + 1, true, 7), ALONE, partition.fetchedUntil(), nowNs, nowNs);
+      partition.looked(
+          new Brokers.End(Math.min(look, 3) + 1, true, 7),
+          ALONE,
+          partition.fetchedUntil(),
+          nowNs,
+          nowNs);
       int sent = taken.size();
       advanceUntil(partition, () -> taken.size() > sent);
     }
 
-    assertThat(taken).extracting(batch -> batch.header().backlogNs() != null).containsExactly(false, false, false, true, true, true, false, false);
+    assertThat(taken)
+        .extracting(batch -> batch.header().backlogNs() != null)
+        .containsExactly(false, false, false, true, true, true, false, false);
   }
 
   private List<RelayBatch.Loss> lossesAfterHoles(Partition partition) throws InterruptedException {
@@ -225,7 +242,8 @@ class PartitionTest implements Nodes {
   }
 
   private static RecordReader reader(boolean isDebezium) {
-    return new RecordReader(new TopicFormat(List.of(), isDebezium, false, null, 0), TraceOptions.DEFAULT, null);
+    return new RecordReader(
+        new TopicFormat(List.of(), isDebezium, false, null, 0), TraceOptions.DEFAULT, null);
   }
 
   Partition open(boolean followsRecords, int producers, RecordReader reader) {
@@ -233,10 +251,9 @@ class PartitionTest implements Nodes {
     RelayedLog log =
         new RelayedLog(
             "pay-0", 1, null, TraceOptions.DEFAULT, 0, null, null, null, followsRecords, null);
-    
+
     Partition.Reading reading =
-        new Partition.Reading(
-            reader, new Repeats(0), producers, new Standstill(0, false, _ -> 0));
+        new Partition.Reading(reader, new Repeats(0), producers, new Standstill(0, false, _ -> 0));
     return new Partition(topic, policy, log, errorNs, new Relay(this), 0, Bookmark.NONE, reading);
   }
 

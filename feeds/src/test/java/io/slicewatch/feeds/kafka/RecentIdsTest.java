@@ -1,10 +1,9 @@
 package io.slicewatch.feeds.kafka;
 
-import io.slicewatch.traces.Repeats;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.dynatrace.hash4j.hashing.HashValue128;
+import io.slicewatch.traces.Repeats;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,31 +1,24 @@
 package io.slicewatch.feeds.kafka;
 
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import com.google.protobuf.DescriptorProtos.DescriptorProto;
-import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
-import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.Any;
-import com.google.type.Money;
-import java.util.concurrent.CountDownLatch;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
-import io.slicewatch.traces.Repeats;
-import static io.slicewatch.feeds.kafka.RecordReader.Repetition.REPEAT;
-import static io.slicewatch.feeds.kafka.RecordReader.Repetition.NO_ID;
 import static io.slicewatch.feeds.kafka.RecordReader.Repetition.NONE;
+import static io.slicewatch.feeds.kafka.RecordReader.Repetition.NO_ID;
+import static io.slicewatch.feeds.kafka.RecordReader.Repetition.REPEAT;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.dynatrace.hash4j.hashing.HashValue128;
+import com.google.protobuf.Any;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.DescriptorProtos.DescriptorProto;
+import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.google.protobuf.Descriptors.Descriptor;
+import com.google.type.Money;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.opentelemetry.proto.common.v1.KeyValue;
 import io.opentelemetry.proto.trace.v1.Span;
 import io.slicewatch.traces.ExactJson;
+import io.slicewatch.traces.Repeats;
 import io.slicewatch.traces.TraceOptions;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -39,13 +32,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.io.DecoderFactory;
 import org.apache.avro.io.EncoderFactory;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -71,7 +69,8 @@ class RecordReaderTest {
 
   private final HttpServer server;
   private final Map<String, Map<String, Object>> answers = new ConcurrentHashMap<>();
-  private final Repeats repeats = new Repeats(10); private final AtomicInteger outages = new AtomicInteger();
+  private final Repeats repeats = new Repeats(10);
+  private final AtomicInteger outages = new AtomicInteger();
 
   RecordReaderTest() throws IOException {
     server =
@@ -191,17 +190,25 @@ class RecordReaderTest {
   void cloudEventsOfTwoSourcesMayHaveOneId() {
     RecordReader reader = reader("a:b", false, "id");
 
-    assertThat(Stream.of("a", "b", "a").map(source -> search(reader, 0, "{'specversion':'1.0','id':'1','source':'" + source + "'}"))).containsExactly(NONE, NONE, REPEAT);
+    assertThat(
+            Stream.of("a", "b", "a")
+                .map(source ->
+                    search(reader, 0, "{'specversion':'1.0','id':'1','source':'" + source + "'}")))
+        .containsExactly(NONE, NONE, REPEAT);
   }
 
   @Test
   void eachWrappedEventMayHaveItsOwnId() {
-    RecordReader reader = new RecordReader(new TopicFormat(List.of(), false, false, "id", 10),
-        new TraceOptions("event", "time", null, null, null, null, null, false, null, "e", null), null);
+    RecordReader reader =
+        new RecordReader(
+            new TopicFormat(List.of(), false, false, "id", 10),
+            new TraceOptions("event", "time", null, null, null, null, null, false, null, "e", null),
+            null);
 
     assertThat(search(reader, 0, "{'e':{'id':1}}")).isEqualTo(NONE);
     assertThat(search(reader, 1, "{'e':{'id':1}}")).isEqualTo(REPEAT);
-    assertThat(json(reader.readOrWait(record(null, utf8("{'e':[{'id':1},{'id':2}]}")), repeats))).isEqualTo("{'e':[{'id':2}]}");
+    assertThat(json(reader.readOrWait(record(null, utf8("{'e':[{'id':1},{'id':2}]}")), repeats)))
+        .isEqualTo("{'e':[{'id':2}]}");
   }
 
   @Test
@@ -209,16 +216,42 @@ class RecordReaderTest {
     protobuf(2, Money.getDescriptor().getFile().toProto());
     RecordReader reader = reader("a:b", false, "units");
 
-    assertThat(LongStream.of(0, 0, 7, 7).mapToObj(units -> reader.readOrWait(record(null, framed(2, new byte[1], Money.newBuilder().setUnits(units).build().toByteArray())), repeats).repetition()))
+    assertThat(
+            LongStream.of(0, 0, 7, 7)
+                .mapToObj(units ->
+                    reader
+                        .readOrWait(
+                            record(
+                                null,
+                                framed(
+                                    2,
+                                    new byte[1],
+                                    Money.newBuilder().setUnits(units).build().toByteArray())),
+                            repeats)
+                        .repetition()))
         .containsExactly(NO_ID, NO_ID, NONE, REPEAT);
   }
 
   @Test
   void protobufsUsualImportsAreKnownAndAFieldSpoilsOnlyItself() throws IOException {
-    FileDescriptorProto.Builder file = FileDescriptorProto.newBuilder().setSyntax("proto3").addAllDependency(
-        List.of("google/type/money.proto", "google/type/dayofweek.proto", "confluent/type/decimal.proto", "google/protobuf/any.proto", "ours.proto"));
+    FileDescriptorProto.Builder file =
+        FileDescriptorProto.newBuilder()
+            .setSyntax("proto3")
+            .addAllDependency(
+                List.of(
+                    "google/type/money.proto",
+                    "google/type/dayofweek.proto",
+                    "confluent/type/decimal.proto",
+                    "google/protobuf/any.proto",
+                    "ours.proto"));
     DescriptorProto.Builder pay = file.addMessageTypeBuilder().setName("Pay");
-    for (String type : List.of("google.type.Money", "google.type.DayOfWeek", "confluent.type.Decimal", "google.protobuf.Any", "ours.Card")) {
+    for (String type :
+        List.of(
+            "google.type.Money",
+            "google.type.DayOfWeek",
+            "confluent.type.Decimal",
+            "google.protobuf.Any",
+            "ours.Card")) {
       int number = pay.getFieldCount() + 1;
       pay.addFieldBuilder().setName("f" + number).setNumber(number).setTypeName("." + type);
     }
@@ -232,61 +265,95 @@ class RecordReaderTest {
     out.writeByteArray(5, new byte[] {8, 1});
     out.flush();
 
-    assertThat(json(reader("a:b", false, null).readOrWait(record(null, framed(2, new byte[1], bytes.toByteArray())))))
-        .isEqualTo("{'f1':{'currency_code':'EUR','units':'12','nanos':0},'f2':'MONDAY','f3':12.34,'f4':['@unknown'],'f5':['@unknown']}");
+    assertThat(
+            json(
+                reader("a:b", false, null)
+                    .readOrWait(record(null, framed(2, new byte[1], bytes.toByteArray())))))
+        .isEqualTo(
+            "{'f1':{'currency_code':'EUR','units':'12','nanos':0},'f2':'MONDAY','f3':12.34,'f4':['@unknown'],'f5':['@unknown']}");
   }
 
   @Test
   void aSchemaIsThatOfItsTopicsContextAndALocalTimeHasNoZone() {
-    answers.put("/schemas/ids/1?subject=pay-value", Map.of("schema", "{'type':'record','name':'R','fields':[{'name':'at','type':{'type':'long','logicalType':'local-timestamp-millis'}}]}".replace('\'', '"')));
+    answers.put(
+        "/schemas/ids/1?subject=pay-value",
+        Map.of(
+            "schema",
+            "{'type':'record','name':'R','fields':[{'name':'at','type':{'type':'long','logicalType':'local-timestamp-millis'}}]}"
+                .replace('\'', '"')));
 
-    assertThat(json(reader("a:b", false, null).readOrWait(record(null, framed(1, new byte[] {2}))))).isEqualTo("{'at':'1970-01-01T00:00:00.001'}");
+    assertThat(json(reader("a:b", false, null).readOrWait(record(null, framed(1, new byte[] {2})))))
+        .isEqualTo("{'at':'1970-01-01T00:00:00.001'}");
   }
 
   @Test
   void aReplicaThatIsBehindOrStopsInAnAnswerIsAskedAgain() {
     protobuf(2, Money.getDescriptor().getFile().toProto());
     AtomicInteger asked = new AtomicInteger();
-    server.createContext("/schemas/ids/2", exchange -> {
-      int turn = exchange.getRequestURI().toString().contains("serialized") ? asked.incrementAndGet() : 0;
-      if (turn == 1 || turn == 2) {
-        exchange.sendResponseHeaders(404, 0);
-        exchange.getResponseBody().write(utf8("{'error_code':40403}"));
-        exchange.getResponseBody().flush();
-        if (turn == 2) { exchange.close(); }
-      } else {
-        serve(exchange);
-      }
-    });
+    server.createContext(
+        "/schemas/ids/2",
+        exchange -> {
+          int turn =
+              exchange.getRequestURI().toString().contains("serialized")
+                  ? asked.incrementAndGet()
+                  : 0;
+          if (turn == 1 || turn == 2) {
+            exchange.sendResponseHeaders(404, 0);
+            exchange.getResponseBody().write(utf8("{'error_code':40403}"));
+            exchange.getResponseBody().flush();
+            if (turn == 2) {
+              exchange.close();
+            }
+          } else {
+            serve(exchange);
+          }
+        });
 
-    assertThat(json(reader("a:b", false, null).readOrWait(record(null, framed(2, new byte[1]))))).contains("'units':'0'");
+    assertThat(json(reader("a:b", false, null).readOrWait(record(null, framed(2, new byte[1])))))
+        .contains("'units':'0'");
   }
 
   @Test
   void theRegistrysOwnSettingsAreRead() {
-    assertThatThrownBy(() -> new SchemaRegistry(List.of(), Map.of("schema.registry.ssl.truststore.location", "no-such-file")))
-        .isInstanceOf(KafkaProblem.class).hasMessageContaining("no-such-file");
+    assertThatThrownBy(() ->
+            new SchemaRegistry(
+                List.of(), Map.of("schema.registry.ssl.truststore.location", "no-such-file")))
+        .isInstanceOf(KafkaProblem.class)
+        .hasMessageContaining("no-such-file");
   }
 
   @Test
   void aNumberOfEightBytesIsAKeyThoughItSeemsToNameASchema() {
-    RecordReader without = new RecordReader(new TopicFormat(List.of(), false, true, null, 0), TraceOptions.DEFAULT, null);
+    RecordReader without =
+        new RecordReader(
+            new TopicFormat(List.of(), false, true, null, 0), TraceOptions.DEFAULT, null);
     for (long number : new long[] {42, 99L << 24}) {
-      ConsumerRecord<byte[], byte[]> record = record(ByteBuffer.allocate(8).putLong(number).array(), utf8("{}"));
-      assertThat(json(reader("a:b", true, null).readOrWait(record))).isEqualTo(json(without.readOrWait(record)));
+      ConsumerRecord<byte[], byte[]> record =
+          record(ByteBuffer.allocate(8).putLong(number).array(), utf8("{}"));
+      assertThat(json(reader("a:b", true, null).readOrWait(record)))
+          .isEqualTo(json(without.readOrWait(record)));
     }
   }
 
   @Test
-  void aPartitionKeepsTheRecordsBeforeOneThatWaitsAndAsksForAllTheirSchemas() throws InterruptedException {
+  void aPartitionKeepsTheRecordsBeforeOneThatWaitsAndAsksForAllTheirSchemas()
+      throws InterruptedException {
     CountDownLatch asked = new CountDownLatch(50);
-    server.createContext("/schemas", exchange -> {
-      if (exchange.getRequestURI().getQuery() != null) { asked.countDown(); }
-      serve(exchange);
-    });
+    server.createContext(
+        "/schemas",
+        exchange -> {
+          if (exchange.getRequestURI().getQuery() != null) {
+            asked.countDown();
+          }
+          serve(exchange);
+        });
     Partition partition = new PartitionTest().open(false, 0, reader("a:b", false, null));
-    List<ConsumerRecord<byte[], byte[]>> records = IntStream.rangeClosed(0, 50)
-        .mapToObj(n -> new ConsumerRecord<>("pay", 0, n, new byte[0], n == 0 ? utf8("{}") : framed(100 + n))).toList();
+    List<ConsumerRecord<byte[], byte[]>> records =
+        IntStream.rangeClosed(0, 50)
+            .mapToObj(n ->
+                new ConsumerRecord<>(
+                    "pay", 0, n, new byte[0], n == 0 ? utf8("{}") : framed(100 + n)))
+            .toList();
 
     assertThat(partition.add(records, new OffsetAndMetadata(51), 0)).isFalse();
     assertThat(partition.fetchedUntil().offset()).isOne();
@@ -295,11 +362,15 @@ class RecordReaderTest {
 
   private void protobuf(int id, FileDescriptorProto file) {
     answers.put("/schemas/ids/" + id, Map.of("schemaType", "PROTOBUF", "schema", "syntax = ..."));
-    answers.put("/schemas/ids/" + id + "?format=serialized", Map.of("schema", Base64.getEncoder().encodeToString(file.toByteArray())));
+    answers.put(
+        "/schemas/ids/" + id + "?format=serialized",
+        Map.of("schema", Base64.getEncoder().encodeToString(file.toByteArray())));
   }
 
   private RecordReader.Repetition search(RecordReader reader, long offset, String json) {
-    return reader.readOrWait(new ConsumerRecord<>("pay", 0, offset, new byte[0], utf8(json)), repeats).repetition();
+    return reader
+        .readOrWait(new ConsumerRecord<>("pay", 0, offset, new byte[0], utf8(json)), repeats)
+        .repetition();
   }
 
   private static byte[] payment() throws IOException {

@@ -37,12 +37,17 @@ class StandstillTest {
   void aProducerWithAStoppedClockIsNotWaitedForWithoutEnd() {
     for (boolean isDatabase : new boolean[] {false, true}) {
       Standstill standstill = new Standstill(0, isDatabase, _ -> SECOND);
-      assertThat(LongStream.range(1, 10_000).filter(now -> standstill.backlogNs(0, 0, now * SECOND) > 0).max()).hasValue(isDatabase ? 7201 : 601);
+      assertThat(
+              LongStream.range(1, 10_000)
+                  .filter(now -> standstill.backlogNs(0, 0, now * SECOND) > 0)
+                  .max())
+          .hasValue(isDatabase ? 7201 : 601);
     }
   }
 
   private List<Long> catchingUp(long delay, LongUnaryOperator records, LongUnaryOperator beats) {
-    Standstill standstill = new Standstill(delay * SECOND, false, upToNs -> arrivalNs <= upToNs ? arrivalNs : 0);
+    Standstill standstill =
+        new Standstill(delay * SECOND, false, upToNs -> arrivalNs <= upToNs ? arrivalNs : 0);
     return LongStream.rangeClosed(1000, 1300)
         .filter(now -> {
           arrivalNs = records.applyAsLong(now) * SECOND;

@@ -24,14 +24,22 @@ class VerdictTopicTest {
   void aVerdictThatKafkaWouldRefuseLosesOnlyItsEvidence() {
     String line = "{\"id\":\"a\",\"verdict\":\"violation\",\"rule\":\"r\",\"evidence\":[%s]}";
 
-    assertThat(VerdictTopic.recordOf("verdicts", line.formatted("1,".repeat(600_000) + 1), 1000).value()).isEqualTo(line.formatted("")); }
+    assertThat(
+            VerdictTopic.recordOf("verdicts", line.formatted("1,".repeat(600_000) + 1), 1000)
+                .value())
+        .isEqualTo(line.formatted(""));
+  }
 
   @Test
   void thenTheEndOfItsMessageAndAtLastAllThatItCan() {
-    String start = "{\"id\":\"a\",\"verdict\":\"violation\",\"rule\":\"r\",\"binding\":{\"k\":\"1\"}";
+    String start =
+        "{\"id\":\"a\",\"verdict\":\"violation\",\"rule\":\"r\",\"binding\":{\"k\":\"1\"}";
     String line = start + ",\"message\":\"" + "😀".repeat(300_000) + "\"}";
 
-    assertThat(VerdictTopic.recordOf("verdicts", line, 900_000).value()).startsWith(start).contains("😀...\"").hasSizeLessThan(3000);
+    assertThat(VerdictTopic.recordOf("verdicts", line, 900_000).value())
+        .startsWith(start)
+        .contains("😀...\"")
+        .hasSizeLessThan(3000);
     assertThat(VerdictTopic.recordOf("verdicts", line, 200).value()).isEqualTo(start + "}");
   }
 }

@@ -316,7 +316,9 @@ final class RelayedEvents {
     Post.OwnTimes times = new Post.OwnTimes(errorNs, promiseNs, header.closes(), log.types());
     List<Post.Part> parts = new ArrayList<>(List.of(part(log.name(), times, unnamed)));
     linesBySource.forEach((source, lines) -> parts.add(part(source, times, lines)));
-    if (header.backlogNs() != null) { parts.add(part(log.name(), new Post.OwnTimes(errorNs, header.backlogNs(), false), List.of())); }
+    if (header.backlogNs() != null) {
+      parts.add(part(log.name(), new Post.OwnTimes(errorNs, header.backlogNs(), false), List.of()));
+    }
 
     List<Post.Loss> losses = unread.losses();
     if (hasFalseStamp || !hasTrueStamp || followsRecords) {

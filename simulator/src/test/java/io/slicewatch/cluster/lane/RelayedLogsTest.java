@@ -20,7 +20,8 @@ class RelayedLogsTest {
   @Test
   void aLogIsNotSilentWhileItsBacklogIsBeingWorkedOff() {
     long stoppedNs = rig.nowNs();
-    sendBacklogSigns(stoppedNs, stoppedNs); Posted last = new Posted(RULES).line("", "tick", "a", stoppedNs + 10 * MS, Post.ABSENT, false);
+    sendBacklogSigns(stoppedNs, stoppedNs);
+    Posted last = new Posted(RULES).line("", "tick", "a", stoppedNs + 10 * MS, Post.ABSENT, false);
     send(OwnTimesTest.relayed(last, 0, rig.nowNs(), false));
 
     assertThat(rig.notices).isEmpty();
@@ -91,7 +92,14 @@ class RelayedLogsTest {
   private void sendBacklogSigns(long promiseNs, long backlogNs) {
     Post same = OwnTimesTest.relayed(new Posted(RULES), 0, promiseNs, false);
     Post.Part log = same.parts().getFirst();
-    Post.Part sign = new Post.Part(log.source(), log.numbering(), log.incarnation(), 0, new Post.OwnTimes(0, backlogNs, false), List.of());
+    Post.Part sign =
+        new Post.Part(
+            log.source(),
+            log.numbering(),
+            log.incarnation(),
+            0,
+            new Post.OwnTimes(0, backlogNs, false),
+            List.of());
     for (int ms = 0; ms < PAST_THE_SOURCE_WAIT_MS; ms += 200) {
       send(new Post(same.schemas(), List.of(log, sign), same.values(), null, same.relay()));
     }

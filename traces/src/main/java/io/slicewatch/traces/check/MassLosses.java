@@ -1,6 +1,5 @@
 package io.slicewatch.traces.check;
 
-import io.slicewatch.traces.TraceSummary;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Positions;
 import io.slicewatch.engine.Sources;
@@ -10,6 +9,7 @@ import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.engine.order.TraceSink;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.traces.Events;
+import io.slicewatch.traces.TraceSummary;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -73,14 +73,21 @@ final class MassLosses {
   }
 
   /**
-   * Returns a sink that passes on the gaps in place of their lines, and a gap for each
-   * stretch that was missed. The whole file must be read.
+   * Returns a sink that passes on the gaps in place of their lines, and a gap for each stretch that
+   * was missed. The whole file must be read.
    */
-  TraceSink playedTo(TraceSink sink, Program program, Sources sources, List<TraceSummary.Missed> missed) { Queue<GapNotice> gaps = new PriorityQueue<>(GapNotice.ORDER);
-    List<String> all = program.declaredTypes().stream().map(type -> type.schema().name()).distinct().toList();
+  TraceSink playedTo(
+      TraceSink sink, Program program, Sources sources, List<TraceSummary.Missed> missed) {
+    Queue<GapNotice> gaps = new PriorityQueue<>(GapNotice.ORDER);
+    List<String> all =
+        program.declaredTypes().stream().map(type -> type.schema().name()).distinct().toList();
     for (TraceSummary.Missed each : missed) {
       long id = Positions.eventHash(each.fromNs(), each.untilNs()) | 1;
-      gaps.add(new Stretch(each.fromNs(), new Gap(id, "the connector", all, each.fromNs(), Gap.Reason.LATE), each.untilNs()));
+      gaps.add(
+          new Stretch(
+              each.fromNs(),
+              new Gap(id, "the connector", all, each.fromNs(), Gap.Reason.LATE),
+              each.untilNs()));
     }
     longRunsBySource.forEach((source, runs) ->
         runs.values().forEach(run -> gaps.add(gap(source, run, program, sources))));

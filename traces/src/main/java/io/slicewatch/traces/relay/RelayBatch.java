@@ -24,10 +24,10 @@ public record RelayBatch(Header header, List<Entry> records) {
   public static final long NO_POSITION = -1;
 
   /** Stands for the time of a backlog that is known to be needed. */
- public static final long ANY_TIME = Long.MAX_VALUE;
+  public static final long ANY_TIME = Long.MAX_VALUE;
 
-/**
- * All but the records.
+  /**
+   * All but the records.
    *
    * @param from the position of its start. {@link #NO_POSITION} only asks for the cluster's
    * @param next the position after its end, which has advanced by at least one for each record
