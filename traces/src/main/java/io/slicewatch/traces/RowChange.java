@@ -188,7 +188,7 @@ public final class RowChange {
 
   /** Whether the change may have been made up to a second after its time. */
   public boolean hasOnlyItsSecond() {
-    return time().getNano() == 0
+    return timeNs() % TimeUnit.SECONDS.toNanos(1) == 0
         && OF_WHOLE_SECONDS.contains(source.path("connector").asString(""));
   }
 
