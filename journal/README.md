@@ -47,6 +47,7 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [windows](windows.md): Sliding windows, kept beside the rows
 - [look-ups](look-ups.md): Giving an event the fields of an earlier one
 - [rounding-and-counting](rounding-and-counting.md): Rounding, distinct values and long windows
+- [renamed-events](renamed-events.md): Renamed events
 - [rule-edits](rule-edits.md): Edits that reach live instances
 - [lengthening-timers](lengthening-timers.md): Lengthening a timer in place
 - [early-stops](early-stops.md): Stopping a removed rule before its removal
@@ -121,6 +122,7 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 ## Operation
 
 - [levels](levels.md): Rolling upgrades
+- [marking-restored-folders](marking-restored-folders.md): Marking restored folders
 - [backups](backups.md): Backups, and disks that are gone for good
 - [teams](teams.md): Letting several teams share a cluster
 - [local-users](local-users.md): Who may use a node that has no credentials

@@ -490,7 +490,7 @@ N was found while those were being fixed, and some of those came from a fix. Mos
 | [N2712](N2712-backtests-read-events-otherwise.md) | fixed | backtests took events that were not kept for absent, and kept ones for dropped |
 | [N2713](N2713-backtests-lack-the-clusters-doubts.md) | fixed | backtests gave violations that the cluster only suspected, or had withdrawn |
 | [N2718](N2718-events-prints-the-wrong-slice.md) | fixed | `events` printed another slice, and both it and backtests claimed time that they had not covered |
-| [N2719](N2719-revoked-token-on-paused-node.md) | open | a node that was paused accepts events with a revoked token |
+| [N2719](N2719-paused-node-obeys-revoked-token.md) | fixed | a paused or cut-off node obeyed a revoked token |
 | [N2720](N2720-history-forgets-early.md) | fixed | with many teams, history forgot far below its limits |
 | [N2722](N2722-mutes-leak.md) | fixed | muted verdicts were sent, and kept a withdrawn alert firing |
 | [N2724](N2724-requests-at-once-break-quotas.md) | fixed | requests at once lost a quota, passed one, or left files without a team |
@@ -525,10 +525,11 @@ N was found while those were being fixed, and some of those came from a fix. Mos
 | [N2929](N2929-overprinted-text-on-phones.md) | open | a label overprints its value at phone width |
 | [N2930](N2930-lost-focus.md) | open | submitting a look-up drops the focus |
 | [N2945](N2945-digests-omit-windows.md) | open | twins do not compare their windows, look-ups or races |
+| [N2972](N2972-team-posts-to-any-address.md) | fixed | a team could have nodes post to their own machines |
 | [N3040](N3040-dropped-sum-stamped-later.md) | fixed | a failure was a violation though a dropped sum may have come first |
 | [N3041](N3041-interrupted-rule-forgets-later-racers.md) | fixed | an interrupted rule forgot the later events whose matches were open |
 | [N3101](N3101-stale-witness-sets-the-time.md) | fixed | a node that had been down for long set the time after an outage |
-| [N3104](N3104-old-rules-from-cut-off-node.md) | open | a paused or cut-off node gives old rules as the present ones |
+| [N3104](N3104-cut-off-node-gives-old-rules.md) | fixed | a paused or cut-off node gave old rules as the present ones |
 | [N3105](N3105-expired-verdict-stored-again.md) | open | a replay stores an expired verdict again |
 | [N3201](N3201-lost-debezium-slot.md) | open | a new Debezium slot loses changes with no gap |
 | [N3202](N3202-snapshots-with-event-column.md) | open | with `--debezium --event-column`, a snapshot's rows count as events |
@@ -542,3 +543,5 @@ N was found while those were being fixed, and some of those came from a fix. Mos
 | [N3605](N3605-drain-after-stalled-disk.md) | fixed | a node whose disk had stalled could not be drained |
 | [N3606](N3606-backtest-after-upgrade.md) | open | a backtest after a rolling upgrade gives violations that the model lacks |
 | [N3690](N3690-unconfirmed-sightings.md) | open | sightings that were not repeated |
+| [N3702](N3702-dismissing-old-names-gap.md) | open | a dismissal ends an old name's gap for good |
+| [N3703](N3703-otlp-record-from-future.md) | open | one OTLP record from the future hides that sender's later holes |
