@@ -1,5 +1,9 @@
 package io.slicewatch.cli;
 
+import io.slicewatch.server.security.ClusterKey;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,6 +44,17 @@ final class ClusterOption {
 
   ClusterClient client() {
     return new ClusterClient(endpoints(), credentials);
+  }
+
+  /** The same, for an order that may need the cluster's key: the file may be a node's. */
+  ClusterClient clientThatMayHaveKey() {
+    try {
+      return credentials != null && Files.isReadable(credentials) && ClusterKey.isIn(credentials)
+          ? ClusterClient.ofNode(endpoints(), ClusterKey.read(credentials))
+          : client();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   static List<String> parse(String list) {

@@ -10,6 +10,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.SSLException;
@@ -85,6 +86,11 @@ public final class Guard {
 
   public boolean isRevoked(AccessToken token) {
     return revoked.contains(token.id());
+  }
+
+  /** The IDs of the revoked tokens, as a view that follows them. */
+  public Set<String> revoked() {
+    return Collections.unmodifiableSet(revoked);
   }
 
   /** Refuses these tokens from now on, and tells whether any of them was good until now. */
