@@ -2,7 +2,7 @@
 
 State: fixed
 
-**Found by** two testers, which are models, with `finds/teams/renamed_event_false_violations.py`, `finds/http/renamed_event_from_send_is_ignored.py`, `finds/http/renamed_event_is_not_waited_for.py`, and the cases `renamed` and `missed` of `finds/http/otlp_unlisted_type_gives_false_violation.py`.
+**Found by** two testers, which are models, as N2703 and N2401, with `finds/teams/renamed_event_false_violations.py`, `finds/http/renamed_event_from_send_is_ignored.py`, `finds/http/renamed_event_is_not_waited_for.py`, and the cases `renamed` and `missed` of `finds/http/otlp_unlisted_type_gives_false_violation.py`.
 
 **How it showed.** After `capture` became `captured from "capture"`, emitters, `send` and `otlp` had their events acknowledged and ignored. A limited token got 403. Bridges and delays were no longer awaited. Every timeout was a false violation.
 
