@@ -6,6 +6,7 @@ import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.services.Bugs;
 import io.slicewatch.cluster.shard.ShardMessage.FetchState;
 import io.slicewatch.cluster.shard.ShardMessage.StatePage;
 import io.slicewatch.cluster.shard.ShardMessage.StateRefused;
@@ -101,6 +102,11 @@ final class StateRecovery {
     load(CheckpointFile.list(site));
   }
 
+  void startAfterBug(long delayNs) {
+    phase = "met an error in Slicewatch, and loads its state again: see the node's log";
+    after(delayNs, this::start);
+  }
+
   /** Starts with a twin's state, and goes back to its own checkpoint only if that fails. */
   void startFrom(ShardCopy twin, Map<Integer, Long> reported) {
     ownOffsets = reported;
@@ -147,8 +153,8 @@ final class StateRecovery {
         phase = "waiting for the cluster's newest rules";
         reader.close();
         after(PAUSE_NS, () -> load(numbers));
-      } catch (IllegalArgumentException e) {
-        Shard.LOG.warn("{} cannot use checkpoint {}: {}", site, numbers.getLast(), e.getMessage());
+      } catch (RuntimeException e) {
+        Shard.LOG.warn("{} cannot use checkpoint {}: {}", site, numbers.getLast(), whyUnusable(e));
         reader.close();
         after(0, () -> load(numbers.subList(0, numbers.size() - 1)));
       }
@@ -158,6 +164,14 @@ final class StateRecovery {
         finish();
       }
     });
+  }
+
+  /** A state that meets a bug as it is read is of no more use than a damaged one. */
+  private String whyUnusable(RuntimeException thrown) {
+    if (!(thrown instanceof IllegalArgumentException)) {
+      Bugs.survive(site.context, thrown);
+    }
+    return String.valueOf(thrown.getMessage());
   }
 
   private boolean switchToTwin(CheckpointFile file, StateReader reader, List<Long> numbers) {
@@ -368,8 +382,8 @@ final class StateRecovery {
         return;
       }
       parts.add(current.reader.finish());
-    } catch (IllegalArgumentException e) {
-      fail(current, String.valueOf(e.getMessage()));
+    } catch (RuntimeException e) {
+      fail(current, whyUnusable(e));
       return;
     }
     transfer = null;

@@ -137,6 +137,12 @@ public final class RowEngine implements Engine {
   public void startTurn(int steps, IntPredicate rules) {
     interruptions.startTurn(steps, rules);
     races.startTurn(steps, rules);
+    verdicts.flushAll();
+  }
+
+  @Override
+  public boolean hasQueuedVerdicts() {
+    return !verdicts.isEmpty();
   }
 
   @Override
@@ -318,6 +324,8 @@ public final class RowEngine implements Engine {
       throw new IllegalArgumentException(part + " is not inside " + range);
     } else if (!interruptions.isEmpty()) {
       throw new IllegalStateException("a rule is interrupted");
+    } else if (hasQueuedVerdicts()) {
+      throw new IllegalStateException("verdicts are queued");
     }
     ByteWriter head = new ByteWriter(256);
     head.writeVarint(cutsNs.length);
