@@ -222,7 +222,7 @@ final class LanePrimary implements ClientListener {
         gaps.dismiss(
             dismiss.gapId(), Objects.requireNonNullElse(dismiss.logged(), committed.frontier()));
         postTrouble.dismissed(dismiss.gapId());
- registry.standIns().dismissed();
+        registry.standIns().dismissed();
         posts.relays().logSamplingsAgain();
         if (dismiss.gapId() == Gap.ALL) {
           postWatermark.forgetOverdueNodes();

@@ -34,8 +34,8 @@ final class StandIns {
   private final Supplier<Renames> renames;
   private long reviewedNs;
 
- /** When this primary last dismissed a gap. */
- private long dismissedNs = Long.MAX_VALUE;
+  /** When this primary last dismissed a gap. */
+  private long dismissedNs = Long.MAX_VALUE;
 
   StandIns(
       EntryDraft draft,
@@ -56,13 +56,13 @@ final class StandIns {
     SourceInfo info =
         new SourceInfo(kept.name(), kept.incarnation(), kept.host(), 0, true, List.of());
     Source real = draft.state().find(info, 0);
-Source old = findOpen(info, KEPT_OUT);
-boolean wasDismissed = old != null && old.phase == Note.Phase.DISMISSED;
-if (old != null && wasDismissed) {
-  // It is still trying, so it is still losing events.
-  bridges.endPause(old);
-  giveUp(old);
-}
+    Source old = findOpen(info, KEPT_OUT);
+    boolean wasDismissed = old != null && old.phase == Note.Phase.DISMISSED;
+    if (old != null && wasDismissed) {
+      // It is still trying, so it is still losing events.
+      bridges.endPause(old);
+      giveUp(old);
+    }
     if ((real != null && real.phase != Note.Phase.RETIRED)
         || findOpen(info, KEPT_OUT) != null
         || draft.state().openSources() >= SourceRegistry.MAX_OPEN_SOURCES) {
@@ -74,9 +74,12 @@ if (old != null && wasDismissed) {
             ? Math.min(kept.earliestNs(), clock.nowNs()) - 1
             : draft.state().floorNs(standIn);
     if (wasDismissed) {
-  standIn.promiseNs = Math.min(draft.state().floorNs(standIn), dismissedNs);
-  gaps.open(standIn);
-} else { watch.heard(standIn); gaps.noteArrears(standIn); }
+      standIn.promiseNs = Math.min(draft.state().floorNs(standIn), dismissedNs);
+      gaps.open(standIn);
+    } else {
+      watch.heard(standIn);
+      gaps.noteArrears(standIn);
+    }
     if (kept.isBridge()) {
       bridges.pause(standIn);
     }
@@ -96,9 +99,12 @@ if (old != null && wasDismissed) {
   }
 
   /** A dismissal does not cover the future, so a source that still loses events gets a new gap. */
-void dismissed() { dismissedNs = clock.nowNs(); reviewedNs = 0; }
+  void dismissed() {
+    dismissedNs = clock.nowNs();
+    reviewedNs = 0;
+  }
 
-/** A source that may have been kept out must now go to another lane. */
+  /** A source that may have been kept out must now go to another lane. */
   void sentAway(SourceInfo real) {
     giveUp(findOpen(real, KEPT_OUT));
   }
@@ -137,11 +143,13 @@ void dismissed() { dismissedNs = clock.nowNs(); reviewedNs = 0; }
   private void doubt(Source emitter, List<String> missed) {
     Source standIn = findOpen(emitter.info, emitter.visit);
     boolean wasDismissed = standIn != null && standIn.phase == Note.Phase.DISMISSED;
-if (wasDismissed && emitter.phase == Note.Phase.DISMISSED && !emitter.holdsFrontier) {
-  // It may return before any frontier.
-  reviewedNs = 0;
-  return;
-} else if (standIn != null && !wasDismissed && standIn.declarations.names.equals(missed)) { return; }
+    if (wasDismissed && emitter.phase == Note.Phase.DISMISSED && !emitter.holdsFrontier) {
+      // It may return before any frontier.
+      reviewedNs = 0;
+      return;
+    } else if (standIn != null && !wasDismissed && standIn.declarations.names.equals(missed)) {
+      return;
+    }
     giveUp(standIn);
     if (!missed.isEmpty()) {
       LOG.warn(
@@ -149,7 +157,10 @@ if (wasDismissed && emitter.phase == Note.Phase.DISMISSED && !emitter.holdsFront
           emitter.info.name(),
           String.join(", ", missed));
       standIn = open(emitter.info, emitter.visit, PostIntake.HOST, missed);
-      standIn.promiseNs = emitter.promiseNs > 0 && !wasDismissed ? emitter.promiseNs : draft.state().floorNs(standIn);
+      standIn.promiseNs =
+          emitter.promiseNs > 0 && !wasDismissed
+              ? emitter.promiseNs
+              : draft.state().floorNs(standIn);
       gaps.open(standIn);
     }
   }

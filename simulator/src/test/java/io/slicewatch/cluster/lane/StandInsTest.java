@@ -3,8 +3,8 @@ package io.slicewatch.cluster.lane;
 import static io.slicewatch.cluster.lane.LaneRig.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.cluster.map.Change;
+import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.Request;
@@ -96,43 +96,45 @@ class StandInsTest {
   }
 
   @Test
-void aDismissalDoesNotCoverWhatAnOldEmitterGoesOnLosing() {
-  apply(1, "event capture(id: key)");
-  apply(2, "event captured from \"capture\"(id: key)");
-  LaneRig.Sender old = rig.sender("old", "capture");
-  old.keepUp(0, 1000);
+  void aDismissalDoesNotCoverWhatAnOldEmitterGoesOnLosing() {
+    apply(1, "event capture(id: key)");
+    apply(2, "event captured from \"capture\"(id: key)");
+    LaneRig.Sender old = rig.sender("old", "capture");
+    old.keepUp(0, 1000);
 
-  long dismissedNs = dismissAll();
-  old.keepUp(0, 500);
+    long dismissedNs = dismissAll();
+    old.keepUp(0, 500);
 
-  assertNewGapFrom(dismissedNs, "captured");
-}
+    assertNewGapFrom(dismissedNs, "captured");
+  }
 
-@Test
-void norWhatASourceThatIsStillKeptOutLoses() {
-  long firstNs = rig.nowNs();
-  keepOut(firstNs, 90_000);
+  @Test
+  void norWhatASourceThatIsStillKeptOutLoses() {
+    long firstNs = rig.nowNs();
+    keepOut(firstNs, 90_000);
 
-  long dismissedNs = dismissAll();
-  rig.run(2000);
-  keepOut(firstNs, 1000);
+    long dismissedNs = dismissAll();
+    rig.run(2000);
+    keepOut(firstNs, 1000);
 
-  assertNewGapFrom(dismissedNs, "capture");
-}
+    assertNewGapFrom(dismissedNs, "capture");
+  }
 
-private long dismissAll() {
-  long nowNs = rig.nowNs();
-  rig.notices.clear();
-  rig.tell(new LaneMessage.Dismiss(Gap.ALL));
-  return nowNs;
-}
+  private long dismissAll() {
+    long nowNs = rig.nowNs();
+    rig.notices.clear();
+    rig.tell(new LaneMessage.Dismiss(Gap.ALL));
+    return nowNs;
+  }
 
-private void assertNewGapFrom(long latestNs, String type) {
-  assertThat(openGaps()).containsExactly(List.of(type));
-  assertThat(rig.notices).anyMatch(notice -> notice instanceof GapNotice.Opened opened && opened.gap().fromNs() <= latestNs + 1);
-}
+  private void assertNewGapFrom(long latestNs, String type) {
+    assertThat(openGaps()).containsExactly(List.of(type));
+    assertThat(rig.notices)
+        .anyMatch(notice ->
+            notice instanceof GapNotice.Opened opened && opened.gap().fromNs() <= latestNs + 1);
+  }
 
-private void keepOut(long firstNs, long ms) {
+  private void keepOut(long firstNs, long ms) {
     for (long left = ms; left > 0; left -= 500) {
       rig.tell(new KeptOutSource("service", 1, "service-host", List.of("capture"), firstNs, false));
       rig.run(500);
