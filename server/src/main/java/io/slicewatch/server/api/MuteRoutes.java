@@ -41,11 +41,12 @@ final class MuteRoutes {
 
   private static final Duration LONGEST = Duration.ofDays(30);
 
-  /** An ended mute is kept for at least this long, and then until its team needs the room. */
+  /** An ended mute is kept for at least this long, and then until its room is needed. */
   private static final Duration KEPT_AFTER_ITS_END = Duration.ofDays(1);
 
   private static final Duration PATIENCE = Duration.ofSeconds(5);
   private static final int MOST_CHARS_A_TEAM = 150_000;
+  private static final int MOST_CHARS_KEPT = 1_000_000;
   private static final int MOST_A_TEAM = 100;
   private static final int MOST_CHARS = 1000;
 
@@ -161,22 +162,31 @@ final class MuteRoutes {
     return stored(mute.settingsKey(map.level()), mute);
   }
 
-  /** Forgets the mute that ended first, if its team needs the room and that was long ago. */
+  /**
+   * Forgets the mute that ended first, if its team or the cluster needs the room and that was long
+   * ago.
+   */
   private @Nullable SetValue forgetOne(ClusterMap map, String team) {
     long oldNs = nowNs() - KEPT_AFTER_ITS_END.toNanos();
-    return ofTeam(map, team).entrySet().stream()
-        .min(Comparator.comparingLong(each -> each.getValue().untilNs()))
-        .filter(first -> first.getValue().untilNs() <= oldNs && isFull(map, team))
-        .map(first -> SetValue.of(first.getKey(), null))
-        .orElse(null);
+    Map<String, Mute> all = Mute.bySettingsKey(map.settings());
+    boolean isCrowded = charsOf(all, map) >= MOST_CHARS_KEPT;
+    return (isCrowded ? all : ofTeam(map, team))
+        .entrySet().stream()
+            .min(Comparator.comparingLong(each -> each.getValue().untilNs()))
+            .filter(
+                first -> first.getValue().untilNs() <= oldNs && (isCrowded || isFull(map, team)))
+            .map(first -> SetValue.of(first.getKey(), null))
+            .orElse(null);
   }
 
   private static boolean isFull(ClusterMap map, String team) {
-    return ofTeam(map, team).keySet().stream()
-            .mapToInt(
-                name -> name.length() + map.settings().values().getOrDefault(name, "").length())
-            .sum()
-        >= MOST_CHARS_A_TEAM;
+    return charsOf(ofTeam(map, team), map) >= MOST_CHARS_A_TEAM;
+  }
+
+  private static int charsOf(Map<String, Mute> mutes, ClusterMap map) {
+    return mutes.keySet().stream()
+        .mapToInt(name -> name.length() + map.settings().values().getOrDefault(name, "").length())
+        .sum();
   }
 
   private static Map<String, Mute> ofTeam(ClusterMap map, String team) {

@@ -29,6 +29,19 @@ class ConsensusTest {
   }
 
   @Test
+  void changesOfLargeSettingsSoonEndTheirGeneration() {
+    try (ControlRig rig = ControlRig.started(1, 3, 3)) {
+      rig.run(5);
+      rig.ask(0, OperatorRequest.SetValue.of("large", "x".repeat(1 << 20)));
+      long first = rig.map(0).generation();
+      for (int change = 0; change < 40; change++) {
+        rig.ask(0, OperatorRequest.SetValue.of("small", "" + change));
+      }
+      assertThat(rig.map(0).generation() - first).isBetween(2L, 3L);
+    }
+  }
+
+  @Test
   void oneNodeAcceptsNothingUntilASecondJoins() {
     try (ControlRig rig = ControlRig.started(1, 1, 1)) {
       rig.run(3);

@@ -1,0 +1,23 @@
+# What the fixes of 0.3.0 cost
+
+The main job ran on c0e276ff (0.2.0) and on 6ae1dde5 in turn, three times each, on one virtual machine of 32 cores:
+
+```sh
+KILL_AFTER=57 CORES=3 bench/summary --rate 2000000 --sources 40000 --warmup 40 --seconds 30 --most-lag 150
+```
+
+| Run | Commit | Every verdict right | CPU-s a million events | Alerts, p50 | p99 | The machine's CPUs waited for the host's |
+|---|---|---|---|---|---|---|
+| 1 | c0e276ff | No: 1.1M events refused and 18,138 inconclusive, none false or missing | 3.59 | 71.5 s | 93.8 s | 636 s |
+| 2 | 6ae1dde5 | Yes | 3.78 | 14.8 s | 22.3 s | 80 s |
+| 3 | c0e276ff | Yes | 2.93 | 0.74 s | 2.0 s | 23 s |
+| 4 | 6ae1dde5 | Yes | 3.79 | 8.7 s | 15.6 s | 18 s |
+| 5 | c0e276ff | Yes | 3.61 | 0.84 s | 4.2 s | 14 s |
+| 6 | 6ae1dde5 | Yes | 3.37 | 0.79 s | 3.9 s | 13 s |
+
+The ranges of CPU overlap, so three runs do not show a cost. The host explains run 1, and perhaps run 2.
+
+**It does not explain run 4.** There, and in run 2, the nodes spent 0.4 cores on garbage collection in the last 30 s,
+against about 0.1 in the calm runs. That may be a regression after a node is killed. It has not been traced.
+
+6ae1dde5 lacks the later fixes of this release. `bench/targets pile-up` has not been run on it.
