@@ -179,7 +179,9 @@ final class MemberCommands {
 
     @Override
     public void run() {
-      cluster.client().order("/v1/nodes/vouch", Map.of("node", node, "restored", restored));
+      cluster
+          .clientThatMayHaveKey()
+          .order("/v1/nodes/vouch", Map.of("node", node, "restored", restored));
     }
   }
 
@@ -251,7 +253,7 @@ final class MemberCommands {
 
     @Override
     public void run() {
-      cluster.client().order("/v1/nodes/override", Map.of("nodes", nodes));
+      cluster.clientThatMayHaveKey().order("/v1/nodes/override", Map.of("nodes", nodes));
     }
   }
 }

@@ -3,6 +3,7 @@ package io.slicewatch.cluster.shard;
 import io.slicewatch.cluster.runtime.Address;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,7 @@ final class Checkpoints {
   private final ShardSite site;
   private final Checker checker;
   private final Runnable afterEach;
+  private final Executor guarded;
   private long nextNumber;
   private @Nullable Writing writing;
   private @Nullable CopyCheckpointed synced;
@@ -51,7 +53,8 @@ final class Checkpoints {
 
   private boolean closed;
 
-  Checkpoints(ShardSite site, Checker checker, Runnable afterEach) {
+  Checkpoints(ShardSite site, Checker checker, Runnable afterEach, Executor guarded) {
+    this.guarded = guarded;
     this.site = site;
     this.checker = checker;
     this.afterEach = afterEach;
@@ -125,7 +128,7 @@ final class Checkpoints {
       }
       current.file.append(chunk);
     }
-    current.file.sync(() -> writeSome(current));
+    current.file.sync(() -> guarded.execute(() -> writeSome(current)));
   }
 
   private void finished(Writing done) {
@@ -172,7 +175,7 @@ final class Checkpoints {
     site.services.diskBudget().forget(site.copy.id());
     if (writing != null) {
       writing.state.close();
-      writing.file.close();
+      writing.file.discard(site);
     }
   }
 }

@@ -33,6 +33,8 @@ public final class SimulatedWorld {
   private long scheduled;
   private int splits;
 
+  private boolean hasPlantedBugs;
+
   public SimulatedWorld(long seed) {
     this.seed = seed;
     random = new SplittableRandom(seed);
@@ -66,6 +68,15 @@ public final class SimulatedWorld {
       }
       return root.split();
     };
+  }
+
+  /** Lets actors go on after exceptions, as they do on real nodes. */
+  public void plantBugs() {
+    hasPlantedBugs = true;
+  }
+
+  boolean hasPlantedBugs() {
+    return hasPlantedBugs;
   }
 
   public Costs costs() {
