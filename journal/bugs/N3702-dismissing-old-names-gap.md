@@ -2,7 +2,7 @@
 
 State: open
 
-**Found by** a tester, which is a model, at commit 67b2e2a4, with `finds/fixes/old_name_gap_can_be_ended.py`. This is its account. No fix has been merged.
+**Found by** a tester, which is a model, among the fixes for 0.3.0, with `finds/fixes/old_name_gap_can_be_ended.py`. This is its account. No fix has been merged.
 
 `old_name_gap_can_be_ended.py dismiss`. **Kind:** false violations, and acknowledged events ignored with no gap. **Promises:** P11, and
 changing-rules: such an emitter "is a gap for the new name until it stops".

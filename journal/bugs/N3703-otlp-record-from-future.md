@@ -2,7 +2,7 @@
 
 State: open
 
-**Found by** a tester, which is a model, at commit 67b2e2a4, with `finds/fixes/otlp_wrong_time_hides_later_holes.py`. This is its account. No fix has been merged.
+**Found by** a tester, which is a model, among the fixes for 0.3.0, with `finds/fixes/otlp_wrong_time_hides_later_holes.py`. This is its account. No fix has been merged.
 
 `otlp_wrong_time_hides_later_holes.py`. **Kind:** false violations. **Promises:** P11, P20, P25, and otlp: missing numbers are a gap.
 

@@ -428,17 +428,16 @@ N was found while those were being fixed, and some of those came from a fix. Mos
 | [N1592](N1592-lanes-return-to-a-slow-node.md) | fixed | lanes kept returning to a slow node |
 | [N2101](N2101-kafka-backlog-counts-as-silence.md) | fixed | a Kafka backlog that took over 30 s to read was refused as late |
 | [N2103](N2103-kafka-records-promise-too-much.md) | fixed | records and heartbeats promised more than they proved |
-| [N2104](N2104-default-group-by-name.md) | partly fixed | naming the default group counted records twice |
-| [N2105](N2105-debezium-recipe.md) | open | the recipe of `docs/debezium.md` gives wrong verdicts |
-| [N2106](N2106-kafka-keys-that-look-like-schema-ids.md) | open | records or keys that seem to name many schemas stop their partition for ever |
-| [N2107](N2107-protobufs-usual-imports.md) | open | Protobuf's usual imports read as empty |
-| [N2108](N2108-kafka-times-in-seconds-or-without-zone.md) | open | Kafka times in seconds or without a zone are taken at face value |
-| [N2109](N2109-kafka-records-taken-for-repeats.md) | open | distinct Kafka records are dropped as repeats, and some repeats count twice |
-| [N2110](N2110-schema-registry-contexts-and-faults.md) | open | a schema registry's contexts and faults misread or stop records |
-| [N2111](N2111-large-or-expired-verdicts-in-kafka-alerts.md) | open | `kafka-alerts` stops at a large verdict, and misses others in silence |
+| [N2104](N2104-default-group-by-name.md) | fixed | naming the default group counted records twice |
+| [N2105](N2105-debeziums-recipe.md) | fixed | Debezium by the manual gave wrong verdicts |
+| [N2107](N2107-protobufs-imports.md) | fixed | Protobuf's usual imports read as empty |
+| [N2108](N2108-times-at-face-value.md) | fixed | whole seconds and local times were taken at face value |
+| [N2109](N2109-repeats-and-keys.md) | fixed | distinct records were dropped as repeats, and repeats counted twice |
+| [N2110](N2110-schema-registry.md) | fixed | the schema registry gave wrong schemas, or stopped a partition for ever |
+| [N2111](N2111-kafka-alerts.md) | fixed | `kafka-alerts` stopped behind one verdict, and missed others without a word |
 | [N2113](N2113-kafka-promises-stand-still.md) | fixed | healthy Kafka partitions promised nothing |
-| [N2115](N2115-small-export-in-check-debezium.md) | open | `check --debezium` reads a small export backwards |
-| [N2116](N2116-two-runs-of-kafkas-formats-under-faults.md) | open | two runs of Kafka's formats under faults failed, and were not traced |
+| [N2115](N2115-check-reads-changes-otherwise.md) | fixed | `check --debezium` gave violations that a cluster does not |
+| [N2116](N2116-the-check-of-formats-failed.md) | open | the check of Kafka's formats failed three times with no cause found |
 | [N2201](N2201-one-post-stops-the-cluster.md) | fixed | one accepted post ran nodes out of heap, and again at each restart |
 | [N2203](N2203-short-disk-deletes-verdicts.md) | fixed | a short fault deleted most verdicts, for a disk that held none of them |
 | [N2204](N2204-flood-of-several-rules.md) | fixed | a flood of several rules deleted a quiet rule's verdicts |
@@ -511,7 +510,7 @@ N was found while those were being fixed, and some of those came from a fix. Mos
 | [N2816](N2816-window-ignores-new-key.md) | partly fixed | a window ignored `new key` |
 | [N2817](N2817-wrong-values-in-alerts.md) | fixed | alerts stated values that were not known |
 | [N2818](N2818-check-with-drop-and-long-timer.md) | open | one drop costs `check` a second for each day of a timer |
-| [N2901](N2901-small-nodes-that-fall-behind.md) | open | small nodes that fall behind run out of heap, and keep doing so after restarts |
+| [N2901](N2901-small-nodes-that-fall-behind.md) | partly fixed | small nodes that fell behind ran out of heap, and `pile-up` does not finish |
 | [N2911](N2911-another-match-overflows.md) | partly fixed | a violation of an instance that the true match had stopped by an overflow |
 | [N2912](N2912-suspect-with-another-failures-message.md) | fixed | a look-up's suspect had the message of another failure |
 | [N2921](N2921-suspended-rule-seems-judged.md) | open | `inspect` and the console call a suspended rule judged |
@@ -524,24 +523,24 @@ N was found while those were being fixed, and some of those came from a fix. Mos
 | [N2928](N2928-axis-without-dates.md) | open | the axis of a day's trends has no dates |
 | [N2929](N2929-overprinted-text-on-phones.md) | open | a label overprints its value at phone width |
 | [N2930](N2930-lost-focus.md) | open | submitting a look-up drops the focus |
+| [N2943](N2943-exception-outside-a-rule.md) | fixed | an exception outside a rule's steps stopped both twins' nodes |
+| [N2944](N2944-abandonment-spreads.md) | partly fixed | a rule that one twin had given up stayed so, and spread to new copies |
 | [N2945](N2945-digests-omit-windows.md) | open | twins do not compare their windows, look-ups or races |
+| [N2948](N2948-queued-verdicts-in-no-checkpoint.md) | fixed | verdicts that waited in the engine could be lost |
 | [N2972](N2972-team-posts-to-any-address.md) | fixed | a team could have nodes post to their own machines |
 | [N3040](N3040-dropped-sum-stamped-later.md) | fixed | a failure was a violation though a dropped sum may have come first |
 | [N3041](N3041-interrupted-rule-forgets-later-racers.md) | fixed | an interrupted rule forgot the later events whose matches were open |
 | [N3101](N3101-stale-witness-sets-the-time.md) | fixed | a node that had been down for long set the time after an outage |
 | [N3104](N3104-cut-off-node-gives-old-rules.md) | fixed | a paused or cut-off node gave old rules as the present ones |
 | [N3105](N3105-expired-verdict-stored-again.md) | open | a replay stores an expired verdict again |
-| [N3201](N3201-lost-debezium-slot.md) | open | a new Debezium slot loses changes with no gap |
-| [N3202](N3202-snapshots-with-event-column.md) | open | with `--debezium --event-column`, a snapshot's rows count as events |
-| [N3301](N3301-debezium-during-batch-job.md) | open | Debezium by the recipe loses changes during a batch job |
-| [N3302](N3302-long-kafka-transaction.md) | open | a Kafka transaction that is written for over 30 s is refused whole |
-| [N3303](N3303-restart-with-seldom-heartbeats.md) | open | a prompt restart loses records if heartbeats are over about 15 s apart |
-| [N3305](N3305-old-times-in-topic.md) | open | old times in a topic hold rules up, with no gap |
+| [N3301](N3301-batch-jobs-are-lost.md) | partly fixed | Kafka's records were refused as late while their producer was busy |
+| [N3305](N3305-old-times-hold-rules.md) | partly fixed | old times in a topic held rules up without end |
 | [N3401](N3401-race-blamed-on-a-harmless-gap.md) | fixed | a race's suspect named a gap that made no difference |
 | [N3402](N3402-examples-test-fails-at-weekends.md) | fixed | a test of the examples failed on Saturdays and Sundays |
 | [N3501](N3501-date-in-a-variable.md) | fixed | a date in a variable was judged though the clocks were off |
 | [N3605](N3605-drain-after-stalled-disk.md) | fixed | a node whose disk had stalled could not be drained |
 | [N3606](N3606-backtest-after-upgrade.md) | open | a backtest after a rolling upgrade gives violations that the model lacks |
 | [N3690](N3690-unconfirmed-sightings.md) | open | sightings that were not repeated |
+| [N3701](N3701-mutes-run-nodes-out-of-heap.md) | partly fixed | mutes ran voters out of heap, and again at a restart |
 | [N3702](N3702-dismissing-old-names-gap.md) | open | a dismissal ends an old name's gap for good |
 | [N3703](N3703-otlp-record-from-future.md) | open | one OTLP record from the future hides that sender's later holes |
