@@ -1,5 +1,6 @@
 package io.slicewatch.engine.gaps;
 
+import java.util.function.IntToLongFunction;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Rule;
@@ -367,7 +368,10 @@ public final class RuleShape {
     return arrows(types).lifeNs(state);
   }
 
-  /** Returns the longest that any instance lives, or {@link Timer#NEVER}. */
+  /** The same for each of many states. */
+ IntToLongFunction livesNs(long types) { return arrows(types)::lifeNs; }
+
+/** Returns the longest that any instance lives, or {@link Timer#NEVER}. */
   long lifetimeNs() {
     return lifetimeNs;
   }
