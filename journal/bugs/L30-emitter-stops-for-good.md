@@ -1,6 +1,6 @@
 # L30: a Java emitter stopped for good while `emit` said `BUFFERED`
 
-State: fixed
+State: partly fixed
 
 **Found by** models testing the emitters, and the operator's runbooks, on real processes.
 
@@ -19,3 +19,5 @@ The first test of the overflow ran the interpreter, and passed without the fix: 
 **Cost.** No format changes. One frame for each connection when a node joins or leaves.
 
 **Left.** A stack that overflows just as a writer takes a new chunk leaks that chunk of the buffer. That is one overflow in some hundreds, and thousands of them would turn events into drops.
+
+That has no test, and no fix has been tried.

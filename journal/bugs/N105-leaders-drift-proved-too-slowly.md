@@ -1,6 +1,6 @@
 # N105: a leader's drifting clock still shortened timers
 
-State: fixed
+State: partly fixed
 
 **Found by** a model that checked the promises on real processes. The leader's monotonic clock ran 400 parts in a million fast, and the others as slow. 83 to 152 orders that were settled just inside 20 s were violations.
 
@@ -14,3 +14,5 @@ So nothing was proved for 25 s, and half the drift only after 70 s. The simulato
 **Cost.** The leader keeps up to 60 trips of each node.
 
 **Limits.** Until a drift is proved, time gains about as much as the quickest trips are uncertain, which was 2 to 3 ms under load. That is in no bound, though it is about the least that a deadline is allowed.
+
+That has no test, and no fix has been tried.

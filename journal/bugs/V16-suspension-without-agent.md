@@ -1,6 +1,6 @@
 # V16: bounds that missed a stop of the clock
 
-State: fixed
+State: partly fixed
 
 **Found by** a model that reviewed what the docs admit, and reproduced it on real processes.
 
@@ -51,3 +51,5 @@ which the simulator's oracle counts as needless doubt.
 The product allows 1,250 parts in a million. The kernel's own discipline stays within 500. chrony goes up to 83,333, unless it is given `maxslewrate 500`.
 
 With no agent running, Node has no unslewed clock, so the argument above holds for it. Python has one, and could write it into each line, for a second reading of a clock for each event and a new format. That was not built.
+
+`ClockHolesTest.andItIsSlewedFasterThanThat` shows what is left, and is expected to fail.

@@ -1,6 +1,6 @@
 # V39: a reboot with spools on disk withdrew true violations
 
-State: fixed
+State: partly fixed
 
 **Found by** a model testing the emitters on real processes.
 
@@ -11,3 +11,5 @@ State: fixed
 | The first again, after a failover between a Java adopter's hello and its close | Only the primary's memory knew that the source had been retired | The lane logs that, and the source's next frame | `GapEdgesTest`, with a failover. A source that ran again is still a gap |
 
 **Cost.** None. **Left.** The second start rests on the host's wall clock, since nothing else survives a reboot.
+
+`ClientRelayTest.andThatStartDoesNotRestOnTheWallClockOfThatBoot` shows it, and is expected to fail. Starting the gap at the last time that an agent saved has not been tried. It would need that time kept across the next agent's start, and does not help a host with no agent.

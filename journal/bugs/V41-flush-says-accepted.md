@@ -1,6 +1,6 @@
 # V41: `flush` and `close` said `ACCEPTED` of events that are gaps
 
-State: fixed
+State: partly fixed
 
 **Found by** models testing the emitters, and checking clients' records, on real processes.
 
@@ -19,3 +19,5 @@ A flush of a source that the cluster had rejected also said `ACCEPTED`, and now 
 Logging them as refused events was not built: a rule's old text may still be able to read an event that the new one cannot.
 
 **Limit.** The lane goes by the rules that it has when it takes the event.
+
+That case has no test, and no fix has been tried.

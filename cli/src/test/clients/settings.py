@@ -5,6 +5,7 @@ Usage: settings.py CASE FOLDER PROGRAM...
 
 import http.server
 import json
+import multiprocessing
 import os
 import shutil
 import ssl
@@ -14,6 +15,8 @@ import sys
 import threading
 import time
 from pathlib import Path
+
+from slicewatch import Emitter
 
 case, folder, program = sys.argv[1], Path(sys.argv[2]), sys.argv[3:]
 root = folder / "s"
@@ -201,6 +204,23 @@ def second_close():
     assert ask("close 0.1") == ["unsent"]
     Node.is_down = False
     assert ask("close 30") == ["closed"] and len(Node.spans) == 1
+
+
+def killed_worker():
+    """Its own process is the application, whose pool ends as `with Pool()` does."""
+    global emitter
+    emitter = Emitter("app", ["hold"], cluster=serve(), spool_dir=root)
+    with multiprocessing.get_context("fork").Pool(1) as pool:
+        pool.apply(emit_in_worker)
+        Node.is_down = True
+        await_that(lambda: Node.refused_readings > 4)
+        pool.apply(emit_in_worker)
+    Node.is_down = False
+    assert emitter.close(30) and len(Node.spans) == 2
+
+
+def emit_in_worker():
+    assert emitter.emit("hold", {})
 
 
 def preloaded_module():

@@ -3,6 +3,7 @@ package io.slicewatch.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.slicewatch.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,6 +61,12 @@ class ClientSettingsTest {
       check(List.of(), setting, "python");
     }
     check(List.of(), setting, "node");
+  }
+
+  @Test
+  @KnownBug("N2970")
+  void aPoolsEndLosesNoEventOfItsWorkers() throws IOException {
+    check(List.of(), "killed_worker", "python");
   }
 
   private static void check(List<String> prefix, String setting, String client) throws IOException {

@@ -429,6 +429,15 @@ class ClockHolesTest {
     assertNoFalseViolation();
   }
 
+  @Test
+  @KnownBug("V16")
+  void andItIsSlewedFasterThanThat() {
+    Application guard = connect("lock");
+    Application visitor = connect("open");
+    visitor.host().hideUnslewedClock();
+    slewWhileCutOff(guard, visitor);
+  }
+
   private void slewWhileCutOff(Application guard, Application visitor) {
     world.network().isolate(visitor.host().id());
     visitor.host().setDrift(83_333);

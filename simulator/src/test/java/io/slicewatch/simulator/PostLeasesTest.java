@@ -16,6 +16,7 @@ import io.slicewatch.simulator.cluster.FakePort;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.testing.KnownBug;
+import io.slicewatch.simulator.world.FakeDisk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -199,6 +200,27 @@ class PostLeasesTest extends ClusterScenario {
   @ValueSource(ints = {-20, -8, -3, 3, 8, 20})
   void aWallClockThatIsWrongForOnlyThatBootDoesNotMoveTheGap(int wrongS) {
     whateverIsDoneToItsWallClock(true, wrongS, 0);
+  }
+
+  @Test
+  @KnownBug("N1241")
+  void norDoesItOnANodeThatNeverHadTheTime() {
+    cluster.openPorts();
+    world.network().isolate(troubled);
+    world.host(troubled).losePower();
+    world.host(troubled).disk().restore(FakeDisk.Image.EMPTY);
+    world.host(troubled).setWallError(Duration.ofSeconds(-50));
+    cluster.boot(world.host(troubled));
+    run(60_000);
+    post(healthy, "hold", "a");
+    run(1500);
+    offerCapture();
+    run(10_000);
+    restartTroubled(true, 0);
+    world.network().healAll();
+    plant();
+
+    assertThat(standing()).containsExactly("planted");
   }
 
   /** One node turns a post away 30 s into an outage, of which the cluster's guess loses most. */

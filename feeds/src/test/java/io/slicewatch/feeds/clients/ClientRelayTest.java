@@ -19,6 +19,8 @@ import java.nio.ByteBuffer;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.concurrent.TimeUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -232,6 +234,20 @@ class ClientRelayTest implements Nodes {
     assertThat(losses())
         .singleElement()
         .matches(loss -> loss.fromNs() > loss.untilNs() - 70 * SECOND);
+  }
+
+  @Test
+  @KnownBug("V39")
+  void andThatStartDoesNotRestOnTheWallClockOfThatBoot() throws Exception {
+    assumeFalse(new UntrustedFolder(folder).isInMemory());
+    long startedNs = System.nanoTime() + offsetNs - 60 * SECOND;
+    writeHeader("an earlier boot");
+    FileTime byFastClock = FileTime.from(startedNs + 3600 * SECOND, TimeUnit.NANOSECONDS);
+    Files.setLastModifiedTime(folder.resolve("source.json"), byFastClock);
+
+    run();
+
+    assertThat(losses().getFirst().fromNs()).isLessThanOrEqualTo(startedNs);
   }
 
   @Test
