@@ -52,4 +52,4 @@ The product allows 1,250 parts in a million. The kernel's own discipline stays w
 
 With no agent running, Node has no unslewed clock, so the argument above holds for it. Python has one, and could write it into each line, for a second reading of a clock for each event and a new format. That was not built.
 
-`ClockHolesTest.andItIsSlewedFasterThanThat` shows what is left, and is expected to fail.
+`ClockHolesTest.butNotIfItIsSlewedFaster` shows what is left, and is expected to fail.

@@ -13,6 +13,7 @@ import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.services.Bugs;
 import io.slicewatch.cluster.services.HeapShare;
 import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.engine.PositionRange;
@@ -74,6 +75,7 @@ public final class Feed {
   private static final long BEHIND_NS = TimeUnit.SECONDS.toNanos(3);
 
   private static final int SIDE_PASS_PAUSES = 9;
+  private static final long BUG_PAUSE_NS = TimeUnit.SECONDS.toNanos(2);
 
   private final Context context;
   private final NodeServices services;
@@ -91,6 +93,7 @@ public final class Feed {
   private Context.@Nullable Timer tick;
   private Context.@Nullable Timer catchUp;
   private boolean reading;
+  private long pausedUntilNs;
 
   /** When the log may next be read for copies that do not hold up intake, if some do. */
   private long sidePassNs;
@@ -128,6 +131,7 @@ public final class Feed {
             liveOffset, Math.min(MAX_RECENT_BYTES, shareOf(HeapShare.RECENT_ENTRIES)));
     this.takenAtNs = context.monotonicNs();
     this.sidePassNs = takenAtNs;
+    this.pausedUntilNs = takenAtNs;
     this.upkeep = context.every(IDLE_NS, this::keepUp);
   }
 
@@ -218,6 +222,9 @@ public final class Feed {
   }
 
   private NavigableMap<Long, List<Subscriber>> waiting() {
+    if (pausedUntilNs - context.monotonicNs() > 0) {
+      return new TreeMap<>();
+    }
     return subscribers.waiting(
         map.inForce().number(),
         map.log(lane).trimOffset(),
@@ -314,8 +321,17 @@ public final class Feed {
     catchUp = context.schedule(awaited ? workedNs / 2 : workedNs * 2, this::catchUp);
   }
 
-  /** Sends the first group one delivery of its next entries, stopping where the second group is. */
+  /** After an exception the group starts again, since its sessions may have missed a batch. */
   private void serve(NavigableMap<Long, List<Subscriber>> groups, List<byte[]> available) {
+    if (!Bugs.finishes(context, () -> serveFirst(groups, available))) {
+      routersByChange.clear();
+      subscribers.all().removeAll(groups.firstEntry().getValue());
+      pausedUntilNs = context.monotonicNs() + BUG_PAUSE_NS;
+    }
+  }
+
+  /** Sends the first group one delivery of its next entries, stopping where the second group is. */
+  private void serveFirst(NavigableMap<Long, List<Subscriber>> groups, List<byte[]> available) {
     long fromOffset = groups.firstKey();
     Long nextGroup = groups.higherKey(fromOffset);
     long limit =

@@ -70,6 +70,12 @@ final class CheckpointFile {
     list(site).stream().filter(other -> other != number).forEach(n -> disk.delete(path(site, n)));
   }
 
+  /** Closes and removes one that will not be finished. */
+  void discard(ShardSite site) {
+    close();
+    site.context.disk().delete(path(site, number));
+  }
+
   void append(byte[] chunk) {
     ByteBuffer head = ByteBuffer.allocate(HEAD_BYTES);
     head.putInt(chunk.length).putInt(checksum(chunk));

@@ -4,8 +4,9 @@ import io.slicewatch.engine.Pile;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.memory.SpillSpace;
-import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Keeps verdicts from a sink that {@linkplain VerdictSink#isOverflowing overflows}. Rows can stop
@@ -18,7 +19,7 @@ final class VerdictQueue implements VerdictSink {
 
   private final VerdictSink sink;
   private final SpillSpace space;
-  private final Map<String, Pile> byRule = new HashMap<>();
+  private final Map<String, Pile> byRule = new TreeMap<>();
   private int pastOverflow;
 
   VerdictQueue(VerdictSink sink, SpillSpace space) {
@@ -35,6 +36,15 @@ final class VerdictQueue implements VerdictSink {
     } else {
       byRule.computeIfAbsent(rule, _ -> new Pile(space)).add(verdict.toBytes(), verdict.timeNs());
     }
+  }
+
+  boolean isEmpty() {
+    return byRule.isEmpty();
+  }
+
+  /** Hands on what the sink has room for, also of a rule that will never advance again. */
+  void flushAll() {
+    List.copyOf(byRule.keySet()).forEach(this::flush);
   }
 
   /** Hands on what the sink has room for, and tells whether that was all of a rule's. */
