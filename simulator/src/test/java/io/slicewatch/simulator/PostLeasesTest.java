@@ -209,7 +209,7 @@ class PostLeasesTest extends ClusterScenario {
     world.network().isolate(troubled);
     world.host(troubled).losePower();
     world.host(troubled).disk().restore(FakeDisk.Image.EMPTY);
-    world.host(troubled).setWallError(Duration.ofSeconds(600));
+    world.host(troubled).setWallError(Duration.ofMinutes(10));
     cluster.boot(world.host(troubled));
     run(60_000);
     post(healthy, "hold", "a");
