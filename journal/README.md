@@ -22,6 +22,7 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [kafka-formats](kafka-formats.md): Avro, Protobuf, repeats, and verdicts to a topic
 - [debezium](debezium.md): Debezium's changes, and other wrapped events
 - [otlp](otlp.md): Receiving OpenTelemetry's logs and spans
+- [unknown-values](unknown-values.md): Values that a feed cannot read
 
 ## Time and order
 
@@ -122,6 +123,7 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 ## Operation
 
 - [levels](levels.md): Rolling upgrades
+- [cost-of-the-fixes-of-0.3.0](cost-of-the-fixes-of-0.3.0.md): What the fixes of 0.3.0 cost
 - [marking-restored-folders](marking-restored-folders.md): Marking restored folders
 - [backups](backups.md): Backups, and disks that are gone for good
 - [teams](teams.md): Letting several teams share a cluster

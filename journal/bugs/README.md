@@ -433,7 +433,7 @@ N was found while those were being fixed, and some of those came from a fix. Mos
 | [N2107](N2107-protobufs-imports.md) | fixed | Protobuf's usual imports read as empty |
 | [N2108](N2108-times-at-face-value.md) | fixed | whole seconds and local times were taken at face value |
 | [N2109](N2109-repeats-and-keys.md) | fixed | distinct records were dropped as repeats, and repeats counted twice |
-| [N2110](N2110-schema-registry.md) | fixed | the schema registry gave wrong schemas, or stopped a partition for ever |
+| [N2110](N2110-schema-registry.md) | partly fixed | the schema registry gave wrong schemas, or stopped a partition for ever |
 | [N2111](N2111-kafka-alerts.md) | fixed | `kafka-alerts` stopped behind one verdict, and missed others without a word |
 | [N2113](N2113-kafka-promises-stand-still.md) | fixed | healthy Kafka partitions promised nothing |
 | [N2115](N2115-check-reads-changes-otherwise.md) | fixed | `check --debezium` gave violations that a cluster does not |
@@ -542,5 +542,4 @@ N was found while those were being fixed, and some of those came from a fix. Mos
 | [N3606](N3606-backtest-after-upgrade.md) | open | a backtest after a rolling upgrade gives violations that the model lacks |
 | [N3690](N3690-unconfirmed-sightings.md) | open | sightings that were not repeated |
 | [N3701](N3701-mutes-run-nodes-out-of-heap.md) | partly fixed | mutes ran voters out of heap, and again at a restart |
-| [N3702](N3702-dismissing-old-names-gap.md) | open | a dismissal ends an old name's gap for good |
 | [N3703](N3703-otlp-record-from-future.md) | open | one OTLP record from the future hides that sender's later holes |
