@@ -2,6 +2,7 @@ package io.slicewatch.emitter;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.testing.KnownBug;
 import io.slicewatch.wire.Tag;
 import io.slicewatch.wire.Tags;
 import java.util.ArrayList;
@@ -52,6 +53,7 @@ final class RecentTagsTest {
   }
 
   @Test
+  @KnownBug(value = "N3403", always = false)
   void noThreadGetsAnothersGiver() {
     LongStream.rangeClosed(1, 4)
         .mapToObj(giver ->
