@@ -1,6 +1,6 @@
 # N2110: the schema registry gave wrong schemas, or stopped a partition for ever
 
-State: fixed
+State: partly fixed
 
 **Found by** a tester, which is a model, with `finds/kafka/registry_troubles.py` and `finds/kafka/unknown_schemas_stop_partition.py` (N2106). The registry was a stand-in.
 
@@ -15,5 +15,7 @@ State: fixed
 | A number of 8 bytes as a key was null | It seemed to name a schema | A key of 8 or 16 bytes that no schema fits is plain bytes |
 
 **What failed.** Keys were at first read only with `--metadata`, or if an option named them. But any option that names metadata lets rules read the key, and `KafkaTest` does so.
+
+**Left of N2106.** No schema is asked for again without end, but 1,500 unknown ones take 3,000 questions. On crowded cores, `values` failed once, with its last record late, and then passed. `keys` failed once, with its last record not judged within 60 s. Neither failure was traced.
 
 **Test.** `RecordReaderTest`. Only the script makes a TLS handshake. **Cost.** A schema is fetched once for each topic, and an unknown one is asked for twice.

@@ -13,3 +13,4 @@ State: partly fixed
 **Left.** A producer that writes with a stopped clock holds its rules for 10 minutes, or 2 hours with `--debezium`, and not for the source wait. It held them for ever before.
 For its first minutes it writes just what one long transaction does: records of one time, and no heartbeat that moves. So any shorter limit refuses a transaction of that length as late, and a late alert was judged better than lost events.
 Kafka's timestamps do not tell the two apart, since an outbox may set those to its events' times. Nor do heartbeats that repeat one time, since a busy producer may send those.
+So `StandstillTest`'s expected failure has the same input as its test of a transaction. Both can pass only once producers mark their transactions.

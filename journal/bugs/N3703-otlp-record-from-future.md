@@ -1,16 +1,11 @@
-# N3703: one OTLP record from the future hides that sender's later holes
+# N3703: one OTLP record from the future hid its sender's later holes
 
-State: open
+State: fixed
 
-**Found by** a tester, which is a model, at commit 67b2e2a4, with `finds/fixes/otlp_wrong_time_hides_later_holes.py`. This is its account. No fix has been merged.
+**Found by** a tester, which is a model, with `finds/fixes/otlp_wrong_time_hides_later_holes.py`. It gave 20 false violations. The fix of [N2402](N2402-otlp-discards-overtaken-records.md) caused it.
 
-`otlp_wrong_time_hides_later_holes.py`. **Kind:** false violations. **Promises:** P11, P20, P25, and otlp: missing numbers are a gap.
+**Cause.** A hole began at the latest time of any record so far. After one that was an hour ahead, that was the hole's own end.
 
-**It takes** one numbered record, even of an undeclared type, that is dated ahead. Any later drop by the SDK then gives false violations,
-until that date has passed. 2 of 2 runs gave 20 of 20.
+**Fix.** It begins at what the records before it have promised, and a record from the future promises nothing. If the record after a hole is dated before that promise, the hole lasts until it arrived.
 
-**Cause** (read). `NumberedSender.send` keeps that time as `latestNs`, also in the bookmark. A hole's promise is
-`min(latestNs, untilNs) - 1 s`, which is then 1 s before the record *after* the hole. The promise and the gap skip the rest of the hole.
-
-**Fix.** Keep no time that is ahead of the clock in `latestNs`, or take a hole's promise from the last promise.
-**Elsewhere:** the test for a reused name, `timeNs > latestNs`, is blind for as long.
+**Test.** `NumberedSendersTest`. **Cost.** A repeat of a record from the future is one more gap.

@@ -56,7 +56,7 @@ final class NumberedSender {
   /**
    * The numbers from {@code first} up to that of the record {@code after} them.
    *
-   * @param promiseNs what the records before them promise
+   * @param promiseNs what the records before them promise, or 0 if another receiver had those
    * @param filled those that have come since
    */
   private record Hole(
@@ -157,7 +157,7 @@ final class NumberedSender {
       long untilNs = hole.untilNs + 2 * DISORDER_NS;
       losses.add(
           hole.first > 0
-              ? new RelayBatch.Loss(RelayBatch.Cause.OVERFLOW, Math.max(1, hole.promiseNs), untilNs)
+              ? new RelayBatch.Loss(RelayBatch.Cause.OVERFLOW, hole.promiseNs, untilNs)
               : new RelayBatch.Loss(RelayBatch.Cause.LATE, startNs(hole), untilNs));
       hasLostNumbers = true;
       wholeFrom = Math.max(wholeFrom, hole.after.sequence());
@@ -190,21 +190,23 @@ final class NumberedSender {
     long nowNs = shared.clock.getAsLong();
     List<Hole> awaited = new ArrayList<>(holes);
     if (!run.isEmpty() && run.getFirst().sequence() > position) {
-      long untilNs = Math.min(run.getFirst().timeNs(), nowNs);
+      long afterNs = run.getFirst().timeNs(); long untilNs = afterNs < promiseNs ? nowNs : Math.min(afterNs, nowNs);
       awaited.add(
           new Hole(
               position,
               run.getFirst(),
-              Math.min(latestNs, untilNs) - DISORDER_NS,
+              promiseNs,
               untilNs,
               new HashSet<>()));
     }
     long next = run.isEmpty() ? position : run.getLast().sequence() + 1;
     long newestNs =
         run.stream()
-            .mapToLong(each -> Math.min(each.timeNs(), Long.MAX_VALUE - FLAGS))
+            .mapToLong(each -> Math.min(each.timeNs(), nowNs + DISORDER_NS))
             .reduce(latestNs, Math::max);
-    long ownNs = run.isEmpty() ? promiseNs : Math.min(run.getLast().timeNs(), nowNs) - DISORDER_NS;
+    // A record that is dated in the future says nothing of how far its sender has got.
+    long ownNs = run.reversed().stream().mapToLong(OtlpRecord::timeNs).filter(timeNs -> timeNs <= nowNs + DISORDER_NS).limit(1)
+        .map(timeNs -> Math.min(timeNs, nowNs) - DISORDER_NS).reduce(promiseNs, Math::max);
     boolean closes = hasClosed || closes(run);
     long flags =
         (awaited.isEmpty() ? 0 : AWAITS_NUMBERS)

@@ -1,5 +1,6 @@
 package io.slicewatch.feeds.kafka;
 
+import io.slicewatch.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -43,6 +44,12 @@ class StandstillTest {
                   .max())
           .hasValue(isDatabase ? 7201 : 601);
     }
+  }
+
+  @Test
+  @KnownBug("N3305")
+  void norForLongerThanTheSourceWait() {
+    assertThat(catchingUp(2, _ -> 999, _ -> 0)).allMatch(second -> second <= 1030);
   }
 
   private List<Long> catchingUp(long delay, LongUnaryOperator records, LongUnaryOperator beats) {

@@ -106,6 +106,18 @@ class NumberedSendersTest implements Nodes {
     held.join();
   }
 
+  @Test
+  void aRecordFromTheFutureHidesNoLaterHole() {
+    send(100, 0);
+    send(5000, 1);
+    send(100, 2);
+    send(100, 10);
+    senders.settle(120 * SECOND);
+    send(100, 11);
+
+    assertThat(losses).containsExactly(new RelayBatch.Loss(RelayBatch.Cause.OVERFLOW, 101 * SECOND, 112 * SECOND));
+  }
+
   private NumberedSenders receiver() {
     return new NumberedSenders(
         new OtlpSettings(
