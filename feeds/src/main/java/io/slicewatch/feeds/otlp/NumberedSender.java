@@ -190,14 +190,9 @@ final class NumberedSender {
     long nowNs = shared.clock.getAsLong();
     List<Hole> awaited = new ArrayList<>(holes);
     if (!run.isEmpty() && run.getFirst().sequence() > position) {
-      long afterNs = run.getFirst().timeNs(); long untilNs = afterNs < promiseNs ? nowNs : Math.min(afterNs, nowNs);
-      awaited.add(
-          new Hole(
-              position,
-              run.getFirst(),
-              promiseNs,
-              untilNs,
-              new HashSet<>()));
+      long afterNs = run.getFirst().timeNs();
+      long untilNs = afterNs < promiseNs ? nowNs : Math.min(afterNs, nowNs);
+      awaited.add(new Hole(position, run.getFirst(), promiseNs, untilNs, new HashSet<>()));
     }
     long next = run.isEmpty() ? position : run.getLast().sequence() + 1;
     long newestNs =
@@ -205,8 +200,13 @@ final class NumberedSender {
             .mapToLong(each -> Math.min(each.timeNs(), nowNs + DISORDER_NS))
             .reduce(latestNs, Math::max);
     // A record that is dated in the future says nothing of how far its sender has got.
-    long ownNs = run.reversed().stream().mapToLong(OtlpRecord::timeNs).filter(timeNs -> timeNs <= nowNs + DISORDER_NS).limit(1)
-        .map(timeNs -> Math.min(timeNs, nowNs) - DISORDER_NS).reduce(promiseNs, Math::max);
+    long ownNs =
+        run.reversed().stream()
+            .mapToLong(OtlpRecord::timeNs)
+            .filter(timeNs -> timeNs <= nowNs + DISORDER_NS)
+            .limit(1)
+            .map(timeNs -> Math.min(timeNs, nowNs) - DISORDER_NS)
+            .reduce(promiseNs, Math::max);
     boolean closes = hasClosed || closes(run);
     long flags =
         (awaited.isEmpty() ? 0 : AWAITS_NUMBERS)

@@ -1,8 +1,8 @@
 package io.slicewatch.feeds.kafka;
 
-import io.slicewatch.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.testing.KnownBug;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;

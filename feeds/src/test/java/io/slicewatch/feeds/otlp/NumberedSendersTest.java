@@ -115,7 +115,9 @@ class NumberedSendersTest implements Nodes {
     senders.settle(120 * SECOND);
     send(100, 11);
 
-    assertThat(losses).containsExactly(new RelayBatch.Loss(RelayBatch.Cause.OVERFLOW, 101 * SECOND, 112 * SECOND));
+    assertThat(losses)
+        .containsExactly(
+            new RelayBatch.Loss(RelayBatch.Cause.OVERFLOW, 101 * SECOND, 112 * SECOND));
   }
 
   private NumberedSenders receiver() {
