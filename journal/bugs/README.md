@@ -6,6 +6,36 @@ L is lost data or a cluster that does not come back, V a wrong verdict, H a cras
 W is a loss or a wrong answer that was known in release 8f41992a.
 N was found while those were being fixed, and some of those came from a fix. Most from N2100 on were found in release c0e276ff. Numbers are names, not ranks.
 
+## How far the fixes of 0.3.0 are proved
+
+"Fixed" is the word of whoever wrote the fix. For N2100 and later, this is what stands behind it.
+
+| Check | State |
+|---|---|
+| A find's own script, on real processes | Passed for most, once each, on crowded cores. Not run or could not run: N3101, N2716, N2307, N3703, N3701 and the chart's `helm_chart.py` |
+| Its control | Passed for the engine's verdicts, renames, teams, OTLP and Kafka's backlogs. Not run for restores, stores, backtests, mutes, clients, or Kafka's formats |
+| The suite's test fails without the fix | Shown for the engine's verdicts, N2801, N3041 and N3401. Not shown for the rest |
+| Another tester tried to break it | Kafka's backlogs, the agent's links, restores, stores and the chart: nine finds. Mutes, backtests, renames and OTLP: three finds. The fixes of those finds have met no tester |
+| The main job | Every verdict right in three runs of three, but [two were slow](../cost-of-the-fixes-of-0.3.0.md) |
+| `bench/targets pile-up`, `faultcheck/run all`, 10,000 new seeds | Not run |
+| The upgrade from 0.2.0 | Live verdicts were exact in four runs, on commits from before the engine's fixes. No fault was shown to fall inside the finalize |
+
+**Changed checks that nobody else has read:** `MultipliedEntriesTest`, `OtlpTest`, `NumberedSendersTest`, `StandstillTest`,
+`LaggingBridgeTest`, the any-type case of `BridgesTest`, the wait after a restart in `OldDataFoldersTest`, the proof in
+N667, and the changes to `finds/kafka/debezium_recipe.py`, `finds/feeds/debezium_misses_changes.py`,
+`finds/emitters/reboot_gap_misses_unheard_java_events.py`, `finds/teams/second_mute_undoes_first.py` and
+`finds/teams/requests_at_once_break_quotas.py`.
+
+**Not begun:** restoring the loosened checks ([S5](S5-loosened-oracles.md)), seeds that draw features against each
+other, most remainders under "Left" in older files, and the hangs under overload.
+
+**Untried leads:** `unmute` has no compare-and-set. A source that is kept out may leave its stand-in behind. A renamed
+optional field may read as absent. A drain hands nothing on while its node is briefly down. `can-stop` ignores a twin's
+lag. `PairSearch` asks for a pair as if the node that leaves still counted for its zone. 0.2.0 may refuse a backup that
+has `suspended`. Just after a restart, `events` calls the outage a hole for a while.
+
+## All bugs
+
 | Bug | State | What went wrong |
 |---|---|---|
 | [L1](L1-replacing-machines.md) | fixed | replacing machines one at a time destroyed verdicts and shards |
@@ -37,7 +67,7 @@ N was found while those were being fixed, and some of those came from a fix. Mos
 | [L27](L27-restored-founder.md) | fixed | the first node, restored from its founding, became a second cluster |
 | [L28](L28-exit-loses-events.md) | fixed | a clean exit of a busy Java service lost events and left sources open |
 | [L29](L29-spool-never-adopted.md) | fixed | a killed process's spool was never adopted |
-| [L30](L30-emitter-stops-for-good.md) | fixed | a Java emitter stopped for good while `emit` said `BUFFERED` |
+| [L30](L30-emitter-stops-for-good.md) | partly fixed | a Java emitter stopped for good while `emit` said `BUFFERED` |
 | [L31](L31-violations-notify-nobody.md) | fixed | violations notified nobody |
 | [L32](L32-nodes-that-cannot-start.md) | fixed | a node, or a whole cluster, could not start again |
 | [L33](L33-revoked-tokens-and-strangers.md) | fixed | revoked tokens on a full disk and in a long poll, and a stranger on a dead node's port |
@@ -56,7 +86,7 @@ N was found while those were being fixed, and some of those came from a fix. Mos
 | [V13](V13-timers-forget-clock-error.md) | fixed | timers forgot the error of cluster time |
 | [V14](V14-rules-that-read-dates.md) | partly fixed | rules that read dates |
 | [V15](V15-timely-event-taken-for-future.md) | fixed | a waking node or emitter took a timely event for one from the future |
-| [V16](V16-suspension-without-agent.md) | fixed | bounds that missed a stop of the clock |
+| [V16](V16-suspension-without-agent.md) | partly fixed | bounds that missed a stop of the clock |
 | [V17](V17-needless-withdrawals.md) | fixed | true violations were withdrawn after a suspension, or a fault of the cluster |
 | [V18](V18-a-dropped-event-that-fails.md) | fixed | a failing event that was itself dropped or late was not even a suspect |
 | [V19](V19-stale-promise-reopens.md) | fixed | a stale promise reopened a source that had closed |
@@ -79,9 +109,9 @@ N was found while those were being fixed, and some of those came from a fix. Mos
 | [V36](V36-two-clusters-one-group.md) | fixed | two clusters on one topic each judged half of it |
 | [V37](V37-handing-keys-to-a-new-text.md) | partly fixed | an edit blamed a child, left hosts unwatched, or never reached a busy key |
 | [V38](V38-old-past-and-old-keys.md) | fixed | an old text blinded other rules, and a rule with a cycle never got over its past |
-| [V39](V39-reboot-withdraws.md) | fixed | a reboot with spools on disk withdrew true violations |
+| [V39](V39-reboot-withdraws.md) | partly fixed | a reboot with spools on disk withdrew true violations |
 | [V40](V40-gap-kept-after-new-type.md) | fixed | a source that returned kept its gap, and `--types` never narrowed one |
-| [V41](V41-flush-says-accepted.md) | fixed | `flush` and `close` said `ACCEPTED` of events that are gaps |
+| [V41](V41-flush-says-accepted.md) | partly fixed | `flush` and `close` said `ACCEPTED` of events that are gaps |
 | [V42](V42-upgrade-from-the-first-release.md) | fixed | after the upgrade from 0.1.0, a raised limit hid violations, twins differed, and the old `alerts` crashed |
 | [H1](H1-one-link.md) | fixed | one failed link stopped every alert |
 | [H2](H2-full-of-doubt.md) | fixed | once doubt had filled the memory, dismissing and removing did nothing |
@@ -203,7 +233,7 @@ N was found while those were being fixed, and some of those came from a fix. Mos
 | [N101](N101-paused-node-dismisses-later-gaps.md) | fixed | a node that was paused inside `gaps dismiss --all` dismissed later gaps |
 | [N102](N102-handover-loses-a-state.md) | fixed | after an edit, keys that broke both texts got no verdict, with no sliding window |
 | [N104](N104-few-keys-blind-every-key.md) | fixed | one restart put every key in doubt with fewer than 16,384 keys |
-| [N105](N105-leaders-drift-proved-too-slowly.md) | fixed | a leader's drifting clock still shortened timers |
+| [N105](N105-leaders-drift-proved-too-slowly.md) | partly fixed | a leader's drifting clock still shortened timers |
 | [N110](N110-withdrawn-alerts-after-failover.md) | fixed | after a failover, a withdrawal did not resolve its alert in Alertmanager |
 | [N111](N111-agent-stuck-on-413.md) | fixed | the agent sent a batch that got 413 again for ever |
 | [N112](N112-newcomer-late-in-its-own-lane.md) | fixed | when a node paused, new Python sources were late though their agent ran |
@@ -527,6 +557,7 @@ N was found while those were being fixed, and some of those came from a fix. Mos
 | [N2944](N2944-abandonment-spreads.md) | partly fixed | a rule that one twin had given up stayed so, and spread to new copies |
 | [N2945](N2945-digests-omit-windows.md) | open | twins do not compare their windows, look-ups or races |
 | [N2948](N2948-queued-verdicts-in-no-checkpoint.md) | fixed | verdicts that waited in the engine could be lost |
+| [N2970](N2970-killed-workers-lose-unsent-events.md) | open | without an agent, workers that a pool kills lose their unsent events |
 | [N2972](N2972-team-posts-to-any-address.md) | fixed | a team could have nodes post to their own machines |
 | [N3040](N3040-dropped-sum-stamped-later.md) | fixed | a failure was a violation though a dropped sum may have come first |
 | [N3041](N3041-interrupted-rule-forgets-later-racers.md) | fixed | an interrupted rule forgot the later events whose matches were open |
@@ -537,9 +568,11 @@ N was found while those were being fixed, and some of those came from a fix. Mos
 | [N3305](N3305-old-times-hold-rules.md) | partly fixed | old times in a topic held rules up without end |
 | [N3401](N3401-race-blamed-on-a-harmless-gap.md) | fixed | a race's suspect named a gap that made no difference |
 | [N3402](N3402-examples-test-fails-at-weekends.md) | fixed | a test of the examples failed on Saturdays and Sundays |
+| [N3403](N3403-a-tags-number-is-given-twice.md) | open | a Java tag's number can come to stand for another source's tag |
+| [N3404](N3404-racing-sums-at-the-least-total.md) | open | a certain failure is only a suspect where racing sums bring a total to its least value |
 | [N3501](N3501-date-in-a-variable.md) | fixed | a date in a variable was judged though the clocks were off |
 | [N3605](N3605-drain-after-stalled-disk.md) | fixed | a node whose disk had stalled could not be drained |
 | [N3606](N3606-backtest-after-upgrade.md) | open | a backtest after a rolling upgrade gives violations that the model lacks |
 | [N3690](N3690-unconfirmed-sightings.md) | open | sightings that were not repeated |
 | [N3701](N3701-mutes-run-nodes-out-of-heap.md) | partly fixed | mutes ran voters out of heap, and again at a restart |
-| [N3703](N3703-otlp-record-from-future.md) | open | one OTLP record from the future hides that sender's later holes |
+| [N3703](N3703-otlp-record-from-future.md) | fixed | one OTLP record from the future hid its sender's later holes |
