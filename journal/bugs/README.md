@@ -15,7 +15,7 @@ N was found while those were being fixed, and some of those came from a fix. Mos
 | A find's own script, on real processes | Passed for most, once each, on crowded cores. Not run or could not run: N3101, N2716, N2307, N3703, N3701 and the chart's `helm_chart.py` |
 | Its control | Passed for the engine's verdicts, renames, teams, OTLP and Kafka's backlogs. Not run for restores, stores, backtests, mutes, clients, or Kafka's formats |
 | The suite's test fails without the fix | Shown for the engine's verdicts, N2801, N3041 and N3401. Not shown for the rest |
-| Another tester tried to break it | Kafka's backlogs, the agent's links, restores, stores and the chart: nine finds. Mutes, backtests, renames and OTLP: three finds. The fixes of those finds have met no tester |
+| Another tester tried to break it | Kafka's backlogs, the agent's links, restores, stores and the chart: nine finds. Mutes, backtests, renames and OTLP: three finds. Large posts, windows through an upgrade, and bridges: three finds, open as N3801. The fixes of those finds have met no tester |
 | The main job | Every verdict right in three runs of three, but [two were slow](../cost-of-the-fixes-of-0.3.0.md) |
 | `bench/targets pile-up`, `faultcheck/run all`, 10,000 new seeds | Not run |
 | The upgrade from 0.2.0 | Live verdicts were exact in four runs, on commits from before the engine's fixes. No fault was shown to fall inside the finalize |
@@ -576,3 +576,4 @@ has `suspended`. Just after a restart, `events` calls the outage a hole for a wh
 | [N3690](N3690-unconfirmed-sightings.md) | open | sightings that were not repeated |
 | [N3701](N3701-mutes-run-nodes-out-of-heap.md) | partly fixed | mutes ran voters out of heap, and again at a restart |
 | [N3703](N3703-otlp-record-from-future.md) | fixed | one OTLP record from the future hid its sender's later holes |
+| [N3801](N3801-bridges-of-any-type.md) | open | a bridge of any type loses alerts when killed, and drops events whose shape changes |

@@ -1,6 +1,7 @@
 package io.slicewatch.emitter;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.slicewatch.testing.KnownBug;
 import io.slicewatch.wire.Tag;
@@ -55,11 +56,12 @@ final class RecentTagsTest {
   @Test
   @KnownBug(value = "N3403", always = false)
   void noThreadGetsAnothersGiver() {
-    LongStream.rangeClosed(1, 4)
-        .mapToObj(giver ->
-            CompletableFuture.runAsync(() -> take(giver), task -> new Thread(task).start()))
-        .toList()
-        .forEach(CompletableFuture::join);
+    List<CompletableFuture<Void>> threads =
+        LongStream.rangeClosed(1, 4)
+            .mapToObj(giver ->
+                CompletableFuture.runAsync(() -> take(giver), task -> new Thread(task).start()))
+            .toList();
+    assertThatNoException().isThrownBy(() -> threads.forEach(CompletableFuture::join));
   }
 
   private void take(long giver) {
