@@ -35,6 +35,7 @@ def main():
         )
         pay = {"event": "pay", "card": "c1", "shop": "s1", "n": 1}
         if CASE == "states":
+            c.apply("event pay(card: key, shop: key, n: int)", who="cards")
             c.send(pay)
         done = c.try_apply(
             f"event pay(card: key, shop: key, n: int)\nrule shops per card {{ {BODY} }}",

@@ -12,6 +12,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,6 +71,31 @@ public final class HandoverSteps {
     for (int state = 0; state < old.states().size(); state++) {
       findLingering(state);
     }
+  }
+
+  /**
+   * Whether an edit changes a state that has no way out, so that its instances would linger, and
+   * the new text never catches up with them.
+   */
+  public static boolean keepsOldLimitForEver(Rule old, Rule next) {
+    if (LingeringStates.memoryNs(next) != Long.MAX_VALUE) {
+      return false;
+    }
+    HandoverSteps handover = new HandoverSteps(old, next, true, false);
+    return IntStream.range(0, old.states().size()).anyMatch(handover::failsForEver);
+  }
+
+  private boolean failsForEver(int state) {
+    int copy = old.states().size() + state;
+    return isOutgrown(state)
+        && linesAsTaken(state).anyMatch(line -> line.target() == copy)
+        && linesAsTaken(copy).anyMatch(line -> line.failure() != null)
+        && linesAsTaken(copy).noneMatch(line -> line.target() == Transition.DONE);
+  }
+
+  private Stream<Transition> linesAsTaken(int state) {
+    return old.states().get(state % old.states().size()).on().stream()
+        .flatMap(line -> line.triggers().stream().map(each -> asTaken(state, line, each)));
   }
 
   /** The states that an instance can be in if it is not at a text's outermost level. */

@@ -28,11 +28,25 @@ public record Lengthening(int state, long beforeNs, long afterNs) {
    * time, none qualifies, since the error of such a time is kept only for the first text's waits.
    */
   public static boolean isPossible(Rule rule, State state) {
+    return hasFailingTimer(state) && storesNoTime(rule);
+  }
+
+  /** How many of a rule's states it {@linkplain #isPossible is possible} for. */
+  public static long possibleCount(Rule rule) {
+    return storesNoTime(rule)
+        ? rule.states().stream().filter(Lengthening::hasFailingTimer).count()
+        : 0;
+  }
+
+  private static boolean hasFailingTimer(State state) {
     return state.deadline() instanceof Deadline.After
-        && state.after().stream().anyMatch(line -> line.failure() != null)
-        && rule.states().stream()
-            .flatMap(each -> each.after().stream())
-            .noneMatch(Transition::storesTime);
+        && state.after().stream().anyMatch(line -> line.failure() != null);
+  }
+
+  private static boolean storesNoTime(Rule rule) {
+    return rule.states().stream()
+        .flatMap(each -> each.after().stream())
+        .noneMatch(Transition::storesTime);
   }
 
   /** The later text, with each lengthened timer as it was. */

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.node;
 
+import io.slicewatch.rules.HandoverSteps;
 import io.slicewatch.rules.LostKeys;
 import io.slicewatch.rules.RepeatingTimers;
 import io.slicewatch.rules.RuleChange;
@@ -14,7 +15,8 @@ import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
 /**
- * A reason to refuse a change of rules for as long as some rules have live instances.
+ * A reason to refuse a change of rules, for what it would do to live instances. It goes by the
+ * texts alone, since an instance may start at any moment until the change takes effect.
  *
  * @param harm what the change would do to those rules, which are named after it
  */
@@ -55,6 +57,14 @@ record ChangeHazard(List<String> rules, String harm, String remedy) {
         FRESH_OR_ANEW);
   }
 
+  /** See {@link HandoverSteps#keepsOldLimitForEver}. */
+  static ChangeHazard ofEndlessTotals(Program present, RuleSet before, RuleSet after) {
+    return new ChangeHazard(
+        changedRules(present, before, after, HandoverSteps::keepsOldLimitForEver),
+        "a total that is never reset would give suspects by its old limit for ever, after this edit of",
+        FRESH_OR_ANEW + " To keep the old totals too, add the new text under another name.");
+  }
+
   /** Every version that still runs hands its keys to the new text, so each is tested with it. */
   private static List<String> changedRules(
       Program present, RuleSet before, RuleSet after, BiPredicate<Rule, Rule> isHarmful) {
@@ -84,20 +94,18 @@ record ChangeHazard(List<String> rules, String harm, String remedy) {
             .anyMatch(line -> line.target() >= 0 || !line.assignments().isEmpty());
   }
 
-  String refusal(InstanceCheck.Finding finding) {
+  /** Throws a {@link RuleFileMerge.BadRequest} if there is any such rule. */
+  void refuse() {
+    if (rules.isEmpty()) {
+      return;
+    }
     int named = Math.min(rules.size(), MOST_NAMED_RULES);
-    return "nothing was changed: %s %s%s, and %s.\n%s"
-        .formatted(
-            harm,
-            String.join(", ", rules.subList(0, named)),
-            named < rules.size() ? " and " + (rules.size() - named) + " more" : "",
-            switch (finding) {
-              case SOME -> "there are live instances";
-              case COMING -> "events that may start live instances are still coming";
-              case UNCOUNTED -> "windows or look-ups may hold earlier events";
-              default ->
-                  "there may be live instances, since a shard has not judged the latest events";
-            },
-            remedy);
+    throw new RuleFileMerge.BadRequest(
+        "nothing was changed: %s %s%s, which may have live instances.\n%s"
+            .formatted(
+                harm,
+                String.join(", ", rules.subList(0, named)),
+                named < rules.size() ? " and " + (rules.size() - named) + " more" : "",
+                remedy));
   }
 }

@@ -17,7 +17,6 @@ import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.cluster.services.Programs;
-import io.slicewatch.cluster.shard.ShardStatus;
 import io.slicewatch.rules.RuleChange;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.Rule;
@@ -35,7 +34,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,8 +47,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A request names only some of the cluster's files. The leader takes the merged set only if no
  * other change of rules has come in between, and otherwise the desk merges again, so two teams that
- * apply at once both keep their files. If their files have one name, the later is refused while the
- * earlier has live instances. A request never overwrites a file that has changed since it arrived.
+ * apply at once both keep their files. If their files have one name, the later is refused. A
+ * request never overwrites a file that has changed since it arrived.
  */
 public final class RuleDesk implements Actor {
   private static final Logger LOG = LoggerFactory.getLogger(RuleDesk.class);
@@ -75,6 +73,7 @@ public final class RuleDesk implements Actor {
       RuleFileMerge merge,
       RuleSet before,
       RuleSet rules,
+      SpellingClaims claims,
       Map<String, Long> firstUseNs,
       Set<Integer> lanesAwaited) {
     /** Why a rule is suspended, or null if it is not. */
@@ -99,7 +98,6 @@ public final class RuleDesk implements Actor {
   private @Nullable Job job;
   private @Nullable ClusterMap prepared;
   private Context.@Nullable Timer laneTimeout;
-  private @Nullable InstanceCheck instanceCheck;
   private @Nullable EmitterCheck emitterCheck;
 
   RuleDesk(Context context, NodeServices services) {
@@ -133,11 +131,9 @@ public final class RuleDesk implements Actor {
         Map<String, Long> used = job.firstUseNs;
         lane.firstUseNs().forEach((type, firstNs) -> used.merge(type, firstNs, Math::min));
         if (job.lanesAwaited.isEmpty()) {
-          finishDryRun();
+          weighPast();
         }
       }
-      case ShardStatus status when instanceCheck != null -> instanceCheck.take(status);
-      case LaneStatus status when instanceCheck != null -> instanceCheck.take(status);
       case LaneStatus status when emitterCheck != null -> emitterCheck.take(status);
       case OperatorReply.InForce done when job != null ->
           finish(job, applied(job, done.change(), done.effectiveNs(), done.typesBefore()));
@@ -203,27 +199,28 @@ public final class RuleDesk implements Actor {
     TeamBounds bounds = new TeamBounds(map.changes().getLast().ruleFiles(), merge);
     RuleMemory memory = new RuleMemory(map, before);
     RuleSet after = compile(map, merge, memory.mostCells());
-    Job started = new Job(apply, map, merge, before, after, new HashMap<>(), new HashSet<>());
     String team = apply.request.author().team();
+    SpellingClaims claims = new SpellingClaims(team, map, programs.latest(map), after);
+    Job started =
+        new Job(apply, map, merge, before, after, claims, new HashMap<>(), new HashSet<>());
     bounds.check(team, map.settings(), programs.latest(map), before, after);
     memory.check(team, programs.latest(map), after, changes(started));
+    AnalysisBudget.check(team, before, after);
     replaced.checkRoom(programs.latest(map), changes(started));
     Program next = link(programs.latest(map), after);
     OperatorRequest change = changeFor(started);
-    job = started;
-    List<ChangeHazard> hazards = new ArrayList<>();
     if (!apply.request.prune()) {
-      hazards.add(
-          ChangeHazard.ofDisplacing(programs.latest(map), merge.displacedRules(before, after)));
+      ChangeHazard.ofDisplacing(programs.latest(map), merge.displacedRules(before, after)).refuse();
     }
     if (!apply.request.fresh()) {
-      hazards.add(ChangeHazard.ofLosingKeys(programs.latest(map), before, started.rules));
-      hazards.add(ChangeHazard.ofRepeatingTimers(programs.latest(map), before, started.rules));
+      ChangeHazard.ofLosingKeys(programs.latest(map), before, after).refuse();
+      ChangeHazard.ofRepeatingTimers(programs.latest(map), before, after).refuse();
+      ChangeHazard.ofEndlessTotals(programs.latest(map), before, after).refuse();
     }
-    hazards.removeIf(hazard -> hazard.rules().isEmpty() || map.shards().isEmpty());
+    job = started;
     boolean renames = !before.events().keySet().equals(after.events().keySet());
     if (!renames || next.renames().isEmpty() || map.lanes().isEmpty()) {
-      ruleOut(hazards, started, change);
+      proceed(started, change);
       return;
     }
     emitterCheck =
@@ -235,7 +232,7 @@ public final class RuleDesk implements Actor {
             refusal -> {
               emitterCheck = null;
               if (refusal == null) {
-                ruleOut(hazards, started, change);
+                proceed(started, change);
               } else {
                 finish(started, new OperatorReply.Refused(refusal, false));
                 startNext();
@@ -256,37 +253,9 @@ public final class RuleDesk implements Actor {
     return linked;
   }
 
-  /** Proceeds if the shards have no instance of any hazard's rules, and otherwise refuses. */
-  private void ruleOut(List<ChangeHazard> hazards, Job started, OperatorRequest change) {
-    if (hazards.isEmpty()) {
-      proceed(started, change);
-      return;
-    }
-    ChangeHazard hazard = hazards.removeFirst();
-    Consumer<InstanceCheck.Finding> decide =
-        finding -> {
-          instanceCheck = null;
-          if (finding == InstanceCheck.Finding.NONE) {
-            ruleOut(hazards, started, change);
-          } else {
-            finish(started, new OperatorReply.Refused(hazard.refusal(finding), false));
-            startNext();
-          }
-        };
-    instanceCheck =
-        new InstanceCheck(
-            context,
-            clock,
-            started.base,
-            hazard.rules().stream()
-                .flatMap(rule -> ChangeHazard.runningTexts(programs.latest(started.base), rule))
-                .toList(),
-            decide);
-  }
-
-  /** Asks the leader for the change, or in a dry run the lanes for their past. */
+  /** Asks the lanes for their past if that matters, and otherwise the leader for the change. */
   private void proceed(Job started, OperatorRequest change) {
-    if (!started.apply.request.dryRun()) {
+    if (!started.apply.request.dryRun() && started.claims.isEmpty()) {
       context.send(Address.agent(context.self().node()), change);
       return;
     }
@@ -294,7 +263,7 @@ public final class RuleDesk implements Actor {
     Set<Integer> awaited = started.lanesAwaited;
     map.lanes().forEach(lane -> awaited.add(lane.id()));
     map.lanes().forEach(lane -> context.send(lane.primary(), new LaneMessage.AskPast()));
-    laneTimeout = context.schedule(awaited.isEmpty() ? 0 : LANE_PATIENCE_NS, this::finishDryRun);
+    laneTimeout = context.schedule(awaited.isEmpty() ? 0 : LANE_PATIENCE_NS, this::weighPast);
   }
 
   private RuleSet compile(ClusterMap map, RuleFileMerge merge, long mostCells) {
@@ -356,17 +325,23 @@ public final class RuleDesk implements Actor {
         files, started.apply.request.fresh(), small ? edit : null, edited, last.number(), revision);
   }
 
-  private void finishDryRun() {
+  private void weighPast() {
     if (laneTimeout != null) {
       laneTimeout.cancel();
     }
     if (job != null) {
-      finish(
-          job,
-          job.lanesAwaited.isEmpty()
-              ? dryRun(job)
-              : new OperatorReply.Refused(
-                  "lanes " + job.lanesAwaited + " are not answering", true));
+      String objection = job.claims.objection(job.firstUseNs.keySet());
+      if (!job.lanesAwaited.isEmpty()) {
+        finish(
+            job,
+            new OperatorReply.Refused("lanes " + job.lanesAwaited + " are not answering", true));
+      } else if (objection != null) {
+        finish(job, new OperatorReply.Refused(objection, false));
+      } else if (job.apply.request.dryRun()) {
+        finish(job, dryRun(job));
+      } else {
+        context.send(Address.agent(context.self().node()), changeFor(job));
+      }
       startNext();
     }
   }

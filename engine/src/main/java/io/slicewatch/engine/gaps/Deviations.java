@@ -206,7 +206,10 @@ final class Deviations {
     }
     for (int trigger : shape.writers) {
       for (Line line : states.lines(rowState, trigger)) {
-        follow(rowState, line, states.partOfAfter(at(rowState), trigger, from -> beside(line, from, trigger)));
+        follow(
+            rowState,
+            line,
+            states.partOfAfter(at(rowState), trigger, from -> beside(line, from, trigger)));
       }
     }
   }

@@ -1,6 +1,5 @@
 package io.slicewatch.engine.gaps;
 
-import java.util.function.IntToLongFunction;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Rule;
@@ -19,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -369,9 +369,11 @@ public final class RuleShape {
   }
 
   /** The same for each of many states. */
- IntToLongFunction livesNs(long types) { return arrows(types)::lifeNs; }
+  IntToLongFunction livesNs(long types) {
+    return arrows(types)::lifeNs;
+  }
 
-/** Returns the longest that any instance lives, or {@link Timer#NEVER}. */
+  /** Returns the longest that any instance lives, or {@link Timer#NEVER}. */
   long lifetimeNs() {
     return lifetimeNs;
   }

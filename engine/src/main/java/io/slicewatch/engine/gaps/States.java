@@ -1,10 +1,10 @@
 package io.slicewatch.engine.gaps;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.util.Arrays;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.program.Line;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 
@@ -23,11 +23,11 @@ final class States {
   private final boolean canFreeze;
   private final boolean isDraining;
 
-/** By trigger. A search asks for every pair of states, so each step is worked out only once. */
-private final Map<Integer, Steps> stepsByTrigger = new HashMap<>();
+  /** By trigger. A search asks for every pair of states, so each step is worked out only once. */
+  private final Map<Integer, Steps> stepsByTrigger = new HashMap<>();
 
-/** Where one trigger may leave each state, from {@link World#FROZEN} on. */
-private record Steps(long[] changed, long[] after) {}
+  /** Where one trigger may leave each state, from {@link World#FROZEN} on. */
+  private record Steps(long[] changed, long[] after) {}
 
   /** Once a version drains, an event may fail to create an instance. */
   States(RuleShape shape, boolean isDraining) {
@@ -51,37 +51,45 @@ private record Steps(long[] changed, long[] after) {}
 
   /** Returns where a step may leave an instance in one of these states. */
   long after(long states, int trigger) {
-    return union(states, stepsOf(trigger).after); }
-
-/** Returns the union of a function that gives some of where a step may leave each state. */
-long partOfAfter(long states, int trigger, IntToLongFunction part) {
-  long[] after = stepsOf(trigger).after;
-  long result = 0;
-  for (int i = 0; i < after.length; i++) {
-    if ((after[i] & ~result) != 0 && (states & bit(World.FROZEN + i)) != 0) { result |= part.applyAsLong(World.FROZEN + i); }
+    return union(states, stepsOf(trigger).after);
   }
-  return result;
-}
+
+  /** Returns the union of a function that gives some of where a step may leave each state. */
+  long partOfAfter(long states, int trigger, IntToLongFunction part) {
+    long[] after = stepsOf(trigger).after;
+    long result = 0;
+    for (int i = 0; i < after.length; i++) {
+      if ((after[i] & ~result) != 0 && (states & bit(World.FROZEN + i)) != 0) {
+        result |= part.applyAsLong(World.FROZEN + i);
+      }
+    }
+    return result;
+  }
 
   /** Returns where a step may leave an instance that it changes. */
   long changed(long states, int trigger) {
-    return union(states, stepsOf(trigger).changed); }
+    return union(states, stepsOf(trigger).changed);
+  }
 
-private static long union(long states, long[] byState) {
-  long result = 0;
-  for (int i = 0; i < byState.length; i++) { result |= (states & bit(World.FROZEN + i)) == 0 ? 0 : byState[i]; }
-  return result;
-}
+  private static long union(long states, long[] byState) {
+    long result = 0;
+    for (int i = 0; i < byState.length; i++) {
+      result |= (states & bit(World.FROZEN + i)) == 0 ? 0 : byState[i];
+    }
+    return result;
+  }
 
-private Steps stepsOf(int trigger) {
-  return stepsByTrigger.computeIfAbsent(trigger, _ -> {
-    long[] changed = new long[shape.version.stateCount() - World.FROZEN];
-    long[] after = new long[changed.length];
-    Arrays.setAll(changed, i -> changedFrom(World.FROZEN + i, trigger));
-    Arrays.setAll(after, i -> changed[i] | staying(World.FROZEN + i, trigger));
-    return new Steps(changed, after);
-  });
-}
+  private Steps stepsOf(int trigger) {
+    return stepsByTrigger.computeIfAbsent(
+        trigger,
+        _ -> {
+          long[] changed = new long[shape.version.stateCount() - World.FROZEN];
+          long[] after = new long[changed.length];
+          Arrays.setAll(changed, i -> changedFrom(World.FROZEN + i, trigger));
+          Arrays.setAll(after, i -> changed[i] | staying(World.FROZEN + i, trigger));
+          return new Steps(changed, after);
+        });
+  }
 
   /** Returns the union of a function of each state. */
   long map(long states, IntToLongFunction function) {
@@ -99,7 +107,7 @@ private Steps stepsOf(int trigger) {
   /** Returns the longest of {@link RuleShape#lifeNs(int, long)} over some states. */
   long lifeNs(long states, long types) {
     IntToLongFunction livesNs = shape.livesNs(types);
- long lifeNs = 0;
+    long lifeNs = 0;
     for (int state = World.FROZEN; state < shape.version.stateCount(); state++) {
       lifeNs = (states & bit(state)) == 0 ? lifeNs : Math.max(lifeNs, livesNs.applyAsLong(state));
     }

@@ -2,12 +2,14 @@ package io.slicewatch.engine.gaps;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.slicewatch.engine.Tallyfin;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
+import java.lang.management.ManagementFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -33,7 +35,12 @@ class LargeRulesTest extends Scenarios {
                   (state + 1) % Rule.MAX_STATES,
                   state == 0 ? "" : "after 1h fail \"stuck\" -> done"));
     }
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long beforeBytes = threads.getCurrentThreadAllocatedBytes();
     check(states.toString());
+
+    // Unlike time, this shows on any machine whether work is repeated for each pair of states.
+    assertThat(threads.getCurrentThreadAllocatedBytes() - beforeBytes).isLessThan(300L << 20);
   }
 
   private void check(String body) {

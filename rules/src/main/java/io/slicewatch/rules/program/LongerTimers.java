@@ -35,7 +35,7 @@ final class LongerTimers {
 
   /** How many states such edits may add to a text. */
   static int mostAddedStates(Rule text) {
-    long timers = text.states().stream().filter(each -> Lengthening.isPossible(text, each)).count();
+    long timers = Lengthening.possibleCount(text);
     return (int)
         Math.min(
             2 * MOST_EDITS_OF_A_TIMER * timers, Rule.MAX_STATES - LingeringStates.mostStates(text));

@@ -10,7 +10,7 @@ import io.slicewatch.simulator.load.Application;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** Edits that are refused while their rule has live instances. */
+/** Edits that are refused for what they would do to live instances. */
 class EditsThatNeedFreshTest {
   private static final String RULES =
       """
@@ -24,7 +24,7 @@ class EditsThatNeedFreshTest {
   private static final Map<String, Object> CARD = Map.of("account", "a", "card", "c");
 
   @Test
-  void theEditIsRefusedWhileTheWindowIsOpenAndTheOldTextGoesOn() {
+  void theEditIsRefusedAndTheOldTextGoesOn() {
     try (ShardRig rig = new ShardRig(RULES)) {
       Application bank = rig.source("bank", "use");
       bank.emit("use", CARD);
@@ -37,7 +37,40 @@ class EditsThatNeedFreshTest {
       rig.run(35);
 
       assertThat(rig.violated("cards", "card")).containsExactly("c");
-      assertThat(edit(rig, RULES, false)).isInstanceOf(OperatorReply.Applied.class);
+      // No instance is left, but one could start before the edit took effect.
+      assertThat(edit(rig, RULES, false)).isInstanceOf(OperatorReply.Refused.class);
+    }
+  }
+
+  @Test
+  void anEditThatRaisesATotalWithNoResetIsRefusedAndWithFreshLeavesNoSuspects() {
+    String once =
+        "event use(account: key, card: key) rule few per card { expect use at most once }";
+    Map<String, String> raised = Map.of("all", once.replace("once", "100 times"));
+    try (ShardRig rig = new ShardRig(once)) {
+      Application bank = rig.source("bank", "use");
+      bank.emit("use", CARD);
+
+      assertThat(
+              rig.operator
+                  .await(new OperatorRequest.ApplyRules(raised, false, false))
+                  .orElseThrow())
+          .isInstanceOfSatisfying(
+              OperatorReply.Refused.class,
+              refused -> assertThat(refused.message()).contains("never reset", "--fresh"));
+      assertThat(rig.operator.await(new OperatorRequest.ApplyRules(raised, true, false)))
+          .containsInstanceOf(OperatorReply.Applied.class);
+      rig.run(2);
+      bank.emit("use", CARD);
+      rig.run(5);
+      int told = rig.subscriber.verdicts().size();
+      for (int use = 0; use < 5; use++) {
+        bank.emit("use", CARD);
+        rig.run(2);
+      }
+
+      assertThat(rig.subscriber.verdicts()).hasSize(told);
+      assertThat(rig.violated("few", "card")).isEmpty();
     }
   }
 

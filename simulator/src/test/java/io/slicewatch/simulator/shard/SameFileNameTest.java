@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.slicewatch.cluster.control.OperatorReply;
 import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.runtime.Message;
-import io.slicewatch.cluster.shard.ShardStatus;
 import io.slicewatch.simulator.load.Application;
 import java.util.List;
 import java.util.Map;
@@ -31,35 +30,22 @@ class SameFileNameTest {
   }
 
   @Test
-  void itIsRefusedFromTheFirstEventUntilTheLastInstanceHasEnded() {
+  void itIsRefusedAndTheFirstRuleGoesOn() {
     bank.emit("hold", Map.of("id", "h"));
 
     assertRefused(
-        apply(Map.of("team/all", SECOND)), "remove settled, and there are live instances");
+        apply(Map.of("team/all", SECOND)), "remove settled, which may have live instances");
     assertRefused(
         ask(new OperatorRequest.ApplyRules(Map.of("all", SECOND), false, true)),
         "rules remove all");
     rig.run(35);
 
     assertThat(rig.violated("settled", "id")).containsExactly("h");
-    assertThat(apply(Map.of("all", SECOND))).isInstanceOf(OperatorReply.Applied.class);
   }
 
   @Test
-  void itIsRefusedWhileAShardCannotTell() {
-    rig.world.network().setFilter((_, _, message) -> message instanceof ShardStatus);
-
-    assertRefused(apply(Map.of("all", SECOND)), "there may be live instances");
-  }
-
-  @Test
-  void oneTwinIsEnoughToTell() {
-    int silent = rig.copies().getFirst().node();
-    rig.world
-        .network()
-        .setFilter((from, _, message) -> message instanceof ShardStatus && from.node() == silent);
-
-    assertThat(apply(Map.of("all", SECOND))).isInstanceOf(OperatorReply.Applied.class);
+  void soItIsWithNoInstanceSinceOneMayStartBeforeTheChangeTakesEffect() {
+    assertRefused(apply(Map.of("all", SECOND)), "may have live instances");
   }
 
   @Test
@@ -82,27 +68,6 @@ class SameFileNameTest {
     String other = "event ask(id: key) rule asked per id { expect ask at most once }";
     assertThat(apply(Map.of("bank", FIRST + other))).isInstanceOf(OperatorReply.Applied.class);
     assertThat(apply(Map.of("bank", other))).isInstanceOf(OperatorReply.Applied.class);
-  }
-
-  @Test
-  void itIsRefusedIfAnEventComesWhileTheShardsAreAsked() {
-    Application slow = rig.source("slow", "hold", "capture");
-    boolean[] hasEmitted = {false};
-    long[] emittedNs = {0};
-    // The shards' answers are held up until an event that they do not count has been accepted.
-    rig.world
-        .network()
-        .setFilter((_, _, message) -> {
-          if (message instanceof ShardStatus && !hasEmitted[0]) {
-            hasEmitted[0] = true;
-            emittedNs[0] = rig.world.trueTimeNs();
-            slow.emit("capture", Map.of("id", "h"));
-          }
-          return message instanceof ShardStatus
-              && rig.world.trueTimeNs() < emittedNs[0] + 2_000_000_000L;
-        });
-
-    assertRefused(apply(Map.of("all", SECOND)), "are still coming");
   }
 
   @Test

@@ -269,6 +269,49 @@ class TeamRulesTest {
     return IntStream.range(0, count).mapToObj(pattern::formatted).collect(Collectors.joining());
   }
 
+  @Test
+  void onlyAnOperatorDeclaresWhatIsAlreadySentButATeamMayBringBackItsOwn() {
+    applied("cards", "event swipe(id: key)");
+    Application service = rig.source("service", "hold", "capture");
+    applied("", "event other(id: key)");
+    service.emit("hold", Map.of("id", "h"));
+    rig.run(2);
+
+    assertThat(refusal("cards", "event hold(card: key)")).contains("already sent 'hold'");
+
+    applied("cards", "event capture(id: key)");
+    service.emit("capture", Map.of("id", "h"));
+    rig.run(2);
+    applied("cards", "event swipe(id: key)");
+    assertThat(refusal("ledger", "event capture(id: key)")).contains("already sent 'capture'");
+    applied("cards", "event capture(id: key)");
+    Map<String, String> byOperator = Map.of("@cards/more.rules", "event hold(id: key)");
+    assertThat(rig.operator.await(new OperatorRequest.ApplyRules(byOperator, false, false)))
+        .containsInstanceOf(OperatorReply.Applied.class);
+  }
+
+  @Test
+  void rulesThatWouldTakeLongToAnalyseAreRefused() {
+    assertThat(refusal("", EVENTS + chain("huge", 6))).contains("analysing huge");
+    assertThat(refusal("cards", chain("a", 1) + chain("b", 2)))
+        .contains("analysing team cards's rules");
+    applied("cards", chain("a", 1));
+  }
+
+  private static String chain(String name, int linesOfAState) {
+    return IntStream.range(0, 1000)
+        .mapToObj(n ->
+            "state s%d { %s }\n"
+                .formatted(
+                    n,
+                    IntStream.range(0, linesOfAState)
+                        .mapToObj(line ->
+                            "on hold if id == \"%d\" fail \"x\" -> s%d "
+                                .formatted(line, (n + 1) % 1000))
+                        .collect(Collectors.joining())))
+        .collect(Collectors.joining("", " rule " + name + " per id {", "}"));
+  }
+
   private OperatorReply.Applied applied(String team, String text) {
     Message reply = apply(team, text);
     assertThat(reply).isInstanceOf(OperatorReply.Applied.class);
