@@ -19,7 +19,7 @@ import picocli.CommandLine.Parameters;
       "Add these files to the cluster's rules, or replace those with the same base names, and return"
           + " once they are in force.",
       "The cluster's other files stay. Without --prune, a file that shares no rule with the one it"
-          + " would replace is refused while that one has live instances."
+          + " would replace is refused if that one can have live instances."
     })
 final class ApplyCommand implements Callable<Integer> {
   @Mixin RuleChangeOptions change;

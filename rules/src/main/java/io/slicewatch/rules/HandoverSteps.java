@@ -74,22 +74,27 @@ public final class HandoverSteps {
   }
 
   /**
-   * Whether an edit changes a state that has no way out, so that its instances would linger, and
-   * the new text never catches up with them.
+   * Whether an edit changes a count or a total that has no way out, and whose keys would never pass
+   * to the new text.
    */
   public static boolean keepsOldLimitForEver(Rule old, Rule next) {
-    if (LingeringStates.memoryNs(next) != Long.MAX_VALUE) {
-      return false;
-    }
-    HandoverSteps handover = new HandoverSteps(old, next, true, false);
+    boolean catchesUp = LingeringStates.memoryNs(next) != Long.MAX_VALUE;
+    HandoverSteps handover = new HandoverSteps(old, next, !catchesUp, catchesUp);
     return IntStream.range(0, old.states().size()).anyMatch(handover::failsForEver);
   }
 
   private boolean failsForEver(int state) {
     int copy = old.states().size() + state;
-    return isOutgrown(state)
-        && linesAsTaken(state).anyMatch(line -> line.target() == copy)
-        && linesAsTaken(copy).anyMatch(line -> line.failure() != null)
+    State own = old.states().get(state);
+    return own.deadline() == null
+        && own.on().stream()
+            .allMatch(line ->
+                (line.target() == Transition.STAY || line.target() == state)
+                    && !resetsAll(state, line))
+        && isEdited(own)
+        && linesAsTaken(state)
+            .anyMatch(line -> line.target() == copy || !line.assignments().isEmpty())
+        && linesAsTaken(state).anyMatch(line -> line.failure() != null)
         && linesAsTaken(copy).noneMatch(line -> line.target() == Transition.DONE);
   }
 
@@ -275,10 +280,12 @@ public final class HandoverSteps {
   /** Whether an instance would stay in a state for ever, whose lines the new text has changed. */
   private boolean isOutgrown(int state) {
     State own = old.states().get(state);
-    if (own.deadline() != null
-        || own.on().stream().anyMatch(line -> line.target() != Transition.STAY)) {
-      return false;
-    }
+    return own.deadline() == null
+        && own.on().stream().allMatch(line -> line.target() == Transition.STAY)
+        && isEdited(own);
+  }
+
+  private boolean isEdited(State own) {
     return next.states().stream()
         .filter(other -> other.name().equals(own.name()))
         .noneMatch(other ->

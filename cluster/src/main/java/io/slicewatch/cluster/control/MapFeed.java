@@ -29,6 +29,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class MapFeed {
   private static final int DELTAS_KEPT = 64;
+
+  /**
+   * Each difference may have all the settings, and all that a node has missed go in one message.
+   */
+  private static final long VALUE_CHARS_KEPT = 2 << 20;
+
   private static final int PUSHED_DIRECTLY = 64;
   private static final int GROUP = 32;
   private static final int RELAYS = 2;
@@ -36,6 +42,7 @@ final class MapFeed {
   private final Context context;
   private final LongSupplier lapsedNs;
   private final ArrayDeque<MapDelta> recent = new ArrayDeque<>();
+  private long valueChars;
   private ClusterMap map;
   private @Nullable PackedMap packed;
 
@@ -53,10 +60,15 @@ final class MapFeed {
     map = next;
     packed = null;
     recent.add(delta);
-    if (recent.size() > DELTAS_KEPT) {
-      recent.remove();
+    valueChars += valueCharsOf(delta);
+    while (recent.size() > DELTAS_KEPT || valueChars > VALUE_CHARS_KEPT) {
+      valueChars -= valueCharsOf(recent.remove());
     }
     push(leadership, delta);
+  }
+
+  private static long valueCharsOf(MapDelta delta) {
+    return delta.settings() == null ? 0 : delta.settings().valueChars();
   }
 
   /** With no delta, this only tells every node who leads. */

@@ -356,10 +356,7 @@ final class Requests {
     if (set.basis() != 0 && !values.equals(old.values()) && !set.equals(set.basedOn(map))) {
       return new OperatorReply.Overtaken();
     }
-    long chars =
-        values.entrySet().stream()
-            .mapToLong(e -> e.getKey().length() + e.getValue().length())
-            .sum();
+    long chars = old.withValues(values).valueChars();
     // Teams cannot use up the room for revocations, whose values are empty.
     boolean isEmpty = set.value() == null || set.value().isEmpty();
     if (chars > MOST_VALUE_CHARS + (isEmpty ? MOST_VALUE_CHARS / 4 : 0)) {

@@ -65,6 +65,20 @@ public record MapDelta(
         SHARDS.removed(from.shards(), to.shards()));
   }
 
+  public MapDelta withoutSettings() {
+    return new MapDelta(
+        fromVersion,
+        toVersion,
+        null,
+        control,
+        members,
+        removedMembers,
+        logs,
+        changes,
+        shards,
+        removedShards);
+  }
+
   /** Gives the newer map, or the same map if this is not the difference from its version. */
   public ClusterMap applyTo(ClusterMap map) {
     if (map.version() != fromVersion) {

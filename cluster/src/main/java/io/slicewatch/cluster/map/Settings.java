@@ -43,6 +43,13 @@ public record Settings(
     }
   }
 
+  /** The size of the values, with their keys. */
+  public long valueChars() {
+    return values.entrySet().stream()
+        .mapToLong(each -> each.getKey().length() + each.getValue().length())
+        .sum();
+  }
+
   public Settings withValues(Map<String, String> newValues) {
     Map<String, String> sorted = Collections.unmodifiableMap(new TreeMap<>(newValues));
     return new Settings(clusterId, sourceWaitNs, verdictRetentionNs, sorted);

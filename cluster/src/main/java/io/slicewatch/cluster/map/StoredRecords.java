@@ -4,9 +4,9 @@ import io.slicewatch.cluster.runtime.Codec;
 import io.slicewatch.engine.NewerFormatException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -33,9 +33,13 @@ public final class StoredRecords {
 
   /** The records of a file, up to the first that is torn or damaged. */
   public static <T extends Record> List<T> read(byte @Nullable [] file, Class<T> type) {
+    return stream(file, type).collect(Collectors.toCollection(ArrayList::new));
+  }
+
+  /** The same, decoded one at a time. */
+  public static <T extends Record> Stream<T> stream(byte @Nullable [] file, Class<T> type) {
     return bodies(file).stream()
-        .map(body -> Codec.decode(body, 0, body.length, type))
-        .collect(Collectors.toCollection(ArrayList::new));
+        .map(body -> Codec.decode(body.array(), body.position(), body.remaining(), type));
   }
 
   /** Throws if a newer release wrote this file. */
@@ -43,8 +47,8 @@ public final class StoredRecords {
     bodies(file);
   }
 
-  private static List<byte[]> bodies(byte @Nullable [] file) {
-    List<byte[]> records = new ArrayList<>();
+  private static List<ByteBuffer> bodies(byte @Nullable [] file) {
+    List<ByteBuffer> records = new ArrayList<>();
     ByteBuffer rest = ByteBuffer.wrap(file == null ? new byte[0] : file);
     while (rest.remaining() > HEADER_BYTES) {
       int length = rest.getInt();
@@ -58,7 +62,7 @@ public final class StoredRecords {
       if (rest.get(start) < 1 || rest.get(start) > FORMAT) {
         throw new NewerFormatException("this data folder", rest.get(start));
       }
-      records.add(Arrays.copyOfRange(rest.array(), start + 1, start + length));
+      records.add(ByteBuffer.wrap(rest.array(), start + 1, length - 1));
       rest.position(start + length);
     }
     return records;

@@ -205,6 +205,7 @@ public final class RuleDesk implements Actor {
         new Job(apply, map, merge, before, after, claims, new HashMap<>(), new HashSet<>());
     bounds.check(team, map.settings(), programs.latest(map), before, after);
     memory.check(team, programs.latest(map), after, changes(started));
+    RenamedFields.check(before, after);
     AnalysisBudget.check(team, before, after);
     replaced.checkRoom(programs.latest(map), changes(started));
     Program next = link(programs.latest(map), after);

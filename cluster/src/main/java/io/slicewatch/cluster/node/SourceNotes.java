@@ -85,8 +85,14 @@ final class SourceNotes {
                 .formatted(event.name(), field.type().keyword(), field.name()));
       } else if (!event.spelling(i).equals(before.declaration().spelling(old))) {
         notes.add(
-            "JSON must now call the field %s of %s %s. An event that does not is refused."
-                .formatted(field.name(), event.name(), RuleText.quote(event.spelling(i))));
+            "JSON must now call the field %s of %s %s. %s."
+                .formatted(
+                    field.name(),
+                    event.name(),
+                    RuleText.quote(event.spelling(i)),
+                    after.schema().isOptional(i)
+                        ? "Under its old name it reads as absent"
+                        : "An event that does not is refused"));
       }
     }
   }

@@ -92,7 +92,7 @@ final class Reports {
                     (long) elapsedNs)
             : Map.of(),
         parts.isWhole()
-            ? checker.shares().useByRule(parts.whole().program(), site.map().settings())
+            ? checker.shares().useByRule(parts.whole(), site.map().settings())
             : Map.of());
   }
 
@@ -217,7 +217,8 @@ final class Reports {
         wait == null ? -1 : wait.lane(),
         wait == null ? "" : wait.type(),
         byState,
-        byAge);
+        byAge,
+        engine.rememberedKeys(rule.index()));
   }
 
   private static String label(Duration age) {

@@ -4,7 +4,6 @@ import io.slicewatch.cluster.map.Settings;
 import io.slicewatch.cluster.teams.TeamSettings;
 import io.slicewatch.engine.RuleStats;
 import io.slicewatch.engine.rows.Engine;
-import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.rules.syntax.TeamNames;
 import java.util.HashMap;
@@ -132,19 +131,23 @@ final class RuleShares {
   }
 
   /** What the rules of metered teams used at the last review. */
-  Map<String, ShardLoad.RuleUse> useByRule(Program program, Settings settings) {
+  Map<String, ShardLoad.RuleUse> useByRule(Engine engine, Settings settings) {
     Set<String> metered =
         TeamSettings.allIn(settings).stream()
             .filter(TeamSettings::isMetered)
             .map(TeamSettings::name)
             .collect(Collectors.toSet());
     Map<String, ShardLoad.RuleUse> uses = new TreeMap<>();
-    for (Account account : accounts.values()) {
-      RuleVersion rule = program.rule(account.stats.rule());
+    for (RuleVersion rule : engine.program().rules()) {
       if (rule.untilNs() == Long.MAX_VALUE && metered.contains(TeamNames.teamOf(rule.name()))) {
+        Account account = accounts.get(rule.index());
+        long keys = engine.rememberedKeys(rule.index());
         uses.merge(
             rule.name(),
-            new ShardLoad.RuleUse(account.instances(), Math.round(account.stepsAtPace)),
+            account == null
+                ? new ShardLoad.RuleUse(keys, 0)
+                : new ShardLoad.RuleUse(
+                    account.instances() + keys, Math.round(account.stepsAtPace)),
             ShardLoad.RuleUse::plus);
       }
     }

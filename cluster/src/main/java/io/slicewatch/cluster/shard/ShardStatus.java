@@ -61,6 +61,7 @@ public record ShardStatus(
    * @param waitingLane the lane that holds the rule back, or -1
    * @param waitingType the event type that an overdue source of that lane holds back, or ""
    * @param instancesByAge counts by the upper bound of their age, such as "1m"
+   * @param rememberedKeys those in its windows and look-ups. Release 0.2.0 tells of none
    */
   public record RuleStatus(
       String rule,
@@ -74,5 +75,6 @@ public record ShardStatus(
       int waitingLane,
       String waitingType,
       Map<String, Long> instancesByState,
-      Map<String, Long> instancesByAge) {}
+      Map<String, Long> instancesByAge,
+      long rememberedKeys) {}
 }

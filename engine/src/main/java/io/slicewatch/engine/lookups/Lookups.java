@@ -322,6 +322,12 @@ public final class Lookups implements Lookahead {
     return engine.program().rule(rule).hasLookups() && !owned().get(rule);
   }
 
+  /** Returns how many keys a rule can look up. */
+  public long keys(int rule) {
+    RuleLookups lookups = byRule.get(rule);
+    return lookups == null ? 0 : lookups.keys();
+  }
+
   /** Returns the memory that is held off the heap. */
   public long bytes() {
     return room.usedBytes();

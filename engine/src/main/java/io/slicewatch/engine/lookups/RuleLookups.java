@@ -80,6 +80,10 @@ final class RuleLookups {
     only.set(rule);
   }
 
+  long keys() {
+    return origins.size();
+  }
+
   private void followProgram() {
     if (!engine.program().equals(program)) {
       program = engine.program();

@@ -121,6 +121,11 @@ public interface Engine extends EngineCore, AutoCloseable {
    */
   Lookups lookups();
 
+  /** Returns how many keys a rule's windows and look-ups hold. They are not among its instances. */
+  default long rememberedKeys(int rule) {
+    return windows().keys(rule) + lookups().keys(rule);
+  }
+
   /** Returns the engine's reasoning about races. */
   Races races();
 

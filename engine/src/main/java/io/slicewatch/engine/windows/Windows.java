@@ -191,6 +191,12 @@ public final class Windows {
     return key -> part.overlaps(key.project(version.fullMask()).range(program, version));
   }
 
+  /** Returns for how many bindings a rule has windows. */
+  public long keys(int rule) {
+    RuleWindows windows = byRule.get(rule);
+    return windows == null ? 0 : windows.map.size();
+  }
+
   /** Returns the memory that is held. */
   public long bytes() {
     return room.usedBytes();

@@ -2,7 +2,6 @@ package io.slicewatch.server.api;
 
 import static java.util.Objects.requireNonNull;
 
-import io.slicewatch.cluster.control.OperatorReply;
 import io.slicewatch.cluster.control.OperatorRequest.SetValue;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
@@ -47,6 +46,11 @@ final class MuteRoutes {
   private static final Duration PATIENCE = Duration.ofSeconds(5);
   private static final int MOST_CHARS_A_TEAM = 150_000;
   private static final int MOST_CHARS_KEPT = 1_000_000;
+
+  /** Past this many in the cluster, a team has little, so that the settings keep room for all. */
+  private static final int CHARS_WHEN_SHORT = 2_000_000;
+
+  private static final int LEAST_CHARS_A_TEAM = 5_000;
   private static final int MOST_A_TEAM = 100;
   private static final int MOST_CHARS = 1000;
 
@@ -114,12 +118,9 @@ final class MuteRoutes {
     if (chosen.isEmpty()) {
       throw HttpFailure.badRequest("there is no mute of " + describe(rule, key));
     }
-    long nowNs = nowNs();
-    chosen.values().removeIf(mute -> mute.untilNs() <= nowNs);
-    chosen.forEach((name, mute) ->
-        cluster.control(
-            stored(name, new Mute(rule, mute.key(), mute.fromNs(), nowNs, mute.by(), "")),
-            OperatorReply.Done.class));
+    long askedNs = nowNs();
+    chosen.values().removeIf(mute -> mute.untilNs() <= askedNs);
+    chosen.keySet().forEach(name -> cluster.changeValue(map -> ended(map, name, nowNs())));
     awaitCouriers();
     return Answer.json(Map.of("message", "Unmuted " + describe(rule, key) + "."));
   }
@@ -136,6 +137,14 @@ final class MuteRoutes {
             "%s has no parameter '%s'. It has %s".formatted(name, parameter, rule.parameters()));
       }
     });
+  }
+
+  /** Ends a stored mute, unless another request already has. */
+  static @Nullable SetValue ended(ClusterMap map, String name, long nowNs) {
+    Mute mute = Mute.bySettingsKey(map.settings()).get(name);
+    return mute == null || mute.untilNs() <= nowNs
+        ? null
+        : stored(name, new Mute(mute.rule(), mute.key(), mute.fromNs(), nowNs, mute.by(), ""));
   }
 
   /** Stores a new mute, or gives the one that lasts its end. */
@@ -156,7 +165,7 @@ final class MuteRoutes {
     } else if (isFull(map, TeamNames.teamOf(mute.rule()))) {
       throw HttpFailure.badRequest(
           "a team's mutes, with those that ended in the last day, may have "
-              + MOST_CHARS_A_TEAM
+              + mostCharsOfATeam(map)
               + " characters. Use fewer and longer ones");
     }
     return stored(mute.settingsKey(map.level()), mute);
@@ -180,7 +189,13 @@ final class MuteRoutes {
   }
 
   private static boolean isFull(ClusterMap map, String team) {
-    return charsOf(ofTeam(map, team), map) >= MOST_CHARS_A_TEAM;
+    return charsOf(ofTeam(map, team), map) >= mostCharsOfATeam(map);
+  }
+
+  private static int mostCharsOfATeam(ClusterMap map) {
+    return charsOf(Mute.bySettingsKey(map.settings()), map) < CHARS_WHEN_SHORT
+        ? MOST_CHARS_A_TEAM
+        : LEAST_CHARS_A_TEAM;
   }
 
   private static int charsOf(Map<String, Mute> mutes, ClusterMap map) {

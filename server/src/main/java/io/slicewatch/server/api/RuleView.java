@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param matches the events that it has matched since its shards last started
  * @param sievedMatches those of them that the sieve has kept from the engine
+ * @param rememberedKeys those in its windows and look-ups
  * @param lagMs how far behind the cluster's time it has been judged
  * @param stepsPerSecond its work of late, in steps: events, timers, children, verdicts and doubt
  * @param waitsFor why it is further behind than its shards, if it is
@@ -34,6 +35,7 @@ record RuleView(
     long instances,
     Map<String, Long> instancesByState,
     Map<String, Long> instancesByAge,
+    long rememberedKeys,
     @Nullable Long lagMs,
     long stepsPerSecond,
     @Nullable String waitsFor,
@@ -125,6 +127,7 @@ record RuleView(
         StatusReport.sum(byState.values(), Long::longValue),
         byState,
         byAge,
+        StatusReport.sum(parts, ShardStatus.RuleStatus::rememberedKeys),
         AnswerText.lagMs(
             nowNs, parts.stream().mapToLong(ShardStatus.RuleStatus::cutNs).min().orElse(0)),
         Math.round(parts.stream().mapToDouble(ShardStatus.RuleStatus::stepsPerSecond).sum()),

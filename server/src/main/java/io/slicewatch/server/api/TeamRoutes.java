@@ -120,7 +120,7 @@ final class TeamRoutes {
               .filter(
                   key -> key.startsWith(DeliveryProgress.KEY_PREFIX + TeamNames.fullName(team, "")))
               .count();
-      case INSTANCES -> StatusReport.sum(rules, RuleView::instances);
+      case INSTANCES -> StatusReport.sum(rules, rule -> rule.instances() + rule.rememberedKeys());
       case STEPS -> StatusReport.sum(rules, RuleView::stepsPerSecond);
     };
   }

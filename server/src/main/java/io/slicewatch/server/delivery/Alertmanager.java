@@ -29,8 +29,9 @@ import org.jspecify.annotations.Nullable;
  * Keeps alerts firing in every replica of an Alertmanager.
  *
  * <p>Alertmanager's success means only that it has the alert in memory. It notifies later, and
- * forgets in a restart. So an alert is sent again and again for ten minutes in which Alertmanager
- * answers. Only then does the cursor pass it, so that a new courier goes on with it too.
+ * forgets in a restart. So an alert is sent again and again for its {@link AlertLifetime}, in which
+ * Alertmanager answers. Only then does the cursor pass it, so that a new courier goes on with it
+ * too.
  *
  * <p>Only new labels notify. So an alert that stands for many verdicts never changes once it has
  * fired: those that come soon after it are saved up for the next. It ends once all its violations
@@ -40,7 +41,9 @@ import org.jspecify.annotations.Nullable;
  * from a slow clock of ours would make the alert arrive resolved.
  */
 final class Alertmanager implements Receiver {
-  static final int REMINDERS = 60;
+  /** Beyond this many firing alerts of one group, the next are spread over an alert's lifetime. */
+  private static final int MANY_OF_A_GROUP = AlertLifetime.LEAST_REMINDERS;
+
   private static final int SINGLE_ALERTS_FOR_A_RULE = 10;
 
   /** Beyond this many firing alerts, a rule gets single ones only up to its own share. */
@@ -56,7 +59,9 @@ final class Alertmanager implements Receiver {
     final Map<String, String> annotations = new TreeMap<>();
     final String id;
     final long from;
-    int remindersLeft = REMINDERS;
+
+    /** In reminders. */
+    int age;
 
     /** For an alert that stands for many verdicts: their subject and rule, and their number. */
     @Nullable String group;
@@ -94,6 +99,7 @@ final class Alertmanager implements Receiver {
   private final String cluster;
   private final String console;
   private final JsonPoster poster;
+  private final AlertLifetime lifetime;
   private final FiredViolations violations;
   private final Map<String, Alert> firing = new LinkedHashMap<>();
   private final Map<String, Alert> lastOfGroups = new HashMap<>();
@@ -112,14 +118,18 @@ final class Alertmanager implements Receiver {
     this.violations = new FiredViolations(log, destination, isMuted);
     this.console = console;
     this.cluster = cluster;
-    List<URI> urls =
-        destination.urls().stream()
-            .map(url ->
-                URI.create(
-                    url.toString()
-                        .replaceFirst("/*(/api/v2/alerts/?)?(?=[?#]|$)", "/api/v2/alerts")))
-            .toList();
-    this.poster = new JsonPoster(urls, destination.authorization(), destination.isConfined());
+    this.poster =
+        new JsonPoster(
+            urlsOf(destination, "alerts"), destination.authorization(), destination.isConfined());
+    this.lifetime = new AlertLifetime(poster, urlsOf(destination, "status"));
+  }
+
+  private static List<URI> urlsOf(Destination destination, String page) {
+    return destination.urls().stream()
+        .map(url ->
+            URI.create(
+                url.toString().replaceFirst("/*(/api/v2/alerts/?)?(?=[?#]|$)", "/api/v2/" + page)))
+        .toList();
   }
 
   @Override
@@ -153,7 +163,8 @@ final class Alertmanager implements Receiver {
     String id = String.valueOf(withdrawal.withdraws());
     boolean mayHaveFired =
         violations.mayHaveOwnAlert(VerdictId.parse(id))
-            || (remindersSinceStart < REMINDERS && ending.size() < MAX_SINGLE_ALERTS);
+            || (remindersSinceStart < AlertLifetime.LEAST_REMINDERS
+                && ending.size() < MAX_SINGLE_ALERTS);
     if (!endIfFiring(id) && mayHaveFired) {
       Alert alert = alertFor(Subject.VIOLATIONS, id, withdrawal, from);
       alert.labels.put("verdict", "violation");
@@ -200,12 +211,16 @@ final class Alertmanager implements Receiver {
 
   private boolean mustWait(Alert alert) {
     Alert last = lastOfGroups.get(alert.group);
-    return last != null && REMINDERS - last.remindersLeft < last.pause;
+    return last != null && last.age < last.pause;
   }
 
   private void fired(Alert alert) {
     firing.put(alert.key(), alert);
     if (alert.group != null) {
+      if (firing.values().stream().filter(other -> Objects.equals(other.group, alert.group)).count()
+          > MANY_OF_A_GROUP) {
+        alert.pause = Math.max(alert.pause, lifetime.reminders() / MANY_OF_A_GROUP);
+      }
       lastOfGroups.put(alert.group, alert);
       savedUp.remove(alert.group);
     }
@@ -224,7 +239,7 @@ final class Alertmanager implements Receiver {
   /** This node may have to end them, should it take over before the other has. */
   @Override
   public void othersTellTroubles(List<Trouble> present) {
-    troubles.values().removeIf(alert -> --alert.remindersLeft == 0);
+    troubles.values().removeIf(alert -> ++alert.age == AlertLifetime.LEAST_REMINDERS);
     troubles.putAll(alertsFor(present));
   }
 
@@ -242,8 +257,9 @@ final class Alertmanager implements Receiver {
   @Override
   public void remind() throws PostFailure, InterruptedException {
     repeat(List.copyOf(firing.values()), this::postFiring);
-    remindersSinceStart = Math.min(remindersSinceStart + 1, REMINDERS);
-    firing.values().removeIf(alert -> --alert.remindersLeft == 0);
+    remindersSinceStart = Math.min(remindersSinceStart + 1, AlertLifetime.LEAST_REMINDERS);
+    lifetime.reminded(firing.values().stream().mapToInt(alert -> alert.age).max().orElse(0));
+    firing.values().removeIf(alert -> ++alert.age >= lifetime.reminders());
     lastOfGroups.values().removeIf(alert -> !mustWait(alert));
     List<Alert> due = savedUp.values().stream().filter(alert -> !mustWait(alert)).toList();
     willFire(due);
@@ -252,7 +268,7 @@ final class Alertmanager implements Receiver {
     endWithdrawnGroups();
     repeat(List.copyOf(ending), resolved -> post(List.of(), resolved));
     ending.clear();
-    violations.reminded();
+    violations.reminded(lifetime.reminders());
   }
 
   @Override

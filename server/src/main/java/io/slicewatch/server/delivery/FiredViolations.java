@@ -35,8 +35,8 @@ import org.slf4j.LoggerFactory;
 final class FiredViolations {
   private static final Logger LOG = LoggerFactory.getLogger(FiredViolations.class);
 
-  /** For as long as an alert is sent, and then for Alertmanager's default resolve_timeout. */
-  private static final int REMINDERS_KEPT = Alertmanager.REMINDERS + 30;
+  /** Alertmanager's default resolve_timeout, for which an alert fires on after it was last sent. */
+  private static final int REMINDERS_TO_RESOLVE = 30;
 
   /** Enough to search a small group, which then need not wait for the next reminder. */
   private static final long SEARCH_WAIT_MS = 100;
@@ -44,7 +44,7 @@ final class FiredViolations {
   private static final class Entry {
     final WithdrawalSearch.Findings findings;
     final boolean isInherited;
-    int remindersLeft = REMINDERS_KEPT;
+    int age;
 
     /** Withdrawals in the pages up to this cursor have been searched, or are older than it. */
     long searchedFor;
@@ -72,7 +72,7 @@ final class FiredViolations {
   /** By their keys, oldest first. */
   private final Map<String, Entry> entries = new LinkedHashMap<>();
 
-  private final Map<Integer, Integer> remindersLeftBySingle = new LinkedHashMap<>();
+  private final Map<Integer, Integer> ageBySingle = new LinkedHashMap<>();
   private final Map<String, Long> lastWithdrawalByRule = new HashMap<>();
   private @Nullable CompletableFuture<List<GroupedAlert>> search;
   private boolean isStored = true;
@@ -85,7 +85,7 @@ final class FiredViolations {
     if (destination.topic() == Destination.Topic.VIOLATIONS) {
       StoredAlerts.Contents earlier = stored.read();
       earlier.groups().forEach(group -> entries.put(group.key(), new Entry(group, true)));
-      earlier.singles().forEach(suffix -> remindersLeftBySingle.put(suffix, REMINDERS_KEPT));
+      earlier.singles().forEach(suffix -> ageBySingle.put(suffix, 0));
     }
   }
 
@@ -95,7 +95,7 @@ final class FiredViolations {
       isStored &= entries.put(group.key(), new Entry(group, false)) != null;
     }
     for (VerdictId single : singles) {
-      boolean wasKnown = remindersLeftBySingle.put(suffixOf(single), REMINDERS_KEPT) != null;
+      boolean wasKnown = ageBySingle.put(suffixOf(single), 0) != null;
       isStored &= wasKnown || entries.isEmpty();
     }
     if (!groups.isEmpty() || !singles.isEmpty()) {
@@ -105,7 +105,7 @@ final class FiredViolations {
 
   /** Whether this courier or an earlier one is known to have fired a violation by itself. */
   boolean mayHaveOwnAlert(VerdictId violation) {
-    return remindersLeftBySingle.containsKey(suffixOf(violation));
+    return ageBySingle.containsKey(suffixOf(violation));
   }
 
   private static int suffixOf(VerdictId id) {
@@ -118,10 +118,11 @@ final class FiredViolations {
   }
 
   /** Forgets the alerts that Alertmanager has ended by itself. */
-  void reminded() {
-    remindersLeftBySingle.replaceAll((_, left) -> left - 1);
-    remindersLeftBySingle.values().removeIf(left -> left == 0);
-    boolean hasForgotten = entries.values().removeIf(entry -> --entry.remindersLeft == 0);
+  void reminded(int lifetime) {
+    int mostAge = lifetime + REMINDERS_TO_RESOLVE;
+    ageBySingle.replaceAll((_, age) -> age + 1);
+    ageBySingle.values().removeIf(age -> age >= mostAge);
+    boolean hasForgotten = entries.values().removeIf(entry -> ++entry.age >= mostAge);
     isStored &= !(hasForgotten && entries.isEmpty());
     store();
   }
@@ -129,7 +130,7 @@ final class FiredViolations {
   private void store() {
     if (!isStored) {
       List<GroupedAlert> groups = entries.values().stream().map(Entry::group).toList();
-      List<Integer> singles = List.copyOf(remindersLeftBySingle.keySet());
+      List<Integer> singles = List.copyOf(ageBySingle.keySet());
       isStored = stored.write(new StoredAlerts.Contents(groups, singles));
     }
   }

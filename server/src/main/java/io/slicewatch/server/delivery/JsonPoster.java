@@ -40,6 +40,8 @@ import org.jspecify.annotations.Nullable;
 final class JsonPoster {
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 
+  private static final long MOST_PAGE_BYTES = 2 << 20;
+
   /** A wrong {@code Retry-After} must not hold back alerts for hours. */
   private static final Duration LONGEST_RETRY_AFTER = Duration.ofMinutes(5);
 
@@ -77,26 +79,13 @@ final class JsonPoster {
     for (URI url : urls) {
       HttpRequest.Builder request;
       try {
-        InetAddress[] checked = isConfined ? UnderscoredHosts.addressesOf(url) : new InetAddress[0];
-        if (LocalAddresses.include(checked)) {
-          outcomes.add(
-              Optional.of(
-                  new PostFailure(
-                      Destination.shown(url) + " " + LocalAddresses.REFUSAL,
-                      PostFailure.UNREACHABLE)));
-          continue;
-        }
-        request =
-            isConfined
-                ? UnderscoredHosts.requestTo(url, checked[0])
-                : UnderscoredHosts.requestTo(url);
-      } catch (UnknownHostException e) {
-        outcomes.add(failure(url, new CompletionException(e)));
+        request = requestTo(url);
+      } catch (PostFailure failure) {
+        outcomes.add(Optional.of(failure));
         continue;
       }
       request.header("Content-Type", "application/json");
       headers.forEach(request::header);
-      Optional.ofNullable(authorization).ifPresent(value -> request.header("Authorization", value));
       // The head decides, whatever becomes of the body.
       CompletableFuture<Optional<PostFailure>> outcome = new CompletableFuture<>();
       CompletableFuture<HttpResponse<Void>> call =
@@ -134,6 +123,42 @@ final class JsonPoster {
             .max(Comparator.comparing(PostFailure::isRefusal).thenComparingInt(one -> one.status))
             .orElseThrow()
             .status);
+  }
+
+  /** Gets a page of the same destination. That gives an empty text if it fails. */
+  CompletableFuture<String> get(URI url) {
+    try {
+      CompletableFuture<HttpResponse<String>> call =
+          HTTP.sendAsync(
+              requestTo(url).build(),
+              HttpResponse.BodyHandlers.limiting(
+                  HttpResponse.BodyHandlers.ofString(), MOST_PAGE_BYTES));
+      return call.copy()
+          .orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS)
+          .handle((answer, error) -> {
+            call.cancel(true);
+            return error == null && answer.statusCode() == 200 ? answer.body() : "";
+          });
+    } catch (PostFailure _) {
+      return CompletableFuture.completedFuture("");
+    }
+  }
+
+  private HttpRequest.Builder requestTo(URI url) throws PostFailure {
+    try {
+      InetAddress[] checked = isConfined ? UnderscoredHosts.addressesOf(url) : new InetAddress[0];
+      if (LocalAddresses.include(checked)) {
+        throw new PostFailure(
+            Destination.shown(url) + " " + LocalAddresses.REFUSAL, PostFailure.UNREACHABLE);
+      }
+      HttpRequest.Builder request =
+          isConfined
+              ? UnderscoredHosts.requestTo(url, checked[0])
+              : UnderscoredHosts.requestTo(url);
+      return authorization == null ? request : request.header("Authorization", authorization);
+    } catch (UnknownHostException e) {
+      throw failure(url, new CompletionException(e)).orElseThrow();
+    }
   }
 
   private Optional<PostFailure> outcomeOf(URI url, HttpResponse.ResponseInfo response) {

@@ -1,6 +1,7 @@
 package io.slicewatch.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.map.Change;
@@ -44,9 +45,38 @@ class MuteRoutesTest {
         .containsExactly("10-20", "30-50");
   }
 
+  @Test
+  void aSlowUnmuteDoesNotLengthenAMuteThatAnotherHasEnded() {
+    mute(10, 90);
+    String name = map.settings().values().keySet().iterator().next();
+    store(Objects.requireNonNull(MuteRoutes.ended(map, name, 20)));
+
+    assertThat(Mute.allIn(map.settings())).extracting(Mute::untilNs).containsExactly(20L);
+    assertThat(MuteRoutes.ended(map, name, 30)).isNull();
+  }
+
+  @Test
+  void whenMutesFillHalfOfTheSettingsEachTeamStillHasAFew() {
+    String reason = "x".repeat(900);
+    for (int team = 0; team < 14; team++) {
+      store(
+          MuteRoutes.started(
+              map, new Mute("t" + team + ".rule", Map.of(), 1, 9, "", "x".repeat(150_000))));
+    }
+    for (int rule = 0; rule < 5; rule++) {
+      store(MuteRoutes.started(map, new Mute("last.r" + rule, Map.of(), 1, 9, "", reason)));
+    }
+
+    assertThatThrownBy(
+            () -> MuteRoutes.started(map, new Mute("last.more", Map.of(), 1, 9, "", reason)))
+        .hasMessageContaining("5000 characters");
+  }
+
   private void mute(long fromNs, long untilNs) {
-    OperatorRequest.SetValue set =
-        MuteRoutes.started(map, new Mute("rule", Map.of(), fromNs, untilNs, "", ""));
+    store(MuteRoutes.started(map, new Mute("rule", Map.of(), fromNs, untilNs, "", "")));
+  }
+
+  private void store(OperatorRequest.SetValue set) {
     Map<String, String> values = new TreeMap<>(map.settings().values());
     values.put(set.key(), Objects.requireNonNull(set.value()));
     map = map.with(map.settings().withValues(values));

@@ -19,6 +19,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 /** Against a server that, like Alertmanager, notifies only of labels that it has not seen. */
@@ -73,6 +75,36 @@ class AlertmanagerTest {
     assertThat(counts("noisy").stream().mapToLong(count -> count).sum()).isEqualTo(2400);
     assertThat(counts("noisy")).hasSizeLessThan(1010);
     assertThat(receiver.toldUpTo(9999)).isEqualTo(9999);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5m, 60", "500ms, 60", "14m, 90", "1h30m, 546"})
+  void anAlertFiresUntilItsGroupMustHaveBeenNotified(String interval, int reminders)
+      throws Exception {
+    byte[] status =
+        Answer.JSON.writeValueAsBytes(
+            Map.of(
+                "config",
+                Map.of(
+                    "original",
+                    "route:\n  group_wait: 1s\n  routes:\n  - group_interval: "
+                        + interval
+                        + "\n")));
+    server.createContext(
+        "/api/v2/status",
+        exchange -> {
+          exchange.sendResponseHeaders(200, status.length);
+          exchange.getResponseBody().write(status);
+          exchange.close();
+        });
+    send("rule", 0, 1);
+    for (int sent = 1; sent < reminders; sent++) {
+      receiver.remind();
+    }
+    assertThat(receiver.settledUpTo(1)).isZero();
+
+    receiver.remind();
+    assertThat(receiver.settledUpTo(1)).isOne();
   }
 
   @Test

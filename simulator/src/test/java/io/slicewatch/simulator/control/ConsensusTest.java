@@ -2,9 +2,11 @@ package io.slicewatch.simulator.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.cluster.control.ControlMessage;
 import io.slicewatch.cluster.control.ControllerStatus;
 import io.slicewatch.cluster.control.OperatorReply;
 import io.slicewatch.cluster.control.OperatorRequest;
+import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.simulator.world.FakeDisk;
 import java.time.Duration;
 import java.util.List;
@@ -38,6 +40,63 @@ class ConsensusTest {
         rig.ask(0, OperatorRequest.SetValue.of("small", "" + change));
       }
       assertThat(rig.map(0).generation() - first).isBetween(2L, 3L);
+    }
+  }
+
+  @Test
+  void soTheyDoWhileLeadersTakeTurns() {
+    try (ControlRig rig = ControlRig.started(1, 3, 3)) {
+      rig.run(5);
+      long first = rig.map(0).generation();
+      int leader = rig.status(0).leader();
+      for (int change = 0; change < 12; change++) {
+        rig.ask(leader, OperatorRequest.SetValue.of("large", change + "x".repeat(1 << 20)));
+      }
+      rig.world
+          .network()
+          .setFilter((from, to, _) -> (from.node() == leader) != (to.node() == leader));
+      rig.run(2);
+      rig.world.network().setFilter((_, _, _) -> false);
+      rig.run(2);
+      assertThat(rig.status(0).leader()).isNotEqualTo(leader);
+      assertThat(rig.map(0).generation()).isEqualTo(first);
+
+      for (int change = 0; change < 8; change++) {
+        rig.ask(leader, OperatorRequest.SetValue.of("small", "" + change));
+      }
+      rig.run(1);
+      assertThat(rig.map(0).generation()).isGreaterThan(first);
+    }
+  }
+
+  @Test
+  void aNodeThatMissesChangesOfLargeSettingsGetsThemOnce() {
+    try (ControlRig rig = ControlRig.started(1, 3, 3)) {
+      rig.run(5);
+      int leader = rig.status(0).leader();
+      int behind = (leader + 1) % 3;
+      boolean[] isDeaf = {true};
+      long[] mostCopies = {0};
+      rig.world
+          .network()
+          .setFilter((_, to, message) -> {
+            if (message instanceof ControlMessage.Pulse pulse) {
+              mostCopies[0] =
+                  Math.max(
+                      mostCopies[0],
+                      pulse.deltas().stream().filter(each -> each.settings() != null).count());
+            }
+            return isDeaf[0] && to.equals(Address.agent(behind));
+          });
+      rig.ask(leader, OperatorRequest.SetValue.of("large", "x".repeat(1 << 20)));
+      for (int change = 0; change < 10; change++) {
+        rig.ask(leader, OperatorRequest.SetValue.of("small", "" + change));
+      }
+      isDeaf[0] = false;
+      rig.run(5);
+
+      assertThat(rig.map(behind).settings().values().get("small")).isEqualTo("9");
+      assertThat(mostCopies[0]).isLessThanOrEqualTo(1);
     }
   }
 

@@ -7,6 +7,7 @@ import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.map.Author;
 import io.slicewatch.cluster.map.FileHistory;
 import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.teams.Quota;
 import io.slicewatch.cluster.teams.TeamSettings;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.syntax.TeamNames;
@@ -288,6 +289,38 @@ class TeamRulesTest {
     Map<String, String> byOperator = Map.of("@cards/more.rules", "event hold(id: key)");
     assertThat(rig.operator.await(new OperatorRequest.ApplyRules(byOperator, false, false)))
         .containsInstanceOf(OperatorReply.Applied.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "rule wide per id { expect hold at most 257 times in any 1d }",
+        "event tick(id: key) with id as who from last hold by id within 1d rule wide per who { expect tick at most once in any 1s }"
+      })
+  void theKeysOfWindowsAndLookUpsCountAsInstances(String text) {
+    rig.operator.await(
+        OperatorRequest.SetValue.of(
+            TeamSettings.key("cards"),
+            new TeamSettings("cards", Map.of(Quota.INSTANCES, 10L)).value()));
+    applied("cards", text);
+    Application bank = rig.source("bank", "hold");
+    for (int key = 0; key < 50; key++) {
+      bank.emit("hold", Map.of("id", "h" + key));
+    }
+    rig.run(80);
+
+    assertThat(rig.cluster.map().inForce().suspended()).containsOnlyKeys("cards.wide");
+  }
+
+  @Test
+  void anOptionalFieldIsRenamedOnlyInTwoSteps() {
+    String renamed = "reason: optional text from \"note\"";
+    applied("cards", "event pay(id: key, note: optional text)");
+
+    assertThat(refusal("cards", "event pay(id: key, " + renamed + ")"))
+        .contains("would read as absent");
+    applied("cards", "event pay(id: key, note: optional text, reason: optional text)");
+    applied("cards", "event pay(id: key, " + renamed + ")");
   }
 
   @Test

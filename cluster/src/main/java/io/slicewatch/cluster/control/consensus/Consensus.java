@@ -15,7 +15,6 @@ import io.slicewatch.cluster.map.PackedMap;
 import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.map.VoterSeat;
 import io.slicewatch.cluster.runtime.Address;
-import io.slicewatch.cluster.runtime.Codec;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
 import java.time.Duration;
@@ -56,9 +55,6 @@ public final class Consensus {
   private static final int LEAP_FROM_ONE_VOTER = 100;
   private static final int ENTRIES_PER_GENERATION = 1_000;
 
-  /** Voters hold a generation's entries in memory, and each may have all the settings. */
-  private static final long BYTES_PER_GENERATION = 16 << 20;
-
   /** What the owner hears. */
   public interface Listener {
     /** The ledger starts from a new map, which may not be committed. It tells where nodes are. */
@@ -88,7 +84,6 @@ public final class Consensus {
   private @Nullable ClusterMap committed;
   private Context.@Nullable Timer probeTimer;
   private long promised;
-  private long proposedBytes;
   private long promisedByOthers;
   private long probedNs;
   private boolean loaded;
@@ -171,7 +166,7 @@ public final class Consensus {
   /** Whether the leader should end the generation even if the seats stay the same. */
   public boolean generationIsSpent() {
     return ledger.lastIndex() >= ENTRIES_PER_GENERATION
-        || proposedBytes >= BYTES_PER_GENERATION
+        || ledger.isLong()
         || promisedByOthers > ledger.generation();
   }
 
@@ -217,9 +212,6 @@ public final class Consensus {
 
   /** The leader proposes one delta at a time, and then hears that it is committed, or resigns. */
   public void propose(MapDelta delta) {
-    boolean endsGeneration =
-        delta.toVersion() / ClusterMap.VERSIONS_PER_GENERATION > ledger.generation();
-    proposedBytes = endsGeneration ? 0 : proposedBytes + Codec.encode(delta).length;
     Objects.requireNonNull(group).propose(delta);
   }
 

@@ -32,7 +32,7 @@ final class LearnedMaps {
     if (writing || (written != null && written.version() >= map.version())) {
       return;
     }
-    if (written == null || written.generation() != map.generation()) {
+    if (written == null || written.generation() != map.generation() || ledger.isLong()) {
       ledger.rebase(map);
     } else {
       ledger.append(new RaftEntry(ledger.lastIndex() + 1, 0, MapDelta.between(written, map)));

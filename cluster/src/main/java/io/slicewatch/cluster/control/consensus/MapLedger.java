@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class MapLedger {
   private static final long STALLED_NS = Duration.ofSeconds(3).toNanos();
 
+  /** Entries stay in memory, and each may have all the settings. */
+  private static final long MOST_ENTRY_BYTES = 16 << 20;
+
   /** The first record of a file has a base, and the others an entry. */
   record Stored(@Nullable PackedMap base, @Nullable RaftEntry entry) {}
 
@@ -37,6 +40,7 @@ final class MapLedger {
   private @Nullable ClusterMap base;
   private @Nullable DiskFile file;
   private long fileNumber;
+  private long baseBytes;
   private long durableIndex;
   private long syncingIndex;
   private long syncingSinceNs;
@@ -65,7 +69,7 @@ final class MapLedger {
     disk.readAll(
         folder + "/" + names.getLast(),
         bytes -> {
-          StoredRecords.read(bytes, Stored.class).forEach(this::replay);
+          StoredRecords.stream(bytes, Stored.class).forEach(this::replay);
           loadNewestOf(base == null ? names.subList(0, names.size() - 1) : List.of(), done);
         });
   }
@@ -76,14 +80,33 @@ final class MapLedger {
     } else if (stored.entry != null && stored.entry.index() <= entries.size() + 1) {
       truncateFrom(stored.entry.index());
       entries.add(stored.entry);
+      forgetReplacedSettings();
+    }
+  }
+
+  /**
+   * Release 0.2.0 stored up to a thousand copies of the settings. Only the last can be undone,
+   * since a leader proposes one difference at a time, so two are enough.
+   */
+  private void forgetReplacedSettings() {
+    int later = 0;
+    for (int i = entries.size() - 1; i >= 0; i--) {
+      RaftEntry entry = entries.get(i);
+      MapDelta delta = entry.delta();
+      if (delta != null && delta.settings() != null && later++ == 2) {
+        entries.set(i, new RaftEntry(entry.index(), entry.term(), delta.withoutSettings()));
+        return;
+      }
     }
   }
 
   /** The map that a file starts from, or null if that is torn or damaged. */
   static @Nullable ClusterMap baseIn(byte[] file) {
-    List<Stored> records = StoredRecords.read(file, Stored.class);
-    PackedMap packed = records.isEmpty() ? null : records.getFirst().base;
-    return packed == null ? null : packed.unpack();
+    return StoredRecords.stream(file, Stored.class)
+        .findFirst()
+        .map(Stored::base)
+        .map(PackedMap::unpack)
+        .orElse(null);
   }
 
   /** Null on an empty disk. */
@@ -127,6 +150,11 @@ final class MapLedger {
     return durableIndex;
   }
 
+  /** Whether its entries are so large that it should start again from a whole map. */
+  boolean isLong() {
+    return file != null && file.size() - baseBytes >= MOST_ENTRY_BYTES;
+  }
+
   /** Whether the disk is full, or hangs. */
   boolean isStalled() {
     return syncing && context.monotonicNs() - syncingSinceNs > STALLED_NS;
@@ -140,6 +168,7 @@ final class MapLedger {
     String name = "%012d".formatted(++fileNumber);
     file = disk.open(folder + "/" + name);
     write(new Stored(PackedMap.of(map), null));
+    baseBytes = file.size();
     whenSynced(() ->
         disk.list(folder).stream()
             .filter(other -> other.compareTo(name) < 0)

@@ -1,0 +1,104 @@
+package io.slicewatch.server.delivery;
+
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * For how many reminders an alert fires. One that ends before Alertmanager next notifies of its
+ * group pages nobody. So it outlasts the longest {@code group_wait} and {@code group_interval} of
+ * any route, as Alertmanager's status page tells them.
+ */
+final class AlertLifetime {
+  /** Ten minutes, which is twice Alertmanager's default {@code group_interval}. */
+  static final int LEAST_REMINDERS = 60;
+
+  private static final Logger LOG = LoggerFactory.getLogger(AlertLifetime.class);
+  private static final int SECONDS_A_REMINDER = 10;
+  private static final int SPARE_REMINDERS = 6;
+  private static final long DAY_SECONDS = 86_400;
+  private static final Pattern WAIT = Pattern.compile("group_(?:wait|interval): (\\w+)");
+  private static final Pattern PART = Pattern.compile("(\\d{1,9})(ms|[smhdwy])");
+  private static final Map<String, Long> SECONDS_BY_UNIT =
+      Map.of(
+          "s",
+          1L,
+          "m",
+          60L,
+          "h",
+          3600L,
+          "d",
+          DAY_SECONDS,
+          "w",
+          7 * DAY_SECONDS,
+          "y",
+          365 * DAY_SECONDS);
+
+  private final JsonPoster poster;
+  private final List<URI> statusUrls;
+  private int reminders = LEAST_REMINDERS;
+  private int remindersUntilAsking;
+  private boolean hasWarned;
+
+  AlertLifetime(JsonPoster poster, List<URI> statusUrls) {
+    this.poster = poster;
+    this.statusUrls = statusUrls;
+  }
+
+  int reminders() {
+    return reminders;
+  }
+
+  /** Hears of a reminder. It asks only while some alert is old enough for the answer to matter. */
+  void reminded(int oldestAge) throws InterruptedException {
+    if (--remindersUntilAsking > 0 || oldestAge < LEAST_REMINDERS - SPARE_REMINDERS) {
+      return;
+    }
+    remindersUntilAsking = SPARE_REMINDERS;
+    BlockingQueue<String> pages = new LinkedBlockingQueue<>();
+    for (URI url : statusUrls) {
+      var _ = poster.get(url).thenAccept(pages::add);
+    }
+    // Replicas have the same routes, so a dead one is not awaited.
+    String page = "";
+    for (int left = statusUrls.size(); left > 0 && page.isEmpty(); left--) {
+      page = pages.take();
+    }
+    if (!page.isEmpty()) {
+      long seconds = longestWaitSeconds(page);
+      reminders =
+          Math.clamp(
+              seconds / SECONDS_A_REMINDER + SPARE_REMINDERS,
+              LEAST_REMINDERS,
+              Integer.MAX_VALUE / 2);
+    } else if (hasWarned) {
+      remindersUntilAsking = LEAST_REMINDERS;
+    } else {
+      hasWarned = true;
+      LOG.warn(
+          "Cannot read {}. Keep its group_wait and group_interval under ten minutes",
+          Destination.shown(statusUrls.getFirst()));
+    }
+  }
+
+  private static long longestWaitSeconds(String status) {
+    return WAIT.matcher(status)
+        .results()
+        .mapToLong(wait -> secondsOf(wait.group(1)))
+        .max()
+        .orElse(0);
+  }
+
+  private static long secondsOf(String duration) {
+    return PART.matcher(duration)
+        .results()
+        .mapToLong(
+            part -> Long.parseLong(part.group(1)) * SECONDS_BY_UNIT.getOrDefault(part.group(2), 0L))
+        .sum();
+  }
+}
