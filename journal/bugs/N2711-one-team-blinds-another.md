@@ -1,6 +1,6 @@
 # N2711: one team's file got another's posts refused
 
-State: partly fixed
+State: fixed
 
 **Found by** a tester, which is a model, with `finds/teams/one_team_blinds_another.py` and `finds/verdicts/lookup_origin_condition_field_not_required.py`.
 
@@ -13,6 +13,22 @@ Refusing such a rule was the other option. But an owner with no rules could then
 
 **Test.** `TeamRulesTest.anEventThatLacksANewFieldIsAGapOnlyForTheTeamThatReadsIt`, `ProgramTest.aFieldThatOnlyALookedUpEventsConditionReadsIsNeeded`.
 
-**Cost.** An event is routed once for each different set of needed fields.
+**Cost.** An event is routed once for each different set of needed fields. The gap is for all of that team's own rules on the event, and `apply` tells it so.
 
-**Left.** Case `declare`: a team that declares a spelling which others post undeclared still gets their posts refused. The gap is for all of a team's rules on that event, not only those that read the field.
+## A spelling that others already post
+
+In case `declare`, a team declared `debug`, which another team's service had always posted. Each of that service's posts then got 400.
+
+**Fix.** `SpellingClaims` refuses a team's first declaration of a spelling that lanes have logged, if the cluster has files of others. An operator may apply it, and a team may bring back what it once declared.
+
+| Not used | Why |
+|---|---|
+| Making the new event's fields dispensable | A token with `--types` would still get 403 |
+| Ignoring such lines as before | An acknowledged event of a declared type would vanish with no gap |
+| Refusing only if the sender has other teams' types too | Posts without times have no source that lists types |
+
+**Test.** `TeamRulesTest.onlyAnOperatorDeclaresWhatIsAlreadySentButATeamMayBringBackItsOwn`. All three cases of the script and their controls pass.
+
+**Cost.** A team that sends a new event before declaring it needs an operator.
+
+**Left.** Lanes keep 64 undeclared names of a post, and 4,096 names in all. A spelling that only ever came beyond those is not known, and is treated like one that is first sent after its declaration: a post that does not fit is refused, and is a gap.

@@ -1,9 +1,15 @@
 # N2725: the `instances` quota does not see windows
 
-State: open
+State: fixed
 
-**Found by** a tester, which is a model, at commit c0e276ff, with `finds/teams/quota_misses_windows.py`. This is its account. No fix has been merged.
+**Found by** a tester, which is a model, with `finds/teams/quota_misses_windows.py`.
 
-Misleading. Plain use. `quota_misses_windows.py`: 2 of 2 runs.
+**How it showed.** `at most 257 times in any 1d` over 5,000 keys showed 0 instances against a quota of 100, with no warning.
 
-`at most 257 times in any 1d` over 5,000 keys shows 0 instances against a quota of 100, with no warning. **Cause:** `RuleShares.Account.instances` sums only states. **Fix:** count the keys of windows and look-ups.
+**Cause.** `RuleShares` summed only the instances in states. Windows and look-ups are kept beside those.
+
+**Fix.** The quota, its warning and `teams list` count their keys too. A rule's status has them as `remembered_keys`.
+
+**Test.** `TeamRulesTest.theKeysOfWindowsAndLookUpsCountAsInstances`. The script and its control pass.
+
+**Cost.** A key with a window and an instance counts twice. A team that was under its quota may now be over it. A shard's status has one more component, which 0.2.0 skips.

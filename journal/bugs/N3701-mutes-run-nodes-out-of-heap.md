@@ -1,6 +1,6 @@
 # N3701: mutes ran voters out of heap, and again at a restart
 
-State: partly fixed
+State: fixed
 
 **Found by** a tester, which is a model, with `finds/fixes/mutes_run_nodes_out_of_heap.py`. 630 mutes within the limits
 stopped both followers of 1 GiB. It is in 0.2.0 too, but [N2722](N2722-mutes-leak.md) made it likelier.
@@ -10,9 +10,15 @@ stopped both followers of 1 GiB. It is in 0.2.0 too, but [N2722](N2722-mutes-lea
 **Fix.** A leader also ends a generation once it has proposed 16 MiB in it. Sending only the values that differ would be
 smaller, but is a new message. Once mutes take a million characters, any team's that ended over a day ago make room.
 
-**Test.** `ConsensusTest.changesOfLargeSettingsSoonEndTheirGeneration`.
+**That was not enough.** The script had not been run again, and a node still died after 796 mutes. Every node also writes the maps that it learns to a second ledger, which had no bound of its own. And the count of bytes was each leader's own, so it started again at a change of leader.
 
-**Cost.** Each proposal is encoded once more.
+**Second fix.**
 
-**Left.** The leader keeps its last 64 deltas whatever their size, though they share their texts. If 28 teams each use all their room for mutes within a day, the settings are full, and further mutes and destinations are refused. A voter whose stored generation is already too large needs more memory for
-one start.
+- Both ledgers go by the size of their own file (`MapLedger.isLong`).
+- A leader keeps at most 2M characters of settings among the differences for nodes that lag, and otherwise sends the map.
+- A ledger is decoded one record at a time, and keeps the settings of only its last two entries that have any. So a start needs little more heap than the file's size.
+- Once mutes take 2M characters, a team may have 5,000. So a few teams cannot fill the settings.
+
+**Test.** `ConsensusTest`, from `changesOfLargeSettingsSoonEndTheirGeneration` to `aNodeThatMissesChangesOfLargeSettingsGetsThemOnce`. `MuteRoutesTest.whenMutesFillHalfOfTheSettingsEachTeamStillHasAFew`. The script and its control pass.
+
+**Cost.** A node that lags while the settings are large gets the whole map.

@@ -18,7 +18,7 @@ Reading showed that a cycle of two timers, such as `after 1ms fail -> rest` and 
 
 **Tests.** `RuleChangeOptionsTest`, `RepeatingTimersTest`, and `EditsThatNeedFreshTest.anEditThatSlowsARepeatingTimerIsRefusedAndWithFreshEndsIt`.
 
-**Cost.** To slow or remove a reminder needs `--fresh` while it has live instances.
+**Cost.** To slow or remove a reminder needs `--fresh`.
 
 **Limits.** A timer in a state that a child can be in runs on under the old text after any edit, so only removal ends its storm. Paces are compared by each text's fastest cycle, without guards,
-and a computed deadline counts as 1 s. An instance that starts between the check and the change, in a rule that had none, lingers. In each case the verdicts are right.
+and a computed deadline counts as 1 s. In each case the verdicts are right.

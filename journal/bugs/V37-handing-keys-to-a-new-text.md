@@ -44,12 +44,17 @@ That left a step that breaks both texts with no verdict: in the burst the suspec
 
 **Cost.** After a limit is raised by a change, a key that was live gets a suspect at each step over the old one, until the new text is in step. For a total that is never reset that is for ever, unless the change is `--fresh`.
 
-**Left.** Two things, each with a test that is expected to fail.
+## Suspects for ever
 
-A live key that is over the old limit of a total with no reset gets suspects for ever, though it keeps the new text, and the old text never stops (`RuleEditsTest.aKeyThatKeepsARaisedTotalWithNoResetLeavesTheOldText`).
-That is the price of the fix above, and was one suspect before it. The new text would need the old total, which nothing carries over. Dismissing the `past` gap does not end it. Removing the rule and adding it again does.
+A live key that was over the old limit of a total with no reset got suspects for ever, though it kept the new text. A total in a rule's first state did not even linger, and kept its old limit. The new text would need the old total, which nothing carries over.
 
-A key that had no instance at the edit can break both texts, and only the rule's `past` gap tells of it. `EditsKeepTheirPromiseTest.aKeyThatHadNoInstanceIsToldOfToo` is expected to fail.
+**Fix.** `apply` refuses such an edit unless it is `--fresh` (`HandoverSteps.keepsOldLimitForEver`). The message also offers removing the rule and adding it again, or adding the new text under another name. A lowered limit is refused too, since the texts do not always show which way a limit moves.
+
+**Tests.** `EndlessTotalsTest`, and `EditsThatNeedFreshTest.anEditThatRaisesATotalWithNoResetIsRefusedAndWithFreshLeavesNoSuspects`. The second replaces an expected failure that gave the engine such an edit directly.
+
+## Keys that had no instance
+
+**Left.** A key that had no instance at the edit can break both texts, and only the rule's `past` gap tells of it. `EditsKeepTheirPromiseTest.aKeyThatHadNoInstanceIsToldOfToo` is expected to fail.
 
 No design can know which keys those are. Take a limit of 2 in any 5 s that becomes 5 in all. One key had three events last year, and another none. Nothing stored differs. Three events now break both texts for the first, and keep the new
 text for the second. The only way to tell of the first is to have the old text judge every key, for as long as the new text remembers, which here is for ever. That was measured on the test's 2,222 edits. Of 8,053 steps

@@ -4,7 +4,7 @@ State: fixed
 
 This is what [N171](N171-edit-shifts-a-keys-rounds.md) left. An old instance that ends in a state that a child can be in cannot rest, so the old text loses the key while the new one may be out of step.
 
-**Fix.** Such an edit is refused while the rule has live instances, unless it is `--fresh`. The message also offers removing the rule and adding it again, which keeps the past a gap. `LostKeys` finds these edits from the two texts.
+**Fix.** Such an edit is refused, unless it is `--fresh`. The message also offers removing the rule and adding it again, which keeps the past a gap. `LostKeys` finds these edits from the two texts.
 It lets pass a child with a `new key`, which cannot come back, and an event that ends the child in every state of the new text. Machines that are too large to compare or to copy are refused too.
 
 No way was found to make it a suspect:
@@ -21,4 +21,4 @@ Random rules have parents in a third of cases. Of the example rules one has, and
 **Tests.** `EditsKeepTheirPromiseTest` excused every rule with parents, and now excuses only the edits that are refused. `EditsThatNeedFreshTest` has the refusal, after which the old text's violation still comes.
 
 **Cost.** Some harmless edits need `--fresh`, and so do some that look harmless. One is V37's: a freeze of 7 days becomes 14, in a state that a card comes back to when its exemption is revoked. A second freeze can put the new text out
-of step there. A condition that tells a parent from a child would let such edits pass wherever every child starts from a parent, and is the next thing to try. An instance that starts in the two seconds between the check and the change, in a rule that had none, is not seen.
+of step there. A condition that tells a parent from a child would let such edits pass wherever every child starts from a parent, and is the next thing to try. At first the edit was refused only while there were live instances, which missed one that started meanwhile ([N2710](N2710-unsafe-edit-slips-past.md)).

@@ -19,4 +19,4 @@ for their instances. `rules apply`, its dry run and `PUT /v1/rules` all pass the
 
 **Test.** `SameFileNameTest`. Its two refusals fail without the fix, and the first shows that the hold's violation still comes.
 
-**Cost.** Such a replacement takes about a second longer, and up to 5 s to be refused. Other changes ask no shard. An instance that starts between the question and the change's time, about two seconds, is forgotten as in any removal.
+**Since then.** An instance that started between the question and the change was forgotten. So the file is now refused whether or not there are instances ([N2710](N2710-unsafe-edit-slips-past.md)).

@@ -7,7 +7,6 @@ import io.slicewatch.engine.EngineDriver;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;
-import io.slicewatch.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -274,20 +273,6 @@ class RuleEditsTest extends EditScenario {
     if (after.contains("in any")) {
       assertThat(driver.engine.holdsNothing(0)).isTrue();
     }
-  }
-
-  /** The new text never forgets the event that it has missed, so the old one never stops. */
-  @Test
-  @KnownBug("V37")
-  void aKeyThatKeepsARaisedTotalWithNoResetLeavesTheOldText() {
-    EngineDriver driver = start("expect a at most once");
-    emit(driver, 1, "a", 0);
-    edit(driver, 2, "expect a at most 100 times", Set.of("a"));
-    IntStream.rangeClosed(3, 10).forEach(second -> emit(driver, second, "a", 0));
-    driver.advance(60 * SECOND);
-
-    assertThat(driver.verdicts).filteredOn(Verdict::suspect).hasSizeLessThan(2);
-    assertThat(driver.engine.holdsNothing(0)).isTrue();
   }
 
   @Test
