@@ -10,10 +10,12 @@ stopped both followers of 1 GiB. It is in 0.2.0 too, but [N2722](N2722-mutes-lea
 **Fix.** A leader also ends a generation once it has proposed 16 MiB in it. Sending only the values that differ would be
 smaller, but is a new message. Once mutes take a million characters, any team's that ended over a day ago make room.
 
-**That was not enough.** The script had not been run again, and a node still died after 796 mutes. Every node also writes the maps that it learns to a second ledger, which had no bound of its own. And the count of bytes was each leader's own, so it started again at a change of leader.
+**That was not enough.** The script had not been run again, and a node still died after 796 mutes. I guessed that the second ledger, of learned maps, was to blame, or the count of bytes that each leader started again. With both bounded, a node died after 785.
+The cause was that a generation stayed in memory after its end. MicroRaft's timer for its report, which is set to about eight minutes, held the whole log.
 
 **Second fix.**
 
+- `RaftScheduler` drops its tasks when its group stops.
 - Both ledgers go by the size of their own file (`MapLedger.isLong`).
 - A leader keeps at most 2M characters of settings among the differences for nodes that lag, and otherwise sends the map.
 - A ledger is decoded one record at a time, and keeps the settings of only its last two entries that have any. So a start needs little more heap than the file's size.

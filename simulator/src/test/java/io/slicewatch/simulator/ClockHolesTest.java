@@ -117,6 +117,8 @@ class ClockHolesTest {
     setWallClocks(110);
     run(300_000);
     assertThat(connect("lock").clusterTimeNs()).isCloseTo(world.trueTimeNs(), within(MS));
+    var removal = new OperatorRequest.ApplyRules(Map.of(), List.of("more"), false, false, false);
+    var _ = new Operator(cluster).await(removal);
     applyRule("rule brief per id { expect ping followed by settle within 1s }");
     run(300_000);
     assertThat(connect("lock").clusterTimeNs() - world.trueTimeNs()).isBetween(10 * MS, 30 * MS);

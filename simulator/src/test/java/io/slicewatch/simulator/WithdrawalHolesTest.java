@@ -64,7 +64,9 @@ class WithdrawalHolesTest {
     store.emit("ship", KEY);
     run(8000);
     assertThat(subscriber.violations()).hasSize(1);
-    var apply = new OperatorRequest.ApplyRules(Map.of("all", EVENTS + edited), List.of(), true, false, false);
+    var apply =
+        new OperatorRequest.ApplyRules(
+            Map.of("all", EVENTS + edited), List.of(), true, false, false);
     assertThat(new Operator(cluster).await(apply)).get().isInstanceOf(OperatorReply.Applied.class);
     run(60_000);
 

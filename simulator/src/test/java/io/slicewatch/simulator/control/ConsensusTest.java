@@ -8,6 +8,7 @@ import io.slicewatch.cluster.control.OperatorReply;
 import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.simulator.world.FakeDisk;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -44,7 +45,25 @@ class ConsensusTest {
   }
 
   @Test
-  void soTheyDoWhileLeadersTakeTurns() {
+  void andAGenerationThatHasEndedLeavesTheHeap() {
+    try (ControlRig rig = ControlRig.started(1, 3, 3)) {
+      rig.run(5);
+      rig.ask(0, OperatorRequest.SetValue.of("large", "x".repeat(1 << 20)));
+      rig.ask(0, OperatorRequest.SetValue.of("small", "first"));
+      rig.run(1);
+      WeakReference<?> early = new WeakReference<>(rig.map(rig.status(0).leader()).settings());
+      for (int change = 0; change < 40; change++) {
+        rig.ask(0, OperatorRequest.SetValue.of("small", "" + change));
+      }
+      rig.run(20);
+      System.gc();
+
+      assertThat(early.refersTo(null)).isTrue();
+    }
+  }
+
+  @Test
+  void aGenerationsSizeCountsAcrossItsLeaders() {
     try (ControlRig rig = ControlRig.started(1, 3, 3)) {
       rig.run(5);
       long first = rig.map(0).generation();

@@ -7,6 +7,9 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -32,6 +35,13 @@ final class RaftScheduler extends Clock implements RaftNodeExecutor {
   private final Context context;
   private final MapLedger ledger;
   private final ArrayDeque<Runnable> ready = new ArrayDeque<>();
+
+  /**
+   * A task refers to its group's whole log, so no timer may hold one once the group has stopped.
+   */
+  private final Map<Long, Runnable> scheduled = new HashMap<>();
+
+  private long tasksScheduled;
   private long originNs;
   private long originMs = START_MS;
   private int slowdown = 1;
@@ -81,11 +91,16 @@ final class RaftScheduler extends Clock implements RaftNodeExecutor {
   @Override
   public void schedule(Runnable task, long delay, TimeUnit unit) {
     double noisy = unit.toNanos(delay) * (1 + context.random().nextDouble(MOST_NOISE));
-    context.schedule((long) (noisy * slowdown / SPEED), () -> execute(task));
+    long number = tasksScheduled++;
+    scheduled.put(number, task);
+    context.schedule(
+        (long) (noisy * slowdown / SPEED),
+        () -> Optional.ofNullable(scheduled.remove(number)).ifPresent(this::execute));
   }
 
   void stop() {
     stopped = true;
+    scheduled.clear();
   }
 
   @Override
