@@ -1,18 +1,19 @@
 package io.slicewatch.emitter;
 
+import java.util.List;
 import io.slicewatch.emitter.sender.LaneSession;
 import io.slicewatch.emitter.sender.Sender;
-import io.slicewatch.emitter.sender.SourceClock;
 import io.slicewatch.emitter.sender.Totals;
 import io.slicewatch.wire.Tag;
 import io.slicewatch.wire.Tags;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 
 /**
  * One source of events. Create one for each service instance, and share it between threads.
@@ -32,19 +33,21 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class Emitter implements AutoCloseable {
   private static final Duration CLOSE_WAIT = Duration.ofSeconds(5);
   private static final Duration ROOM_POLL = Duration.ofMillis(20);
-  private static final List<String> WILD_PROMISE =
-      List.of("it ignored a promise that is over 1 s ahead of the cluster");
+  private static final List<String> WILD_PROMISE = List.of("it ignored a promise that is over 1 s ahead of the cluster");
 
   private final Sender sender;
-  private final Incarnations incarnations;
+  private final LaneSession session;
+  private final Recorder recorder;
   private final boolean ownTimes;
+  private final AtomicBoolean isEnding = new AtomicBoolean();
 
   /** For each thread, since one must not use up the news of another's gap. */
   private final ThreadLocal<AtomicLong> reportedGaps = ThreadLocal.withInitial(AtomicLong::new);
 
-  Emitter(Sender sender, Incarnations incarnations, boolean ownTimes) {
+  Emitter(Sender sender, LaneSession session, Recorder recorder, boolean ownTimes) {
     this.sender = sender;
-    this.incarnations = incarnations;
+    this.session = session;
+    this.recorder = recorder;
     this.ownTimes = ownTimes;
   }
 
@@ -59,7 +62,7 @@ public final class Emitter implements AutoCloseable {
 
   /** Starts an event of a declared type. */
   public Event event(EventType type) {
-    return Event.begin(recorder(), type == null ? Recorder.NO_TYPE : type);
+    return Event.begin(recorder, type == null ? Recorder.NO_TYPE : type);
   }
 
   /**
@@ -68,16 +71,14 @@ public final class Emitter implements AutoCloseable {
    * keep it, use its {@linkplain CausalTag text}.
    */
   public long tag() {
-    SourceClock clock = session().clock();
-    long giver = clock.giver();
-    return RecentTags.OF_PROCESS.remember(clock.tag(), giver);
+    long giver = session.clock().giver();
+    return RecentTags.OF_PROCESS.remember(session.clock().tag(), giver);
   }
 
   /** Returns a {@link #tag} as text, for a header, a message or a table. */
   public String tagAsText() {
-    SourceClock clock = session().clock();
-    long giver = clock.giver();
-    return Tags.format(new Tag(clock.tag(), giver));
+    long giver = session.clock().giver();
+    return Tags.format(new Tag(session.clock().tag(), giver));
   }
 
   /**
@@ -85,7 +86,7 @@ public final class Emitter implements AutoCloseable {
    * proves the order of only one source's events, so that one is kept if these need no proof.
    */
   public long tagAfter(long received) {
-    if (received > 0 && session().clock().isQuietBefore(received, session().ring().activity())) {
+    if (received > 0 && session.clock().isQuietBefore(received, session.ring().activity())) {
       return received;
     }
     long own = tag();
@@ -96,8 +97,8 @@ public final class Emitter implements AutoCloseable {
   /**
    * Promises that every later event has a later time than this. With {@link
    * EmitterBuilder#ownTimes}, rules that use this source's types wait for its promises, so make one
-   * at least a few times a second. An event that breaks a promise may be a gap. A promise that is
-   * over 1 s ahead of the cluster is ignored.
+   * at least a few times a second. An event that breaks a promise may be a gap. A promise
+   * that is over 1 s ahead of the cluster is ignored.
    *
    * @throws IllegalStateException if the emitter stamps events itself
    */
@@ -105,8 +106,8 @@ public final class Emitter implements AutoCloseable {
     if (!ownTimes) {
       throw new IllegalStateException("only an emitter with ownTimes() takes promises");
     }
-    if (!session().clock().promise(timeNs)) {
-      session().complain(WILD_PROMISE);
+    if (!session.clock().promise(timeNs)) {
+      session.complain(WILD_PROMISE);
     }
   }
 
@@ -117,7 +118,7 @@ public final class Emitter implements AutoCloseable {
    */
   public long clusterTimeNs() {
     if (!sender.clusterTime().isKnown()) {
-      throw new IllegalStateException("the cluster's time is not known: " + session().problem());
+      throw new IllegalStateException("the cluster's time is not known: " + session.problem());
     }
     return sender.clusterTime().nowNs();
   }
@@ -128,25 +129,25 @@ public final class Emitter implements AutoCloseable {
    * only afterwards.
    */
   public boolean isWatched() {
-    return incarnations.welcomed().isDone() && !incarnations.welcomed().isCompletedExceptionally();
+    return session.welcomed().isDone() && !session.welcomed().isCompletedExceptionally();
   }
 
   /**
    * Completes once the cluster watches this source, with the time that events must be later than.
    */
   public CompletableFuture<Long> connected() {
-    return incarnations.welcomed().copy();
+    return session.welcomed().copy();
   }
 
   /** Returns whether an event emitted now would be kept, and not dropped. */
   public boolean hasRoom() {
-    return incarnations.hasRoom();
+    return session.ring().hasRoom();
   }
 
   /** For callers that would rather wait than drop: waits for {@link #hasRoom}, and returns it. */
   public boolean awaitRoom(Duration limit) {
     for (Duration left = limit; !hasRoom() && !left.isNegative(); left = left.minus(ROOM_POLL)) {
-      if (await(ended(), ROOM_POLL) || Thread.currentThread().isInterrupted()) {
+      if (await(session.ended(), ROOM_POLL) || Thread.currentThread().isInterrupted()) {
         break;
       }
     }
@@ -156,7 +157,7 @@ public final class Emitter implements AutoCloseable {
   /** Sends what has been emitted at once, and waits for the cluster to answer for it. */
   public Delivery flush(Duration limit) {
     DeliveryFuture answer = newAnswer();
-    CompletableFuture<Totals> flushed = recorder().flush();
+    CompletableFuture<Totals> flushed = recorder.flush();
     Delivery delivery = awaitDelivery(answer, flushed, limit);
     flushed.cancel(false);
     return delivery;
@@ -164,7 +165,7 @@ public final class Emitter implements AutoCloseable {
 
   /** Like {@link #flush}, with no limit. It completes on the thread that sends: do not block it. */
   public CompletableFuture<Delivery> flushAsync() {
-    return answerAfter(newAnswer(), recorder().flush());
+    return answerAfter(newAnswer(), recorder.flush());
   }
 
   /** Closes the source as {@link #close(Duration)} does, waiting up to 5 s. */
@@ -180,12 +181,12 @@ public final class Emitter implements AutoCloseable {
    * <p>For a bridge this says that nothing more is to come. See {@link #pause}.
    */
   public Delivery close(Duration limit) {
-    return awaitDelivery(newAnswer(), incarnations.close(true), limit);
+    return awaitDelivery(newAnswer(), end(true), limit);
   }
 
   /** Like {@link #close(Duration)}, with no limit. It completes on the thread that sends. */
   public CompletableFuture<Delivery> closeAsync() {
-    return answerAfter(newAnswer(), incarnations.close(true));
+    return answerAfter(newAnswer(), end(true));
   }
 
   /**
@@ -193,44 +194,42 @@ public final class Emitter implements AutoCloseable {
    * takes over. A bridge does this by itself when its process ends. A later close changes nothing.
    */
   public Delivery pause(Duration limit) {
-    return awaitDelivery(newAnswer(), incarnations.close(false), limit);
+    return awaitDelivery(newAnswer(), end(false), limit);
   }
 
   /** Like {@link #pause}, with no limit. It completes on the thread that sends. */
   public CompletableFuture<Delivery> pauseAsync() {
-    return answerAfter(newAnswer(), incarnations.close(false));
+    return answerAfter(newAnswer(), end(false));
+  }
+
+  private CompletableFuture<Totals> end(boolean forGood) {
+    if (isEnding.compareAndSet(false, true) && forGood) {
+      session.expectNoSuccessor();
+    }
+    return recorder.close();
   }
 
   public EmitterStats stats() {
-    Totals totals = incarnations.totals();
+    Totals totals = session.totals();
     long errorNs = sender.clusterTime().boundNs();
+    long dropped = totals.dropped() + recorder.strayCount();
     return new EmitterStats(
-        totals.accepted(), totals.dropped(), totals.refused(), errorNs, session().problem());
+        totals.accepted(), dropped, totals.refused(), errorNs, session.problem());
   }
 
   LaneSession session() {
-    return recorder().session();
+    return session;
   }
 
   Recorder recorder() {
-    return incarnations.current();
-  }
-
-  CompletableFuture<Totals> ended() {
-    return incarnations.ended();
-  }
-
-  private long gaps() {
-    Totals totals = incarnations.totals();
-    return totals.dropped() + totals.refused();
+    return recorder;
   }
 
   private DeliveryFuture newAnswer() {
     return new DeliveryFuture(reportedGaps.get());
   }
 
-  private Delivery awaitDelivery(
-      DeliveryFuture answer, CompletableFuture<Totals> answered, Duration limit) {
+  private Delivery awaitDelivery(DeliveryFuture answer, CompletableFuture<Totals> answered, Duration limit) {
     if (!await(answered, limit)) {
       return Delivery.PENDING;
     }
@@ -240,7 +239,7 @@ public final class Emitter implements AutoCloseable {
   private DeliveryFuture answerAfter(DeliveryFuture answer, CompletableFuture<Totals> answered) {
     CompletableFuture<?> unused =
         answered
-            .thenAccept(totals -> answer.answer(gaps()))
+            .thenAccept(totals -> answer.answer(totals.dropped() + totals.refused() + recorder.strayCount()))
             .whenComplete((done, failure) -> {
               if (failure != null) {
                 answer.completeExceptionally(failure);

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Describes an {@link Emitter}. A wrong setting throws {@link IllegalArgumentException}. */
 public final class EmitterBuilder {
-  static final int MAX_DECLARATION_BYTES = Protocol.MAX_FRAME_BYTES - 128;
+  
 
   /** Rounded up, it must stay under {@link Protocol#MAX_ERROR_NS}. */
   private static final Duration MAX_OWN_ERROR = Duration.ofMillis(900);
@@ -249,7 +249,7 @@ public final class EmitterBuilder {
             sharedConnection,
             atExit);
     require(
-        plan.describe().encode().length <= MAX_DECLARATION_BYTES,
+        plan.describe().fitsInHello(),
         "the declarations are over 1 MiB");
     return plan;
   }

@@ -47,7 +47,7 @@ final class ExitHook {
     }
     OPEN.put(emitter, plan);
     CompletableFuture<?> unused =
-        emitter.ended().whenComplete((totals, failure) -> OPEN.remove(emitter));
+        emitter.session().ended().whenComplete((totals, failure) -> OPEN.remove(emitter));
     plan.sender().start(emitter.session());
   }
 

@@ -1,5 +1,6 @@
 package io.slicewatch.emitter;
 
+import io.slicewatch.wire.SourceKind;
 import io.slicewatch.emitter.sender.LaneSession;
 import io.slicewatch.emitter.sender.RefusedTimes;
 import io.slicewatch.emitter.sender.SourceClock;
@@ -27,13 +28,13 @@ final class Recorder {
   private final SourceClock clock;
   private final Ring ring;
   private final @Nullable RefusedTimes refusedTimes;
-  private final TypeIndex types;
+  private final boolean takesAnyType;
   private final int maxEventBytes;
   private final boolean ownTimes;
   private final @Nullable StrayEvents strays;
+ private volatile TypeIndex types;
   private volatile BiFunction<Event, Boolean, EmitStatus> onceClosed =
       (event, lost) -> EmitStatus.CLOSED;
-  private volatile @Nullable BiFunction<Event, Boolean, EmitStatus> onUndeclared;
 
   Recorder(
       LaneSession session,
@@ -49,24 +50,12 @@ final class Recorder {
     this.ownTimes = ownTimes;
     this.strays = strays;
     this.types = new TypeIndex(types);
+ this.takesAnyType = session.spool().kind() == SourceKind.BRIDGE_OF_ANY_TYPE;
   }
 
   /** Names what takes the events that come after the ring is closed. */
   void onceClosed(BiFunction<Event, Boolean, EmitStatus> handler) {
     onceClosed = handler;
-  }
-
-  /** Names what takes the events of other types. If it cannot, it gives {@code UNDECLARED}. */
-  void onUndeclared(BiFunction<Event, Boolean, EmitStatus> handler) {
-    onUndeclared = handler;
-  }
-
-  LaneSession session() {
-    return session;
-  }
-
-  boolean declares(EventType type) {
-    return types.of(type) >= 0;
   }
 
   EmitStatus record(Event event, boolean lost) {
@@ -104,9 +93,9 @@ final class Recorder {
     return all;
   }
 
-  /** Returns what the cluster has answered for. Events that it could not take count as dropped. */
-  Totals totals() {
-    return session.totals().plus(new Totals(0, strays == null ? 0 : strays.count(), 0));
+  /** Returns how many events it could not take at all. */
+  long strayCount() {
+    return strays == null ? 0 : strays.count();
   }
 
   /** Closes the source. Until its strays are known, it keeps the rules waiting for them. */
@@ -115,16 +104,23 @@ final class Recorder {
     return strays == null ? session.close() : strays.close().thenCompose(closed -> session.close());
   }
 
+  /** Declares a type that the source did not start with. Returns its index, or -1 if it cannot. */
+  private synchronized int add(EventType type) {
+    if (types.of(type) < 0 && types.size() < Protocol.MAX_EVENT_TYPES) {
+      TypeIndex wider = types.with(type);
+      if (session.spool().addType(type.schema())) {
+        types = wider;
+      }
+    }
+    return types.of(type);
+  }
+
   private EmitStatus write(Event event, boolean lost) {
     int index = types.of(event.values.type());
+    if (index < 0 && takesAnyType && !NO_TYPE.equals(event.values.type())) {
+      index = add(event.values.type());
+    }
     if (index < 0) {
-      BiFunction<Event, Boolean, EmitStatus> other = onUndeclared;
-      if (other != null && !NO_TYPE.equals(event.values.type())) {
-        EmitStatus status = other.apply(event, lost);
-        if (status != EmitStatus.UNDECLARED) {
-          return status;
-        }
-      }
       if (!session.hasComplaint()) {
         session.complain(List.of("it did not declare", event.values.type()));
       }

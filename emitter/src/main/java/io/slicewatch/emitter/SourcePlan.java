@@ -4,12 +4,9 @@ import io.slicewatch.emitter.sender.LaneSession;
 import io.slicewatch.emitter.sender.Platform;
 import io.slicewatch.emitter.sender.Sender;
 import io.slicewatch.emitter.spool.SpoolLayout;
-import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.SourceInfo;
 import io.slicewatch.wire.SourceKind;
 import java.util.List;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** A source's settings, from which it is opened. Each opening is a new incarnation. */
 record SourcePlan(
@@ -36,50 +33,19 @@ record SourcePlan(
   }
 
   Emitter open() {
-    Recorder recorder = newRecorder();
-    SourcePlan forNewTypes = kind == SourceKind.BRIDGE_OF_ANY_TYPE ? this : null;
-    Emitter emitter = new Emitter(sender, new Incarnations(recorder, forNewTypes), ownTimes);
-    if (atExit == AtExit.HOOK) {
-      ExitHook.start(emitter, this);
-    } else {
-      sender.start(recorder.session());
-    }
-    return emitter;
-  }
-
-  Recorder newRecorder() {
     SourceInfo info = describe();
     SpoolLayout layout = SpoolLayout.of(info, bufferBytes, maxEventBytes, knownDrops);
     LaneSession session = sender.open(info, kind, layout, sharesConnection, ownErrorNs);
     StrayEvents strays =
         new StrayEvents(sender.platform(), session, ownTimes, type -> forStrays(type).open());
-    return new Recorder(session, types, maxEventBytes, ownTimes, strays);
-  }
-
-  /** Adds a type, in place of any of its name. Gives null if a source cannot declare so much. */
-  @Nullable SourcePlan with(EventType type) {
-    String added = type.schema().name();
-    List<EventType> wider =
-        Stream.concat(
-                types.stream().filter(each -> !each.schema().name().equals(added)), Stream.of(type))
-            .toList();
-    SourcePlan plan =
-        new SourcePlan(
-            sender,
-            name,
-            kind,
-            wider,
-            ownTimes,
-            ownErrorNs,
-            bufferBytes,
-            maxEventBytes,
-            knownDrops,
-            sharesConnection,
-            atExit);
-    return wider.size() <= Protocol.MAX_EVENT_TYPES
-            && plan.describe().encode().length <= EmitterBuilder.MAX_DECLARATION_BYTES
-        ? plan
-        : null;
+    Recorder recorder = new Recorder(session, types, maxEventBytes, ownTimes, strays);
+    Emitter emitter = new Emitter(sender, session, recorder, ownTimes);
+    if (atExit == AtExit.HOOK) {
+      ExitHook.start(emitter, this);
+    } else {
+      sender.start(session);
+    }
+    return emitter;
   }
 
   SourceInfo describe() {

@@ -1,5 +1,6 @@
 package io.slicewatch.emitter;
 
+import java.util.stream.Stream;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,8 +11,10 @@ import org.jspecify.annotations.Nullable;
 final class TypeIndex {
   private final @Nullable EventType[] slots;
   private final int[] indexes;
+ private final List<EventType> types;
 
   TypeIndex(List<EventType> types) {
+ this.types = types;
     slots = new EventType[4 * Integer.highestOneBit(types.size() + 1)];
     indexes = new int[slots.length];
     for (int index = 0; index < types.size(); index++) {
@@ -24,6 +27,14 @@ final class TypeIndex {
   /** Returns a type's place among the declarations, or -1. */
   int of(EventType type) {
     return indexes[slotOf(type)] - 1;
+  }
+
+  int size() {
+    return types.size();
+  }
+
+  TypeIndex with(EventType added) {
+    return new TypeIndex(Stream.concat(types.stream(), Stream.of(added)).toList());
   }
 
   private int slotOf(EventType type) {

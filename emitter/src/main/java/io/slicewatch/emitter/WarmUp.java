@@ -79,7 +79,7 @@ final class WarmUp {
       for (int round = 0; round < ROUNDS; round++) {
         LaneSession session = sender.rehearse(source, layout);
         Recorder recorder = new Recorder(session, TYPES, MAX_EVENT_BYTES, false, null);
-        Emitter emitter = new Emitter(sender, new Incarnations(recorder, null), false);
+        Emitter emitter = new Emitter(sender, session, recorder, false);
         int locals = round % 12;
         start(() -> emitRound(emitter, locals)).join();
         LockSupport.parkNanos(PAUSE_NS);

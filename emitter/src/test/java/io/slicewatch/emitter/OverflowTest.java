@@ -1,5 +1,6 @@
 package io.slicewatch.emitter;
 
+import io.slicewatch.wire.SourceKind;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.emitter.spool.Records;
@@ -20,8 +21,7 @@ class OverflowTest {
       Spool.create(
           (bytes, peak) -> SpoolMemory.unshared(bytes),
           SpoolLayout.of(source, 1 << 20, BODY.length, 100),
-          source,
-          List.of("a:1"));
+          source, SourceKind.PLAIN, List.of("a:1"));
   private final Ring ring = new Ring(spool, () -> 1, () -> 1, () -> {});
   private final SpoolReader reader = new SpoolReader(spool, false);
 

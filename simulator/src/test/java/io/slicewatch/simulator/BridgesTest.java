@@ -195,6 +195,51 @@ class BridgesTest {
     assertThat(bridge.stats().accepted()).isEqualTo(5);
   }
 
+  /** Every row has one time and a shape of its own, and some have types that no rule declares. */
+  @ParameterizedTest
+  @CsvSource({"0, lives", "50, lives", "0, killed", "50, killed", "50, killed midway", "50, failover"})
+  void aBridgeOfAnyTypeKeepsTheOrderOfItsRows(int errorMs, String fate) {
+    EmitterHost host = new EmitterHost(world, world.addHost(100), cluster.endpoints());
+    EmitterBuilder log = EmitterHost.small("log").ownTimes(Duration.ofMillis(errorMs));
+    Emitter bridge = host.start(log);
+    assertThat(world.runUntil(bridge::isWatched, Duration.ofSeconds(10))).isTrue();
+    world.runFor(Duration.ofSeconds(1));
+    long committedNs = world.trueTimeNs();
+    bridge.promise(committedNs - 1);
+    world.runFor(Duration.ofSeconds(2));
+    for (int row = 0; row < 100; row++) {
+      String extra = "extra" + row;
+      for (EventType type : row % 2 == 0 ? List.of(OPEN, PING, LOCK) : List.of(LOCK, PING, OPEN)) {
+        assertThat(bridge.event(type.integer(extra)).at(committedNs).set("id", row).set(extra, 1).emit())
+            .isEqualTo(EmitStatus.BUFFERED);
+      }
+      bridge.event(EventType.named(extra).key("id")).at(committedNs).set("id", row).emit();
+      if (row == 50 && fate.equals("failover")) {
+        cluster.hosts().forEach(node -> {
+ node.kill();
+          world.runFor(Duration.ofSeconds(2));
+          cluster.boot(node);
+          world.runFor(Duration.ofSeconds(3));
+        });
+      } else if (row < 60 && !fate.equals("killed")) {
+        world.runFor(Duration.ofMillis(20));
+      }
+    }
+    if (fate.startsWith("killed")) {
+      host.host().kill();
+      host.host().boot();
+      var _ = host.adoptSpools();
+      world.runFor(Duration.ofSeconds(2));
+      bridge = host.start(log);
+      world.runFor(Duration.ofSeconds(2));
+    }
+    bridges.add(bridge);
+
+    assertThat(verdicts())
+        .hasSize(50)
+        .allMatch(each -> each.isViolation() && each.binding().toString().matches(".*[13579]}"));
+  }
+
   /** The open follows only the ping, and truly comes 100 ms before the lock. */
   private List<Verdict> verdictsAfterLifts(long apartNs) {
     Emitter web = connect(PING, 0);

@@ -3,7 +3,7 @@ package io.slicewatch.wire;
 import java.util.List;
 
 /**
- * What a source says about itself. None of it changes within an incarnation.
+ * What a source says about itself. Within an incarnation, only the schemas of a {@link SourceKind#BRIDGE_OF_ANY_TYPE} change, by growing at their end.
  *
  * @param incarnation random, and new each time that an emitter is created
  * @param ownTimes whether the caller gives times and promises, in place of the cluster's clock
@@ -17,9 +17,18 @@ public record SourceInfo(
     boolean ownTimes,
     List<EventSchema> schemas) {
   private static final int TYPE = 0x40;
+  private static final int MOST_BYTES = Protocol.MAX_FRAME_BYTES - 128;
 
   public SourceInfo {
     schemas = List.copyOf(schemas);
+  }
+
+  public SourceInfo withSchemas(List<EventSchema> others) {
+    return new SourceInfo(name, incarnation, host, pid, ownTimes, others);
+  }
+
+  public boolean fitsInHello() {
+    return schemas.size() <= Protocol.MAX_EVENT_TYPES && encode().length <= MOST_BYTES;
   }
 
   /** Returns a checksummed form for storage. */

@@ -42,7 +42,8 @@ final class EntryRouter implements LaneRecords {
   private static final long INHERITED_TAG_NS = 40_000_000;
 
   private static final int MAX_DECLARATIONS = 1 << 16;
-  private static final int MAX_OF_POSTS = 16;
+  private static final int MAX_KNOWN_TYPES = 1 << 19;
+ private static final int MAX_OF_POSTS = 16;
 
   /** What the routers of one feed share. */
   record Shared(
@@ -75,7 +76,8 @@ final class EntryRouter implements LaneRecords {
   private final ByteWriter converted = new ByteWriter(256);
   private final List<Keyless> keyless = new ArrayList<>();
   private final Frame frame = new Frame();
-  private Router router;
+  private int knownTypes;
+ private Router router;
   private @Nullable LaneFrontier frontier;
 
   // The piece of the entry that is routed, and where its counting starts. See LanePlace.record.
@@ -349,8 +351,16 @@ final class EntryRouter implements LaneRecords {
         source.ref() == LaneSource.PASSING ? ofLastPosts : known;
     Declarations declarations = cache.get(source.schemas());
     if (declarations == null) {
-      if (cache.size() >= (source.ref() == LaneSource.PASSING ? MAX_OF_POSTS : MAX_DECLARATIONS)) {
-        cache.clear();
+      if (source.ref() == LaneSource.PASSING) {
+        if (cache.size() >= MAX_OF_POSTS) {
+          cache.clear();
+        }
+      } else {
+        if (known.size() >= MAX_DECLARATIONS || knownTypes >= MAX_KNOWN_TYPES) {
+          known.clear();
+          knownTypes = 0;
+        }
+        knownTypes += source.schemas().size();
       }
       if (planBySchema.size() >= Protocol.MAX_EVENT_TYPES) {
         planBySchema.clear();

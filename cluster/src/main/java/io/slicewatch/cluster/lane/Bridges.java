@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.wire.EventSchema;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.wire.Protocol;
@@ -224,10 +225,21 @@ final class Bridges {
         .reduce(draft.state().floorNs(bridge), Math::min);
   }
 
-  /** Waits for an emitter on every type that the rules declare, now or later. */
+  /** Takes the types that a bridge has added since its last hello. */
+  void widen(Source bridge, List<EventSchema> schemas) {
+    DeclaredTypes before = bridge.declarations;
+    if (schemas.size() > before.schemas.size()) {
+      draft.note(new Note.Widened(bridge.ref(), List.copyOf(schemas.subList(before.schemas.size(), schemas.size()))));
+      before.moveCountsTo(bridge.declarations);
+    }
+  }
+
+  /** Waits for an emitter on its own types, and every one that the rules declare, now or later. */
   void awaitOnAll(Source bridge) {
     Set<String> types = new TreeSet<>(bridge.awaitedTypes());
-    if (!bridge.ended() && (types.addAll(declaredTypes.get()) || bridge.allTypes == null)) {
+    types.addAll(declaredTypes.get());
+ types.addAll(bridge.declarations.names);
+ if (!bridge.ended() && (bridge.allTypes == null || types.size() > bridge.allTypes.size())) {
       draft.note(new Note.AwaitedOnAll(bridge.ref(), List.copyOf(types)));
       gaps.widen(bridge);
     }

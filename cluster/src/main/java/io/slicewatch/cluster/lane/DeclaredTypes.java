@@ -29,4 +29,12 @@ final class DeclaredTypes {
     this.taken = new long[schemas.size()];
     Arrays.fill(notedFromNs, Long.MAX_VALUE);
   }
+
+  /** Hands {@link #taken} to a list that starts with these types. */
+  void moveCountsTo(DeclaredTypes wider) {
+    for (int i = 0; i < taken.length; i++) {
+      wider.taken[i] += taken[i];
+      taken[i] = 0;
+    }
+  }
 }

@@ -129,7 +129,7 @@ final class LanePrimary implements ClientListener {
     bridges = new Bridges(draft, gaps, () -> marks.newestTypes(this.map));
     StandIns standIns =
         new StandIns(draft, gaps, watch, bridges, clock, () -> marks.renames(this.map));
-    registry = new SourceRegistry(draft, watch, gaps, bridges, standIns);
+    registry = new SourceRegistry(draft, watch, gaps, bridges, standIns, () -> this.map.level());
     ruleFrontiers = new RuleFrontiers(services.programs(), map);
     intake = new FrameIntake(draft, watch, gaps, ruleFrontiers);
     newSourceWait = new NewSourceWait(context, services, draft, watch, map, newLane);

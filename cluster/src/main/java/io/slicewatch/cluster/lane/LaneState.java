@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.lane;
 
+import java.util.stream.Stream;
 import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.entries.LaneSource;
 import io.slicewatch.cluster.entries.RefusedEvent;
@@ -390,7 +391,8 @@ final class LaneState implements RecordSink {
         declare(source(declared.ref()), declared.types().stream().map(EventSchema::of).toList());
         source(declared.ref()).listing = declared.listing();
       }
-      case Note.Rehosted moved -> source(moved.ref()).rehost(moved.host());
+      case Note.Widened wider -> widen(source(wider.ref()), wider.added());
+ case Note.Rehosted moved -> source(moved.ref()).rehost(moved.host());
       case Note.Bookmarked marked -> source(marked.ref()).bookmark = marked.bookmark();
       case Note.RefusedLines lines -> recentRefusals.put(lines);
       case Note.Obsolete _ -> {}
@@ -451,6 +453,11 @@ final class LaneState implements RecordSink {
     release(source.declarations);
     source.declare(share(schemas));
     idleWeight += idleWeightOf(source);
+  }
+
+  private void widen(Source source, List<EventSchema> added) {
+    declare(source, Stream.concat(source.info.schemas().stream(), added.stream()).toList());
+    source.viewAllTypes();
   }
 
   private DeclaredTypes share(List<EventSchema> schemas) {

@@ -45,7 +45,8 @@ sealed interface Note {
           BackWithoutNews.class,
           ActsOnceAccepted.class,
           PromisedBeforeGuess.class,
-          RefusedLines.class);
+          RefusedLines.class,
+ Widened.class);
 
   /**
    * A source's first contact.
@@ -162,6 +163,9 @@ sealed interface Note {
   record RefusedLines(
       long source, long firstSequence, int knownFrom, List<RecentRefusals.RefusedRun> runs)
       implements Note {}
+
+  /** The event types that a bridge of any type has added to the end of its list. Level 2. */
+  record Widened(int ref, List<EventSchema> added) implements Note {}
 
   /** A relayed log's agent is on another host than it was. */
   record Rehosted(int ref, String host) implements Note {}

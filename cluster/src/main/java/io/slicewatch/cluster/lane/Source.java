@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class Source {
   final int visit;
 
-  /** How the entries that have its number are read. */
-  final LaneSource view;
+  /** How the entries that have its number are read. Its types can only grow at their end. */
+ LaneSource view;
 
   /** It is negative for a source that posts, which no record but a note has the number of. */
   private final int ref;
@@ -180,13 +180,17 @@ final class Source {
     this.visit = visit;
     this.ref = ref;
     this.declarations = declarations;
-    this.info = declaring(info, declarations);
+    this.info = info.withSchemas(declarations.schemas);
     this.view = new LaneSource(ref, info.name(), info.incarnation(), declarations.schemas);
   }
 
   void declare(DeclaredTypes others) {
     declarations = others;
-    info = declaring(info, others);
+    info = info.withSchemas(others.schemas);
+  }
+
+  void viewAllTypes() {
+    view = new LaneSource(ref, info.name(), info.incarnation(), declarations.schemas);
   }
 
   void rehost(String host) {
@@ -198,16 +202,6 @@ final class Source {
             info.pid(),
             info.ownTimes(),
             declarations.schemas);
-  }
-
-  private static SourceInfo declaring(SourceInfo info, DeclaredTypes declarations) {
-    return new SourceInfo(
-        info.name(),
-        info.incarnation(),
-        info.host(),
-        info.pid(),
-        info.ownTimes(),
-        declarations.schemas);
   }
 
   int ref() {

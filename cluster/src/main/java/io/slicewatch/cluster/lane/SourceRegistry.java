@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.cluster.map.Release;
+import java.util.function.IntSupplier;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.Protocol;
@@ -27,11 +29,13 @@ final class SourceRegistry {
   private final SourceGaps gaps;
   private final Bridges bridges;
   private final StandIns standIns;
-  private final long termStartNs;
+  private final IntSupplier level;
+ private final long termStartNs;
 
   SourceRegistry(
-      EntryDraft draft, SourceWatch watch, SourceGaps gaps, Bridges bridges, StandIns standIns) {
-    this.standIns = standIns;
+      EntryDraft draft, SourceWatch watch, SourceGaps gaps, Bridges bridges, StandIns standIns, IntSupplier level) {
+ this.level = level;
+ this.standIns = standIns;
     this.draft = draft;
     this.watch = watch;
     this.gaps = gaps;
@@ -50,11 +54,7 @@ final class SourceRegistry {
     Source known = state.find(hello.source(), hello.visit());
     if (known != null) {
       return known.declarations.schemas.equals(schemas)
-          ? null
-          : new Reply.Rejected(
-              hello.handle(),
-              Reply.Rejection.INVALID,
-              "this incarnation of the source declared other event types before");
+          ? null : objectionToChange(known, hello);
     }
     if (!bringsNothingOld(hello)
         && hello.firstSequence() == 0
@@ -76,6 +76,21 @@ final class SourceRegistry {
         : null;
   }
 
+  /** A bridge of any type may add types. A reboot may take the last ones from its spool. */
+  private Reply.@Nullable Rejected objectionToChange(Source known, Request.Hello hello) {
+    List<EventSchema> before = known.declarations.schemas;
+    List<EventSchema> now = hello.source().schemas();
+    int common = Math.min(before.size(), now.size());
+    if (hello.kind() != SourceKind.BRIDGE_OF_ANY_TYPE
+        || level.getAsInt() < Release.SECOND_LEVEL
+        || !before.subList(0, common).equals(now.subList(0, common))) {
+      return new Reply.Rejected(hello.handle(), Reply.Rejection.INVALID, "this incarnation of the source declared other event types before");
+    }
+    return now.size() > common && declaredFields() > MAX_DECLARED_FIELDS
+        ? new Reply.Rejected(hello.handle(), Reply.Rejection.BUSY, "the lane has as many event types as it can hold")
+        : null;
+  }
+
   /** Finds or opens the source of an emitter's hello that met no objection. */
   Source greet(Request.Hello hello, long nowNs) {
     Source known = recall(hello.source(), hello.visit(), draft.state().nextRef());
@@ -92,7 +107,8 @@ final class SourceRegistry {
       draft.note(new Note.ActsOnceAccepted(source.ref()));
     }
     if (source.kind == SourceKind.BRIDGE_OF_ANY_TYPE) {
-      bridges.awaitOnAll(source);
+      bridges.widen(source, hello.source().schemas());
+ bridges.awaitOnAll(source);
     }
     if (known == null && source.kind.isBridge()) {
       bridges.started(source, hello.earliestNs());

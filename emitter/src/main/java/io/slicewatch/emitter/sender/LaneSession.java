@@ -159,7 +159,7 @@ public final class LaneSession extends HandleOwner {
       if (other != null) {
         other.part();
       }
-      if (state == State.APART && isUnheardOf()) {
+      if (state == State.APART && outbox.isUnheardOf()) {
         end(null);
       } else {
         send(false);
@@ -173,7 +173,7 @@ public final class LaneSession extends HandleOwner {
     return rejectedBy;
   }
 
-  Spool spool() {
+  public Spool spool() {
     return spool;
   }
 
@@ -287,7 +287,8 @@ public final class LaneSession extends HandleOwner {
         && wantsToClose
         && (lostUpToSequence >= 0 || outbox.isDrained())) {
       long end = Math.max(outbox.nextSequence(), lostUpToSequence);
-      lane.ask(new Request.Close(sender.nowNs(), handle, end, ending()));
+      Request.Ending ending = outbox.ending(lostUpToSequence >= 0 || hasUnreportedJump);
+ lane.ask(new Request.Close(sender.nowNs(), handle, end, ending));
       state = State.CLOSING;
     } else if (state == State.OPEN) {
       sendOrAwaitReading(lane, tick);
@@ -367,6 +368,10 @@ public final class LaneSession extends HandleOwner {
       sendFrame(lane, false);
       owes = false;
     }
+    if (state == State.OPEN && outbox.needsHello() && !isPaused()) {
+      state = State.APART;
+      send(false);
+    }
   }
 
   private boolean canSend(LaneConnection lane) {
@@ -385,21 +390,6 @@ public final class LaneSession extends HandleOwner {
     Ring.Outcome outcome = outbox.appendJump(ring, earliestNs, latestNs, welcomed.getNow(0L));
     // Stamped events need no record of the jump, since their own bounds cover it.
     hasUnreportedJump |= ownTimes && outcome == Ring.Outcome.CLOSED;
-  }
-
-  /** Returns whether the source has emitted nothing, and no lane can know of it. */
-  private boolean isUnheardOf() {
-    return spool.lane() == Spool.NO_LANE && outbox.isDrained() && !outbox.isBlind();
-  }
-
-  private Request.Ending ending() {
-    boolean isUnknown = lostUpToSequence >= 0 || outbox.isBlind() || hasUnreportedJump;
-    if (spool.endsInPause()) {
-      return isUnknown ? Request.Ending.PAUSED_WITH_UNKNOWN_TAIL : Request.Ending.PAUSED;
-    } else if (isUnknown) {
-      return Request.Ending.UNKNOWN_TAIL;
-    }
-    return ring == null ? Request.Ending.ADOPTED : Request.Ending.CLEAN;
   }
 
   private boolean isPaused() {
@@ -563,6 +553,11 @@ public final class LaneSession extends HandleOwner {
   }
 
   private void onRejected(Reply.Rejected rejected) {
+    if (rejected.reason() == Reply.Rejection.INVALID && spool.hasAddedTypes()) {
+      // A cluster below level 2 says this, and will take the events once it is upgraded.
+      String advice = ". Finalize the cluster's upgrade, or declare every type";
+      rejected = new Reply.Rejected(handle, Reply.Rejection.BUSY, rejected.message() + advice);
+    }
     if (rejected.reason() == Reply.Rejection.BUSY && !rejected.message().equals(problem)) {
       warn("it is not let in: " + rejected.message());
     }

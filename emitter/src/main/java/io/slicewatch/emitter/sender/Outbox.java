@@ -1,5 +1,6 @@
 package io.slicewatch.emitter.sender;
 
+import io.slicewatch.wire.SourceInfo;
 import io.slicewatch.emitter.spool.Records;
 import io.slicewatch.emitter.spool.Ring;
 import io.slicewatch.emitter.spool.Spool;
@@ -49,6 +50,9 @@ final class Outbox {
   private final BlockWriter block = new BlockWriter();
   private final long openedMonotonicNs;
   private long sentSequence;
+
+  /** How many types its last hello declared. */
+  private int greetedTypes;
   private long acknowledgedEvents;
   private long acknowledgedDrops;
   private long reportedBlindDrops;
@@ -56,6 +60,7 @@ final class Outbox {
   /** The ring is null for a spool whose writers are dead. */
   Outbox(Spool spool, SourceClock clock, ClusterTime time, @Nullable Ring ring) {
     this.spool = spool;
+ this.greetedTypes = spool.source().schemas().size();
     this.clock = clock;
     this.time = time;
     this.sealer = new Sealer(spool, clock, time, ring == null);
@@ -121,7 +126,14 @@ final class Outbox {
 
   /** Returns whether the next record can be sent without another reading of the clock. */
   boolean hasSendable() {
-    return next.hasRecord() && sealer.canSeal(next);
+    return next.hasRecord() && !needsHello() && sealer.canSeal(next);
+  }
+
+  /** Returns whether the next record is of a type that the last hello lacked, or may be. */
+  boolean needsHello() {
+    return next.hasRecord()
+        && greetedTypes < spool.source().schemas().size()
+        && (next.schemaIndex() < 0 || next.schemaIndex() >= greetedTypes);
   }
 
   /** Returns whether the next record is ready, but later than the lane will take. */
@@ -168,15 +180,30 @@ final class Outbox {
   }
 
   Request.Hello hello(long stampNs, int handle, int visit, long firstSequence) {
-    return new Request.Hello(
-        stampNs,
-        handle,
-        spool.source(),
+    SourceInfo source = spool.source();
+ greetedTypes = source.schemas().size();
+ return new Request.Hello(stampNs, handle, source,
         visit,
         firstSequence,
         promiseNs() + 1,
         spool.kind(),
         false);
+  }
+
+  /** Returns how the source ends, given whether it may lack events for a reason of the caller's. */
+  Request.Ending ending(boolean mayLackEvents) {
+    boolean isUnknown = mayLackEvents || isBlind();
+    if (spool.endsInPause()) {
+      return isUnknown ? Request.Ending.PAUSED_WITH_UNKNOWN_TAIL : Request.Ending.PAUSED;
+    } else if (isUnknown) {
+      return Request.Ending.UNKNOWN_TAIL;
+    }
+    return ring == null ? Request.Ending.ADOPTED : Request.Ending.CLEAN;
+  }
+
+  /** Returns whether the source has emitted nothing, and no lane can know of it. */
+  boolean isUnheardOf() {
+    return spool.lane() == Spool.NO_LANE && isDrained() && !isBlind();
   }
 
   /** Returns whether a frame that is sent now may go without a reading first. */
@@ -205,7 +232,7 @@ final class Outbox {
     long sendingNs = frame.stampNs();
     int end = frame.blockOffset();
     long latestArrivalNs = Long.MAX_VALUE;
-    while (end - frame.blockOffset() < budgetBytes && next.hasRecord()) {
+    while (end - frame.blockOffset() < budgetBytes && next.hasRecord() && !needsHello()) {
       if (sealer.canSeal(next)) {
         seal(next);
       } else if (isTentative && sealer.sealTentatively(next, sendingNs)) {

@@ -79,8 +79,7 @@ public final class Sender {
       SpoolLayout layout,
       boolean sharesConnection,
       long ownErrorNs) {
-    Spool spool = Spool.create(platform, layout, source, seeds);
-    spool.setKind(kind);
+    Spool spool = Spool.create(platform, layout, source, kind, seeds);
     spool.setOwnError(ownErrorNs);
     if (time.isKnown() && !source.ownTimes()) {
       spool.startAt(time.earliestNs());
@@ -90,8 +89,8 @@ public final class Sender {
 
   /** Returns a session that takes events and never sends them. Any thread. */
   public LaneSession rehearse(SourceInfo source, SpoolLayout layout) {
-    Spool spool = Spool.create((bytes, peak) -> SpoolMemory.unshared(bytes), layout, source, seeds);
-    return newSession(spool, false);
+    Spool spool = Spool.create((bytes, peak) -> SpoolMemory.unshared(bytes), layout, source, SourceKind.PLAIN, seeds);
+ return newSession(spool, false);
   }
 
   private LaneSession newSession(Spool spool, boolean sharesConnection) {

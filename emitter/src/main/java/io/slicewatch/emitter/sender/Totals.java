@@ -7,8 +7,4 @@ package io.slicewatch.emitter.sender;
  * @param dropped events that the emitter dropped, which are gaps
  * @param refused events that the cluster refused, which are gaps too
  */
-public record Totals(long accepted, long dropped, long refused) {
-  public Totals plus(Totals more) {
-    return new Totals(accepted + more.accepted, dropped + more.dropped, refused + more.refused);
-  }
-}
+public record Totals(long accepted, long dropped, long refused) {}

@@ -1,5 +1,7 @@
 package io.slicewatch.emitter.spool;
 
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.wire.EventSchema;
@@ -41,6 +43,9 @@ public final class Spool {
 
   private static final int MAGIC = 0x53575303;
   private static final int V1_MAGIC = 0x53575301;
+
+  /** Version 4 is version 3 with {@link AddedTypes}. A spool gets it with the first of those. */
+  private static final int WIDENED_MAGIC = 0x53575304;
   private static final int CHECKSUM = 4;
   private static final int HEAD = 8;
   private static final int ACKNOWLEDGED = 16;
@@ -61,11 +66,15 @@ public final class Spool {
   final ByteBuffer buffer;
   private final SpoolMemory memory;
   private final SpoolLayout layout;
-  private final SourceInfo source;
+  
   private final List<String> seeds;
   private final int chunksStart;
   private final int chunkBytes;
   private final boolean hasOrigins;
+  private volatile SourceInfo source;
+
+  /** Null unless this process may add types. */
+  private @Nullable AddedTypes addedTypes;
 
   /** Makes the memory for a new spool. */
   public interface Allocator {
@@ -85,18 +94,21 @@ public final class Spool {
 
   /** Creates the spool of a source that will contact its cluster at the given addresses. */
   public static Spool create(
-      Allocator allocator, SpoolLayout layout, SourceInfo source, List<String> seeds) {
-    byte[] description = source.encode();
+      Allocator allocator, SpoolLayout layout, SourceInfo source, SourceKind kind, List<String> seeds) {
+ byte[] description = source.encode();
     byte[] addresses = String.join(",", seeds).getBytes(UTF_8);
     int constantsBytes = SIZES_BYTES + description.length + addresses.length;
     int headerBytes = (CONSTANTS + constantsBytes + PAGE_BYTES - 1) & -PAGE_BYTES;
-    int bytes = headerBytes + layout.totalChunks() * layout.chunkBytes();
+    int roomBytes = kind == SourceKind.BRIDGE_OF_ANY_TYPE ? AddedTypes.ROOM_BYTES : 0;
+    int bytes = headerBytes + roomBytes + layout.totalChunks() * layout.chunkBytes();
     SpoolMemory memory = allocator.allocate(bytes, layout.likelyPeakBytes());
     if (!memory.reserve(0, headerBytes + LEAST_CHUNKS * layout.chunkBytes())) {
       memory.delete();
       memory = SpoolMemory.unshared(bytes);
     }
     Spool spool = new Spool(memory, layout, source, seeds);
+    spool.addedTypes = roomBytes == 0 ? null : new AddedTypes(memory, spool.chunksStart);
+    spool.buffer.putLong(KIND, KINDS.indexOf(kind));
     ByteBuffer out = spool.buffer.duplicate().position(CONSTANTS);
     out.putInt(description.length).putInt(addresses.length);
     out.putInt(layout.chunkBytes()).putInt(layout.eventChunks()).putInt(layout.totalChunks());
@@ -137,7 +149,37 @@ public final class Spool {
     byte[] addresses = new byte[addressBytes];
     in.get(description).get(addresses);
     SourceInfo source = SourceInfo.decode(description, 0, descriptionBytes);
-    return new Spool(memory, layout, source, List.of(new String(addresses, UTF_8).split(",", -1)));
+    Spool spool = new Spool(memory, layout, source, List.of(new String(addresses, UTF_8).split(",", -1)));
+    if (magic == WIDENED_MAGIC) {
+      spool.source = spool.sourceWith(new AddedTypes(memory, spool.chunksStart).read());
+    }
+    return spool;
+  }
+
+  /** Declares one more type, if this source can, for one thread at a time. */
+  public boolean addType(EventSchema schema) {
+    if (addedTypes == null) {
+      return false;
+    }
+    SourceInfo wider = sourceWith(List.of(schema));
+    AddedTypes types = addedTypes;
+    // A failure, or an error on the way, ends all adding: the two lists must not come to differ.
+    addedTypes = null;
+    if (!wider.fitsInHello() || !types.add(schema)) {
+      return false;
+    }
+    AtomicWords.publishInt(buffer, 0, WIDENED_MAGIC);
+    source = wider;
+    addedTypes = types;
+    return true;
+  }
+
+  public boolean hasAddedTypes() {
+ return AtomicWords.getInt(buffer, 0) == WIDENED_MAGIC;
+}
+
+  private SourceInfo sourceWith(List<EventSchema> more) {
+    return source.withSchemas(Stream.concat(source.schemas().stream(), more.stream()).toList());
   }
 
   private static int checksum(ByteBuffer buffer, int constantsBytes) {
@@ -246,7 +288,7 @@ public final class Spool {
   }
 
   private static boolean isReadable(int magic) {
-    return magic >= V1_MAGIC && magic <= MAGIC;
+    return magic >= V1_MAGIC && magic <= WIDENED_MAGIC;
   }
 
   /** Returns whether records have origins and bounds, as they do from version 2 on. */
@@ -269,9 +311,7 @@ public final class Spool {
     return kind >= 0 && kind < KINDS.size() ? KINDS.get((int) kind) : SourceKind.PLAIN;
   }
 
-  public void setKind(SourceKind kind) {
-    AtomicWords.publishLong(buffer, KIND, KINDS.indexOf(kind));
-  }
+  
 
   /** Returns whether the source's end is only a pause, whichever process brings it about. */
   public boolean endsInPause() {
