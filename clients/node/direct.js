@@ -6,6 +6,7 @@ const crypto = require('node:crypto');
 const path = require('node:path');
 const { MessageChannel, Worker, isMainThread, receiveMessageOnPort } = require('node:worker_threads');
 const { parseAddresses, readCredentials } = require('./cluster');
+const { OwnCopy } = require('./copies');
 const { FIRST_ANSWER_WAIT_MS, WORDS, sizeOf, suspendedNs } = require('./shared');
 const { OwnNote, folderName } = require('./unheard');
 
@@ -28,10 +29,12 @@ class DirectSpool {
     try {
       const shared = folder.subfolder(folderName(settings.seeds, settings.credentials));
       this.note = new OwnNote(shared, this.incarnation, settings.source, settings.events);
+      this.copy = new OwnCopy(shared, this.incarnation, settings.source, settings.events, suspendedNs());
     } catch {
       // An emitter without an agent also runs where no folder can be written.
     }
     const own = { incarnation: Number(this.incarnation), notesFolder: this.note?.folder, isChild: !isMainThread };
+    own.copyFolder = this.copy?.folder;
     const workerData = { ...settings, ...own, words: this.words, port, suspendedAtStartNs: suspendedNs() };
     // The worker must not preload the application's modules, which may make an emitter.
     const env = { ...process.env, NODE_OPTIONS: '' };
@@ -60,19 +63,28 @@ class DirectSpool {
       return false;
     }
     this.writtenBytes += BigInt(sizeOf(json));
-    this.port.postMessage({ momentNs, timeNs, json });
+    try {
+      this.copy?.append(momentNs, timeNs, json);
+      this.port.postMessage({ momentNs, timeNs, json });
+    } catch (error) {
+      // The positions of the two may differ now.
+      this.copy?.giveUp();
+      throw error;
+    }
     return true;
   }
 
   drop(momentNs, type) {
     if (typeof type === 'string' && !this.types.has(type) && /^[A-Za-z]\w{0,511}$/.test(type)) {
       this.types.add(type);
+      this.copy?.giveUp();
       this.port.postMessage({ type });
     }
     if (Atomics.load(this.words, WORDS.lastDropNs) <= Atomics.load(this.words, WORDS.toldNs)) {
       Atomics.store(this.words, WORDS.firstDropNs, momentNs);
     }
     Atomics.store(this.words, WORDS.lastDropNs, momentNs);
+    this.copy?.drop(Atomics.load(this.words, WORDS.firstDropNs), momentNs);
   }
 
   isIntact() {
@@ -98,6 +110,7 @@ class DirectSpool {
 
   /** Sends the rest and closes the source. Gives what kept it from that, if anything did. */
   finish(timeoutMs) {
+    this.copy?.close();
     Atomics.store(this.words, WORDS.closed, 1n);
     Atomics.notify(this.words, WORDS.closed);
     const hasEnded = Atomics.wait(this.words, WORDS.ended, 0n, timeoutMs) !== 'timed-out';

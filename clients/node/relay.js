@@ -6,6 +6,7 @@ const os = require('node:os');
 const { setTimeout: sleep } = require('node:timers/promises');
 const { receiveMessageOnPort, workerData } = require('node:worker_threads');
 const { Caller, span } = require('./cluster');
+const { finishLeftOnes, removeCopy, saveProgress } = require('./copies');
 const { FIRST_ANSWER_WAIT_MS, WORDS, sizeOf, suspendedNs } = require('./shared');
 const { latest } = require('./tags');
 const { OthersNotes } = require('./unheard');
@@ -23,7 +24,7 @@ const WIDE_READING_NS = 250000000n;
 const MOST_READINGS = 8;
 const LEAST_SUSPENSION_NS = 20000000n;
 
-const { source, incarnation, events, seeds, credentials, offset, words, port, notesFolder, isChild } = workerData;
+const { seeds, credentials, offset, port } = workerData;
 
 /** Writes JSON in which a BigInt keeps all its digits. */
 function exactly(value) {
@@ -47,14 +48,12 @@ function encode(header, records) {
 }
 
 /** Gives what a reading would have said at the source's start. */
-function beforeFirst(first) {
-  const sleptNs = suspendedNs() - workerData.suspendedAtStartNs;
+function beforeFirst(first, suspendedAtStartNs) {
+  const sleptNs = suspendedNs() - suspendedAtStartNs;
   return sleptNs > LEAST_SUSPENSION_NS ? { ...first, lowNs: first.lowNs - sleptNs - LEAST_SUSPENSION_NS } : first;
 }
 
 class Relay {
-  caller = new Caller(seeds, credentials);
-  log = { name: source, incarnation, types: events, delayNs: 0, host: os.hostname() };
   /** Each event has the readings of the clock that were taken before and after it. */
   backlog = [];
   position = 0;
@@ -64,9 +63,18 @@ class Relay {
   answeredNs = 0n;
   closedNs = 0n;
   problem = '';
-  notes = notesFolder ? new OthersNotes(notesFolder, incarnation) : null;
+
+  /** The spool is this thread's emitter's, or one that was left. Its `receive` gives the next event. */
+  constructor(spool, caller) {
+    const { source, incarnation, events, notesFolder } = spool;
+    this.spool = spool;
+    this.caller = caller;
+    this.log = { name: source, incarnation, types: events, delayNs: 0, host: os.hostname() };
+    this.notes = notesFolder ? new OthersNotes(notesFolder, incarnation) : null;
+  }
 
   async run() {
+    const { words } = this.spool;
     // A thread's first call is slow, and so says little of the time.
     await this.untilAnswered(() => this.caller.readClock());
     for (let hasEnded = false; !hasEnded; ) {
@@ -81,8 +89,12 @@ class Relay {
 
   /** Returns whether that closed the source. */
   async sendNext() {
+    const { words, notesFolder, copyFolder, isChild } = this.spool;
     const isClosed = Atomics.load(words, WORDS.closed) !== 0n;
+    const [toldNs, isWatched] = [WORDS.toldNs, WORDS.watched].map((word) => Atomics.load(words, word));
+    const owesOthers = Boolean(notesFolder) && !(await finishLeftOnes(notesFolder, (left) => this.finish(left)));
     const { allAfterNs, losses } = await this.collect();
+    const oldest = this.backlog[0]?.readings[0] ?? this.earlier;
     const { records, errorNs, size } = this.takeBatch();
     const [next] = this.backlog;
     const restAfterNs = next ? span(next.readings, next.momentNs)[0] - 1n : allAfterNs;
@@ -95,10 +107,17 @@ class Relay {
     const awaited = (await this.notes?.settle(patienceMs, (loss) => this.tellOf(loss))) ?? [];
     const limits = [allAfterNs, restAfterNs, ...awaited.map((momentNs) => this.spanOf(momentNs)[0] - 1n)];
     this.promiseNs = latest(this.promiseNs, limits.reduce((a, b) => (a < b ? a : b)));
-    const lingers = isLast && awaited.some((momentNs) => momentNs < this.closedNs);
+    const triesAgain = owesOthers && this.collectedNs < this.closedNs + 2n * SECOND_NS;
+    const lingers = isLast && (triesAgain || awaited.some((momentNs) => momentNs < this.closedNs));
     const closes = isClosed && !next && !lingers;
+    if (copyFolder) {
+      saveProgress(copyFolder, { reading: oldest, promiseNs: this.promiseNs, toldNs, isWatched }, this.position);
+    }
     await this.deliver({ records, losses }, errorNs, closes);
-    this.notes?.removeOwn();
+    this.notes?.removeThoseOf(this.log.incarnation);
+    if (copyFolder && closes) {
+      removeCopy(copyFolder);
+    }
     Atomics.add(words, WORDS.sentBytes, BigInt(size));
     this.report('');
     Atomics.store(words, WORDS.watched, 1n);
@@ -107,6 +126,26 @@ class Relay {
       await sleep(RETRY_PAUSE_MS);
     }
     return closes;
+  }
+
+  /** Sends what a dead emitter left, and closes its source. It throws at the first failure. */
+  async finish(left) {
+    const { source, incarnation, types: events, suspendedNs: suspendedAtStartNs, reading, promiseNs } = left;
+    const words = new BigInt64Array(new SharedArrayBuffer(8 * Object.keys(WORDS).length));
+    Object.entries({ ...left.drops, closed: 1n }).forEach(([name, value]) => Atomics.store(words, WORDS[name], value));
+    const other = new Relay({ source, incarnation, events, suspendedAtStartNs, words, isLeft: true }, this.caller);
+    const question = { log: other.log, from: -1, next: -1, errorNs: 0, promiseNs: 0, mostImpliedNs: 0 };
+    const known = (await this.caller.relay(encode({ ...question, losses: [], closes: false }, []))).position;
+    const [position, unsent] = left.read(known);
+    Object.assign(other, { position, reading, promiseNs });
+    unsent.reverse();
+    other.spool.receive = () => unsent.pop();
+    // The cluster forgets a source only long after its end.
+    for (let hasEnded = known < 0 && left.isWatched; !hasEnded; ) {
+      hasEnded = await other.sendNext();
+    }
+    this.notes.removeThoseOf(incarnation);
+    return true;
   }
 
   spanOf(momentNs) {
@@ -127,6 +166,7 @@ class Relay {
 
   /** Takes what has been emitted. Gives a time that all else is after, and the drops. */
   async collect() {
+    const { words, receive } = this.spool;
     const cutNs = process.hrtime.bigint();
     const lastNs = Atomics.load(words, WORDS.lastDropNs);
     const firstNs = Atomics.load(words, WORDS.firstDropNs);
@@ -134,8 +174,8 @@ class Relay {
     // Events go on while a reading is waited for, and the host may be suspended after them.
     const [readings, olderReadings] = [[], []];
     const around = (momentNs) => (momentNs >= this.answeredNs ? readings : olderReadings);
-    for (let received; (received = receiveMessageOnPort(port)); ) {
-      const { type, momentNs, timeNs, json } = received.message;
+    for (let received; (received = receive()); ) {
+      const { type, momentNs, timeNs, json } = received;
       if (type) {
         this.log.types.push(type);
       } else {
@@ -145,7 +185,7 @@ class Relay {
       }
     }
     const after = await this.readClock();
-    const last = this.reading ?? beforeFirst(after);
+    const last = this.reading ?? beforeFirst(after, this.spool.suspendedAtStartNs);
     readings.push(last, after);
     olderReadings.push(this.earlier ?? last, after);
     const untilNs = span(readings, latest(lastNs, this.collectedNs))[1] + SECOND_NS;
@@ -232,7 +272,11 @@ class Relay {
       try {
         return await call();
       } catch (failure) {
-        this.report(`is waiting for the cluster: ${failure.message}`);
+        if (!this.spool.isLeft) {
+          this.report(`is waiting for the cluster: ${failure.message}`);
+        } else if (failure.status !== final) {
+          throw failure;
+        }
         if (failure.status === final) {
           return null;
         }
@@ -251,4 +295,5 @@ class Relay {
   }
 }
 
-new Relay().run();
+const receive = () => receiveMessageOnPort(port)?.message;
+new Relay({ ...workerData, receive }, new Caller(seeds, credentials)).run();

@@ -110,8 +110,8 @@ class OthersNotes {
     return awaited;
   }
 
-  removeOwn() {
-    for (const [file] of this.list().filter(([, incarnation]) => incarnation === this.incarnation)) {
+  removeThoseOf(wanted) {
+    for (const [file] of this.list().filter(([, incarnation]) => incarnation === BigInt(wanted))) {
       attempt(() => fs.unlinkSync(file));
     }
   }
@@ -134,4 +134,4 @@ class OthersNotes {
   }
 }
 
-module.exports = { OthersNotes, OwnNote, folderName };
+module.exports = { OthersNotes, OwnNote, attempt, folderName, hasEnded, pidNamespace };

@@ -1,6 +1,6 @@
 # L30: a Java emitter stopped for good while `emit` said `BUFFERED`
 
-State: partly fixed
+State: fixed
 
 **Found by** models testing the emitters, and the operator's runbooks, on real processes.
 
@@ -18,6 +18,6 @@ The first test of the overflow ran the interpreter, and passed without the fix: 
 
 **Cost.** No format changes. One frame for each connection when a node joins or leaves.
 
-**Left.** A stack that overflows just as a writer takes a new chunk leaks that chunk of the buffer. That is one overflow in some hundreds, and thousands of them would turn events into drops.
-
-That has no test, and no fix has been tried.
+**A leak was left.** A stack that overflowed just as a writer took a new chunk lost that chunk, and thousands of overflows turned events into drops.
+The writer now leaves the chunk's number for the sender, again with no call. The error may have come after the tail moved there, so the sender frees it only if it is not in the chain and has not been freed since.
+Probing the stack first would have been shorter, but proves nothing about compiled frames. The test is `OverflowTest.aStackThatOverflowsAsAChunkIsTakenLosesNoRoom`.

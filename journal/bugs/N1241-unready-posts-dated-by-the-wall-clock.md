@@ -1,6 +1,6 @@
 # N1241: a wall clock that was set moved the gap for posts that an unready node had turned away
 
-State: partly fixed
+State: fixed
 
 **Found by** seed 171000898 of the simulator, at `4f778539`.
 
@@ -27,6 +27,7 @@ The leader also drops every vote whose round trip is negative, where [N1022](N10
 **The first fix fell short.** It trusted the wall clock where nothing else could date the stretch. A model that reviewed the known issues pointed out that a clock which is wrong for just that boot would still give a false violation.
 `aWallClockThatIsWrongForOnlyThatBootDoesNotMoveTheGap` showed one at 8 s ahead, and the last resort above cured it.
 
-**Left.** A node that has never had cluster time has no time to start from, so its wall clock is believed. That matters if it turns posts away before it is first ready, and its machine then restarts with its clock set differently. The gap is then misplaced, and a false violation can stand.
+**So did the second.** A node that had never had cluster time had no time to start from, and still believed its wall clock. Its gap now covers all the past.
+`PostLeasesTest.norDoesItOnANodeThatNeverHadTheTime` failed until then.
 
-`PostLeasesTest.norDoesItOnANodeThatNeverHadTheTime` shows it, and is expected to fail. Starting that gap at the cluster's founding would be safe, but would withdraw every violation that the posted types have ever had. It has not been built.
+**Cost.** That gap withdraws every violation that posts without promises could have averted, and each becomes a suspect. It takes a new node that turns such posts away, hears from no emitter, and loses its machine before it is first ready.

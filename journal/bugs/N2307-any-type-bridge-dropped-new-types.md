@@ -8,13 +8,9 @@ State: fixed
 
 **Cause.** The option only made rules wait. An incarnation's declarations are fixed in its spool and in the lane's log.
 
-**Fix.** At the first event of a new type the bridge pauses, and goes on as its own successor, which declares that type too (`Incarnations`). The successor takes events at once, and contacts the cluster once the pause is logged.
+**The first fix** had the bridge pause at each new type, and go on as its own successor. It needed no level, but lost the order of rows ([N3801](N3801-bridges-of-any-type.md)).
+Sending such events through the second source that reports strays would have lost it too.
 
-| Weighed | Why not |
-|---|---|
-| Send the event whole through the second source that reports strays | Events of two sources race, so a bridge's own order would be lost for good |
-| A message that adds declarations | It needs a new level, a new spool format, and a fallback until then |
+**Fix.** The source adds declarations as it goes, as N3801 describes.
 
 **Test.** `BridgesTest.aBridgeThatMayRelayAnyTypeRelaysNewOnesWholeAndInOrder`. `LaggingBridgeTest` asked for a suspect there, and now for no verdict.
-
-**Cost.** One spool and a few round trips for each new type. With 256 of them unanswered, `hasRoom()` is false. A type that no rule file declares is not waited for, so its first events may be counted as late, which touches no rule.

@@ -1,6 +1,6 @@
 # N345: an event whose `emit` was paused is late if the agent restarts before it is sent
 
-State: partly fixed
+State: fixed
 
 **Found by** a model, on real processes.
 
@@ -8,6 +8,13 @@ State: partly fixed
 
 **Cause.** The pause fell between the stamp and the write, and the old agent promised past the stamp. It would have lifted the line to that promise, but has it only in memory.
 
-**Test.** `ClientRelayTest.theNextAgentKeepsThePromiseOfTheLast` is the known bug.
+**Fix.** Each batch has for its bookmark the moment up to which the agent has read the log. The lane already keeps bookmarks with a log's position. The next agent asks for it, and lifts a line that was stamped earlier to that moment, at which its `emit` was still under way.
 
-**Left.** No failure is lost any more: since [W22](W22-late-failures-reach-nobody.md) a late event that may have broken a rule is a suspect. No fix of the refusal was tried. A receipt could give the lane's promise back, which changes the protocol. It must be the lane's and not a copy on the agent's disk, which would bring back [N355](N355-agent-sends-judged-events-again.md).
+| Weighed | Why not |
+|---|---|
+| A copy on the agent's disk | After a restore it would bring back [N355](N355-agent-sends-judged-events-again.md) |
+| The promise as the bookmark | After a reset of cluster time it would lift healthy events |
+
+**Test.** `ClientRelayTest.theNextAgentKeepsThePromiseOfTheLast` failed until then. Its stand-in for the cluster now keeps bookmarks.
+
+**Cost.** One small note in the lane's log for each batch, and one call for each source when an agent starts. No format changes.

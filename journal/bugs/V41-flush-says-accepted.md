@@ -1,6 +1,6 @@
 # V41: `flush` and `close` said `ACCEPTED` of events that are gaps
 
-State: partly fixed
+State: fixed
 
 **Found by** models testing the emitters, and checking clients' records, on real processes.
 
@@ -18,6 +18,8 @@ A flush of a source that the cluster had rejected also said `ACCEPTED`, and now 
 
 Logging them as refused events was not built: a rule's old text may still be able to read an event that the new one cannot.
 
-**Limit.** The lane goes by the rules that it has when it takes the event.
+**A change of rules** was listed as a case that remained, since the lane goes by the rules that it has when it takes the event. That had been inferred, and is wrong.
+A change takes effect after every lane's marker, and a marker is no earlier than any event that its lane has taken (`ChangeMarks.mark`). So the new rules never see an event from before the marker.
+From the marker on, the lane knows the pending rules, and counts what they may not read.
 
-That case has no test, and no fix has been tried.
+`MissingFieldTest.soDoesEveryEventThatANewRuleCannotReadWhileItIsApplied` flushes all through a change, also with events 900 ms ahead. It passed with no change to the code.

@@ -12,9 +12,10 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable
+from pathlib import Path
 from typing import NamedTuple, TypeVar
 
-from . import unheard
+from . import copies, unheard
 from .cluster import Caller, Cluster, Reading, Unanswered
 from .spool import SpoolFolder
 
@@ -53,7 +54,7 @@ def _header(source: str, incarnation: int, types: list[str]) -> dict[str, object
     log = {"name": source, "incarnation": incarnation, "types": types, "delayNs": 0}
     zeros = dict.fromkeys(("from", "next", "errorNs", "promiseNs", "mostImpliedNs"), 0)
     log["host"] = socket.gethostname()
-    return {**zeros, "log": log}
+    return {**zeros, "log": log, "losses": [], "closes": False}
 
 
 def _encode(header: dict[str, object], records: list[tuple[int, bytes]]) -> bytes:
@@ -62,7 +63,33 @@ def _encode(header: dict[str, object], records: list[tuple[int, bytes]]) -> byte
     return struct.pack(">i", len(text)) + text + events
 
 
-class DirectSpool:
+class _Buffer:
+    """What a relay sends. By itself it stands for a dead emitter's."""
+
+    def __init__(
+        self,
+        cluster: Cluster,
+        source: str,
+        incarnation: int,
+        types: list[str],
+        warn: Callable[[str], None],
+    ):
+        self.incarnation = incarnation
+        self.cluster = cluster
+        self.source = source
+        self.warn = warn
+        self.types = types
+        self.events: deque[_Event] = deque()
+        self.drops = (0, 0)
+        self.is_closed = False
+        self.suspended_ns = _suspended_ns()
+        self.is_child: Callable[[], bool] = lambda: True
+        self.shared: Path | None = None
+        self.notes: unheard.OthersNotes | None = None
+        self.copy: copies.OwnCopy | None = None
+
+
+class DirectSpool(_Buffer):
     """One incarnation of a source. Each field has one writer, so no signal can find a lock held."""
 
     def __init__(
@@ -75,26 +102,20 @@ class DirectSpool:
         folder: SpoolFolder,
         is_child: Callable[[], bool],
     ):
-        self.incarnation = secrets.randbits(63)
-        self.cluster = cluster
-        self.source = source
-        self.warn = warn
-        self.types = list(events)
-        self.events: deque[_Event] = deque()
-        self.drops = (0, 0)
-        self.is_closed = False
+        super().__init__(cluster, source, secrets.randbits(63), list(events), warn)
         self.knows_time = False
         self._buffer_bytes = buffer_bytes
         self._written_bytes = 0
         self._answer_due_s = time.monotonic() + _FIRST_ANSWER_WAIT_S
         self.is_child = is_child
         self._note: unheard.OwnNote | None = None
-        self.notes: unheard.OthersNotes | None = None
         # An emitter without an agent also runs where no folder can be written.
         with contextlib.suppress(OSError):
             shared = folder.subfolder(unheard.folder_name(cluster.seeds, cluster.credentials))
             self._note = unheard.OwnNote(shared, self.incarnation, source, self.types)
             self.notes = unheard.OthersNotes(shared, self.incarnation)
+            self.shared = shared
+            self.copy = copies.OwnCopy(shared, self.incarnation, source, events, self.suspended_ns)
         self._relay = _Relay(self)
         self._thread = threading.Thread(target=self._relay.run, name="slicewatch", daemon=True)
         try:
@@ -116,14 +137,27 @@ class DirectSpool:
         if self._written_bytes - self._relay.sent_bytes >= self._buffer_bytes:
             return False
         self._written_bytes += len(event) + _OVERHEAD_BYTES
-        self.events.append(_Event(moment_ns, time_ns, event))
+        try:
+            if self.copy:
+                self.copy.append(moment_ns, time_ns, event)
+            self.events.append(_Event(moment_ns, time_ns, event))
+        except BaseException:
+            # A signal's handler may raise between the two, whose positions would then differ.
+            if self.copy:
+                self.copy.give_up()
+            raise
         return True
 
     def drop(self, moment_ns: int, event: str) -> None:
         if isinstance(event, str) and re.fullmatch("[A-Za-z][A-Za-z0-9_]{0,511}", event):
-            self.types = self.types if event in self.types else [*self.types, event]
+            if event not in self.types:
+                self.types = [*self.types, event]
+                if self.copy:
+                    self.copy.give_up()
         first_ns, last_ns = self.drops
         self.drops = (first_ns if last_ns > self._relay.told_ns else moment_ns, moment_ns)
+        if self.copy:
+            self.copy.drop(*self.drops)
 
     def is_watched(self) -> bool:
         return self._relay.is_watched
@@ -155,7 +189,7 @@ class DirectSpool:
 class _Relay:
     """Gives events their error bounds, and sends each batch until the cluster has it."""
 
-    def __init__(self, spool: DirectSpool):
+    def __init__(self, spool: _Buffer):
         self.sent_bytes = 0
         self.told_ns = 0
         self.is_watched = False
@@ -167,7 +201,6 @@ class _Relay:
         self._spool = spool
         self._caller = Caller(spool.cluster)
         self._deadline_s = float("inf")
-        self._suspended_ns = _suspended_ns()
         # The last reading, the moment by which it was answered, and the reading before it.
         self._reading: Reading | None = None
         self._answered_ns = 0
@@ -194,7 +227,10 @@ class _Relay:
 
     def _send_next(self) -> None:
         is_closed = self._spool.is_closed
+        shared, told_ns = self._spool.shared, self.told_ns
+        owes_others = shared is not None and not copies.finish_left_ones(shared, self._finish)
         promise_ns, losses = self._collect()
+        oldest = self._backlog[0][1] if self._backlog else self._earlier
         records, error_ns, size = self._take_batch()
         if self._backlog:
             event, before, after = self._backlog[0]
@@ -207,16 +243,47 @@ class _Relay:
         promise_ns = min([promise_ns, *(self._span(moment_ns)[0] - 1 for moment_ns in awaited)])
         self._promise_ns = max(self._promise_ns, promise_ns)
         lingers = is_last and any(moment_ns < self._closed_ns for moment_ns in awaited)
+        lingers |= is_last and owes_others and self._collected_ns < self._closed_ns + 2 * _SECOND_NS
         closes = is_closed and not self._backlog and not lingers
+        copy = self._spool.copy
+        if copy and oldest:
+            progress = copies.Progress(*oldest, self._promise_ns, told_ns, self.is_watched)
+            copy.save(progress, self._position)
         self._deliver(records, error_ns, losses, closes)
         if self._spool.notes:
-            self._spool.notes.remove_own()
+            self._spool.notes.remove_those_of(self._spool.incarnation)
+        if copy and closes:
+            copy.remove()
         self.sent_bytes += size
         self.is_watched = True
         self.problem = ""
         self.has_ended = closes
         if lingers and not self._backlog:
             time.sleep(_RETRY_PAUSE_S)
+
+    def _finish(self, left: copies.LeftCopy) -> bool:
+        """Sends what a dead emitter left, and closes its source. It stops at the first failure."""
+        own = self._spool
+        other = _Relay(_Buffer(own.cluster, left.source, left.incarnation, left.types, own.warn))
+        other._resume(left)
+        if other.has_ended and own.notes:
+            own.notes.remove_those_of(left.incarnation)
+        return other.has_ended
+
+    def _resume(self, left: copies.LeftCopy) -> None:
+        question = {**_header(left.source, left.incarnation, left.types), "from": -1, "next": -1}
+        saved = left.progress
+        with contextlib.closing(self._caller), contextlib.suppress(Unanswered):
+            position = self._caller.relay(_encode(question, []))["position"]
+            # The cluster forgets a source only long after its end.
+            self.has_ended = position < 0 and bool(saved.is_watched)
+            self._position, events = left.read(position)
+            self._spool.events.extend(map(_Event._make, events))
+            self._spool.drops, self._spool.suspended_ns = left.drops, left.suspended_ns
+            self._spool.is_closed = True
+            self._reading = Reading(*saved[:3]) if saved.reading_moment_ns else None
+            self._promise_ns, self.told_ns = saved.promise_ns, saved.told_ns
+            self.run(0)
 
     def _span(self, moment_ns: int) -> tuple[int, int]:
         assert self._reading
@@ -269,7 +336,7 @@ class _Relay:
 
     def _before_first(self, first: Reading) -> Reading:
         """Gives what a reading would have said at the source's start."""
-        slept_ns = _suspended_ns() - self._suspended_ns
+        slept_ns = _suspended_ns() - self._spool.suspended_ns
         is_stop = slept_ns > _LEAST_SUSPENSION_NS
         return first._replace(low_ns=first.low_ns - slept_ns) if is_stop else first
 

@@ -102,7 +102,7 @@ class SpoolFolder:
             self._untold[str(event)] = (first_ns, moment_ns)
 
 
-class _File:
+class File:
     """A descriptor that is never used once the application has closed it, as a daemon does."""
 
     def __init__(self, descriptor: int):
@@ -160,7 +160,7 @@ class Spool:
             with socket.socket(socket.AF_UNIX) as alive:
                 alive.bind(str(self._folder / "alive"))
                 alive.listen()
-                self._alive = _File(alive.detach())
+                self._alive = File(alive.detach())
             undo.callback(self._alive.close)
             self._drops = self._create_drops()
             undo.callback(self._drops.close)
@@ -169,7 +169,7 @@ class Spool:
             self._write_header()
             undo.pop_all()
 
-    def _create_drops(self) -> _File:
+    def _create_drops(self) -> File:
         drops = self._create("drops")
         os.write(drops.descriptor, struct.pack(">qq16x", *(self._unwritten_drops or (0, 0))))
         return drops
@@ -178,8 +178,8 @@ class Spool:
         (self._folder / "draft").write_text(json.dumps(self._header))
         (self._folder / "draft").rename(self._folder / "source.json")
 
-    def _create(self, name: str) -> _File:
-        return _File(os.open(self._folder / name, os.O_WRONLY | os.O_CREAT, 0o600))
+    def _create(self, name: str) -> File:
+        return File(os.open(self._folder / name, os.O_WRONLY | os.O_CREAT, 0o600))
 
     def is_intact(self) -> bool:
         """Tells whether its log is still open, and has not been deleted."""

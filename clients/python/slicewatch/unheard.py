@@ -41,7 +41,7 @@ def folder_name(seeds: list[str], credentials: Path | None) -> str:
     return f"unheard-{hashlib.sha256(key).hexdigest()[:16]}"
 
 
-def _pid_namespace() -> int:
+def pid_namespace() -> int:
     return os.stat("/proc/self/ns/pid").st_ino
 
 
@@ -50,7 +50,7 @@ class OwnNote:
 
     def __init__(self, folder: Path, incarnation: int, source: str, types: list[str]):
         self._folder = folder
-        self._prefix = f"{incarnation}-{_pid_namespace()}-{os.getpid()}"
+        self._prefix = f"{incarnation}-{pid_namespace()}-{os.getpid()}"
         self._text = json.dumps({"source": source, "types": types})
         self._first_ns = self._last_ns = 0
 
@@ -78,7 +78,7 @@ class OthersNotes:
     def __init__(self, folder: Path, incarnation: int):
         self._folder = folder
         self._incarnation = incarnation
-        self._namespace = _pid_namespace()
+        self._namespace = pid_namespace()
         self._looked_s = time.monotonic()
         # By incarnation: how long it has been waited for, and the moment up to which it is told of.
         self._waits: dict[int, tuple[float, int]] = {}
@@ -94,7 +94,7 @@ class OthersNotes:
             if incarnation == self._incarnation or last_ns <= told_ns:
                 continue
             first_ns = max(first_ns, told_ns)
-            is_due = waited_s >= patience_s or (namespace == self._namespace and _has_ended(pid))
+            is_due = waited_s >= patience_s or (namespace == self._namespace and has_ended(pid))
             if is_due and (note := self._read(name)):
                 loss = Loss(note["source"], note["types"], incarnation ^ last_ns, first_ns, last_ns)
                 if tell(loss):
@@ -105,9 +105,9 @@ class OthersNotes:
             self._waits[incarnation] = (waited_s, told_ns)
         return awaited
 
-    def remove_own(self) -> None:
+    def remove_those_of(self, incarnation: int) -> None:
         for name, numbers in self._list():
-            if numbers[0] == self._incarnation:
+            if numbers[0] == incarnation:
                 self._remove(name)
 
     def _list(self) -> list[tuple[str, list[int]]]:
@@ -133,7 +133,7 @@ class OthersNotes:
             (self._folder / name).unlink()
 
 
-def _has_ended(pid: int) -> bool:
+def has_ended(pid: int) -> bool:
     try:
         os.kill(pid, 0)
     except OSError as error:

@@ -42,6 +42,7 @@ def start(*prefix, **variables):
         print(line, file=child.stdin, flush=True)
         return child.stdout.readline().split()
 
+    ask.child = child
     return ask
 
 
@@ -135,6 +136,7 @@ class Node(http.server.BaseHTTPRequestHandler):
     requests = refused_readings = 0
     headers_taken = []
     spans = []
+    positions = {}
 
     def do_GET(self):
         Node.refused_readings += Node.is_down
@@ -145,11 +147,14 @@ class Node(http.server.BaseHTTPRequestHandler):
         end = 4 + struct.unpack_from(">i", body)[0]
         header = json.loads(body[4:end])
         Node.headers_taken.append(header)
-        while end < len(body) and not Node.is_down:
+        is_repeat = header["next"] <= Node.positions.get(header["log"]["incarnation"], -1)
+        while end < len(body) and not is_repeat:
             time_ns, length = struct.unpack_from(">qi", body, end)
             Node.spans.append((time_ns - header["errorNs"], time_ns + header["errorNs"]))
             end += 12 + length
-        self.answer({"position": header["next"]})
+        log = header["log"]["incarnation"]
+        Node.positions[log] = max(header["next"], Node.positions.get(log, -1))
+        self.answer({"position": Node.positions[log]})
 
     def answer(self, value):
         Node.requests += 1
@@ -217,6 +222,29 @@ def killed_worker():
         pool.apply(emit_in_worker)
     Node.is_down = False
     assert emitter.close(30) and len(Node.spans) == 2
+
+
+def killed_process():
+    """Its successor sends what it left, once each, and closes its source."""
+    cluster = serve()
+    ask = start(SCRIPTED_CLUSTER=cluster)
+    for number in range(1000):
+        if number == 500:
+            await_that(lambda: len(Node.spans) == 500)
+            Node.is_down = True
+            await_that(lambda: Node.refused_readings)
+        before_ns = time.monotonic_ns() + Node.offset_ns
+        ask(f"hold {number:0400}")
+    after_ns = time.monotonic_ns() + Node.offset_ns
+    ask.child.kill()
+    ask.child.wait()
+    Node.is_down = False
+    assert start(SCRIPTED_CLUSTER=cluster)("close 100") == ["closed"]
+    assert len(Node.spans) == 1000
+    assert Node.spans[-1][0] <= after_ns and Node.spans[-1][1] >= before_ns
+    assert len({each["log"]["incarnation"] for each in Node.headers_taken if each["closes"]}) == 2
+    assert not any(header["losses"] for header in Node.headers_taken)
+    assert not list(root.glob("*/*"))
 
 
 def emit_in_worker():

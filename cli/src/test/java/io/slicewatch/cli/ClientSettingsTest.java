@@ -53,6 +53,7 @@ class ClientSettingsTest {
       strings = {
         "suspension_while_cut_off",
         "second_close",
+ "killed_process",
         "certificate_of_the_future",
         "preloaded_module"
       })
@@ -64,7 +65,7 @@ class ClientSettingsTest {
   }
 
   @Test
-  @KnownBug("N2970")
+  
   void aPoolsEndLosesNoEventOfItsWorkers() throws IOException {
     check(List.of(), "killed_worker", "python");
   }

@@ -14,6 +14,9 @@ import java.util.concurrent.atomic.AtomicLongArray;
  *
  * <p>Each number has one slot, in a line of eight that is filled in turn. So a new tag takes the
  * place of its line's oldest. Any thread may call, and none waits.
+ *
+ * <p>A caller may keep a number for ever, so none is given for two tags. A tag that is as old as
+ * those that have left the table therefore gets a number with no giver.
  */
 final class RecentTags {
   static final RecentTags OF_PROCESS = new RecentTags(1 << 15);
@@ -21,6 +24,16 @@ final class RecentTags {
   private static final int LINE = 8;
   private static final long BEING_WRITTEN = -1;
   private static final long MICROSECOND_NS = 1000;
+
+  private static final int MOST_SPENT_MET = LINE;
+
+  private enum Put {
+    DONE,
+    /** The number will never stand for a tag again. */
+    SPENT,
+    /** Another thread has taken the slot. */
+    RACED
+  }
 
   /** What a number stands for. */
   static final class Found {
@@ -41,8 +54,11 @@ final class RecentTags {
   /** For each line, how many tags have come to it. */
   private final AtomicIntegerArray turns;
 
+  private final SpentNumbers spent;
+
   /** The number of slots is a power of two. */
-  RecentTags(int slots) {
+ RecentTags(int slots) {
+ spent = new SpentNumbers(slots);
     numbers = new AtomicLongArray(slots);
     tags = new AtomicLongArray(2 * slots);
     turns = new AtomicIntegerArray(slots / LINE);
@@ -53,11 +69,12 @@ final class RecentTags {
     if (timeNs <= Tags.NONE || timeNs > Long.MAX_VALUE / 2) {
       return timeNs;
     } else if (giver == Tags.NOBODY) {
-      return unused(timeNs);
+      return bare(timeNs);
     }
     long first = (timeNs + LINE - 1) & -LINE;
-    while (true) {
-      for (long number = first; number < first + LINE; number++) {
+    int spentMet = 0;
+ while (true) {
+ for (long number = first; number < first + LINE; number++) {
         int slot = slotOf(number);
         if (numbers.get(slot) == number
             && tags.get(2 * slot) == timeNs
@@ -70,31 +87,54 @@ final class RecentTags {
       if (held == number || held == BEING_WRITTEN) {
         // Many sources may have tags of one time.
         first += LINE;
-      } else if (number % MICROSECOND_NS != 0 && put(number, held, timeNs, giver)) {
+      } else if (number % MICROSECOND_NS != 0) {
+        Put put = put(number, held, timeNs, giver);
+        if (put == Put.DONE || (put == Put.SPENT && ++spentMet == MOST_SPENT_MET)) {
+          return number;
+        }
+      }
+    }
+  }
+
+  private Put put(long number, long held, long timeNs, long giver) {
+    int slot = slotOf(number);
+    if (!numbers.compareAndSet(slot, held, BEING_WRITTEN)) {
+      return Put.RACED;
+    } else if (spent.mayHave(slot, number)) {
+      numbers.setRelease(slot, held);
+      return Put.SPENT;
+    } else if (held != 0) {
+      spent.add(slot, held);
+    }
+    tags.setRelease(2 * slot, timeNs);
+    tags.setRelease(2 * slot + 1, giver);
+    numbers.setRelease(slot, number);
+    return Put.DONE;
+  }
+
+  /** Returns the first number from a time on that has no giver, and can get none. */
+  private long bare(long timeNs) {
+    for (long number = timeNs; ; number++) {
+      int slot = slotOf(number);
+      long held = numbers.get(slot);
+      if (number % MICROSECOND_NS == 0) {
+        return number;
+      } else if (held == number) {
+        if (tags.get(2 * slot + 1) == Tags.NOBODY && numbers.get(slot) == number) {
+          return number;
+        }
+      } else if (held != BEING_WRITTEN && put(number, held, number, Tags.NOBODY) != Put.RACED) {
         return number;
       }
     }
   }
 
-  /** Fails if another thread has taken the slot. */
-  private boolean put(long number, long held, long timeNs, long giver) {
-    int slot = slotOf(number);
-    if (!numbers.compareAndSet(slot, held, BEING_WRITTEN)) {
-      return false;
+  /** For a test whose clock starts again, while no thread has a number. */
+  void clear() {
+    for (int slot = 0; slot < numbers.length(); slot++) {
+      numbers.set(slot, 0);
     }
-    tags.setRelease(2 * slot, timeNs);
-    tags.setRelease(2 * slot + 1, giver);
-    numbers.setRelease(slot, number);
-    return true;
-  }
-
-  /** Returns the first number from a time on that stands for no tag. */
-  private long unused(long timeNs) {
-    long number = timeNs;
-    while (numbers.get(slotOf(number)) == number) {
-      number++;
-    }
-    return number;
+    spent.clear();
   }
 
   void find(long number, Found into) {

@@ -355,6 +355,17 @@ class DeliveryTest {
   }
 
   @Test
+  void orFromItsHostsLastKnownTimeSinceItsWallClockMayHaveBeenFast() {
+    VirtualHost fast = new VirtualHost(1, 3_600_000 * VirtualHost.MS);
+    fast.silent.addAll(VirtualHost.NODES);
+    fast.lastKnownTimeNs = fast.trueTimeNs();
+    hold(fast.start(Holds.source()), "never sent").emit();
+    Spool spool = Spool.open(fast.spools.get(0));
+    spool.discardRecords();
+    assertThat(spool.earliestNs()).isBetween(fast.lastKnownTimeNs - 3_000_000_000L, fast.lastKnownTimeNs);
+  }
+
+  @Test
   void onATightVolumeAnEventThatFindsRoomIsKept() {
     host.spareBytes = 1 << 20;
     Emitter emitter = host.connect(Holds.source().bufferBytes(1 << 20));

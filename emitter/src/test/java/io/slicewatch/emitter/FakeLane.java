@@ -48,7 +48,7 @@ final class FakeLane {
   }
 
   static final class Source {
-    final SourceInfo info;
+    SourceInfo info;
     final List<Taken> records = new ArrayList<>();
     final BitSet tentative = new BitSet();
     long promiseNs;
@@ -73,6 +73,7 @@ final class FakeLane {
   String primary;
   long version;
   boolean overloaded;
+ boolean isBelowLevel2;
   boolean crowded;
 
   /** Records that began more recently than this are held back. */
@@ -142,6 +143,10 @@ final class FakeLane {
       if (request instanceof Request.Hello hello) {
         Source source =
             sources.computeIfAbsent(hello.source().incarnation(), id -> new Source(hello.source()));
+        if (isBelowLevel2 && !hello.source().equals(source.info)) {
+          return new Reply.Rejected(hello.handle(), Reply.Rejection.INVALID, "other types");
+        }
+        source.info = hello.source();
         assertThat(hello.firstSequence()).isLessThanOrEqualTo(source.records.size());
         source.kind = hello.kind();
         handles.put(hello.handle(), source);

@@ -1,5 +1,6 @@
 package io.slicewatch.emitter;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.slicewatch.wire.SourceKind;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,7 +23,8 @@ class OverflowTest {
           (bytes, peak) -> SpoolMemory.unshared(bytes),
           SpoolLayout.of(source, 1 << 20, BODY.length, 100),
           source, SourceKind.PLAIN, List.of("a:1"));
-  private final Ring ring = new Ring(spool, () -> 1, () -> 1, () -> {});
+  private int overflowsDue;
+ private final Ring ring = new Ring(spool, this::call, this::call, this::call);
   private final SpoolReader reader = new SpoolReader(spool, false);
 
   @Test
@@ -37,6 +39,44 @@ class OverflowTest {
   void aCallerThatWaitsGetsRoomAsSoonAsThereIsAny() {
     int records = fill();
     assertThat(acknowledgeUntilRoom()).isLessThan(records / 20);
+  }
+
+  /** The first overflow comes after the tail has moved to a new chunk, and the rest before. */
+  @Test
+  void aStackThatOverflowsAsAChunkIsTakenLosesNoRoom() {
+    overflowsDue = 1;
+    assertThatThrownBy(this::fill).isInstanceOf(StackOverflowError.class);
+    ring.finishForWriters();
+    fill();
+    int records = acknowledgeAll();
+    while (ring.appendOverflow(Records.KEYLESS, 1, 1, 0, BODY, 0, 0) != Ring.Outcome.BLIND) {
+      fill();
+    }
+    acknowledgeAll();
+    overflowsDue = 20;
+    while (overflowsDue > 0) {
+      assertThatThrownBy(this::fill).isInstanceOf(StackOverflowError.class);
+      ring.finishForWriters();
+    }
+    assertThat(records).isGreaterThan((1 << 20) / (BODY.length + 200));
+    assertThat(fill()).isGreaterThan(records * 95 / 100);
+  }
+
+  private long call() {
+    if (overflowsDue > 0) {
+      overflowsDue--;
+      throw new StackOverflowError();
+    }
+    return 1;
+  }
+
+  private int acknowledgeAll() {
+    int records = 0;
+    for (; reader.acknowledged().hasRecord(); records++) {
+      reader.acknowledged().advance();
+      reader.free(ring::release);
+    }
+    return records;
   }
 
   private int fill() {

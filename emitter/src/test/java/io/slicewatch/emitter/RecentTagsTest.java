@@ -1,5 +1,7 @@
 package io.slicewatch.emitter;
 
+import java.util.HashMap;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
@@ -54,7 +56,22 @@ final class RecentTagsTest {
   }
 
   @Test
-  @KnownBug(value = "N3403", always = false)
+  void aNumberIsNeverGivenForASecondTag() {
+    Random random = new Random(2);
+    RecentTags few = new RecentTags(16);
+    Map<Long, Tag> given = new HashMap<>();
+    RecentTags.Found found = new RecentTags.Found();
+    for (long giver = 1; giver < 100_000; giver++) {
+      long timeNs = (1 + random.nextInt(2)) * T + 10 * giver + random.nextInt(500);
+      Tag tag = new Tag(timeNs, giver % 5 == 0 ? Tags.NOBODY : giver);
+      long number = few.remember(timeNs, tag.giver());
+      few.find(number, found);
+      assertThat(found.giver).isIn(tag.giver(), Tags.NOBODY);
+      assertThat(found.giver).isIn(given.computeIfAbsent(number, first -> tag).giver(), Tags.NOBODY);
+    }
+  }
+
+  @Test
   void noThreadGetsAnothersGiver() {
     List<CompletableFuture<Void>> threads =
         LongStream.rangeClosed(1, 4)

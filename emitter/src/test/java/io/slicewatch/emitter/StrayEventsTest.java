@@ -99,6 +99,21 @@ class StrayEventsTest {
   }
 
   @Test
+  void aBridgeOfAnyTypeKeepsItsNewTypesUntilTheClusterCanTakeThem() {
+    host.lane.isBelowLevel2 = true;
+    Emitter bridge = host.connect(Holds.source().ownTimes().mayRelayAnyType());
+    bridge.event(OTHER).at(host.trueTimeNs()).set("id", "k").emit();
+    CompletableFuture<Delivery> flushed = bridge.flushAsync();
+    host.run(3000);
+    assertThat(flushed).isNotDone();
+    assertThat(bridge.stats().problem()).contains("Finalize the cluster's upgrade");
+
+    host.lane.isBelowLevel2 = false;
+    host.run(3000);
+    assertThat(flushed).isCompletedWithValue(Delivery.ACCEPTED);
+  }
+
+  @Test
   void aFlushThatWasGivenUpDoesNotUseUpTheNews() {
     Emitter emitter = host.connect(Holds.source());
     hold(emitter, "").emit();

@@ -32,6 +32,7 @@ final class VirtualHost implements Platform {
   final Set<String> silent = new HashSet<>();
 
   long hopNs = 200_000;
+ long lastKnownTimeNs = Long.MAX_VALUE;
   int laneConnections;
   int directoryConnections;
 
@@ -70,6 +71,7 @@ final class VirtualHost implements Platform {
   }
 
   VirtualHost(long seed, long wallErrorNs) {
+    RecentTags.OF_PROCESS.clear();
     this.wallErrorNs = wallErrorNs;
     random = new Random(seed);
     sender = new Sender(this, NODES);
@@ -183,7 +185,12 @@ final class VirtualHost implements Platform {
   }
 
   @Override
-  public void warn(String message) {
+ public long lastKnownTimeNs() {
+ return lastKnownTimeNs;
+ }
+
+ @Override
+ public void warn(String message) {
     whileWarning.run();
     warnings.add(message);
   }

@@ -1,5 +1,13 @@
 package io.slicewatch.simulator;
 
+import java.util.Collections;
+import io.slicewatch.simulator.cluster.Operator;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.cluster.control.OperatorRequest;
+import io.slicewatch.simulator.cluster.SimulatedSubscriber;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.emitter.Delivery;
@@ -75,6 +83,40 @@ class MissingFieldTest {
     assertThat(deliveryOf(emitter, asText)).isCompletedWithValue(Delivery.WITH_GAPS);
     assertThat(emitter.stats().accepted()).isEqualTo(2);
     assertThat(emitter.stats().refused()).isEqualTo(1);
+  }
+
+  /** Each refund would have averted its order's timeout, if the new rule could read it. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 900})
+  void soDoesEveryEventThatANewRuleCannotReadWhileItIsApplied(int aheadMs) {
+    SimulatedSubscriber subscriber = new SimulatedSubscriber(cluster);
+    EventType refund = REFUND.integer("amount");
+    Emitter emitter = watched(ORDER, refund);
+    String more =
+        """
+        event order(id: key) event refund(id: key, amount: int, fee: int)
+        rule soon per id { state start { on order -> open }
+          state open { on refund if fee >= 0 -> done  after 1s fail "slow" -> done } }
+        """;
+    Map<String, Delivery> answers = new HashMap<>();
+    for (int id = 0; id < 200; id++) {
+      if (id == 20) {
+        new Operator(cluster).request(new OperatorRequest.ApplyRules(Map.of("all", more), true, false), _ -> {});
+      }
+      emitter.event(ORDER).after(world.trueTimeNs() + aheadMs * 1_000_000L).set("id", id).emit();
+      emitter.event(refund).set("id", id).set("amount", 1).emit();
+      CompletableFuture<Delivery> flushed = emitter.flushAsync();
+      assertThat(world.runUntil(flushed::isDone, Duration.ofSeconds(30))).isTrue();
+      world.runFor(Duration.ofMillis(10));
+ answers.put(String.valueOf(id), flushed.join());
+    }
+    world.runFor(Duration.ofSeconds(10));
+
+    assertThat(answers).containsEntry("0", Delivery.ACCEPTED);
+    assertThat(subscriber.verdicts())
+        .filteredOn(Verdict::suspect)
+        .isNotEmpty()
+        .allMatch(each -> answers.get(each.binding().get("id")) == Delivery.WITH_GAPS);
   }
 
   private Emitter watched(EventType... types) {

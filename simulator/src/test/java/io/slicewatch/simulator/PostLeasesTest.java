@@ -203,7 +203,7 @@ class PostLeasesTest extends ClusterScenario {
   }
 
   @Test
-  @KnownBug("N1241")
+  
   void norDoesItOnANodeThatNeverHadTheTime() {
     cluster.openPorts();
     world.network().isolate(troubled);

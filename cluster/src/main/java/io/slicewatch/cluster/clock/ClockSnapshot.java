@@ -34,16 +34,15 @@ public record ClockSnapshot(
     if (uptime.isPresent() && clock.guess().atNs() <= clocks.guessedAtNs()) {
       return back;
     }
-    if (!isWitnessed && uptime.isEmpty() && floorNs != 0) {
-      return new Dating(floorNs, nowNs);
-    }
+    Dating anyTime = new Dating(Math.max(1, floorNs), nowNs);
+ if (!isWitnessed && uptime.isEmpty()) {
+ return anyTime;
+ }
     Dating one = isWitnessed ? forwards : back;
     Dating other = uptime.isPresent() ? back : forwards;
     long earliestNs = Math.max(Math.min(one.earliestNs, other.earliestNs), floorNs);
     long latestNs = Math.min(Math.max(one.latestNs, other.latestNs), nowNs);
-    return earliestNs <= latestNs || floorNs == 0
-        ? new Dating(earliestNs, latestNs)
-        : new Dating(floorNs, nowNs);
+    return earliestNs <= latestNs ? new Dating(earliestNs, latestNs) : anyTime;
   }
 
   private static Dating around(long timeNs, long errorNs) {

@@ -120,7 +120,12 @@ final class HostPlatform implements Platform {
   }
 
   @Override
-  public void warn(String message) {
+ public long lastKnownTimeNs() {
+ return LastKnownTime.read(spools);
+ }
+
+ @Override
+ public void warn(String message) {
     WarningLog.warn(message, null);
   }
 }

@@ -67,7 +67,7 @@ final class SpoolFiles {
     }
   }
 
-  private static String userId() {
+  static String userId() {
     try {
       return Files.getAttribute(Path.of("/proc/self"), "unix:uid").toString();
     } catch (IOException | UnsupportedOperationException e) {

@@ -110,7 +110,7 @@ public final class ClusterTime {
   }
 
   /** Returns a time that is surely past, and no later than any stamp from now on. */
-  long earliestNs() {
+  public long earliestNs() {
     long monotonicNs = platform.monotonicNs();
     return monotonicNs + offsetNs - 2 * (errorNs + Protocol.driftNs(monotonicNs - readAtNs));
   }
@@ -139,7 +139,11 @@ public final class ClusterTime {
     return monotonicNs + guessedOffsetNs;
   }
 
-  ClockHistory history() {
+  long lastKnownOnHostNs() {
+ return platform.lastKnownTimeNs();
+ }
+
+ ClockHistory history() {
     return history;
   }
 

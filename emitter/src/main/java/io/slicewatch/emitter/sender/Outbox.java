@@ -34,7 +34,10 @@ final class Outbox {
   /** How wrong the time of a source's start is taken to be, if it had no reading of the clock. */
   private static final long ROUGH_START_NS = 2_000_000_000L;
 
-  /** A record of a jump starts no longer before it than this, so that its bound can reach it. */
+  /** A lane takes an earlier one to mean that the source has had no event. */
+ private static final long EARLIEST_START_NS = 2;
+
+ /** A record of a jump starts no longer before it than this, so that its bound can reach it. */
   private static final long OLDEST_JUMP_NS = 60_000_000_000L;
 
   private final Spool spool;
@@ -74,14 +77,14 @@ final class Outbox {
     this.next = reader.cursor();
     this.openedMonotonicNs = time.monotonicNs();
     if (ring != null && clock.isProvisional()) {
-      noteStart(time.guessAt(openedMonotonicNs));
+      noteStart(Math.min(time.guessAt(openedMonotonicNs), time.lastKnownOnHostNs()));
     }
   }
 
   /** If a reboot takes the records, the gap for them starts here. */
   private void noteStart(long roughNs) {
     if (!spool.source().ownTimes()) {
-      spool.guessStart(roughNs - ROUGH_START_NS);
+      spool.guessStart(Math.max(EARLIEST_START_NS, roughNs - ROUGH_START_NS));
     }
   }
 

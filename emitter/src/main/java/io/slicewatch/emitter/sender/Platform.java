@@ -105,4 +105,9 @@ public interface Platform extends Spool.Allocator {
   default boolean hasLeftSpool(Predicate<Spool> condition) {
     return false;
   }
+
+  /** Returns a cluster time that is known to have passed, if spools here can outlast a reboot. */
+  default long lastKnownTimeNs() {
+    return Long.MAX_VALUE;
+  }
 }

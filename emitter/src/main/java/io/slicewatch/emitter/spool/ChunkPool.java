@@ -11,6 +11,9 @@ final class ChunkPool {
   private final AtomicInteger everUsed = new AtomicInteger();
   private volatile int chunks;
 
+  /** What {@link #inUse} has missed because a stack overflowed, when no call can be made. */
+  private volatile int uncounted;
+
   ChunkPool(int chunks) {
     this.chunks = chunks;
     this.taken = new AtomicLongArray((chunks + 63) / 64);
@@ -21,7 +24,7 @@ final class ChunkPool {
     chunks = usableChunks;
   }
 
-  /** Returns a chunk, or -1 if none is free. */
+  /** Returns a chunk, or -1 if none is free. If it throws, it has taken none. */
   int take() {
     int word = 0;
     while (word < taken.length()) {
@@ -29,23 +32,37 @@ final class ChunkPool {
       int chunk = 64 * word + Long.numberOfTrailingZeros(~bits);
       if (bits == -1 || chunk >= chunks) {
         word++;
-      } else if (taken.compareAndSet(word, bits, bits | 1L << chunk)) {
-        inUse.incrementAndGet();
-        everUsed.accumulateAndGet(chunk + 1, Math::max);
+      continue;
+      }
+      everUsed.accumulateAndGet(chunk + 1, Math::max);
+      if (taken.compareAndSet(word, bits, bits | 1L << chunk)) {
+        try {
+          inUse.incrementAndGet();
+        } catch (StackOverflowError e) {
+          synchronized (this) {
+            uncounted++;
+          }
+        }
         return chunk;
       }
     }
     return -1;
   }
 
-  /** Gives back a chunk, which must be all zeros. */
+  /** Gives back a chunk, which must be all zeros. If it throws, the chunk is still taken. */
   void release(int chunk) {
     taken.addAndGet(chunk / 64, -(1L << chunk));
-    inUse.decrementAndGet();
+    try {
+      inUse.decrementAndGet();
+    } catch (StackOverflowError e) {
+      synchronized (this) {
+        uncounted--;
+      }
+    }
   }
 
   int inUse() {
-    return inUse.get();
+    return inUse.get() + uncounted;
   }
 
   int everUsed() {

@@ -71,6 +71,16 @@ public final class Ring {
   @SuppressWarnings("VolatileArrayField") // The arrays never change.
   private volatile Object @Nullable [] unfinished;
 
+  /**
+   * A chunk whose writer an error stopped, with its count of {@link #releases}, and the next such
+   * array. Changes hold the pool's monitor.
+   */
+  @SuppressWarnings("VolatileArrayField") // The arrays never change.
+  private volatile Object @Nullable [] abandoned;
+
+  /** By chunk, how often the sender has taken it back. */
+  private final int[] releases;
+
   private int usableChunks;
   private int touchedChunks;
   private int chunksAtLastTouch;
@@ -92,7 +102,8 @@ public final class Ring {
     this.pool = new ChunkPool(layout.totalChunks());
     this.hasMemory = new boolean[layout.totalChunks()];
     Arrays.fill(hasMemory, 0, Spool.LEAST_CHUNKS, true);
-    this.latestStamp = latestStamp;
+    this.releases = new int[layout.totalChunks()];
+ this.latestStamp = latestStamp;
     this.moment = moment;
     this.hurry = hurry;
     pool.take();
@@ -213,9 +224,9 @@ public final class Ring {
     return true;
   }
 
-  /** For the sender: fills the claims of writers that an error stopped. */
+  /** For the sender: fills the claims of writers that an error stopped, and frees their chunks. */
   public void finishForWriters() {
-    if (unfinished == null) {
+    if (unfinished == null && abandoned == null) {
       return;
     }
     synchronized (pool) {
@@ -224,7 +235,23 @@ public final class Ring {
         fill(n[0], (int) n[1], n[2], n[3], n[4], (byte[]) claim[1], (int) n[5], (int) n[6]);
         unfinished = (Object[]) claim[2];
       }
+      for (Object[] left = abandoned; left != null; left = abandoned) {
+        int[] n = (int[]) left[0];
+        // The error may have come after the tail had moved there.
+        if (releases[n[0]] == n[1] && !isInChain(n[0])) {
+          release(n[0]);
+        }
+        abandoned = (Object[]) left[1];
+      }
     }
+  }
+
+  private boolean isInChain(int chunk) {
+    int each = TailWord.chunk(spool.tail());
+    while (each != chunk && each != spool.headChunk()) {
+      each = buffer.getInt(spool.chunkAddress(each));
+    }
+    return each == chunk;
   }
 
   private int addressOf(long tail) {
@@ -249,9 +276,30 @@ public final class Ring {
   /** Tries to move on from a full chunk. Returns false only if there is none to move to. */
   private boolean tryNextChunk(long tail) {
     boolean isForRecordAlone = owesRecord && TailWord.has(tail, TailWord.BLIND);
-    int chunk = hasRoom() || !hasDroppedBlindly() || isForRecordAlone ? takeChunk() : -1;
+    int chunk = hasRoom() || !hasDroppedBlindly() || isForRecordAlone ? pool.take() : -1;
     if (chunk < 0) {
       return false;
+    }
+    int released = releases[chunk];
+    try {
+      return tryMoveTo(chunk, tail, isForRecordAlone);
+    } catch (Error e) {
+      synchronized (pool) {
+        abandoned = new Object[] {new int[] {chunk, released}, abandoned};
+      }
+      throw e;
+    }
+  }
+
+  /** Moves the tail to a chunk, or gives that back. Returns false if it has no memory. */
+  private boolean tryMoveTo(int chunk, long tail, boolean isForRecordAlone) {
+    if (!hasMemory[chunk]) {
+      if (memoryIsShort && !spool.reserveChunk(chunk)) {
+        pool.limitTo(chunk);
+        pool.release(chunk);
+        return false;
+      }
+      hasMemory[chunk] = true;
     }
     int address = spool.chunkAddress(chunk);
     int offset = Spool.FIRST_RECORD;
@@ -284,20 +332,6 @@ public final class Ring {
       hurry.run();
     }
     return true;
-  }
-
-  /** Returns a free chunk that can be written without a fault, or -1. */
-  private int takeChunk() {
-    int chunk = pool.take();
-    if (chunk >= 0 && !hasMemory[chunk]) {
-      if (memoryIsShort && !spool.reserveChunk(chunk)) {
-        pool.limitTo(chunk);
-        pool.release(chunk);
-        return -1;
-      }
-      hasMemory[chunk] = true;
-    }
-    return chunk;
   }
 
   /** Refuses all records from now on. Those already claimed will still be finished. */

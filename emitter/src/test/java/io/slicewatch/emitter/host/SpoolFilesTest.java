@@ -1,5 +1,6 @@
 package io.slicewatch.emitter.host;
 
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -31,5 +32,13 @@ class SpoolFilesTest {
     assertThatIOException().isThrownBy(() -> SpoolFile.mapLeft(folder.resolve("secret")));
 
     assertThat(secret).hasContent("text");
+  }
+
+  @Test
+  void aFolderOnDiskKeepsTheLastKnownTime(@TempDir Path disk) throws IOException {
+    assumeFalse(new UntrustedFolder(disk).isInMemory());
+    assertThat(LastKnownTime.read(new SpoolFiles(disk))).isZero();
+    LastKnownTime.save(new SpoolFiles(disk), 7);
+    assertThat(LastKnownTime.read(new SpoolFiles(disk))).isEqualTo(7);
   }
 }

@@ -1,5 +1,7 @@
 package io.slicewatch.feeds.clients;
 
+import org.jspecify.annotations.Nullable;
+import io.slicewatch.emitter.host.TimeNamespace;
 import io.slicewatch.emitter.sender.ClockReadings;
 import io.slicewatch.traces.relay.RelayBatch;
 import io.slicewatch.traces.relay.RelayedLog;
@@ -25,6 +27,15 @@ final class BatchDraft {
     static Settled atStart(long droppedUntilNs) {
       return new Settled(Long.MIN_VALUE, 0, droppedUntilNs);
     }
+
+    /** The cluster keeps the moment with the log's position, for the next agent. */
+    @Nullable Long bookmark() {
+      return momentNs == Long.MIN_VALUE ? null : momentNs - TimeNamespace.SHIFT_NS;
+    }
+
+    Settled resumedFrom(long bookmark) {
+      return new Settled(bookmark + TimeNamespace.SHIFT_NS, 0, droppedUntilNs);
+    }
   }
 
   /** A batch has one bound, so an event whose own is wider by over this starts another. */
@@ -35,6 +46,7 @@ final class BatchDraft {
   private final ClockReadings clock;
   private final long readNs;
   private final long promisedNs;
+ private final long resumedNs;
   private final long damageFromNs;
   private final List<RelayBatch.Entry> records = new ArrayList<>();
   private final List<RelayBatch.Loss> losses = new ArrayList<>();
@@ -54,6 +66,7 @@ final class BatchDraft {
     this.readNs = readNs;
     this.promisedNs = settled.promiseNs();
     this.momentNs = settled.momentNs();
+ this.resumedNs = settled.momentNs();
     this.droppedUntilNs = settled.droppedUntilNs();
   }
 
@@ -88,7 +101,9 @@ final class BatchDraft {
     boolean isPlausible =
         event.timeNs() >= truth.earliestNs() - Protocol.MAX_ERROR_NS
             && event.timeNs() <= truth.latestNs() + Protocol.MAX_AHEAD_NS;
-    long timeNs = Math.max(isPlausible ? event.timeNs() : truth.middleNs(), promisedNs + 1);
+    // An earlier agent's promise is known only to be before the moment that it had settled.
+    long leastNs = promisedNs == 0 && event.momentNs() < resumedNs ? truth.latestNs() : promisedNs + 1;
+    long timeNs = Math.max(isPlausible ? event.timeNs() : truth.middleNs(), leastNs);
     long ownErrorNs = Math.max(timeNs - truth.earliestNs(), truth.latestNs() - timeNs);
     if (event.momentNs() > readNs) {
       // Its emitter has another monotonic clock, so it may be from any time since the last promise.
@@ -146,6 +161,6 @@ final class BatchDraft {
 
   RelayBatch toBatch(RelayedLog log, long from, long next, long promiseNs, boolean closes) {
     return new RelayBatch(
-        new RelayBatch.Header(log, from, next, errorNs, promiseNs, 0, losses, closes), records);
+        new RelayBatch.Header(log, from, next, errorNs, promiseNs, 0, losses, closes, settled().bookmark()), records);
   }
 }

@@ -1,5 +1,6 @@
 package io.slicewatch.feeds.clients;
 
+import io.slicewatch.emitter.sender.ClockReadings;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import io.slicewatch.feeds.ClusterTimes;
@@ -49,6 +50,9 @@ public final class ClientAgent {
   private final AgentLock agentLock;
   private Set<Path> seen = Set.of();
 
+ /** A cluster time from before the last scan, which may be an earlier agent's. */
+ private long scannedAfterNs;
+
   /**
    * Makes an agent, and its folder.
    *
@@ -95,7 +99,8 @@ public final class ClientAgent {
 
   /** Runs until it is interrupted. */
   public void run() throws InterruptedException {
-    ClusterTimes times = ClusterTimes.start(nodes, clock.lastReading());
+    scannedAfterNs = clock.lastKnownTimeNs();
+ ClusterTimes times = ClusterTimes.start(nodes, clock.lastReading());
     serve(times);
     LOG.info("serving the Python and Node emitters in {}", folder);
     while (true) {
@@ -129,18 +134,18 @@ public final class ClientAgent {
     try {
       createFolder();
       long scanNs = System.nanoTime();
+      ClockReadings.Summary reading = times.readings().summary();
       Set<Path> clients = clients();
-      newEmitters.found(
-          clients.stream()
-              .filter(client -> !seen.contains(client) && !new ClientFolder(client).isWatched())
-              .toList(),
-          scanNs);
+      List<Path> found = clients.stream().filter(client -> !seen.contains(client) && !new ClientFolder(client).isWatched()).toList();
+      found.forEach(client -> new ClientFolder(client).markStartedAfter(scannedAfterNs));
+      scannedAfterNs = reading.monotonicNs() + reading.offset().earliestNs();
+      newEmitters.found(found, scanNs);
       seen = clients;
       stalls.mark(clients, scanNs);
       for (Path client : clients.stream().filter(relayed::add).toList()) {
         Thread.startVirtualThread(() -> relay(client, times));
       }
-      clock.publish(times.readings().summary());
+      clock.publish(reading);
     } catch (IOException | UncheckedIOException e) {
       trouble.warn("cannot use " + folder + ": " + e);
     }

@@ -39,7 +39,8 @@ final class ClientFolder {
   private static final String WATCHED = "watched";
   private static final String STALLED = "stalled";
   private static final String BOOT = "boot-";
-  private static final String TYPE = "type-";
+  private static final String AFTER = "after-";
+ private static final String TYPE = "type-";
   private static final String LOST = "lost-";
   private static final String TOLD = "told-";
   private static final long LOSS_MARK_COVERS_NS = 100_000_000;
@@ -207,6 +208,22 @@ final class ClientFolder {
             && createdNs - first.timeNs() < TimeUnit.HOURS.toNanos(1)
         ? Math.min(createdNs, first.timeNs())
         : createdNs;
+  }
+
+  /** Records a cluster time from before its emitter's start, unless an earlier agent has. */
+  void markStartedAfter(long timeNs) {
+    try {
+      if (marks(AFTER).findAny().isEmpty()) {
+        files.create(AFTER + timeNs);
+      }
+    } catch (IOException refused) {
+      // Without the mark, it may have started at any time.
+    }
+  }
+
+  /** A cluster time that is known to be before its emitter's start, or 0. */
+  long startedAfterNs() throws IOException {
+    return marks(AFTER).mapToLong(Long::parseLong).min().orElse(0);
   }
 
   /**

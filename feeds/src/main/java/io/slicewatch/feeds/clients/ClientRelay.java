@@ -103,6 +103,10 @@ final class ClientRelay {
   }
 
   private void relayToTheEnd(LivenessSocket liveness) throws IOException, InterruptedException {
+    Long bookmark = folder.isWatched() ? relay.ask(log()).bookmark() : null;
+    if (bookmark != null) {
+      settled = settled.resumedFrom(bookmark);
+    }
     for (Next next = Next.SEND_MORE; next != Next.END; ) {
       long startNs = System.nanoTime();
       next = sendBatch(liveness.hasEnded());
@@ -115,7 +119,7 @@ final class ClientRelay {
   /** Its moments mean nothing now, and its files may lack their last writes. */
   private void closeAfterReboot() throws IOException, InterruptedException {
     long none = RelayBatch.NO_POSITION;
-    long known = relay.send(draft(System.nanoTime()).toBatch(log(), none, none, 0, false), _ -> "");
+    long known = relay.ask(log()).position();
     if (known == none && folder.isWatched()) {
       // The cluster forgets a source only long after its end.
       return;
@@ -123,7 +127,7 @@ final class ClientRelay {
     position = Math.max(position, known);
     for (boolean taken = false; !taken; ) {
       BatchDraft draft = confirmedDraft();
-      draft.loseAllSince(known == none ? unknownFromNs : 0);
+      draft.loseAllSince(known == none ? Math.min(unknownFromNs, folder.startedAfterNs()) : 0);
       taken = send(draft.toBatch(log(), position, position, 0, true));
     }
   }

@@ -38,11 +38,7 @@ final class ClockFiles {
   /** The reading that an agent has saved since this boot, if any has. */
   ClockReadings.@Nullable Summary lastReading() {
     try {
-      if (!ClientAgent.ownUser()
-          .equals(Files.getAttribute(readingFile, "unix:uid", NOFOLLOW_LINKS))) {
-        return null;
-      }
-      String[] words = Files.readString(readingFile).split(" ", -1);
+ String[] words = savedWords();
       if (words.length < 4 || !words[0].equals(boot())) {
         return null;
       }
@@ -54,6 +50,21 @@ final class ClockFiles {
     } catch (IOException | NumberFormatException none) {
       return null;
     }
+  }
+
+  /** The cluster's time at the saved reading, of whichever boot, or 0 if there is none. */
+  long lastKnownTimeNs() {
+    try {
+      String[] words = savedWords();
+      return words.length < 4 ? 0 : Long.parseLong(words[1]) + Long.parseLong(words[2]);
+    } catch (IOException | NumberFormatException none) {
+      return 0;
+    }
+  }
+
+  private String[] savedWords() throws IOException {
+    Object owner = Files.getAttribute(readingFile, "unix:uid", NOFOLLOW_LINKS);
+    return ClientAgent.ownUser().equals(owner) ? Files.readString(readingFile).split(" ", -1) : new String[0];
   }
 
   /**

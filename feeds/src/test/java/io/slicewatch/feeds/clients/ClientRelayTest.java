@@ -107,7 +107,7 @@ class ClientRelayTest implements Nodes {
 
   /** The line was stamped before the first agent's promise, and written after it. */
   @Test
-  @KnownBug("N345")
+  
   void theNextAgentKeepsThePromiseOfTheLast() throws Exception {
     long stampedNs = System.nanoTime() - SECOND / 2;
     killsAgent = _ -> taken.size() == 1;
@@ -226,6 +226,8 @@ class ClientRelayTest implements Nodes {
 
   @Test
   void afterARebootALogThatWasNeverHeardOfIsAGapOnlySinceItsStart() throws Exception {
+    Path reading = Files.writeString(folder.resolve("reading"), "earlier %d %d 0".formatted(System.nanoTime() - 60 * SECOND, offsetNs));
+    new ClientFolder(folder).markStartedAfter(new ClockFiles(reading, reading).lastKnownTimeNs());
     assumeFalse(new UntrustedFolder(folder).isInMemory());
     writeHeader("an earlier boot");
 
@@ -237,7 +239,7 @@ class ClientRelayTest implements Nodes {
   }
 
   @Test
-  @KnownBug("V39")
+  
   void andThatStartDoesNotRestOnTheWallClockOfThatBoot() throws Exception {
     assumeFalse(new UntrustedFolder(folder).isInMemory());
     long startedNs = System.nanoTime() + offsetNs - 60 * SECOND;
@@ -321,8 +323,9 @@ class ClientRelayTest implements Nodes {
     } else if (from >= 0 && (position < 0 || position == from)) {
       taken.add(batch);
       position = batch.header().next();
-    }
-    return new RelayBatch.Receipt(position, 0, 0, 0, 0, null);
+ }
+ Long bookmark = taken.isEmpty() ? null : taken.getLast().header().bookmark();
+    return new RelayBatch.Receipt(position, 0, 0, 0, 0, null, bookmark);
   }
 
   @Override
