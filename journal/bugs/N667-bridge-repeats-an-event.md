@@ -35,3 +35,6 @@ which is the backlog that the bridge can have had then (`newEventsDoNotMakeUpFor
 
 Take a bridge whose times and promises rise by 1 ms in each source wait, and any moment at which the lane would give up on it. A healthy bridge that works off a dense burst sends the same bytes up to that moment, and then catches up.
 Giving up refuses the rest of that burst as late. So any least rate of progress loses a healthy bridge's events, where waiting loses none. The lane waits, and `status` names the source that holds the rules.
+
+A second model checked this argument. It also holds for a bridge that sends only promises, since a healthy one may be skipping a burst of rows that it does not relay.
+It shows that no lane can give both prompt alerts and no needless gap here. It does not show that waiting is free: the other sources' events for those rules are kept meanwhile, and need room.

@@ -84,7 +84,7 @@ class OwnCopy:
             self.give_up()
 
     def give_up(self) -> None:
-        """Nobody may close the source from a copy that lacks events, even if it cannot be removed."""
+        """A copy that lacks events must not close the source, even if it cannot be removed."""
         if self._is_whole:
             self._put(struct.pack(">q", 1), _LACKS_EVENTS_AT)
             self.remove()
@@ -134,8 +134,9 @@ class LeftCopy:
             lines += (self._folder / f"{first}.log").read_bytes().split(b"\n")[:-1]
         if position > start + len(lines):
             raise ValueError("its end is missing")
-        unsent = (line.split(b" ", 2) for line in lines[max(0, position - start) :])
-        return max(start, position), [(int(moment), int(ns), event) for moment, ns, event in unsent]
+        sent = max(0, position - start)
+        unsent = (line.split(b" ", 2) for line in lines[sent:])
+        return start + sent, [(int(moment), int(ns), event) for moment, ns, event in unsent]
 
 
 def finish_left_ones(parent: Path, finish: Callable[[LeftCopy], bool]) -> bool:

@@ -271,7 +271,8 @@ class _Relay:
         return other.has_ended
 
     def _resume(self, left: copies.LeftCopy) -> None:
-        question = {**_header(left.source, left.incarnation, left.types), "from": -1, "next": -1}
+        question = _header(left.source, left.incarnation, left.types)
+        question["from"] = question["next"] = -1
         saved = left.progress
         with contextlib.closing(self._caller), contextlib.suppress(Unanswered):
             position = self._caller.relay(_encode(question, []))["position"]
@@ -394,7 +395,7 @@ class _Relay:
                     break
                 # The lane was restored from an old copy, and what it lacks is not kept here.
                 start = receipt["position"]
-            now_ns = self._spool.cluster_time_ns(time.monotonic_ns())
+            now_ns = time.monotonic_ns() + self._spool.cluster.offset_ns
             records, losses = [], [(0, now_ns + _SECOND_NS)]
         self._position = end
         if receipt.get("malformed"):

@@ -2,7 +2,9 @@
 'use strict';
 
 const assert = require('node:assert');
+const { execSync } = require('node:child_process');
 const { once } = require('node:events');
+const { readlinkSync } = require('node:fs');
 const { setTimeout: sleep } = require('node:timers/promises');
 const { Worker, isMainThread } = require('node:worker_threads');
 const { Emitter } = require('../../../../clients/node');
@@ -51,6 +53,9 @@ const CASES = {
   async killed_child() {
     if (!isMainThread) {
       giveBack('lost');
+      // The main thread would send the event from this copy, which another container could not.
+      const thread = readlinkSync('/proc/thread-self').split('/').pop();
+      execSync(`rm -r "$SLICEWATCH_SPOOL_DIR"/*/copy-*-${thread}`);
       process.removeAllListeners('exit').exit();
     }
     lend('lost');

@@ -5,9 +5,11 @@ import itertools
 import multiprocessing
 import os
 import select
+import shutil
 import signal
 import sys
 import time
+from pathlib import Path
 
 case, prefix, cluster = [*sys.argv[1:], None][:3]
 # This runs after the emitter's own exit handler.
@@ -80,6 +82,9 @@ def killed_child():
     sys.stdin.readline()
     if os.fork() == 0:
         give_back("lost")
+        # Its parent would send the event from this copy, which another container could not.
+        (copy,) = Path(os.environ["SLICEWATCH_SPOOL_DIR"]).glob(f"*/copy-*-{os.getpid()}")
+        shutil.rmtree(copy)
         os.kill(os.getpid(), signal.SIGKILL)
     os.wait()
     print("killed", flush=True)

@@ -48,11 +48,11 @@ class ProcessTest {
   }
 
   @Test
-  void aNormalExitSendsTheLastEventAndLeavesNoFile() throws Exception {
+  void aNormalExitSendsTheLastEventAndLeavesOnlyTheTime() throws Exception {
     assertThat(start("exit").waitFor()).isZero();
     assertThat(node.lane.only().texts()).containsExactly("last 1");
     assertThat(node.lane.only().ending).isEqualTo(Ending.CLEAN);
-    assertThat(spools).isEmptyDirectory();
+    assertThat(spools).isDirectoryNotContaining(each -> !each.getFileName().toString().startsWith("time-"));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.slicewatch.feeds.clients;
 
+import java.util.List;
 import io.slicewatch.emitter.sender.ClockReadings;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
