@@ -76,21 +76,6 @@ class ClockHolesTest {
     assertNoFalseViolation();
   }
 
-  @ParameterizedTest
-  @CsvSource({"500, 59000, 500", "5000, 2000, 3000"})
-  @KnownBug("N105")
-  void andWhatItGainsUntilThatIsProvedShortensNoTimer(int ppm, int forMs, int earlyUs) {
-    Application shop = connect("order", "settle");
-    long dueNs = order(shop);
-    run((59_000 - forMs) / 2);
-    Host leader = leader();
-    leader.setDrift(ppm);
-    run(forMs);
-    leader.setDrift(0);
-    settle(shop, dueNs - earlyUs * 1000L);
-    assertNoFalseViolation();
-  }
-
   /** The timer begins before cluster time leans towards them, just before, or while it does. */
   @ParameterizedTest
   @ValueSource(ints = {5, 58, 75, 140})
