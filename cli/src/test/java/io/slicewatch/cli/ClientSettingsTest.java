@@ -3,7 +3,6 @@ package io.slicewatch.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.slicewatch.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -53,7 +52,7 @@ class ClientSettingsTest {
       strings = {
         "suspension_while_cut_off",
         "second_close",
- "killed_process",
+        "killed_process",
         "certificate_of_the_future",
         "preloaded_module"
       })
@@ -65,7 +64,6 @@ class ClientSettingsTest {
   }
 
   @Test
-  
   void aPoolsEndLosesNoEventOfItsWorkers() throws IOException {
     check(List.of(), "killed_worker", "python");
   }

@@ -140,7 +140,7 @@ class ClientsInPodsTest {
     Process third = startAgent("--drain=5m");
     assertSteadyPodsAreJudgedExactly(pods, "handed");
     tellToStop(third);
- assertEndWell(List.of(third));
+    assertEndWell(List.of(third));
   }
 
   @Test

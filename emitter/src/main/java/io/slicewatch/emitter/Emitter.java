@@ -1,19 +1,18 @@
 package io.slicewatch.emitter;
 
-import java.util.List;
 import io.slicewatch.emitter.sender.LaneSession;
 import io.slicewatch.emitter.sender.Sender;
 import io.slicewatch.emitter.sender.Totals;
 import io.slicewatch.wire.Tag;
 import io.slicewatch.wire.Tags;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 
 /**
  * One source of events. Create one for each service instance, and share it between threads.
@@ -33,7 +32,8 @@ import java.util.function.Function;
 public final class Emitter implements AutoCloseable {
   private static final Duration CLOSE_WAIT = Duration.ofSeconds(5);
   private static final Duration ROOM_POLL = Duration.ofMillis(20);
-  private static final List<String> WILD_PROMISE = List.of("it ignored a promise that is over 1 s ahead of the cluster");
+  private static final List<String> WILD_PROMISE =
+      List.of("it ignored a promise that is over 1 s ahead of the cluster");
 
   private final Sender sender;
   private final LaneSession session;
@@ -97,8 +97,8 @@ public final class Emitter implements AutoCloseable {
   /**
    * Promises that every later event has a later time than this. With {@link
    * EmitterBuilder#ownTimes}, rules that use this source's types wait for its promises, so make one
-   * at least a few times a second. An event that breaks a promise may be a gap. A promise
-   * that is over 1 s ahead of the cluster is ignored.
+   * at least a few times a second. An event that breaks a promise may be a gap. A promise that is
+   * over 1 s ahead of the cluster is ignored.
    *
    * @throws IllegalStateException if the emitter stamps events itself
    */
@@ -229,7 +229,8 @@ public final class Emitter implements AutoCloseable {
     return new DeliveryFuture(reportedGaps.get());
   }
 
-  private Delivery awaitDelivery(DeliveryFuture answer, CompletableFuture<Totals> answered, Duration limit) {
+  private Delivery awaitDelivery(
+      DeliveryFuture answer, CompletableFuture<Totals> answered, Duration limit) {
     if (!await(answered, limit)) {
       return Delivery.PENDING;
     }
@@ -239,7 +240,8 @@ public final class Emitter implements AutoCloseable {
   private DeliveryFuture answerAfter(DeliveryFuture answer, CompletableFuture<Totals> answered) {
     CompletableFuture<?> unused =
         answered
-            .thenAccept(totals -> answer.answer(totals.dropped() + totals.refused() + recorder.strayCount()))
+            .thenAccept(totals ->
+                answer.answer(totals.dropped() + totals.refused() + recorder.strayCount()))
             .whenComplete((done, failure) -> {
               if (failure != null) {
                 answer.completeExceptionally(failure);

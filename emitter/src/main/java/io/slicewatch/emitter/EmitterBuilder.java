@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Describes an {@link Emitter}. A wrong setting throws {@link IllegalArgumentException}. */
 public final class EmitterBuilder {
-  
 
   /** Rounded up, it must stay under {@link Protocol#MAX_ERROR_NS}. */
   private static final Duration MAX_OWN_ERROR = Duration.ofMillis(900);
@@ -248,9 +247,7 @@ public final class EmitterBuilder {
             knownDrops,
             sharedConnection,
             atExit);
-    require(
-        plan.describe().fitsInHello(),
-        "the declarations are over 1 MiB");
+    require(plan.describe().fitsInHello(), "the declarations are over 1 MiB");
     return plan;
   }
 

@@ -57,8 +57,8 @@ final class RecentTags {
   private final SpentNumbers spent;
 
   /** The number of slots is a power of two. */
- RecentTags(int slots) {
- spent = new SpentNumbers(slots);
+  RecentTags(int slots) {
+    spent = new SpentNumbers(slots);
     numbers = new AtomicLongArray(slots);
     tags = new AtomicLongArray(2 * slots);
     turns = new AtomicIntegerArray(slots / LINE);
@@ -73,8 +73,8 @@ final class RecentTags {
     }
     long first = (timeNs + LINE - 1) & -LINE;
     int spentMet = 0;
- while (true) {
- for (long number = first; number < first + LINE; number++) {
+    while (true) {
+      for (long number = first; number < first + LINE; number++) {
         int slot = slotOf(number);
         if (numbers.get(slot) == number
             && tags.get(2 * slot) == timeNs

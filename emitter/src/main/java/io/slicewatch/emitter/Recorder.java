@@ -1,6 +1,5 @@
 package io.slicewatch.emitter;
 
-import io.slicewatch.wire.SourceKind;
 import io.slicewatch.emitter.sender.LaneSession;
 import io.slicewatch.emitter.sender.RefusedTimes;
 import io.slicewatch.emitter.sender.SourceClock;
@@ -10,6 +9,7 @@ import io.slicewatch.emitter.spool.Ring;
 import io.slicewatch.wire.BigEndian;
 import io.slicewatch.wire.DropReason;
 import io.slicewatch.wire.Protocol;
+import io.slicewatch.wire.SourceKind;
 import io.slicewatch.wire.Tags;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -32,7 +32,7 @@ final class Recorder {
   private final int maxEventBytes;
   private final boolean ownTimes;
   private final @Nullable StrayEvents strays;
- private volatile TypeIndex types;
+  private volatile TypeIndex types;
   private volatile BiFunction<Event, Boolean, EmitStatus> onceClosed =
       (event, lost) -> EmitStatus.CLOSED;
 
@@ -50,7 +50,7 @@ final class Recorder {
     this.ownTimes = ownTimes;
     this.strays = strays;
     this.types = new TypeIndex(types);
- this.takesAnyType = session.spool().kind() == SourceKind.BRIDGE_OF_ANY_TYPE;
+    this.takesAnyType = session.spool().kind() == SourceKind.BRIDGE_OF_ANY_TYPE;
   }
 
   /** Names what takes the events that come after the ring is closed. */

@@ -1,6 +1,7 @@
 package io.slicewatch.emitter;
 
 import java.util.Arrays;
+
 /**
  * The numbers that have left each slot of {@link RecentTags}, and some more: two ranges cover them.
  * With only one, a tag of a wild time would spend every number up to it. Only the thread that is
@@ -44,6 +45,6 @@ final class SpentNumbers {
   }
 
   void clear() {
- Arrays.fill(ends, 0);
- }
+    Arrays.fill(ends, 0);
+  }
 }

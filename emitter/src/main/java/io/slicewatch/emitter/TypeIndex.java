@@ -1,7 +1,7 @@
 package io.slicewatch.emitter;
 
-import java.util.stream.Stream;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,10 +11,10 @@ import org.jspecify.annotations.Nullable;
 final class TypeIndex {
   private final @Nullable EventType[] slots;
   private final int[] indexes;
- private final List<EventType> types;
+  private final List<EventType> types;
 
   TypeIndex(List<EventType> types) {
- this.types = types;
+    this.types = types;
     slots = new EventType[4 * Integer.highestOneBit(types.size() + 1)];
     indexes = new int[slots.length];
     for (int index = 0; index < types.size(); index++) {

@@ -362,7 +362,8 @@ class DeliveryTest {
     hold(fast.start(Holds.source()), "never sent").emit();
     Spool spool = Spool.open(fast.spools.get(0));
     spool.discardRecords();
-    assertThat(spool.earliestNs()).isBetween(fast.lastKnownTimeNs - 3_000_000_000L, fast.lastKnownTimeNs);
+    assertThat(spool.earliestNs())
+        .isBetween(fast.lastKnownTimeNs - 3_000_000_000L, fast.lastKnownTimeNs);
   }
 
   @Test

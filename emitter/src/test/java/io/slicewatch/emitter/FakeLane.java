@@ -73,7 +73,7 @@ final class FakeLane {
   String primary;
   long version;
   boolean overloaded;
- boolean isBelowLevel2;
+  boolean isBelowLevel2;
   boolean crowded;
 
   /** Records that began more recently than this are held back. */

@@ -1,8 +1,7 @@
 package io.slicewatch.emitter;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.slicewatch.wire.SourceKind;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.slicewatch.emitter.spool.Records;
 import io.slicewatch.emitter.spool.Ring;
@@ -11,6 +10,7 @@ import io.slicewatch.emitter.spool.SpoolLayout;
 import io.slicewatch.emitter.spool.SpoolMemory;
 import io.slicewatch.emitter.spool.SpoolReader;
 import io.slicewatch.wire.SourceInfo;
+import io.slicewatch.wire.SourceKind;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -22,9 +22,11 @@ class OverflowTest {
       Spool.create(
           (bytes, peak) -> SpoolMemory.unshared(bytes),
           SpoolLayout.of(source, 1 << 20, BODY.length, 100),
-          source, SourceKind.PLAIN, List.of("a:1"));
+          source,
+          SourceKind.PLAIN,
+          List.of("a:1"));
   private int overflowsDue;
- private final Ring ring = new Ring(spool, this::call, this::call, this::call);
+  private final Ring ring = new Ring(spool, this::call, this::call, this::call);
   private final SpoolReader reader = new SpoolReader(spool, false);
 
   @Test

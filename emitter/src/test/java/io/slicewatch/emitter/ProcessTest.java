@@ -52,7 +52,8 @@ class ProcessTest {
     assertThat(start("exit").waitFor()).isZero();
     assertThat(node.lane.only().texts()).containsExactly("last 1");
     assertThat(node.lane.only().ending).isEqualTo(Ending.CLEAN);
-    assertThat(spools).isDirectoryNotContaining(each -> !each.getFileName().toString().startsWith("time-"));
+    assertThat(spools)
+        .isDirectoryNotContaining(each -> !each.getFileName().toString().startsWith("time-"));
   }
 
   @Test

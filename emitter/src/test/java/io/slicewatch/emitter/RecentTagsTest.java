@@ -1,15 +1,14 @@
 package io.slicewatch.emitter;
 
-import java.util.HashMap;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
-import io.slicewatch.testing.KnownBug;
 import io.slicewatch.wire.Tag;
 import io.slicewatch.wire.Tags;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -67,7 +66,8 @@ final class RecentTagsTest {
       long number = few.remember(timeNs, tag.giver());
       few.find(number, found);
       assertThat(found.giver).isIn(tag.giver(), Tags.NOBODY);
-      assertThat(found.giver).isIn(given.computeIfAbsent(number, first -> tag).giver(), Tags.NOBODY);
+      assertThat(found.giver)
+          .isIn(given.computeIfAbsent(number, first -> tag).giver(), Tags.NOBODY);
     }
   }
 

@@ -32,7 +32,7 @@ final class VirtualHost implements Platform {
   final Set<String> silent = new HashSet<>();
 
   long hopNs = 200_000;
- long lastKnownTimeNs = Long.MAX_VALUE;
+  long lastKnownTimeNs = Long.MAX_VALUE;
   int laneConnections;
   int directoryConnections;
 
@@ -185,12 +185,12 @@ final class VirtualHost implements Platform {
   }
 
   @Override
- public long lastKnownTimeNs() {
- return lastKnownTimeNs;
- }
+  public long lastKnownTimeNs() {
+    return lastKnownTimeNs;
+  }
 
- @Override
- public void warn(String message) {
+  @Override
+  public void warn(String message) {
     whileWarning.run();
     warnings.add(message);
   }

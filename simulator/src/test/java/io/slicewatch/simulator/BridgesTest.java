@@ -197,7 +197,14 @@ class BridgesTest {
 
   /** Every row has one time and a shape of its own, and some have types that no rule declares. */
   @ParameterizedTest
-  @CsvSource({"0, lives", "50, lives", "0, killed", "50, killed", "50, killed midway", "50, failover"})
+  @CsvSource({
+    "0, lives",
+    "50, lives",
+    "0, killed",
+    "50, killed",
+    "50, killed midway",
+    "50, failover"
+  })
   void aBridgeOfAnyTypeKeepsTheOrderOfItsRows(int errorMs, String fate) {
     EmitterHost host = new EmitterHost(world, world.addHost(100), cluster.endpoints());
     EmitterBuilder log = EmitterHost.small("log").ownTimes(Duration.ofMillis(errorMs));
@@ -210,17 +217,25 @@ class BridgesTest {
     for (int row = 0; row < 100; row++) {
       String extra = "extra" + row;
       for (EventType type : row % 2 == 0 ? List.of(OPEN, PING, LOCK) : List.of(LOCK, PING, OPEN)) {
-        assertThat(bridge.event(type.integer(extra)).at(committedNs).set("id", row).set(extra, 1).emit())
+        assertThat(
+                bridge
+                    .event(type.integer(extra))
+                    .at(committedNs)
+                    .set("id", row)
+                    .set(extra, 1)
+                    .emit())
             .isEqualTo(EmitStatus.BUFFERED);
       }
       bridge.event(EventType.named(extra).key("id")).at(committedNs).set("id", row).emit();
       if (row == 50 && fate.equals("failover")) {
-        cluster.hosts().forEach(node -> {
- node.kill();
-          world.runFor(Duration.ofSeconds(2));
-          cluster.boot(node);
-          world.runFor(Duration.ofSeconds(3));
-        });
+        cluster
+            .hosts()
+            .forEach(node -> {
+              node.kill();
+              world.runFor(Duration.ofSeconds(2));
+              cluster.boot(node);
+              world.runFor(Duration.ofSeconds(3));
+            });
       } else if (row < 60 && !fate.equals("killed")) {
         world.runFor(Duration.ofMillis(20));
       }

@@ -1,22 +1,25 @@
 package io.slicewatch.simulator;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Map;
-import java.time.Duration;
-import io.slicewatch.testing.KnownBug;
-import io.slicewatch.simulator.world.Host;
-import io.slicewatch.simulator.load.Application;
-import io.slicewatch.simulator.cluster.Shape;
-import io.slicewatch.simulator.cluster.Operator;
-import io.slicewatch.cluster.control.OperatorRequest;
-import io.slicewatch.cluster.control.ControllerStatus;
-import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.cluster.control.ControllerStatus;
+import io.slicewatch.cluster.control.OperatorRequest;
+import io.slicewatch.simulator.cluster.Operator;
+import io.slicewatch.simulator.cluster.Shape;
+import io.slicewatch.simulator.load.Application;
+import io.slicewatch.simulator.world.Host;
+import io.slicewatch.testing.KnownBug;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 /** The leader's clock runs fast for a while, and an order is settled just in time. */
 class LeadersDriftTest extends ClusterScenario {
   LeadersDriftTest() {
-    super(Shape.PLAIN, """
+    super(
+        Shape.PLAIN,
+        """
         event order(id: key) event settle(id: key)
         rule settled per id { expect order followed by settle within 60s }
         """);

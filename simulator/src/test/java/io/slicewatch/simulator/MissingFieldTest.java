@@ -1,27 +1,26 @@
 package io.slicewatch.simulator;
 
-import java.util.Collections;
-import io.slicewatch.simulator.cluster.Operator;
-import io.slicewatch.engine.Verdict;
-import io.slicewatch.cluster.control.OperatorRequest;
-import io.slicewatch.simulator.cluster.SimulatedSubscriber;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.emitter.Delivery;
 import io.slicewatch.emitter.Emitter;
 import io.slicewatch.emitter.EventType;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
+import io.slicewatch.simulator.cluster.SimulatedSubscriber;
 import io.slicewatch.simulator.world.EmitterHost;
 import io.slicewatch.simulator.world.SimulatedWorld;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An older version of an application, which lacks a field that a rule reads. */
 class MissingFieldTest {
@@ -101,14 +100,15 @@ class MissingFieldTest {
     Map<String, Delivery> answers = new HashMap<>();
     for (int id = 0; id < 200; id++) {
       if (id == 20) {
-        new Operator(cluster).request(new OperatorRequest.ApplyRules(Map.of("all", more), true, false), _ -> {});
+        new Operator(cluster)
+            .request(new OperatorRequest.ApplyRules(Map.of("all", more), true, false), _ -> {});
       }
       emitter.event(ORDER).after(world.trueTimeNs() + aheadMs * 1_000_000L).set("id", id).emit();
       emitter.event(refund).set("id", id).set("amount", 1).emit();
       CompletableFuture<Delivery> flushed = emitter.flushAsync();
       assertThat(world.runUntil(flushed::isDone, Duration.ofSeconds(30))).isTrue();
       world.runFor(Duration.ofMillis(10));
- answers.put(String.valueOf(id), flushed.join());
+      answers.put(String.valueOf(id), flushed.join());
     }
     world.runFor(Duration.ofSeconds(10));
 

@@ -203,7 +203,6 @@ class PostLeasesTest extends ClusterScenario {
   }
 
   @Test
-  
   void norDoesItOnANodeThatNeverHadTheTime() {
     cluster.openPorts();
     world.network().isolate(troubled);

@@ -3,7 +3,8 @@ package io.slicewatch.wire;
 import java.util.List;
 
 /**
- * What a source says about itself. Within an incarnation, only the schemas of a {@link SourceKind#BRIDGE_OF_ANY_TYPE} change, by growing at their end.
+ * What a source says about itself. Within an incarnation, only the schemas of a {@link
+ * SourceKind#BRIDGE_OF_ANY_TYPE} change, by growing at their end.
  *
  * @param incarnation random, and new each time that an emitter is created
  * @param ownTimes whether the caller gives times and promises, in place of the cluster's clock

@@ -35,9 +35,9 @@ public record ClockSnapshot(
       return back;
     }
     Dating anyTime = new Dating(Math.max(1, floorNs), nowNs);
- if (!isWitnessed && uptime.isEmpty()) {
- return anyTime;
- }
+    if (!isWitnessed && uptime.isEmpty()) {
+      return anyTime;
+    }
     Dating one = isWitnessed ? forwards : back;
     Dating other = uptime.isPresent() ? back : forwards;
     long earliestNs = Math.max(Math.min(one.earliestNs, other.earliestNs), floorNs);

@@ -43,7 +43,7 @@ final class EntryRouter implements LaneRecords {
 
   private static final int MAX_DECLARATIONS = 1 << 16;
   private static final int MAX_KNOWN_TYPES = 1 << 19;
- private static final int MAX_OF_POSTS = 16;
+  private static final int MAX_OF_POSTS = 16;
 
   /** What the routers of one feed share. */
   record Shared(
@@ -77,7 +77,7 @@ final class EntryRouter implements LaneRecords {
   private final List<Keyless> keyless = new ArrayList<>();
   private final Frame frame = new Frame();
   private int knownTypes;
- private Router router;
+  private Router router;
   private @Nullable LaneFrontier frontier;
 
   // The piece of the entry that is routed, and where its counting starts. See LanePlace.record.

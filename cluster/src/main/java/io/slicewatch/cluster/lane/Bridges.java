@@ -1,8 +1,8 @@
 package io.slicewatch.cluster.lane;
 
-import io.slicewatch.wire.EventSchema;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.engine.gaps.Gap;
+import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.SourceInfo;
 import java.util.ArrayList;
@@ -229,7 +229,9 @@ final class Bridges {
   void widen(Source bridge, List<EventSchema> schemas) {
     DeclaredTypes before = bridge.declarations;
     if (schemas.size() > before.schemas.size()) {
-      draft.note(new Note.Widened(bridge.ref(), List.copyOf(schemas.subList(before.schemas.size(), schemas.size()))));
+      draft.note(
+          new Note.Widened(
+              bridge.ref(), List.copyOf(schemas.subList(before.schemas.size(), schemas.size()))));
       before.moveCountsTo(bridge.declarations);
     }
   }
@@ -238,8 +240,8 @@ final class Bridges {
   void awaitOnAll(Source bridge) {
     Set<String> types = new TreeSet<>(bridge.awaitedTypes());
     types.addAll(declaredTypes.get());
- types.addAll(bridge.declarations.names);
- if (!bridge.ended() && (bridge.allTypes == null || types.size() > bridge.allTypes.size())) {
+    types.addAll(bridge.declarations.names);
+    if (!bridge.ended() && (bridge.allTypes == null || types.size() > bridge.allTypes.size())) {
       draft.note(new Note.AwaitedOnAll(bridge.ref(), List.copyOf(types)));
       gaps.widen(bridge);
     }

@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.lane;
 
-import java.util.stream.Stream;
 import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.entries.LaneSource;
 import io.slicewatch.cluster.entries.RefusedEvent;
@@ -22,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a lane's log adds up to: its sources, the event types used so far, and its frontier. */
@@ -392,7 +392,7 @@ final class LaneState implements RecordSink {
         source(declared.ref()).listing = declared.listing();
       }
       case Note.Widened wider -> widen(source(wider.ref()), wider.added());
- case Note.Rehosted moved -> source(moved.ref()).rehost(moved.host());
+      case Note.Rehosted moved -> source(moved.ref()).rehost(moved.host());
       case Note.Bookmarked marked -> source(marked.ref()).bookmark = marked.bookmark();
       case Note.RefusedLines lines -> recentRefusals.put(lines);
       case Note.Obsolete _ -> {}

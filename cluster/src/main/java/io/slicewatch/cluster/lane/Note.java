@@ -46,7 +46,7 @@ sealed interface Note {
           ActsOnceAccepted.class,
           PromisedBeforeGuess.class,
           RefusedLines.class,
- Widened.class);
+          Widened.class);
 
   /**
    * A source's first contact.

@@ -17,7 +17,7 @@ final class Source {
   final int visit;
 
   /** How the entries that have its number are read. Its types can only grow at their end. */
- LaneSource view;
+  LaneSource view;
 
   /** It is negative for a source that posts, which no record but a note has the number of. */
   private final int ref;

@@ -1,7 +1,6 @@
 package io.slicewatch.cluster.lane;
 
 import io.slicewatch.cluster.map.Release;
-import java.util.function.IntSupplier;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.Protocol;
@@ -12,6 +11,7 @@ import io.slicewatch.wire.SourceKind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Lets sources into a lane, and out of it. */
@@ -30,12 +30,17 @@ final class SourceRegistry {
   private final Bridges bridges;
   private final StandIns standIns;
   private final IntSupplier level;
- private final long termStartNs;
+  private final long termStartNs;
 
   SourceRegistry(
-      EntryDraft draft, SourceWatch watch, SourceGaps gaps, Bridges bridges, StandIns standIns, IntSupplier level) {
- this.level = level;
- this.standIns = standIns;
+      EntryDraft draft,
+      SourceWatch watch,
+      SourceGaps gaps,
+      Bridges bridges,
+      StandIns standIns,
+      IntSupplier level) {
+    this.level = level;
+    this.standIns = standIns;
     this.draft = draft;
     this.watch = watch;
     this.gaps = gaps;
@@ -53,8 +58,7 @@ final class SourceRegistry {
     List<EventSchema> schemas = hello.source().schemas();
     Source known = state.find(hello.source(), hello.visit());
     if (known != null) {
-      return known.declarations.schemas.equals(schemas)
-          ? null : objectionToChange(known, hello);
+      return known.declarations.schemas.equals(schemas) ? null : objectionToChange(known, hello);
     }
     if (!bringsNothingOld(hello)
         && hello.firstSequence() == 0
@@ -84,10 +88,14 @@ final class SourceRegistry {
     if (hello.kind() != SourceKind.BRIDGE_OF_ANY_TYPE
         || level.getAsInt() < Release.SECOND_LEVEL
         || !before.subList(0, common).equals(now.subList(0, common))) {
-      return new Reply.Rejected(hello.handle(), Reply.Rejection.INVALID, "this incarnation of the source declared other event types before");
+      return new Reply.Rejected(
+          hello.handle(),
+          Reply.Rejection.INVALID,
+          "this incarnation of the source declared other event types before");
     }
     return now.size() > common && declaredFields() > MAX_DECLARED_FIELDS
-        ? new Reply.Rejected(hello.handle(), Reply.Rejection.BUSY, "the lane has as many event types as it can hold")
+        ? new Reply.Rejected(
+            hello.handle(), Reply.Rejection.BUSY, "the lane has as many event types as it can hold")
         : null;
   }
 
@@ -108,7 +116,7 @@ final class SourceRegistry {
     }
     if (source.kind == SourceKind.BRIDGE_OF_ANY_TYPE) {
       bridges.widen(source, hello.source().schemas());
- bridges.awaitOnAll(source);
+      bridges.awaitOnAll(source);
     }
     if (known == null && source.kind.isBridge()) {
       bridges.started(source, hello.earliestNs());

@@ -45,7 +45,7 @@ public final class Adopter {
 
   private static final Duration STAY_INFORMED = Duration.ofSeconds(2);
   private static final Duration SAVE_TIME = Duration.ofSeconds(30);
- private static final int PEEK_BYTES = 64;
+  private static final int PEEK_BYTES = 64;
 
   /** Folders that were passed over are reported, and looked at again, this often. */
   private static final Duration LOOK_AGAIN = Duration.ofHours(1);
@@ -64,7 +64,7 @@ public final class Adopter {
   private Duration patience = FIRST_PATIENCE;
   private long standsBackUntilScan;
   private long savesTimeAtScan;
- private long scans;
+  private long scans;
   private long series;
   private volatile boolean stopped;
 
@@ -128,7 +128,7 @@ public final class Adopter {
     scanLater(ofSeries);
     if (scans % STAY_INFORMED.dividedBy(interval) == 0) {
       sender.stayInformed();
-      }
+    }
     if (scans >= savesTimeAtScan && sender.clusterTime().isKnown()) {
       savesTimeAtScan = scans + SAVE_TIME.dividedBy(interval);
       LastKnownTime.save(spools, sender.clusterTime().earliestNs());

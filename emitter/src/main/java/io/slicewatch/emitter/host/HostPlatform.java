@@ -120,12 +120,12 @@ final class HostPlatform implements Platform {
   }
 
   @Override
- public long lastKnownTimeNs() {
- return LastKnownTime.read(spools);
- }
+  public long lastKnownTimeNs() {
+    return LastKnownTime.read(spools);
+  }
 
- @Override
- public void warn(String message) {
+  @Override
+  public void warn(String message) {
     WarningLog.warn(message, null);
   }
 }

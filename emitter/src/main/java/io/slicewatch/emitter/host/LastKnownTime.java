@@ -1,13 +1,14 @@
 package io.slicewatch.emitter.host;
 
 import io.slicewatch.wire.BigEndian;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.nio.channels.FileChannel;
-import java.nio.ByteBuffer;
-import java.io.IOException;
+
 /**
  * Keeps a cluster time that has passed, beside spools that are on disk. If a source never reaches
  * the cluster before its host reboots, its gap starts there, since no wall clock can be believed.

@@ -140,10 +140,10 @@ public final class ClusterTime {
   }
 
   long lastKnownOnHostNs() {
- return platform.lastKnownTimeNs();
- }
+    return platform.lastKnownTimeNs();
+  }
 
- ClockHistory history() {
+  ClockHistory history() {
     return history;
   }
 

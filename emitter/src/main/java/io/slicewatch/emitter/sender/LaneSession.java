@@ -288,7 +288,7 @@ public final class LaneSession extends HandleOwner {
         && (lostUpToSequence >= 0 || outbox.isDrained())) {
       long end = Math.max(outbox.nextSequence(), lostUpToSequence);
       Request.Ending ending = outbox.ending(lostUpToSequence >= 0 || hasUnreportedJump);
- lane.ask(new Request.Close(sender.nowNs(), handle, end, ending));
+      lane.ask(new Request.Close(sender.nowNs(), handle, end, ending));
       state = State.CLOSING;
     } else if (state == State.OPEN) {
       sendOrAwaitReading(lane, tick);

@@ -1,6 +1,5 @@
 package io.slicewatch.emitter.sender;
 
-import io.slicewatch.wire.SourceInfo;
 import io.slicewatch.emitter.spool.Records;
 import io.slicewatch.emitter.spool.Ring;
 import io.slicewatch.emitter.spool.Spool;
@@ -13,6 +12,7 @@ import io.slicewatch.wire.FieldType;
 import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Reply;
 import io.slicewatch.wire.Request;
+import io.slicewatch.wire.SourceInfo;
 import io.slicewatch.wire.Values;
 import io.slicewatch.wire.WireException;
 import org.jspecify.annotations.Nullable;
@@ -35,9 +35,9 @@ final class Outbox {
   private static final long ROUGH_START_NS = 2_000_000_000L;
 
   /** A lane takes an earlier one to mean that the source has had no event. */
- private static final long EARLIEST_START_NS = 2;
+  private static final long EARLIEST_START_NS = 2;
 
- /** A record of a jump starts no longer before it than this, so that its bound can reach it. */
+  /** A record of a jump starts no longer before it than this, so that its bound can reach it. */
   private static final long OLDEST_JUMP_NS = 60_000_000_000L;
 
   private final Spool spool;
@@ -56,6 +56,7 @@ final class Outbox {
 
   /** How many types its last hello declared. */
   private int greetedTypes;
+
   private long acknowledgedEvents;
   private long acknowledgedDrops;
   private long reportedBlindDrops;
@@ -63,7 +64,7 @@ final class Outbox {
   /** The ring is null for a spool whose writers are dead. */
   Outbox(Spool spool, SourceClock clock, ClusterTime time, @Nullable Ring ring) {
     this.spool = spool;
- this.greetedTypes = spool.source().schemas().size();
+    this.greetedTypes = spool.source().schemas().size();
     this.clock = clock;
     this.time = time;
     this.sealer = new Sealer(spool, clock, time, ring == null);
@@ -184,13 +185,9 @@ final class Outbox {
 
   Request.Hello hello(long stampNs, int handle, int visit, long firstSequence) {
     SourceInfo source = spool.source();
- greetedTypes = source.schemas().size();
- return new Request.Hello(stampNs, handle, source,
-        visit,
-        firstSequence,
-        promiseNs() + 1,
-        spool.kind(),
-        false);
+    greetedTypes = source.schemas().size();
+    return new Request.Hello(
+        stampNs, handle, source, visit, firstSequence, promiseNs() + 1, spool.kind(), false);
   }
 
   /** Returns how the source ends, given whether it may lack events for a reason of the caller's. */

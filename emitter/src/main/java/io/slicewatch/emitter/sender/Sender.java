@@ -89,8 +89,10 @@ public final class Sender {
 
   /** Returns a session that takes events and never sends them. Any thread. */
   public LaneSession rehearse(SourceInfo source, SpoolLayout layout) {
-    Spool spool = Spool.create((bytes, peak) -> SpoolMemory.unshared(bytes), layout, source, SourceKind.PLAIN, seeds);
- return newSession(spool, false);
+    Spool spool =
+        Spool.create(
+            (bytes, peak) -> SpoolMemory.unshared(bytes), layout, source, SourceKind.PLAIN, seeds);
+    return newSession(spool, false);
   }
 
   private LaneSession newSession(Spool spool, boolean sharesConnection) {

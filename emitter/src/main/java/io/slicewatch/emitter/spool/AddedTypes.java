@@ -1,11 +1,12 @@
 package io.slicewatch.emitter.spool;
 
-import java.util.ArrayList;
-import java.util.List;
-import io.slicewatch.wire.WireException;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.SourceInfo;
+import io.slicewatch.wire.WireException;
+import java.util.ArrayList;
+import java.util.List;
+
 /**
  * The part of a spool that lists the event types which a bridge has met since it started. Each is a
  * length, which is written last, and an encoded {@link SourceInfo} that has only that type.

@@ -32,7 +32,7 @@ final class ChunkPool {
       int chunk = 64 * word + Long.numberOfTrailingZeros(~bits);
       if (bits == -1 || chunk >= chunks) {
         word++;
-      continue;
+        continue;
       }
       everUsed.accumulateAndGet(chunk + 1, Math::max);
       if (taken.compareAndSet(word, bits, bits | 1L << chunk)) {

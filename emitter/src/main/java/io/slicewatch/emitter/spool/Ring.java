@@ -103,7 +103,7 @@ public final class Ring {
     this.hasMemory = new boolean[layout.totalChunks()];
     Arrays.fill(hasMemory, 0, Spool.LEAST_CHUNKS, true);
     this.releases = new int[layout.totalChunks()];
- this.latestStamp = latestStamp;
+    this.latestStamp = latestStamp;
     this.moment = moment;
     this.hurry = hurry;
     pool.take();

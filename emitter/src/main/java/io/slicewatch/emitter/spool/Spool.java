@@ -1,7 +1,5 @@
 package io.slicewatch.emitter.spool;
 
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.wire.EventSchema;
@@ -14,7 +12,9 @@ import io.slicewatch.wire.WireException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A spool's header, and the addresses of the chunks after it.
@@ -46,6 +46,7 @@ public final class Spool {
 
   /** Version 4 is version 3 with {@link AddedTypes}. A spool gets it with the first of those. */
   private static final int WIDENED_MAGIC = 0x53575304;
+
   private static final int CHECKSUM = 4;
   private static final int HEAD = 8;
   private static final int ACKNOWLEDGED = 16;
@@ -66,7 +67,7 @@ public final class Spool {
   final ByteBuffer buffer;
   private final SpoolMemory memory;
   private final SpoolLayout layout;
-  
+
   private final List<String> seeds;
   private final int chunksStart;
   private final int chunkBytes;
@@ -94,8 +95,12 @@ public final class Spool {
 
   /** Creates the spool of a source that will contact its cluster at the given addresses. */
   public static Spool create(
-      Allocator allocator, SpoolLayout layout, SourceInfo source, SourceKind kind, List<String> seeds) {
- byte[] description = source.encode();
+      Allocator allocator,
+      SpoolLayout layout,
+      SourceInfo source,
+      SourceKind kind,
+      List<String> seeds) {
+    byte[] description = source.encode();
     byte[] addresses = String.join(",", seeds).getBytes(UTF_8);
     int constantsBytes = SIZES_BYTES + description.length + addresses.length;
     int headerBytes = (CONSTANTS + constantsBytes + PAGE_BYTES - 1) & -PAGE_BYTES;
@@ -149,7 +154,8 @@ public final class Spool {
     byte[] addresses = new byte[addressBytes];
     in.get(description).get(addresses);
     SourceInfo source = SourceInfo.decode(description, 0, descriptionBytes);
-    Spool spool = new Spool(memory, layout, source, List.of(new String(addresses, UTF_8).split(",", -1)));
+    Spool spool =
+        new Spool(memory, layout, source, List.of(new String(addresses, UTF_8).split(",", -1)));
     if (magic == WIDENED_MAGIC) {
       spool.source = spool.sourceWith(new AddedTypes(memory, spool.chunksStart).read());
     }
@@ -175,8 +181,8 @@ public final class Spool {
   }
 
   public boolean hasAddedTypes() {
- return AtomicWords.getInt(buffer, 0) == WIDENED_MAGIC;
-}
+    return AtomicWords.getInt(buffer, 0) == WIDENED_MAGIC;
+  }
 
   private SourceInfo sourceWith(List<EventSchema> more) {
     return source.withSchemas(Stream.concat(source.schemas().stream(), more.stream()).toList());
@@ -310,8 +316,6 @@ public final class Spool {
     long kind = AtomicWords.getLong(buffer, KIND);
     return kind >= 0 && kind < KINDS.size() ? KINDS.get((int) kind) : SourceKind.PLAIN;
   }
-
-  
 
   /** Returns whether the source's end is only a pause, whichever process brings it about. */
   public boolean endsInPause() {

@@ -1,6 +1,5 @@
 package io.slicewatch.feeds.clients;
 
-import org.jspecify.annotations.Nullable;
 import io.slicewatch.emitter.host.TimeNamespace;
 import io.slicewatch.emitter.sender.ClockReadings;
 import io.slicewatch.traces.relay.RelayBatch;
@@ -8,6 +7,7 @@ import io.slicewatch.traces.relay.RelayedLog;
 import io.slicewatch.wire.Protocol;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns lines of an emitter's log into a batch, by giving their moments the cluster's times.
@@ -46,7 +46,7 @@ final class BatchDraft {
   private final ClockReadings clock;
   private final long readNs;
   private final long promisedNs;
- private final long resumedNs;
+  private final long resumedNs;
   private final long damageFromNs;
   private final List<RelayBatch.Entry> records = new ArrayList<>();
   private final List<RelayBatch.Loss> losses = new ArrayList<>();
@@ -66,7 +66,7 @@ final class BatchDraft {
     this.readNs = readNs;
     this.promisedNs = settled.promiseNs();
     this.momentNs = settled.momentNs();
- this.resumedNs = settled.momentNs();
+    this.resumedNs = settled.momentNs();
     this.droppedUntilNs = settled.droppedUntilNs();
   }
 
@@ -102,7 +102,8 @@ final class BatchDraft {
         event.timeNs() >= truth.earliestNs() - Protocol.MAX_ERROR_NS
             && event.timeNs() <= truth.latestNs() + Protocol.MAX_AHEAD_NS;
     // An earlier agent's promise is known only to be before the moment that it had settled.
-    long leastNs = promisedNs == 0 && event.momentNs() < resumedNs ? truth.latestNs() : promisedNs + 1;
+    long leastNs =
+        promisedNs == 0 && event.momentNs() < resumedNs ? truth.latestNs() : promisedNs + 1;
     long timeNs = Math.max(isPlausible ? event.timeNs() : truth.middleNs(), leastNs);
     long ownErrorNs = Math.max(timeNs - truth.earliestNs(), truth.latestNs() - timeNs);
     if (event.momentNs() > readNs) {
@@ -161,6 +162,8 @@ final class BatchDraft {
 
   RelayBatch toBatch(RelayedLog log, long from, long next, long promiseNs, boolean closes) {
     return new RelayBatch(
-        new RelayBatch.Header(log, from, next, errorNs, promiseNs, 0, losses, closes, settled().bookmark()), records);
+        new RelayBatch.Header(
+            log, from, next, errorNs, promiseNs, 0, losses, closes, settled().bookmark()),
+        records);
   }
 }

@@ -1,9 +1,8 @@
 package io.slicewatch.feeds.clients;
 
-import java.util.List;
-import io.slicewatch.emitter.sender.ClockReadings;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
+import io.slicewatch.emitter.sender.ClockReadings;
 import io.slicewatch.feeds.ClusterTimes;
 import io.slicewatch.feeds.Nodes;
 import io.slicewatch.feeds.RareWarning;
@@ -14,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -51,8 +51,8 @@ public final class ClientAgent {
   private final AgentLock agentLock;
   private Set<Path> seen = Set.of();
 
- /** A cluster time from before the last scan, which may be an earlier agent's. */
- private long scannedAfterNs;
+  /** A cluster time from before the last scan, which may be an earlier agent's. */
+  private long scannedAfterNs;
 
   /**
    * Makes an agent, and its folder.
@@ -101,7 +101,7 @@ public final class ClientAgent {
   /** Runs until it is interrupted. */
   public void run() throws InterruptedException {
     scannedAfterNs = clock.lastKnownTimeNs();
- ClusterTimes times = ClusterTimes.start(nodes, clock.lastReading());
+    ClusterTimes times = ClusterTimes.start(nodes, clock.lastReading());
     serve(times);
     LOG.info("serving the Python and Node emitters in {}", folder);
     while (true) {
@@ -137,7 +137,10 @@ public final class ClientAgent {
       long scanNs = System.nanoTime();
       ClockReadings.Summary reading = times.readings().summary();
       Set<Path> clients = clients();
-      List<Path> found = clients.stream().filter(client -> !seen.contains(client) && !new ClientFolder(client).isWatched()).toList();
+      List<Path> found =
+          clients.stream()
+              .filter(client -> !seen.contains(client) && !new ClientFolder(client).isWatched())
+              .toList();
       found.forEach(client -> new ClientFolder(client).markStartedAfter(scannedAfterNs));
       scannedAfterNs = reading.monotonicNs() + reading.offset().earliestNs();
       newEmitters.found(found, scanNs);

@@ -40,7 +40,7 @@ final class ClientFolder {
   private static final String STALLED = "stalled";
   private static final String BOOT = "boot-";
   private static final String AFTER = "after-";
- private static final String TYPE = "type-";
+  private static final String TYPE = "type-";
   private static final String LOST = "lost-";
   private static final String TOLD = "told-";
   private static final long LOSS_MARK_COVERS_NS = 100_000_000;

@@ -38,7 +38,7 @@ final class ClockFiles {
   /** The reading that an agent has saved since this boot, if any has. */
   ClockReadings.@Nullable Summary lastReading() {
     try {
- String[] words = savedWords();
+      String[] words = savedWords();
       if (words.length < 4 || !words[0].equals(boot())) {
         return null;
       }
@@ -64,7 +64,9 @@ final class ClockFiles {
 
   private String[] savedWords() throws IOException {
     Object owner = Files.getAttribute(readingFile, "unix:uid", NOFOLLOW_LINKS);
-    return ClientAgent.ownUser().equals(owner) ? Files.readString(readingFile).split(" ", -1) : new String[0];
+    return ClientAgent.ownUser().equals(owner)
+        ? Files.readString(readingFile).split(" ", -1)
+        : new String[0];
   }
 
   /**

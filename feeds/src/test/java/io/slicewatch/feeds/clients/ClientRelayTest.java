@@ -10,7 +10,6 @@ import io.slicewatch.emitter.host.UntrustedFolder;
 import io.slicewatch.feeds.ClusterTimes;
 import io.slicewatch.feeds.Nodes;
 import io.slicewatch.feeds.Relay;
-import io.slicewatch.testing.KnownBug;
 import io.slicewatch.traces.relay.RelayBatch;
 import java.io.IOException;
 import java.net.StandardProtocolFamily;
@@ -107,7 +106,6 @@ class ClientRelayTest implements Nodes {
 
   /** The line was stamped before the first agent's promise, and written after it. */
   @Test
-  
   void theNextAgentKeepsThePromiseOfTheLast() throws Exception {
     long stampedNs = System.nanoTime() - SECOND / 2;
     killsAgent = _ -> taken.size() == 1;
@@ -226,7 +224,10 @@ class ClientRelayTest implements Nodes {
 
   @Test
   void afterARebootALogThatWasNeverHeardOfIsAGapOnlySinceItsStart() throws Exception {
-    Path reading = Files.writeString(folder.resolve("reading"), "earlier %d %d 0".formatted(System.nanoTime() - 60 * SECOND, offsetNs));
+    Path reading =
+        Files.writeString(
+            folder.resolve("reading"),
+            "earlier %d %d 0".formatted(System.nanoTime() - 60 * SECOND, offsetNs));
     new ClientFolder(folder).markStartedAfter(new ClockFiles(reading, reading).lastKnownTimeNs());
     assumeFalse(new UntrustedFolder(folder).isInMemory());
     writeHeader("an earlier boot");
@@ -239,7 +240,6 @@ class ClientRelayTest implements Nodes {
   }
 
   @Test
-  
   void andThatStartDoesNotRestOnTheWallClockOfThatBoot() throws Exception {
     assumeFalse(new UntrustedFolder(folder).isInMemory());
     long startedNs = System.nanoTime() + offsetNs - 60 * SECOND;
@@ -323,8 +323,8 @@ class ClientRelayTest implements Nodes {
     } else if (from >= 0 && (position < 0 || position == from)) {
       taken.add(batch);
       position = batch.header().next();
- }
- Long bookmark = taken.isEmpty() ? null : taken.getLast().header().bookmark();
+    }
+    Long bookmark = taken.isEmpty() ? null : taken.getLast().header().bookmark();
     return new RelayBatch.Receipt(position, 0, 0, 0, 0, null, bookmark);
   }
 
