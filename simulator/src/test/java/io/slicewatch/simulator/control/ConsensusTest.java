@@ -1,5 +1,6 @@
 package io.slicewatch.simulator.control;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.ControlMessage;
@@ -49,16 +50,17 @@ class ConsensusTest {
     try (ControlRig rig = ControlRig.started(1, 3, 3)) {
       rig.run(5);
       rig.ask(0, OperatorRequest.SetValue.of("large", "x".repeat(1 << 20)));
-      rig.ask(0, OperatorRequest.SetValue.of("small", "first"));
-      rig.run(1);
-      WeakReference<?> early = new WeakReference<>(rig.map(rig.status(0).leader()).settings());
+List<WeakReference<?>> entries = new ArrayList<>();
+rig.world.network().setFilter((_, _, message) -> {
+ if (message instanceof ControlMessage.Push push && push.delta() != null) { entries.add(new WeakReference<>(push.delta())); }
+ return false; });
       for (int change = 0; change < 40; change++) {
         rig.ask(0, OperatorRequest.SetValue.of("small", "" + change));
       }
       rig.run(20);
       System.gc();
 
-      assertThat(early.refersTo(null)).isTrue();
+      assertThat(entries.getFirst().refersTo(null)).isTrue();
     }
   }
 
