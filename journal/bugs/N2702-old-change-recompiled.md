@@ -15,4 +15,9 @@ The printer keeps those brackets, and prints a duration past 292 years in days. 
 
 **Cost.** Each `apply` links one more program.
 
-**Left.** A cluster whose checkpoints are already refused is not repaired.
+**Left.** A cluster that 0.2.0 has already stopped is not repaired. After the upgrade its nodes run and refuse their checkpoints, as `finds/teams/upgrade_after_misprint.py release` shows. Two repairs were weighed, and neither was built.
+
+| Repair | Why not |
+|---|---|
+| Restoring the brackets from the newest whole files | A cluster that survived the misprint has checkpoints under the misprinted key, and the same map. This would stop it. So it needs an operator's command that rewrites the stored edit, which is the next thing to try |
+| Accepting the old key in a checkpoint | The misprint also adds a version where the whole files begin, which shifts the indexes of all later rules |
