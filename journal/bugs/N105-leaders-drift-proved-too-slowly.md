@@ -15,4 +15,8 @@ So nothing was proved for 25 s, and half the drift only after 70 s. The simulato
 
 **Limits.** Until a drift is proved, time gains about as much as the quickest trips are uncertain, which was 2 to 3 ms under load. That is in no bound, though it is about the least that a deadline is allowed.
 
-That has no test, and no fix has been tried.
+`LeadersDriftTest` shows it, and is expected to fail. At 500 parts in a million an event 0.5 ms inside its deadline is blamed. After 2 s at 5,000, so is one 3 ms inside.
+
+**Tried.** With 6 ms added to every node's bound at all times, both cases passed. But healthy events 12 ms apart then race, and three cases of `ClusterTimeTest` that limit the bounds failed. A faster slew could still outrun it. It was undone.
+
+Not built: following the median clock's offset, and not only its rate, would give back what was gained, but not for a timer that ends meanwhile. The leader could also cancel its own slews by the unslewed clock, which leaves only true drift.

@@ -21,6 +21,7 @@ A copy that lacks an event is marked through a descriptor that is already open, 
 | A sending process beside each worker | An interpreter's memory for each, and it dies with its container too |
 
 **Test.** `ClientSettingsTest.aPoolsEndLosesNoEventOfItsWorkers` failed until then. The setting `killed_process` has Python and Node.
+Both languages failed `killed_process` before. `finds/emitters/killed_workers_without_an_agent.py` kills 20 workers of a real cluster, with 180,000 numbered events. It passes, as does its control.
 
 **Cost.** One write for each event, as with an agent, and shared memory for what is unsent.
 

@@ -16,6 +16,7 @@ takes a slot too, since its number could likewise have gained one.
 Putting the source's index into the number's low bits was weighed. A source that tags every 50 ns would then run ahead of the clock.
 
 **Test.** `RecentTagsTest.aNumberIsNeverGivenForASecondTag`, which is deterministic, and the one that found it.
+The first failed before.
 
 **Cost.** 1 MiB. A tag that is parsed to a `long` only after about 32,768 newer ones has no source, as if it had been kept
 that long. If it races, the failure is a suspect. After cluster time is reset backwards, that holds for a busy process's

@@ -25,6 +25,7 @@ before it sends that event, and the lane logs the added types (`Note.Widened`). 
 
 **Test.** `BridgesTest.aBridgeOfAnyTypeKeepsTheOrderOfItsRows` has 400 types, with kills and restarts of every node.
 `StrayEventsTest.aBridgeOfAnyTypeKeepsItsNewTypesUntilTheClusterCanTakeThem` has a lane below level 2.
+All six cases of the first test failed before. The five cases in `finds/bridges` pass, as do their controls.
 
 **Cost.** A round trip for each run of new types. A spool with added types has version 4, which an adopter of 0.2.0 leaves
 alone. Below level 2 the lane refuses the longer hello. The emitter then keeps its events and says to finalize the upgrade,

@@ -52,4 +52,7 @@ The product allows 1,250 parts in a million. The kernel's own discipline stays w
 
 With no agent running, Node has no unslewed clock, so the argument above holds for it. Python has one, and could write it into each line, for a second reading of a clock for each event and a new format. That was not built.
 
+A thread's CPU time is not slewed, so a short spin could measure the monotonic clock's rate without native access. The argument above overlooks that. It was not tried, since only slewing a real kernel would test it.
+Python and Node emitters that send without an agent watch for no slew either. Their bounds cover a one-way slew between two readings, but not one that is undone.
+
 `ClockHolesTest.butNotIfItIsSlewedFaster` shows what is left, and is expected to fail.

@@ -20,5 +20,6 @@ The gap now starts no later than a cluster time that is known to be before the s
 
 **Test.** `ClientRelayTest.andThatStartDoesNotRestOnTheWallClockOfThatBoot` failed until then. `DeliveryTest.orFromItsHostsLastKnownTimeSinceItsWallClockMayHaveBeenFast` is Java's.
 `afterARebootALogThatWasNeverHeardOfIsAGapOnlySinceItsStart` now has an earlier agent's reading.
+`finds/emitters/reboot_gap_misses_unheard_java_events.py` passes, as does its control. No real process was run with a wrong wall clock.
 
 **Cost.** In a spool folder that has never had the cluster's time, such a gap covers all the past again, and the violations that it could have averted become suspects. Nothing tells a right wall clock from a fast one there.
