@@ -39,7 +39,9 @@ public final class StoredRecords {
   /** The same, decoded one at a time. */
   public static <T extends Record> Stream<T> stream(byte @Nullable [] file, Class<T> type) {
     return bodies(file).stream()
-        .map(body -> Codec.decode(body.array(), body.position(), body.remaining(), type));
+        .map(body ->
+            Codec.decode(
+                body.array(), body.arrayOffset() + body.position(), body.remaining(), type));
   }
 
   /** Throws if a newer release wrote this file. */
