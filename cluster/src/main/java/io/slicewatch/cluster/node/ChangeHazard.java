@@ -81,7 +81,7 @@ record ChangeHazard(List<String> rules, String harm, String remedy) {
   }
 
   /** The texts of a rule's versions that still run. A suspended rule has none. */
-  static Stream<Rule> runningTexts(Program present, String rule) {
+  private static Stream<Rule> runningTexts(Program present, String rule) {
     return present.rulesNamed(rule).stream()
         .filter(version -> version.untilNs() == Long.MAX_VALUE)
         .map(RuleVersion::latestText);

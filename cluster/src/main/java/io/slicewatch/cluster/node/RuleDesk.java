@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.node;
 
-import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.cluster.control.OperatorReply;
 import io.slicewatch.cluster.control.OperatorReply.RuleOutcome;
 import io.slicewatch.cluster.control.OperatorRequest;
@@ -92,7 +91,6 @@ public final class RuleDesk implements Actor {
 
   private final Context context;
   private final Programs programs;
-  private final ClusterClock clock;
   private final ReplacedVersions replaced;
   private final ArrayDeque<Apply> queue = new ArrayDeque<>();
   private @Nullable Job job;
@@ -103,7 +101,6 @@ public final class RuleDesk implements Actor {
   RuleDesk(Context context, NodeServices services) {
     this.context = context;
     this.programs = services.programs();
-    this.clock = services.clock();
     this.replaced = new ReplacedVersions(services.memoryBytes());
   }
 
