@@ -28,6 +28,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Events posted without times, which the cluster's own troubles keep from arriving promptly. */
@@ -157,16 +158,22 @@ class DelayedPostsTest {
     assertThat(verdicts()).isNotEmpty().containsOnly("* delayed");
   }
 
-  @Test
-  void norOneThatIsStuckInAPausedNode() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norOneThatIsStuckInAPausedNode(boolean hasLease) {
     settleOne();
-    giveBystanderALease();
+    if (hasLease) {
+      giveBystanderALease();
+    }
     post("hold", "a");
     world.runFor(Duration.ofMillis(4_900));
     bystander().pause();
     run(10);
     post("capture", "a");
-    cluster.hosts().forEach(Host::resume);
+    if (hasLease) {
+      // A holder's gap lasts for as long as it is away.
+      cluster.hosts().forEach(Host::resume);
+    }
 
     assertNoViolationUntilTheDoubtHasEnded();
   }
@@ -208,10 +215,12 @@ class DelayedPostsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aDismissedGapDoesNotStandForTheNextFault(boolean dismissesAll) {
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void aDismissedGapDoesNotStandForTheNextFault(boolean dismissesAll, boolean hasLease) {
     dismissTheGapOfARestart(dismissesAll);
-    giveBystanderALease();
+    if (hasLease) {
+      giveBystanderALease();
+    }
     post("hold", "a");
     run(4);
     Host node = bystander();

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -76,7 +77,7 @@ class PostLeasesTest extends ClusterScenario {
     cluster.boot(world.host(troubled));
 
     assertOnlyAPlantedViolationStands();
-    assertThat(subscriber.verdicts()).noneMatch(each -> hasLease && each.withdraws() != null);
+    assertThat(subscriber.verdicts()).noneMatch(each -> each.withdraws() != null);
   }
 
   @ParameterizedTest
@@ -88,7 +89,7 @@ class PostLeasesTest extends ClusterScenario {
     post(healthy, "capture", "a");
 
     assertOnlyAPlantedViolationStands();
-    assertThat(subscriber.verdicts()).noneMatch(each -> hasLease && each.withdraws() != null);
+    assertThat(subscriber.verdicts()).noneMatch(each -> each.withdraws() != null);
   }
 
   @Test
@@ -132,7 +133,7 @@ class PostLeasesTest extends ClusterScenario {
     world.host(troubled).losePower();
     long absentNs = world.trueTimeNs() + Duration.ofSeconds(30).toNanos();
     run(60_000);
-    assertThat(standing()).containsExactly("a");
+    assertThat(subscriber.violations()).isEmpty();
     cluster.boot(world.host(troubled));
     world.network().healAll();
 
@@ -142,6 +143,24 @@ class PostLeasesTest extends ClusterScenario {
         .filteredOn(gap -> gap.fromNs() < absentNs)
         .isNotEmpty()
         .allMatch(gap -> gap.untilNs() < absentNs);
+  }
+
+  /** Its client reached no part of the cluster, so only the node's return can tell of the post. */
+  @Test
+  void orOneThatHadLongBeenDownWhenThePostCame() {
+    cluster.openPorts();
+    world.network().isolate(troubled);
+    run(60_000);
+    post(healthy, "hold", "a");
+    run(1500);
+    offerCapture();
+    run(1000);
+    world.host(troubled).losePower();
+    run(60_000);
+    cluster.boot(world.host(troubled));
+    world.network().healAll();
+
+    assertOnlyAPlantedViolationStands();
   }
 
   @Test
@@ -298,12 +317,28 @@ class PostLeasesTest extends ClusterScenario {
     assertThat(standing()).isEqualTo(isDrained ? List.of("planted") : List.of("a", "planted"));
   }
 
+  /** The capture may be waiting in that node, so the failure is a suspect. The doubt soon ends. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void theLossOfANodeWithoutALeaseDelaysNothing(boolean onceHadOne) {
+  void theLossOfANodeWithoutALeaseIsAGapThatEndsByItself(boolean onceHadOne) {
     post(onceHadOne ? troubled : healthy, "charge", "second");
     run(onceHadOne ? 602_000 : 2000);
     post(healthy, "hold", "a");
+    run(4000);
+    world.host(troubled).losePower();
+    run(7000);
+
+    assertThat(subscriber.verdicts())
+        .anyMatch(each -> each.suspect() && each.binding().containsValue("a"));
+    assertOnlyAPlantedViolationStands();
+    assertThat(subscriber.violations()).hasSize(1);
+  }
+
+  @Test
+  void andDelaysNothingWhileNoNodeHasOne() {
+    var shop = connect("till", "hold");
+    run(602_000);
+    shop.emit("hold", Map.of("id", "a"));
     run(4000);
     world.host(troubled).losePower();
     run(3000);
@@ -413,8 +448,8 @@ class PostLeasesTest extends ClusterScenario {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aPlannedRestartWithoutALeaseIsNoGap(boolean leadsALane) {
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void aPlannedRestartIsNoGap(boolean leadsALane, boolean hasLease) {
     int leader =
         cluster.map().lanes().stream()
             .map(lane -> lane.primary().node())
@@ -422,6 +457,9 @@ class PostLeasesTest extends ClusterScenario {
             .findFirst()
             .orElseThrow();
     int node = leadsALane ? leader : troubled;
+    if (hasLease) {
+      post(node, "charge", "second");
+    }
     postHolds(0, 70);
     List<Message> answers = new ArrayList<>();
     operator.ask(Address.agent(node), new OperatorRequest.HandOver(), answers::add);

@@ -74,9 +74,10 @@ class PostedTimesTest {
     world.shutDown();
   }
 
-  @Test
-  void aCaptureThatWaitsInAPausedNodeMissesNoDeadline() {
-    post(bystander().id(), event("auth", "hold", "a").event("auth", "hold", "b").unnumbered());
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCaptureThatWaitsInAPausedNodeMissesNoDeadline(boolean hasLease) {
+    post(firstNode(hasLease), event("auth", "hold", "a").event("auth", "hold", "b").unnumbered());
     run(4900);
     Host node = bystander();
     long arrivedNs = node.monotonicNs();
@@ -90,9 +91,10 @@ class PostedTimesTest {
     assertThat(violations()).containsExactly("b not captured");
   }
 
-  @Test
-  void aCaptureWhoseWayToItsLaneIsSlowIsInTime() {
-    post(bystander().id(), event("auth", "hold", "a").event("auth", "hold", "b").unnumbered());
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCaptureWhoseWayToItsLaneIsSlowIsInTime(boolean hasLease) {
+    post(firstNode(hasLease), event("auth", "hold", "a").event("auth", "hold", "b").unnumbered());
     run(4900);
     Host node = bystander();
     world.network().setFilter((from, _, _) -> from.equals(PostDesk.address(node.id())));
@@ -101,6 +103,27 @@ class PostedTimesTest {
     run(3000);
 
     assertThat(verdicts()).containsExactly("b not captured");
+  }
+
+  @Test
+  void aPostThatIsMendedByStatingItsDelayMakesNoGap() {
+    post(0, event("auth", "close", "first").unnumbered().with(new Post.Batching(2000 * MS, 0)));
+    run(5000);
+    long timeNs = world.trueTimeNs() - 100 * MS;
+    Post timed = new Posted(RULES).line("auth", "close", "a", timeNs, Post.ABSENT, false).unnumbered();
+    refuse(timed);
+    post(1, timed.with(new Post.Batching(2000 * MS, 0)));
+    run(8000);
+
+    assertThat(verdicts()).isEmpty();
+  }
+
+  @Test
+  void aPromptPostThatIsRefusedIsNotCalledLate() {
+    holdThreeAndRefuseTwoCaptures();
+    run(8000);
+
+    assertThat(gaps()).isNotEmpty().allMatch(gap -> gap.cause().equals("dropped"));
   }
 
   @Test
@@ -223,9 +246,12 @@ class PostedTimesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, false", "true, true", "false, true"})
-  void aRetryThatIsRefusedIsNotBlamedForTheFault(boolean hasKeys, boolean othersPost) {
-    post(bystander().id(), event("auth", "hold", "a").event("auth", "hold", "b").unnumbered());
+  @CsvSource({
+    "true, false, true", "true, true, true", "false, true, true",
+    "true, false, false", "true, true, false", "false, true, false"
+  })
+  void aRetryThatIsRefusedIsNotBlamedForTheFault(boolean hasKeys, boolean othersPost, boolean hasLease) {
+    post(firstNode(hasLease), event("auth", "hold", "a").event("auth", "hold", "b").unnumbered());
     run(1000);
     bystander().pause();
     run(6000);
@@ -479,7 +505,7 @@ class PostedTimesTest {
   }
 
   @Test
-  void aPostThatDiesWithANewNodeBeforeItsFirstReportIsANewcomers() {
+  void aPostThatDiesWithANewNodeBeforeItsFirstReportMissesNoDeadline() {
     post(0, event("auth", "hold", "a").unnumbered());
     run(3000);
     world
@@ -499,9 +525,7 @@ class PostedTimesTest {
     post(0, event("pay", "capture", "a").unnumbered());
     run(20_000);
 
-    assertThat(subscriber.verdicts())
-        .extracting(Verdict::withdraws)
-        .containsAll(subscriber.violations().stream().map(Verdict::id).toList());
+    assertThat(violations()).isEmpty();
     assertThat(verdicts()).contains("a inconclusive");
   }
 
@@ -538,6 +562,10 @@ class PostedTimesTest {
     return operator
         .await(PostDesk.address(node.id()), submit, Duration.ofSeconds(10))
         .orElseThrow();
+  }
+
+  private int firstNode(boolean isBystander) {
+    return isBystander ? bystander().id() : cluster.map().log(0).primary().node();
   }
 
   /** A node that is no lane's primary. */

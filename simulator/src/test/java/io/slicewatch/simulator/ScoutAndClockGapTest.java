@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A step that the scout has called a violation must not be called inconclusive afterwards. */
 class ScoutAndClockGapTest extends ClusterScenario {
@@ -119,18 +119,18 @@ class ScoutAndClockGapTest extends ClusterScenario {
 
   /** The lane learns only after the scout has set out that the post may be a retry, or a repeat. */
   @ParameterizedTest
-  @ValueSource(ints = {2900, 4000})
-  void aPostThatMayHaveComeBeforeADeadlineWaits(int troubleAfterMs) {
+  @CsvSource({"2900, true", "4000, true", "2900, false", "4000, false"})
+  void aPostThatMayHaveComeBeforeADeadlineWaits(int troubleAfterMs, boolean hasLease) {
     Application panel = connect("panel", "arm");
     postEnter("first");
     run(20_000);
-    assertPostAfterTroubleIsASuspect(panel, troubleAfterMs);
+    assertPostAfterTroubleIsASuspect(panel, troubleAfterMs, hasLease);
   }
 
   /** A post tells the lane of the types of the rules that there are then. */
   @ParameterizedTest
-  @ValueSource(ints = {2900, 4000})
-  void alsoInARuleWhoseOtherTypesAreNotAwaited(int troubleAfterMs) {
+  @CsvSource({"2900, true", "4000, true", "2900, false", "4000, false"})
+  void alsoInARuleWhoseOtherTypesAreNotAwaited(int troubleAfterMs, boolean hasLease) {
     Application panel = connect("panel", "arm");
     apply(RULES.substring(0, RULES.indexOf("rule armed")));
     run(1_500);
@@ -140,12 +140,14 @@ class ScoutAndClockGapTest extends ClusterScenario {
     run(100);
     apply(RULES);
     run(1_500);
-    assertPostAfterTroubleIsASuspect(panel, troubleAfterMs);
+    assertPostAfterTroubleIsASuspect(panel, troubleAfterMs, hasLease);
   }
 
-  private void assertPostAfterTroubleIsASuspect(Application panel, int troubleAfterMs) {
+  private void assertPostAfterTroubleIsASuspect(Application panel, int troubleAfterMs, boolean hasLease) {
     Host idle = idleNode();
-    postEnter(idle.id(), "for a lease");
+    if (hasLease) {
+      postEnter(idle.id(), "for a lease");
+    }
     panel.emit("arm", Map.of("id", "a"));
     run(troubleAfterMs);
     idle.pause();

@@ -114,6 +114,12 @@ final class ChangeMarks {
         }
       }
     }
+    // Senders that make no promises may still hold events of a type that is kept behind.
+    for (String type : committed.postedNs().keySet()) {
+      if (frontier.ofType(type) < beforeNs) {
+        unsettled |= used.putIfAbsent(type, beforeNs) == null;
+      }
+    }
     if (!unsettled || clock.nowNs() > beforeNs + PATIENCE_NS) {
       Program program = programs.latest(map);
       Set<String> types = PastTypes.of(used, program, program.latest());

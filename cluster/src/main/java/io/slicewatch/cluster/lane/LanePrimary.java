@@ -234,8 +234,14 @@ final class LanePrimary implements ClientListener {
           context.send(from, KeyClaims.rule(claim, draft, clock.nowNs() <= admission.horizonNs()));
       case LaneMessage.Past past -> overtaking.heard(past);
       case LaneReach.Probe probe -> afterCommit(() -> context.send(from, probe), false);
-      case Post.Expect expect -> postedTypes.add(expect.types());
-      case Post.ExpectDelays expect -> senderDelays.stated(expect.delayNsByType());
+      case Post.Expect expect -> {
+        postedTypes.add(expect.types());
+        afterCommit(() -> context.send(from, expect), false);
+      }
+      case Post.ExpectDelays expect -> {
+        senderDelays.stated(expect.delayNsByType());
+        afterCommit(() -> context.send(from, expect));
+      }
       case PostDesk.Report report -> {
         postWatermark.heard(from.node(), report);
         newSourceWait.heard(from.node(), report.bootId());

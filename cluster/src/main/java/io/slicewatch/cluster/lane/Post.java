@@ -369,10 +369,10 @@ public record Post(
   /** A post that its node refused is on record, and becomes a gap unless it is sent again. */
   public record Noted() implements LaneMessage {}
 
-  /** Tells a lane that events of these types may be posted without times. There is no answer. */
+  /** Tells a lane that events of these types may be posted without times. It comes back committed. */
   public record Expect(Set<String> types) implements LaneMessage {}
 
-  /** Tells a lane of a post's {@link #delayNsByType}. There is no answer. */
+  /** Tells a lane of a post's {@link #delayNsByType}. It comes back committed. */
   public record ExpectDelays(Map<String, Long> delayNsByType) implements LaneMessage {}
 
   /**

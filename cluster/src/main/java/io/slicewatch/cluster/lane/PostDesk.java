@@ -6,27 +6,22 @@ import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.MapUpdate;
+import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.runtime.Actor;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.cluster.services.NodeServices;
-import io.slicewatch.rules.ast.Rule;
-import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.Protocol;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -139,9 +134,10 @@ public final class PostDesk implements Actor {
   /** A large post takes its lane longer, and each copy that waits there takes its size again. */
   private static final long RESEND_NS_PER_BYTE = 500;
 
-  private static final long ANNOUNCE_EVERY_NS = 10_000_000_000L;
-
   private static final long LEASE_NS = Duration.ofMinutes(10).toNanos();
+
+  /** A post that came longer ago, and is not open, has had its answer. */
+  private static final long LAST_ANSWER_NS = 300_000_000;
 
   /** No client gives up on a node sooner. */
   private static final long STALL_NS = 100_000_000;
@@ -210,12 +206,10 @@ public final class PostDesk implements Actor {
   private final Map<Long, Open> open = new LinkedHashMap<>();
   private final Map<Long, Open> rereading = new LinkedHashMap<>();
   private final Deque<Post.Loan> spareLoans = new ArrayDeque<>();
-  private final Set<String> announced = new HashSet<>();
-  private final Map<String, Long> announcedDelaysNs = new HashMap<>();
+  private final PostAnnouncer announcer;
   private final UnloggedPosts unlogged;
   private ClusterMap map;
   private long nextId;
-  private long announcedSinceNs;
   private long leaseEndNs;
   private @Nullable Swept swept;
 
@@ -226,6 +220,7 @@ public final class PostDesk implements Actor {
     this.map = map;
     this.reach = new LaneReach(context, this::postLanes);
     this.unlogged = new UnloggedPosts(context, clock, this::postLanes, this::oldestOpenNs);
+    this.announcer = new PostAnnouncer(context, services, () -> this.map);
     this.claims = new KeyClaims(context);
     this.leaseEndNs = context.monotonicNs();
     // A late answer to an earlier process must find no post.
@@ -252,6 +247,9 @@ public final class PostDesk implements Actor {
         context.send(from, report((int) from.id()));
       }
       case Logged logged -> unlogged.logged((int) from.id(), logged.posts());
+      case Post.Expect news -> announcer.committed((int) from.id(), news.types(), Map.of());
+      case Post.ExpectDelays news ->
+          announcer.committed((int) from.id(), Set.of(), news.delayNsByType());
       case LaneReach.Probe answer -> reach.trust(answer.lane());
       case Swept newer -> swept(newer);
       case MapUpdate update -> follow(update.map());
@@ -277,12 +275,21 @@ public final class PostDesk implements Actor {
     boolean isNew = !hasLease();
     leaseEndNs = context.monotonicNs() + LEASE_NS;
     if (isNew) {
-      postLanes().forEach(lane -> context.send(lane.primary(), report(lane.id())));
+      reportToAll();
     }
   }
 
+  private void reportToAll() {
+    postLanes().forEach(lane -> context.send(lane.primary(), report(lane.id())));
+  }
+
   private boolean hasLease() {
-    return context.monotonicNs() - leaseEndNs < 0;
+    long leftNs = leaseEndNs - context.monotonicNs();
+    Member self = map.member(context.self().node());
+    // A node that was told to stop gives its lease up, unless a client may yet meet its end.
+    boolean isLeaving = self != null && self.fitness() == Member.Fitness.STOPPING;
+    return leftNs > 0
+        && (!isLeaving || LEASE_NS - leftNs < LAST_ANSWER_NS || oldestOpenNs() != Long.MAX_VALUE);
   }
 
   private void submit(Address caller, Submit submit) {
@@ -324,8 +331,7 @@ public final class PostDesk implements Actor {
     }
     post = post.with(parts, timedByArrival ? arrival : null);
     if (timedByArrival && !submit.refused()) {
-      announce(post.schemas());
-      announceDelays(post.delayNsByType());
+      announcer.announce(post);
     }
     Open sent =
         new Open(
@@ -375,43 +381,6 @@ public final class PostDesk implements Actor {
     return new Post.Loan(context.random().nextLong(), 0, 0);
   }
 
-  /**
-   * Has every lane that takes posts wait for these types, and for those that share a rule with
-   * them. The first post of a capture is then awaited as soon as a hold has been posted.
-   */
-  private void announce(List<EventSchema> schemas) {
-    if (clock.nowNs() - announcedSinceNs > ANNOUNCE_EVERY_NS) {
-      announcedSinceNs = clock.nowNs();
-      announced.clear();
-      announcedDelaysNs.clear();
-    }
-    Set<String> fresh = new HashSet<>();
-    schemas.stream().map(EventSchema::name).filter(announced::add).forEach(fresh::add);
-    if (fresh.isEmpty()) {
-      return;
-    }
-    Set<String> types = new TreeSet<>();
-    for (Rule rule : services.programs().latest(map).latest().rules()) {
-      List<String> used = rule.eventNames();
-      if (used.stream().anyMatch(fresh::contains)) {
-        types.addAll(used);
-      }
-    }
-    postLanes().forEach(lane -> context.send(lane.primary(), new Post.Expect(types)));
-  }
-
-  /** The next sender of these types may have any of those lanes. */
-  private void announceDelays(Map<String, Long> delayNsByType) {
-    Map<String, Long> longer = new TreeMap<>(delayNsByType);
-    longer
-        .entrySet()
-        .removeIf(each -> each.getValue() <= announcedDelaysNs.getOrDefault(each.getKey(), -1L));
-    if (!longer.isEmpty()) {
-      announcedDelaysNs.putAll(longer);
-      postLanes().forEach(lane -> context.send(lane.primary(), new Post.ExpectDelays(longer)));
-    }
-  }
-
   private List<LogChain> postLanes() {
     return HomeLanes.all(map);
   }
@@ -451,7 +420,11 @@ public final class PostDesk implements Actor {
 
   private void follow(ClusterMap newer) {
     List<LogChain> before = postLanes();
+    boolean hadLease = hasLease();
     map = newer;
+    if (hadLease && !hasLease()) {
+      reportToAll();
+    }
     before.stream()
         .filter(lane -> map.log(lane.id()).open().epoch() != lane.open().epoch())
         .forEach(lane -> reach.trust(lane.id()));
@@ -489,6 +462,20 @@ public final class PostDesk implements Actor {
       return;
     }
     giveBack(post.forward.post(), taken);
+    confirm(post, taken);
+  }
+
+  /** An empty post is there to announce a delay, so it is answered once every lane has that. */
+  private void confirm(Open post, Post.Taken taken) {
+    Post sent = post.forward.post();
+    if (sent.size() == 0 && announcer.awaitsDelayOf(sent.delayNsByType().keySet())) {
+      if (context.monotonicNs() - post.submittedNs < PATIENCE.toNanos()) {
+        context.schedule(STALL_NS, () -> confirm(post, taken));
+      } else {
+        context.send(post.caller, new Unanswered(post.lane));
+      }
+      return;
+    }
     long waitNs = Math.min(taken.answerAtNs() - clock.nowNs(), 2 * Protocol.MAX_AHEAD_NS);
     if (waitNs <= 0) {
       context.send(post.caller, taken);

@@ -68,9 +68,9 @@ final class PostTrouble {
   }
 
   /** Posts that were sent since this time may have gone to a process that will never answer. */
-  void processIsGone(long sinceNs, boolean hadLease) {
-    suspect(sinceNs, LONGEST_RETRY_NS, hadLease);
-    if (hadLease) {
+  void processIsGone(long sinceNs, boolean isGap) {
+    suspect(sinceNs, LONGEST_RETRY_NS, isGap);
+    if (isGap) {
       // The frontier may stand still until the trouble is over, as after every node was down.
       logGap();
     }
@@ -93,15 +93,6 @@ final class PostTrouble {
         && types.all().stream().anyMatch(type -> next.ofType(type) > before.ofType(type))) {
       logGap();
     }
-  }
-
-  boolean hadPostSince(long timeNs) {
-    return lastPostNs >= timeNs;
-  }
-
-  /** Whether trouble, be it only suspected, runs from this time until now. */
-  boolean isKnownSince(long timeNs) {
-    return lasts() && trouble().sinceNs() <= timeNs;
   }
 
   /** Whether the gap runs without a break from this time until now. */

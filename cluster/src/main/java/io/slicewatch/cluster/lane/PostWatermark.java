@@ -22,9 +22,9 @@ import org.jspecify.annotations.Nullable;
  * reported} their posts done. One that falls silent is {@link PostTrouble} instead, for as long as
  * it may be alive: it may be cut off together with its clients.
  *
- * <p>Other nodes are asked less often. One that falls silent may have a client waiting for it. So
- * while posts are coming, the time since its last word, which is about to become a gap, is not
- * judged. One whose process is seen to end is no trouble, since clients are turned away at once.
+ * <p>Other nodes are asked less often. While any lease runs, a client may turn to any of them, so
+ * they are waited for too, and one that falls silent is trouble until the map has it down. One whose process is seen to
+ * end is no trouble, since clients are turned away at once.
  */
 final class PostWatermark {
   /** A watermark stays this far behind the clock, so that another node has time to take a lease. */
@@ -46,9 +46,6 @@ final class PostWatermark {
 
   /** A process that is found gone any later after a question may have hung before it ended. */
   private static final long PROMPT_END_NS = Duration.ofMillis(500).toNanos();
-
-  /** Posts are coming for this long after each. */
-  private static final long POSTS_COME_NS = Duration.ofSeconds(3).toNanos();
 
   /** A node's last word. */
   private record Word(long bootId, long doneNs, long errorNs, long heardNs) {}
@@ -90,12 +87,15 @@ final class PostWatermark {
     long round =
         (nowNs + TICK_LEAD_NS) / (leases().isEmpty() ? ASK_ALL_WHEN_IDLE_NS : ASK_ALL_EVERY_NS);
     boolean asksAll = round != lastRound;
+    // A new primary cannot know what the nodes had told the one before it.
+    long sinceNs =
+        lastRound == 0 && !leases().isEmpty() ? types.frontierNs() : nowNs - SLACK_NS;
     lastRound = round;
     for (Member node : map.members()) {
       if (node.up()
           && node.bootId() != Member.NO_BOOT
           && node.bootId() != endedBootByNode.getOrDefault(node.id(), Member.NO_BOOT)) {
-        wordByNode.putIfAbsent(node.id(), new Word(node.bootId(), nowNs - SLACK_NS, 0, nowNs));
+        wordByNode.putIfAbsent(node.id(), new Word(node.bootId(), sinceNs, 0, nowNs));
       }
       if (hasLease(node.id()) || (asksAll && node.up())) {
         context.send(PostDesk.address(node.id()), new PostDesk.Ask());
@@ -115,7 +115,7 @@ final class PostWatermark {
       }
       forget(node);
     } else if (hasLease(node)) {
-      if (clock.nowNs() - last.heardNs > SILENCE_NS) {
+      if (isSilent(node, last)) {
         trouble.nodeIsSilent(last.doneNs + 1, false);
       }
     } else if (member.fitness() == Member.Fitness.STOPPING
@@ -123,9 +123,9 @@ final class PostWatermark {
       endedBootByNode.put(node, last.bootId);
       forget(node);
     } else if (!member.up()) {
-      trouble.processIsGone(last.doneNs + 1, false);
+      trouble.processIsGone(last.doneNs + 1, !leases().isEmpty());
       forget(node);
-    } else if (waitedNs > SILENCE_NS) {
+    } else if (isSilent(node, last)) {
       trouble.nodeIsSilent(last.doneNs + 1, false);
     }
   }
@@ -151,27 +151,22 @@ final class PostWatermark {
         wordByNode.put(
             node, new Word(report.bootId(), report.doneNs(), report.errorNs(), clock.nowNs()));
     if (before != null && before.bootId != report.bootId()) {
-      trouble.processIsGone(before.doneNs + 1, hasLease(node));
+      trouble.processIsGone(before.doneNs + 1, !leases().isEmpty());
     }
     noteLease(node, report.hasLease() ? report.bootId() : Member.NO_BOOT);
   }
 
   /** Holds the posted types in the next frontier at the watermark. */
   LaneFrontier hold(LaneFrontier next) {
-    long watermarkNs = leases().isEmpty() ? Long.MAX_VALUE : clock.nowNs() - SLACK_NS;
-    for (int node : leases().keySet()) {
-      Word last = requireNonNull(wordByNode.get(node));
-      if (isOverdue(last)) {
-        trouble.nodeIsSilent(last.doneNs + 1, true);
-      } else {
-        watermarkNs = Math.min(watermarkNs, last.doneNs);
-      }
-    }
-    if (trouble.hadPostSince(clock.nowNs() - POSTS_COME_NS)) {
-      for (int node : unansweredSinceNs.keySet()) {
-        long doneNs = requireNonNull(wordByNode.get(node)).doneNs;
-        if (!hasLease(node) && !trouble.isKnownSince(doneNs + 1)) {
-          watermarkNs = Math.min(watermarkNs, doneNs);
+    long watermarkNs = Long.MAX_VALUE;
+    if (!leases().isEmpty()) {
+      watermarkNs = clock.nowNs() - SLACK_NS;
+      for (Map.Entry<Integer, Word> word : wordByNode.entrySet()) {
+        Word last = word.getValue();
+        if (isOverdue(word.getKey())) {
+          trouble.nodeIsSilent(last.doneNs + 1, true);
+        } else {
+          watermarkNs = Math.min(watermarkNs, last.doneNs);
         }
       }
     }
@@ -192,19 +187,30 @@ final class PostWatermark {
   /** The holders of leases that keep a gap going. */
   List<Integer> overdueNodes() {
     return leases().keySet().stream()
-        .filter(node -> isOverdue(requireNonNull(wordByNode.get(node))))
+        .filter(this::isOverdue)
         .toList();
   }
 
   /** An operator answers for the posts of those nodes. One that returns still tells of them. */
   void forgetOverdueNodes() {
-    overdueNodes().forEach(this::forget);
+    for (int node : overdueNodes()) {
+      endedBootByNode.put(node, requireNonNull(wordByNode.get(node)).bootId);
+      forget(node);
+    }
   }
 
-  private boolean isOverdue(Word holder) {
-    long behindNs = clock.nowNs() - holder.doneNs;
-    boolean isSilent = clock.nowNs() - holder.heardNs > SILENCE_NS;
-    return isSilent && (behindNs > PATIENCE_NS || trouble.covers(holder.doneNs + 1));
+  private boolean isOverdue(int node) {
+    Word last = requireNonNull(wordByNode.get(node));
+    return isSilent(node, last)
+        && (clock.nowNs() - last.doneNs > PATIENCE_NS || trouble.covers(last.doneNs + 1));
+  }
+
+  /** A node without a lease is seldom asked, so part of its silence may be for want of a question. */
+  private boolean isSilent(int node, Word last) {
+    long waitedNs = clock.nowNs() - unansweredSinceNs.getOrDefault(node, clock.nowNs());
+    long unaskedNs = leases().isEmpty() ? 0 : ASK_ALL_EVERY_NS;
+    return clock.nowNs() - last.heardNs > SILENCE_NS
+        && (hasLease(node) || waitedNs > SILENCE_NS - unaskedNs);
   }
 
   private void forget(int node) {

@@ -9,6 +9,7 @@ import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,10 @@ final class RefusedPost {
     /** The forms in which this event may have been refused, the fullest first. */
     List<Event> asRefused() {
       return List.of(this, new Event(source, type, keys, 0, ownNs), keyless(type));
+    }
+
+    Event untimed() {
+      return new Event(source, type, keys, values, Post.ABSENT);
     }
 
     static Event keyless(String type) {
@@ -82,6 +87,9 @@ final class RefusedPost {
 
   /** The types that those may have. */
   final List<String> skippedTypes;
+
+  /** The times that its lines give though it states no delay, which its events therefore lack. */
+  private final Set<Long> strayTimesNs = new HashSet<>();
 
   /**
    * Reads a post.
@@ -138,6 +146,9 @@ final class RefusedPost {
           long earlyNs = Math.max(1, timeErrorNs == 0 ? timeNs : line.timeNs() - timeErrorNs);
           span = new Span(schema, 1, timeNs, earlyNs, timeNs + timeErrorNs);
           span = own == null ? span : span.before(Math.max(laterNs[i], earliestNs));
+        }
+        if (!statesError && line.timeNs() != Post.ABSENT) {
+          strayTimesNs.add(line.timeNs());
         }
         events.merge(eventOf(post, part, line), span, Span::with);
       }
@@ -212,7 +223,11 @@ final class RefusedPost {
    * <p>An event whose keys could not be read stays. Nothing tells its mended form from another
    * event of its type that the client sends after giving it up.
    */
-  boolean strike(Post.Part next, List<Event> accepted) {
+  boolean strike(Post.Part next, List<Event> sent) {
+    List<Event> accepted =
+        sent.stream()
+            .map(event -> strayTimesNs.contains(event.ownNs) ? event.untimed() : event)
+            .toList();
     boolean isSameClient = isOfSameClient(next);
     if (!isSameClient && accepted.getFirst().asRefused().stream().noneMatch(events::containsKey)) {
       return false;

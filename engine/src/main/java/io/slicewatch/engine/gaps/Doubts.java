@@ -187,7 +187,8 @@ public final class Doubts implements GapHooks {
     }
     reach(rule, dropped.timeNs());
     Stretch drop = Drops.of(dropped);
-    if (drop.untilNs() < rule.fromNs() && !rule.pastIsGap()) {
+    // From level 2 on, an event that shows only now that the text has a past is a gap in that.
+    if (drop.untilNs() < rule.fromNs() && !rule.pastIsGap() && !rule.isAtSecondLevel(dropped.timeNs())) {
       // It is nothing to this text, but an earlier one may have judged its time.
       if (drop.gap().reason() == Gap.Reason.LATE
           && engine.program().rulesNamed(rule.name()).size() > 1) {
@@ -214,7 +215,7 @@ public final class Doubts implements GapHooks {
   private void take(Tracker tracker, Occasion.Event dropped, Stretch drop) {
     tracker.cases.quiet.refused(dropped);
     boolean isWriter = tracker.cases.shape().isWriter(dropped.route().trigger());
-    if (drop.gap().reason() == Gap.Reason.LATE) {
+    if ((dropped.block().flags(dropped.index()) & EventBlock.LATE) != 0) {
       // A source that was waited for had promised that nothing happened before its gap.
       boolean wasAwaited =
           dropped.block().flags(dropped.index()) == EventBlock.REFUSED_IN_TIME

@@ -70,7 +70,11 @@ final class Drops {
     EventBlock block = event.block();
     int source = block.source(event.index());
     long timeNs = block.originalTimeNs(event.index());
-    boolean isLate = (block.flags(event.index()) & EventBlock.LATE) != 0;
+    int flags = block.flags(event.index());
+    boolean isLate =
+        flags == EventBlock.REFUSED_IN_TIME
+            ? !event.route().rule().isAtSecondLevel(event.timeNs())
+            : flags == EventBlock.LATE;
     long id =
         Hashing.komihash5_0()
             .hashLongLongLongToLong(

@@ -8,6 +8,7 @@ import io.slicewatch.cluster.lane.KeptOut;
 import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.server.net.HandshakeStarts;
 import io.slicewatch.server.net.KernelWaits;
+import io.slicewatch.wire.Protocol;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
@@ -21,8 +22,9 @@ import org.jspecify.annotations.Nullable;
  * stood still. A post that is read just after such a stall may have come at any moment of it. Any
  * other post has waited only as long as the kernel says.
  *
- * <p>A post arrives with its last byte, so nobody waits for one that is half sent. If the node
- * stood still after a post or its handshake had begun, the post may have been whole but for that.
+ * <p>An event without a time happened before its post's first byte, or the handshake that it waited
+ * for. So the sweep waits for a post that is half sent, and after a moment tells of it as kept out.
+ * A post that states its delay arrives with its last byte, unless the node stood still meanwhile.
  *
  * <p>Times are {@link System#nanoTime}'s. Only the port's loop may call this class.
  */
@@ -38,6 +40,9 @@ public final class Arrivals {
 
   /** How long the sweep waits for a request that is queued behind another, which may be slow. */
   private static final long SWEEP_PATIENCE_NS = 3_000_000_000L;
+
+  /** How long the sweep waits for the rest of a post. Every posted type's alerts wait with it. */
+  private static final long UPLOAD_PATIENCE_NS = Protocol.MAX_ERROR_NS;
 
   /** The request that is coming in on one connection. */
   final class Incoming {
@@ -95,9 +100,16 @@ public final class Arrivals {
       hasBegun = true;
     }
 
-    /** Its head has been read. Only a post whose events the cluster stamps is waited for now. */
-    void admit(boolean isAwaited) {
+    /**
+     * Its head has been read. Only a post whose events the cluster stamps is waited for now.
+     *
+     * @param awaitsUpload whether the time that its upload takes is the cluster's to allow for
+     */
+    void admit(boolean isAwaited, boolean awaitsUpload) {
       this.isAwaited = isAwaited;
+      if (isAwaited && awaitsUpload) {
+        uploading.add(this);
+      }
       if (!isAwaited) {
         queued.remove(this);
       }
@@ -116,6 +128,7 @@ public final class Arrivals {
     /** It is whole, or the connection has closed. */
     void end() {
       queued.remove(this);
+      uploading.remove(this);
       hasBegun = false;
     }
   }
@@ -165,6 +178,7 @@ public final class Arrivals {
   private final HandshakeStarts handshakeStarts;
   private final Listener listener;
   private final Set<Incoming> queued = new HashSet<>();
+  private final Set<Incoming> uploading = new HashSet<>();
   private final KernelWaits kernel = new KernelWaits();
   private final Set<Arrival> unanswered = new HashSet<>();
   private long tickNs = System.nanoTime();
@@ -199,6 +213,7 @@ public final class Arrivals {
     boolean metStall = post.beganNs - backlogEndNs < 0;
     long earliestNs =
         metStall ? earlier(post.chunkNs, later(post.beganNs, stallStartNs)) : post.chunkNs;
+    earliestNs = uploading.contains(post) ? earlier(post.beganNs, earliestNs) : earliestNs;
     Arrival arrival = new Arrival(earliestNs, nowNs, backlogEndNs, post.isAwaited);
     unanswered.add(arrival);
     return arrival;
@@ -223,9 +238,13 @@ public final class Arrivals {
   void answered(Arrival arrival, int status) {
     unanswered.remove(arrival);
     if (arrival.isAwaited && !arrival.passedOn && (status == 429 || status == 503)) {
-      turnedAwayLately = new KeptOut(arrival.earliestNs, System.nanoTime()).and(turnedAwayLately);
-      turnedAwayEver = turnedAwayLately.and(turnedAwayEver);
+      keptOutSince(arrival.earliestNs);
     }
+  }
+
+  private void keptOutSince(long fromNs) {
+    turnedAwayLately = new KeptOut(fromNs, System.nanoTime()).and(turnedAwayLately);
+    turnedAwayEver = turnedAwayLately.and(turnedAwayEver);
   }
 
   private static long earlier(long aNs, long bNs) {
@@ -262,7 +281,14 @@ public final class Arrivals {
     for (Incoming request : queued) {
       untilNs = earlier(untilNs, request.beganNs);
     }
-    boolean holdsPost = false;
+    boolean holdsPost = !uploading.isEmpty();
+    for (Incoming post : uploading) {
+      if (nowNs - post.beganNs < UPLOAD_PATIENCE_NS) {
+        untilNs = earlier(untilNs, post.beganNs);
+      } else {
+        keptOutSince(post.beganNs);
+      }
+    }
     for (Arrival arrival : unanswered) {
       if (arrival.isAwaited && !arrival.passedOn) {
         holdsPost = true;

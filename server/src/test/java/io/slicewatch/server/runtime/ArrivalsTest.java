@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import io.slicewatch.cluster.lane.KeptOut;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Arrivals;
 import io.slicewatch.server.http.Call;
@@ -46,21 +47,18 @@ class ArrivalsTest {
   private final Semaphore answers = new Semaphore(0);
 
   @Test
-  void aSlowPostArrivesWithItsLastByteAndNobodyWaitsForIt() throws Exception {
+  void aSlowPostIsDatedFromItsFirstByteAndIsWaitedFor() throws Exception {
     try (TestNode node = start(null);
         Socket client = node.connect()) {
-      boolean metStall;
-      do {
-        send(client, POST.substring(0, POST.length() - 1));
-        long beganNs = pauseFromTheMiddle();
-        long sweptNs = node.sweptNs;
-        send(client, "}");
-        // On a busy machine the port may stand still, which rightly dates a post earlier.
-        metStall = arrivals.take().earliestNs() - beganNs < 0 || sweptNs - beganNs < 0;
-        answers.release();
-      } while (metStall && !Thread.currentThread().isInterrupted());
+      send(client, POST.substring(0, POST.length() - 1));
+      long beganNs = pauseFromTheMiddle();
+      long sweptNs = node.sweptNs;
+      KeptOut kept = node.kept;
+      send(client, "}");
 
-      assertThat(metStall).isFalse();
+      assertThat(arrivals.take().earliestNs() - beganNs).isNegative();
+      // On a busy machine the port's patience may be over, and then a gap stands for the wait.
+      assertThat((kept == null ? sweptNs : kept.fromNs()) - beganNs).isNegative();
     }
   }
 
@@ -139,7 +137,7 @@ class ArrivalsTest {
   }
 
   @Test
-  void aPostThatNeverEndsIsSoonPassedAndTurnsNobodyAway() throws Exception {
+  void aPostThatNeverEndsIsSoonPassedButOnlyAsAGap() throws Exception {
     try (TestNode node = start(null);
         Socket client = node.connect()) {
       send(client, POST.substring(0, POST.length() - 1));
@@ -148,7 +146,7 @@ class ArrivalsTest {
         LockSupport.parkNanos(PAUSE_NS / 10);
       }
 
-      assertThat(node.hasTurnedAway).isFalse();
+      assertThat(node.kept).isNotNull().matches(kept -> kept.fromNs() - beganNs < 0);
     }
   }
 

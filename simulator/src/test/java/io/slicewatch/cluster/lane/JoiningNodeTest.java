@@ -6,6 +6,8 @@ import io.slicewatch.cluster.map.Member;
 import io.slicewatch.engine.gaps.GapNotice;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that joins may have posts before it first reports. */
 class JoiningNodeTest {
@@ -13,8 +15,9 @@ class JoiningNodeTest {
 
   private final LaneRig rig = new LaneRig();
 
-  @Test
-  void postedTypesWaitForItOnceItHasALease() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void postedTypesWaitForANodeWhoseProcessTheMapNames(boolean hasLease) {
     rig.tell(new Post.Expect(Set.of("tick")));
     long startNs = rig.nowNs();
     reportFor(3000);
@@ -22,7 +25,9 @@ class JoiningNodeTest {
 
     long joinedNs = rig.nowNs();
     rig.join(JOINING.withBoot(1));
-    rig.tell(JOINING.id(), new PostDesk.Report(1, joinedNs, 0, true, null));
+    if (hasLease) {
+      rig.tell(JOINING.id(), new PostDesk.Report(1, joinedNs, 0, true, null));
+    }
     reportFor(3000);
 
     assertThat(rig.frontier.ofType("tick")).isLessThanOrEqualTo(joinedNs);
@@ -44,6 +49,22 @@ class JoiningNodeTest {
     assertThat(rig.notices)
         .anyMatch(notice ->
             notice instanceof GapNotice.Stretch stretch && stretch.gap().fromNs() <= turnedAwayNs);
+  }
+
+  @Test
+  void butOneThatItOnlyKeptWhileTheLaneWasWaitingForItIsNot() {
+    rig.tell(new Post.Expect(Set.of("tick")));
+    reportFor(1000);
+    rig.join(JOINING.withBoot(1));
+    reportFor(300);
+    long arrivedNs = rig.nowNs();
+    reportFor(3000);
+
+    rig.tell(JOINING.id(), new PostDesk.Report(1, arrivedNs, 0, true, null));
+    reportFor(300);
+
+    assertThat(rig.frontier.ofType("tick")).isLessThanOrEqualTo(arrivedNs);
+    assertThat(rig.notices).isEmpty();
   }
 
   private void report(KeptOut kept) {
