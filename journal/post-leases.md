@@ -77,3 +77,7 @@ and a retry does not depend on it. But if that lane was silent or applied backpr
 A lane keeps the refused lines of each source's last such post, for some 10,000 sources, or fewer if the lines are scattered. A source with promises that has closed is opened again only by new events, or by a promise that is over 1 s later than the close. One whose first post gets a 429 is waited for from then on.
 
 A time from the future moves no other event. Its own event is a gap, between its source's events or promise before and after it. If those are over 1 s apart, the gap is for its whole type.
+
+## Since
+
+[N2410](bugs/N2410-posts-without-times-during-fault.md) has lanes wait for every node while any lease runs, and dates a post from its first byte again. [N2416](bugs/N2416-refused-posts-and-planned-restarts.md) ends a lease at a planned stop.

@@ -1,15 +1,16 @@
-# N2407: a new or changed rule gets no `past` gap for a sender's first batch
+# N2407: a new or changed rule had no past for a sender's first batch
 
-State: open
+State: fixed
 
-**Found by** a tester, which is a model, at commit c0e276ff, with `finds/http/held_batch_misses_a_new_rule.py`. This is its account. No fix has been merged.
+**Found by** a model that tested posts, with `finds/http/held_batch_misses_a_new_rule.py`. A hold happened, the rule was edited, and the capture happened. Both came in the cluster's first batch of those types, and the capture was a false violation.
 
-A false alert that stands. Plain use, but only while no event of the rule's types has been accepted.
-`held_batch_misses_a_new_rule.py held` (3 of 3) and `late` (2 of 2).
+| The hold | Cause | Fix |
+|---|---|---|
+| Was within the announced delay | In deciding which types have a past, a lane allowed for sources that were behind, but not for posted types | `ChangeMarks` treats those alike. It waits up to 2 s for them, and then counts them as having a past |
+| Was late | A text with no past ignored late events from before its start. I had expected the router to drop them, but it was `Doubts.lost` | From level 2 on, such an event is a gap for its keys, as it is for a text with a past |
 
-A sender announces its delay. A hold happens, the rule is edited, and the capture happens. Both get a 200. The new text never sees
-the hold, has no past, and reports the capture. If the hold is late instead, the 422 says that it is "now a gap", but no rule has one.
+A gap without keys from the lane would have needed no level, but would have put every key in doubt for one event.
 
-**Cause** (read). `ChangeMarks.report` allows for open sources that are behind, and not for types that `SenderDelays` holds back.
-A late event from before a rule's start is not routed to it.
-**Fix.** Count every type whose frontier is behind the change as having a past. Give a rule without a past its late events as gaps.
+**Test.** `AnnouncedDelaysTest.aHoldFromBeforeAnEditIsAGapForTheNewText`.
+
+**Cost.** A type with an announced delay of over a second or so has a past, even if none of its events ever comes. `--fresh` declines that, but not the gap of a late event.

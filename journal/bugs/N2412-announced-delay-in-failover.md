@@ -1,13 +1,14 @@
-# N2412: an announced delay is lost in a failover
+# N2412: a delay that was announced during a failover was lost
 
-State: open
+State: fixed
 
-**Found by** a tester, which is a model, at commit c0e276ff, with `finds/http/announced_delay_is_lost_in_a_failover.py`. This is its account. No fix has been merged.
+**Found by** a model that tested posts, with `finds/http/announced_delay_is_lost_in_a_failover.py`. An empty post announced 60 s just after a node was killed, and got a 200. Half a minute later, events that were 10 s old were refused as late.
 
-Needless refusals and suspects. One ordinary fault. `announced_delay_is_lost_in_a_failover.py`, shown 2 of 2.
+**Cause.** The node told each lane once, with no answer, at the primary that it knew. The news of which types are posted went the same way.
 
-An empty post announces `max_delay_ms=60000` just after a node is killed, and gets a 200. Over 30 s later, events that are 10 s old get 422
-on the lane that failed over.
+**Fix.** A lane sends either message back once it is committed, and `PostAnnouncer` repeats it until then. That alone would lose the delay with the node that took the post.
+So an empty post gets its 200 only when every lane has its delay, and a 503 after 8 s. A post with events does not wait, or one lane's failover would hold up the posts of all. Its own lane has its delay, and the next post announces it again.
 
-**Cause** (patched). `PostDesk.announceDelays` sends `ExpectDelays` once, with no answer, to the primary that it knows.
-**Fix:** repeat it until each lane has committed it, as `UnloggedPosts` does. **Elsewhere:** `Post.Expect` in `PostDesk.announce`.
+No message is new. A lane of release 0.2.0 never answers, so below level 2 each is still sent once.
+
+**Tests.** The first two of `AnnouncedDelaysTest`. **Cost.** An empty post takes 0.1 s longer, and waits through a failover.

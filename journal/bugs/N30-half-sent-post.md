@@ -32,3 +32,5 @@ That the wait ends after 3 s, with violations that the post may yet withdraw, is
 
 That reasoning rested on dating a post from its first byte. It now [happens when it has arrived whole](../post-leases.md), so nobody waits for half of one.
 `ArrivalsTest.aSlowPostArrivesWithItsLastByteAndNobodyWaitsForIt` tests that. The cost is that a slow upload counts as its events happening later.
+
+That cost was a false violation, so [N2410](N2410-posts-without-times-during-fault.md) chose a wait of 1 s, and then suspects.

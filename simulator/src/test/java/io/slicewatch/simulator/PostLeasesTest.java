@@ -335,7 +335,23 @@ class PostLeasesTest extends ClusterScenario {
   }
 
   @Test
-  void andDelaysNothingWhileNoNodeHasOne() {
+  @KnownBug("N2410")
+  void theFirstPostInTenMinutesIsNotBlamedForAPausedNode() {
+    var shop = connect("till", "hold");
+    run(602_000);
+    shop.emit("hold", Map.of("id", "a"));
+    run(4000);
+    world.host(troubled).pause();
+    run(4000);
+    world.host(troubled).resume();
+    var _ = submit(troubled, "capture", "a", 4000);
+    run(30_000);
+
+    assertThat(subscriber.violations()).isEmpty();
+  }
+
+  @Test
+  void theLossOfANodeDelaysNothingWhileNoNodeHasALease() {
     var shop = connect("till", "hold");
     run(602_000);
     shop.emit("hold", Map.of("id", "a"));

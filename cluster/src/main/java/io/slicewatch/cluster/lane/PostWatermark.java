@@ -147,9 +147,10 @@ final class PostWatermark {
   private void takeWord(int node, PostDesk.Report report) {
     unansweredSinceNs.remove(node);
     endedBootByNode.remove(node, report.bootId());
-    Word before =
-        wordByNode.put(
-            node, new Word(report.bootId(), report.doneNs(), report.errorNs(), clock.nowNs()));
+    Word before = wordByNode.get(node);
+    // A report that a link held back takes back nothing that is known of its process.
+    long doneNs = before != null && before.bootId == report.bootId() ? Math.max(before.doneNs, report.doneNs()) : report.doneNs();
+    wordByNode.put(node, new Word(report.bootId(), doneNs, report.errorNs(), clock.nowNs()));
     if (before != null && before.bootId != report.bootId()) {
       trouble.processIsGone(before.doneNs + 1, !leases().isEmpty());
     }
