@@ -10,4 +10,4 @@ State: fixed
 
 **Test.** `ClientFilesTest` (`a_field_named_trace`). **Cost.** Such an event shows its field, if that is a trace ID, and not the option.
 
-The same mistake in JSON is [N2411](N2411-field-spelt-like-a-reserved-member.md).
+The same mistake in JSON is [N2411](N2411-field-named-source-after-or-lost.md).

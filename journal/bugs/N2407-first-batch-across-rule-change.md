@@ -7,7 +7,7 @@ State: fixed
 | The hold | Cause | Fix |
 |---|---|---|
 | Was within the announced delay | In deciding which types have a past, a lane allowed for sources that were behind, but not for posted types | `ChangeMarks` treats those alike. It waits up to 2 s for them, and then counts them as having a past |
-| Was late | A text with no past ignored late events from before its start. I had expected the router to drop them, but it was `Doubts.lost` | From level 2 on, such an event is a gap for its keys, as it is for a text with a past |
+| Was late | A text with no past ignored late events from before its start. I had expected the router to drop them, but it was `Doubts.lost` | From level 2 on, such an event is a gap for its keys if it can change their state, as it is for a text with a past |
 
 A gap without keys from the lane would have needed no level, but would have put every key in doubt for one event.
 

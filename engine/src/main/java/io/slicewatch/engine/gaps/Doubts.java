@@ -187,8 +187,9 @@ public final class Doubts implements GapHooks {
     }
     reach(rule, dropped.timeNs());
     Stretch drop = Drops.of(dropped);
-    // From level 2 on, an event that shows only now that the text has a past is a gap in that.
-    if (drop.untilNs() < rule.fromNs() && !rule.pastIsGap() && !rule.isAtSecondLevel(dropped.timeNs())) {
+    // From level 2 on, a late writer shows that the text has a past after all, for its own keys.
+    boolean showsPast = !route.isReader() && rule.isAtSecondLevel(dropped.timeNs());
+    if (drop.untilNs() < rule.fromNs() && !rule.pastIsGap() && !showsPast) {
       // It is nothing to this text, but an earlier one may have judged its time.
       if (drop.gap().reason() == Gap.Reason.LATE
           && engine.program().rulesNamed(rule.name()).size() > 1) {
