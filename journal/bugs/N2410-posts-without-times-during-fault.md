@@ -13,7 +13,8 @@ State: partly fixed
 The first design gave a silent node a lease, so that its gap lasted until it returned. Then every lost node would blind the posted types until an operator acted, and the older test of a node that stays paused could not be restored.
 The gap now ends 15 s after the map has the node down. From then on it is no part of the cluster, and a client that reaches only it has reached no node. If it returns, it still tells what it turned away.
 
-**Found on the way.** A report that a healed link delivered a minute late moved a node's last word back, which made its whole absence a gap. A last word now only rises.
+**Unsettled.** `PostLeasesTest.orOneThatLostPowerJustAfterItsAnswerOrBeforeIt` fails, because the node's whole absence becomes a gap. I first blamed a late report that moved its last word back, and made that word only rise. It changed nothing.
+A trace shows the cause: the healed link delivers the dead process's post a minute late, and the lane takes it with a gap from its arrival. Why the test did not meet that before is not known.
 
 **Why `unreached` cannot be fixed.** Take one run where the capture is sent at 1 s into a link that drops it, and again at 6 s to another node. Take another where it truly happens at 6 s. Every node gets the same bytes at the same times in both.
 The second is a true violation in a healthy cluster. So only the sender can tell them apart, by giving the time.
