@@ -6,6 +6,36 @@ L is lost data or a cluster that does not come back, V a wrong verdict, H a cras
 W is a loss or a wrong answer that was known in release 8f41992a.
 N was found while those were being fixed, and some of those came from a fix. Most from N2100 on were found in release c0e276ff. Numbers are names, not ranks.
 
+## How far the fixes of 0.3.0 are proved
+
+"Fixed" is the word of whoever wrote the fix. For N2100 and later, this is what stands behind it.
+
+| Check | State |
+|---|---|
+| A find's own script, on real processes | Passed for most, once each, on crowded cores. Not run or could not run: N3101, N2716, N2307, N3703, N3701 and the chart's `helm_chart.py` |
+| Its control | Passed for the engine's verdicts, renames, teams, OTLP and Kafka's backlogs. Not run for restores, stores, backtests, mutes, clients, or Kafka's formats |
+| The suite's test fails without the fix | Shown for the engine's verdicts, N2801, N3041 and N3401. Not shown for the rest |
+| Another tester tried to break it | Kafka's backlogs, the agent's links, restores, stores and the chart: nine finds. Mutes, backtests, renames and OTLP: three finds. Large posts, windows through an upgrade, and bridges: three finds, open as N3801. The fixes of those finds have met no tester |
+| The main job | Every verdict right in three runs of three, but [two were slow](../cost-of-the-fixes-of-0.3.0.md) |
+| `bench/targets pile-up`, `faultcheck/run all`, 10,000 new seeds | Not run |
+| The upgrade from 0.2.0 | Live verdicts were exact in four runs, on commits from before the engine's fixes. No fault was shown to fall inside the finalize |
+
+**Changed checks that nobody else has read:** `MultipliedEntriesTest`, `OtlpTest`, `NumberedSendersTest`, `StandstillTest`,
+`LaggingBridgeTest`, the any-type case of `BridgesTest`, the wait after a restart in `OldDataFoldersTest`, the proof in
+N667, and the changes to `finds/kafka/debezium_recipe.py`, `finds/feeds/debezium_misses_changes.py`,
+`finds/emitters/reboot_gap_misses_unheard_java_events.py`, `finds/teams/second_mute_undoes_first.py` and
+`finds/teams/requests_at_once_break_quotas.py`.
+
+**Not begun:** restoring the loosened checks ([S5](S5-loosened-oracles.md)), seeds that draw features against each
+other, most remainders under "Left" in older files, and the hangs under overload.
+
+**Untried leads:** `unmute` has no compare-and-set. A source that is kept out may leave its stand-in behind. A renamed
+optional field may read as absent. A drain hands nothing on while its node is briefly down. `can-stop` ignores a twin's
+lag. `PairSearch` asks for a pair as if the node that leaves still counted for its zone. 0.2.0 may refuse a backup that
+has `suspended`. Just after a restart, `events` calls the outage a hole for a while.
+
+## All bugs
+
 | Bug | State | What went wrong |
 |---|---|---|
 | [L1](L1-replacing-machines.md) | fixed | replacing machines one at a time destroyed verdicts and shards |
@@ -37,7 +67,7 @@ N was found while those were being fixed, and some of those came from a fix. Mos
 | [L27](L27-restored-founder.md) | fixed | the first node, restored from its founding, became a second cluster |
 | [L28](L28-exit-loses-events.md) | fixed | a clean exit of a busy Java service lost events and left sources open |
 | [L29](L29-spool-never-adopted.md) | fixed | a killed process's spool was never adopted |
-| [L30](L30-emitter-stops-for-good.md) | fixed | a Java emitter stopped for good while `emit` said `BUFFERED` |
+| [L30](L30-emitter-stops-for-good.md) | partly fixed | a Java emitter stopped for good while `emit` said `BUFFERED` |
 | [L31](L31-violations-notify-nobody.md) | fixed | violations notified nobody |
 | [L32](L32-nodes-that-cannot-start.md) | fixed | a node, or a whole cluster, could not start again |
 | [L33](L33-revoked-tokens-and-strangers.md) | fixed | revoked tokens on a full disk and in a long poll, and a stranger on a dead node's port |
@@ -56,7 +86,7 @@ N was found while those were being fixed, and some of those came from a fix. Mos
 | [V13](V13-timers-forget-clock-error.md) | fixed | timers forgot the error of cluster time |
 | [V14](V14-rules-that-read-dates.md) | partly fixed | rules that read dates |
 | [V15](V15-timely-event-taken-for-future.md) | fixed | a waking node or emitter took a timely event for one from the future |
-| [V16](V16-suspension-without-agent.md) | fixed | bounds that missed a stop of the clock |
+| [V16](V16-suspension-without-agent.md) | partly fixed | bounds that missed a stop of the clock |
 | [V17](V17-needless-withdrawals.md) | fixed | true violations were withdrawn after a suspension, or a fault of the cluster |
 | [V18](V18-a-dropped-event-that-fails.md) | fixed | a failing event that was itself dropped or late was not even a suspect |
 | [V19](V19-stale-promise-reopens.md) | fixed | a stale promise reopened a source that had closed |
@@ -79,9 +109,9 @@ N was found while those were being fixed, and some of those came from a fix. Mos
 | [V36](V36-two-clusters-one-group.md) | fixed | two clusters on one topic each judged half of it |
 | [V37](V37-handing-keys-to-a-new-text.md) | partly fixed | an edit blamed a child, left hosts unwatched, or never reached a busy key |
 | [V38](V38-old-past-and-old-keys.md) | fixed | an old text blinded other rules, and a rule with a cycle never got over its past |
-| [V39](V39-reboot-withdraws.md) | fixed | a reboot with spools on disk withdrew true violations |
+| [V39](V39-reboot-withdraws.md) | partly fixed | a reboot with spools on disk withdrew true violations |
 | [V40](V40-gap-kept-after-new-type.md) | fixed | a source that returned kept its gap, and `--types` never narrowed one |
-| [V41](V41-flush-says-accepted.md) | fixed | `flush` and `close` said `ACCEPTED` of events that are gaps |
+| [V41](V41-flush-says-accepted.md) | partly fixed | `flush` and `close` said `ACCEPTED` of events that are gaps |
 | [V42](V42-upgrade-from-the-first-release.md) | fixed | after the upgrade from 0.1.0, a raised limit hid violations, twins differed, and the old `alerts` crashed |
 | [H1](H1-one-link.md) | fixed | one failed link stopped every alert |
 | [H2](H2-full-of-doubt.md) | fixed | once doubt had filled the memory, dismissing and removing did nothing |
@@ -203,7 +233,7 @@ N was found while those were being fixed, and some of those came from a fix. Mos
 | [N101](N101-paused-node-dismisses-later-gaps.md) | fixed | a node that was paused inside `gaps dismiss --all` dismissed later gaps |
 | [N102](N102-handover-loses-a-state.md) | fixed | after an edit, keys that broke both texts got no verdict, with no sliding window |
 | [N104](N104-few-keys-blind-every-key.md) | fixed | one restart put every key in doubt with fewer than 16,384 keys |
-| [N105](N105-leaders-drift-proved-too-slowly.md) | fixed | a leader's drifting clock still shortened timers |
+| [N105](N105-leaders-drift-proved-too-slowly.md) | partly fixed | a leader's drifting clock still shortened timers |
 | [N110](N110-withdrawn-alerts-after-failover.md) | fixed | after a failover, a withdrawal did not resolve its alert in Alertmanager |
 | [N111](N111-agent-stuck-on-413.md) | fixed | the agent sent a batch that got 413 again for ever |
 | [N112](N112-newcomer-late-in-its-own-lane.md) | fixed | when a node paused, new Python sources were late though their agent ran |
@@ -351,7 +381,7 @@ N was found while those were being fixed, and some of those came from a fix. Mos
 | [N664](N664-answers-tags-that-prove-nothing.md) | partly fixed | the tags in two kinds of answer proved nothing |
 | [N665](N665-gap-reaches-back-twice-the-delay.md) | fixed | a failover's gap reached back twice `max_delay_ms`, and withdrew true violations |
 | [N666](N666-busy-port-hides-silence.md) | fixed | on a node with many HTTPS clients, a dead source held its rules for six times the source wait |
-| [N667](N667-bridge-repeats-an-event.md) | partly fixed | a bridge that relayed the same event at each start held its rules for ever |
+| [N667](N667-bridge-repeats-an-event.md) | fixed | a bridge that relayed the same event at each start held its rules for ever |
 | [N680](N680-children-without-an-agent.md) | fixed | with `cluster`, a child process lost its events, and the loss was no gap |
 | [N681](N681-edit-leaves-a-storm-running.md) | fixed | `apply` said that a changed rule's instances are forgotten, while its storm went on |
 | [N682](N682-agent-stopped-while-it-starts.md) | fixed | an agent that got SIGTERM while it started sent nothing |
@@ -428,53 +458,39 @@ N was found while those were being fixed, and some of those came from a fix. Mos
 | [N1592](N1592-lanes-return-to-a-slow-node.md) | fixed | lanes kept returning to a slow node |
 | [N2101](N2101-kafka-backlog-counts-as-silence.md) | fixed | a Kafka backlog that took over 30 s to read was refused as late |
 | [N2103](N2103-kafka-records-promise-too-much.md) | fixed | records and heartbeats promised more than they proved |
-| [N2104](N2104-default-group-by-name.md) | partly fixed | naming the default group counted records twice |
-| [N2105](N2105-debezium-recipe.md) | open | the recipe of `docs/debezium.md` gives wrong verdicts |
-| [N2106](N2106-kafka-keys-that-look-like-schema-ids.md) | open | records or keys that seem to name many schemas stop their partition for ever |
-| [N2107](N2107-protobufs-usual-imports.md) | open | Protobuf's usual imports read as empty |
-| [N2108](N2108-kafka-times-in-seconds-or-without-zone.md) | open | Kafka times in seconds or without a zone are taken at face value |
-| [N2109](N2109-kafka-records-taken-for-repeats.md) | open | distinct Kafka records are dropped as repeats, and some repeats count twice |
-| [N2110](N2110-schema-registry-contexts-and-faults.md) | open | a schema registry's contexts and faults misread or stop records |
-| [N2111](N2111-large-or-expired-verdicts-in-kafka-alerts.md) | open | `kafka-alerts` stops at a large verdict, and misses others in silence |
+| [N2104](N2104-default-group-by-name.md) | fixed | naming the default group counted records twice |
+| [N2105](N2105-debeziums-recipe.md) | fixed | Debezium by the manual gave wrong verdicts |
+| [N2107](N2107-protobufs-imports.md) | fixed | Protobuf's usual imports read as empty |
+| [N2108](N2108-times-at-face-value.md) | fixed | whole seconds and local times were taken at face value |
+| [N2109](N2109-repeats-and-keys.md) | fixed | distinct records were dropped as repeats, and repeats counted twice |
+| [N2110](N2110-schema-registry.md) | partly fixed | the schema registry gave wrong schemas, or stopped a partition for ever |
+| [N2111](N2111-kafka-alerts.md) | fixed | `kafka-alerts` stopped behind one verdict, and missed others without a word |
 | [N2113](N2113-kafka-promises-stand-still.md) | fixed | healthy Kafka partitions promised nothing |
-| [N2115](N2115-small-export-in-check-debezium.md) | open | `check --debezium` reads a small export backwards |
-| [N2116](N2116-two-runs-of-kafkas-formats-under-faults.md) | open | two runs of Kafka's formats under faults failed, and were not traced |
+| [N2115](N2115-check-reads-changes-otherwise.md) | fixed | `check --debezium` gave violations that a cluster does not |
+| [N2116](N2116-the-check-of-formats-failed.md) | open | the check of Kafka's formats failed three times with no cause found |
 | [N2201](N2201-one-post-stops-the-cluster.md) | fixed | one accepted post ran nodes out of heap, and again at each restart |
 | [N2203](N2203-short-disk-deletes-verdicts.md) | fixed | a short fault deleted most verdicts, for a disk that held none of them |
 | [N2204](N2204-flood-of-several-rules.md) | fixed | a flood of several rules deleted a quiet rule's verdicts |
 | [N2205](N2205-log-files-use-up-open-files.md) | fixed | log files used up a node's open files, and it stopped |
 | [N2207](N2207-lost-bundle-blocks-readers.md) | fixed | after `give-up`, a lost bundle blocked every list of verdicts |
 | [N2208](N2208-slow-disk.md) | open | logs keep returning to a slow disk |
-| [N2304](N2304-overflow-before-agent-starts.md) | open | the gap for an overflow is cut short if the agent started after the application |
-| [N2305](N2305-flushasync-confirms-refused-event.md) | open | `flushAsync` says `ACCEPTED` of a refused event |
-| [N2306](N2306-drops-of-source-that-acts-once-accepted.md) | open | a source that acts once accepted can close with drops that are no gap |
-| [N2307](N2307-mayrelayanytype.md) | open | `mayRelayAnyType()` relays no type that was not declared |
+| [N2301](N2301-bridges-lifts-and-promises.md) | fixed | a bridge was held to promises that it never made, and its events were moved with narrow bounds |
+| [N2302](N2302-successor-before-predecessor.md) | fixed | a bridge's successor was sorted before its predecessor, and took over types that it lacked |
+| [N2304](N2304-emitters-losses-without-a-gap.md) | fixed | some of an emitter's losses had no gap, or too short a one, and a flush did not tell |
+| [N2307](N2307-any-type-bridge-dropped-new-types.md) | fixed | `mayRelayAnyType()` relayed no type that was not declared |
 | [N2308](N2308-agent-follows-links.md) | fixed | an agent that ran as root followed users' symbolic links |
-| [N2309](N2309-host-suspended-while-cut-off.md) | open | without an agent, a suspension during a cut misdates events |
-| [N2310](N2310-containers-own-monotonic-clock.md) | open | the agent takes another monotonic clock for its own |
-| [N2311](N2311-second-emit-of-one-event.md) | open | a second `emit()` of one `Event` is lost with no gap |
-| [N2312](N2312-deleted-spool-in-go.md) | open | Go never notices that its spool was deleted, if `Tag()` comes before `Emit` |
-| [N2313](N2313-tag-made-under-fast-wall-clock.md) | open | a tag from before the first reading proves a false order |
-| [N2314](N2314-reboot-before-java-source-was-heard.md) | open | after a reboot, the gap for a Java source that was never heard misses its events |
-| [N2315](N2315-awaitroom-on-tight-volume.md) | open | on a tight volume, `awaitRoom` never waits |
-| [N2316](N2316-worker-that-gives-up-root.md) | open | a worker that gives up root drops everything after its first MiB |
-| [N2317](N2317-node-emitter-in-preloaded-module.md) | open | Node starts workers without end if its emitter is made in a preloaded module |
-| [N2318](N2318-applications-start-on-full-spool-volume.md) | open | a full spool volume stops a Python or Node application at its start |
-| [N2319](N2319-second-close-without-agent.md) | open | without an agent, a second `close()` never waits |
-| [N2320](N2320-container-with-its-own-boot-id.md) | open | the agent deletes the live spool of a container with its own boot ID |
-| [N2321](N2321-field-named-time.md) | open | a field named `@time` becomes the event's time |
-| [N2322](N2322-problem-while-cluster-is-down.md) | open | with an agent, nothing says that the cluster is down while one node lives |
-| [N2323](N2323-sources-with-spool-path-of-76-bytes-stay-open.md) | open | with a spool path of 76 bytes, no source ever closes |
+| [N2309](N2309-clients-misdated-events.md) | fixed | clients' events were misdated, with narrow bounds |
+| [N2312](N2312-clients-in-ordinary-settings.md) | fixed | the Python, Node and Go clients lost events or stopped in ordinary settings |
 | [N2402](N2402-otlp-discards-overtaken-records.md) | fixed | `otlp` answered 200 for records that it discarded |
 | [N2403](N2403-dismissed-sampling.md) | fixed | dismissing the `sampled` gap by its ID gave false violations for ten minutes |
 | [N2406](N2406-otlp-repeats.md) | fixed | OTLP's repeats counted twice, and new records passed for repeats |
 | [N2407](N2407-first-batch-across-rule-change.md) | open | a new or changed rule gets no `past` gap for a sender's first batch |
 | [N2408](N2408-otlp-receiver-delays.md) | fixed | the OTLP receiver's own delays made records and alerts late |
 | [N2410](N2410-posts-without-times-during-fault.md) | open | posts without times are blamed for faults |
-| [N2411](N2411-field-named-source-after-or-lost.md) | open | a field that is spelt like a reserved member is misread |
+| [N2411](N2411-field-spelt-like-a-reserved-member.md) | fixed | a field that JSON spells `source`, `after` or `lost` also had its reserved meaning |
 | [N2412](N2412-announced-delay-in-failover.md) | open | an announced delay is lost in a failover |
-| [N2413](N2413-stray-quotes-nulls-and-cut-rows-in-check.md) | open | `check` misreads three kinds of table without a word |
-| [N2415](N2415-record-of-two-events-at-deadline-and-four-smaller.md) | open | a record of two events moves the next past its deadline, and four smaller faults |
+| [N2413](N2413-damaged-tables.md) | fixed | `check` misread three kinds of table without a word |
+| [N2415](N2415-refused-posts-and-planned-restarts.md) | open | refused posts and planned restarts give needless or misnamed gaps |
 | [N2501](N2501-restored-folders-make-no-gap.md) | fixed | folders that were put back by the manual gave false violations, and no gap |
 | [N2502](N2502-kafka-after-a-restore.md) | fixed | after a restore, a running `kafka` never relayed again |
 | [N2503](N2503-emitters-on-lanes-that-a-restore-lost.md) | fixed | after a restore, emitters on newer lanes were never heard |
@@ -503,7 +519,7 @@ N was found while those were being fixed, and some of those came from a fix. Mos
 | [N2712](N2712-backtests-read-events-otherwise.md) | fixed | backtests took events that were not kept for absent, and kept ones for dropped |
 | [N2713](N2713-backtests-lack-the-clusters-doubts.md) | fixed | backtests gave violations that the cluster only suspected, or had withdrawn |
 | [N2718](N2718-events-prints-the-wrong-slice.md) | fixed | `events` printed another slice, and both it and backtests claimed time that they had not covered |
-| [N2719](N2719-revoked-token-on-paused-node.md) | open | a node that was paused accepts events with a revoked token |
+| [N2719](N2719-paused-node-obeys-revoked-token.md) | fixed | a paused or cut-off node obeyed a revoked token |
 | [N2720](N2720-history-forgets-early.md) | fixed | with many teams, history forgot far below its limits |
 | [N2722](N2722-mutes-leak.md) | fixed | muted verdicts were sent, and kept a withdrawn alert firing |
 | [N2724](N2724-requests-at-once-break-quotas.md) | fixed | requests at once lost a quota, passed one, or left files without a team |
@@ -524,7 +540,7 @@ N was found while those were being fixed, and some of those came from a fix. Mos
 | [N2816](N2816-window-ignores-new-key.md) | partly fixed | a window ignored `new key` |
 | [N2817](N2817-wrong-values-in-alerts.md) | fixed | alerts stated values that were not known |
 | [N2818](N2818-check-with-drop-and-long-timer.md) | open | one drop costs `check` a second for each day of a timer |
-| [N2901](N2901-small-nodes-that-fall-behind.md) | open | small nodes that fall behind run out of heap, and keep doing so after restarts |
+| [N2901](N2901-small-nodes-that-fall-behind.md) | partly fixed | small nodes that fell behind ran out of heap, and `pile-up` does not finish |
 | [N2911](N2911-another-match-overflows.md) | partly fixed | a violation of an instance that the true match had stopped by an overflow |
 | [N2912](N2912-suspect-with-another-failures-message.md) | fixed | a look-up's suspect had the message of another failure |
 | [N2921](N2921-suspended-rule-seems-judged.md) | open | `inspect` and the console call a suspended rule judged |
@@ -537,22 +553,27 @@ N was found while those were being fixed, and some of those came from a fix. Mos
 | [N2928](N2928-axis-without-dates.md) | open | the axis of a day's trends has no dates |
 | [N2929](N2929-overprinted-text-on-phones.md) | open | a label overprints its value at phone width |
 | [N2930](N2930-lost-focus.md) | open | submitting a look-up drops the focus |
+| [N2943](N2943-exception-outside-a-rule.md) | fixed | an exception outside a rule's steps stopped both twins' nodes |
+| [N2944](N2944-abandonment-spreads.md) | partly fixed | a rule that one twin had given up stayed so, and spread to new copies |
+| [N2945](N2945-digests-omit-windows.md) | open | twins do not compare their windows, look-ups or races |
+| [N2948](N2948-queued-verdicts-in-no-checkpoint.md) | fixed | verdicts that waited in the engine could be lost |
+| [N2970](N2970-killed-workers-lose-unsent-events.md) | open | without an agent, workers that a pool kills lose their unsent events |
+| [N2972](N2972-team-posts-to-any-address.md) | fixed | a team could have nodes post to their own machines |
 | [N3040](N3040-dropped-sum-stamped-later.md) | fixed | a failure was a violation though a dropped sum may have come first |
+| [N3041](N3041-interrupted-rule-forgets-later-racers.md) | fixed | an interrupted rule forgot the later events whose matches were open |
 | [N3101](N3101-stale-witness-sets-the-time.md) | fixed | a node that had been down for long set the time after an outage |
-| [N3104](N3104-old-rules-from-cut-off-node.md) | open | a paused or cut-off node gives old rules as the present ones |
+| [N3104](N3104-cut-off-node-gives-old-rules.md) | fixed | a paused or cut-off node gave old rules as the present ones |
 | [N3105](N3105-expired-verdict-stored-again.md) | open | a replay stores an expired verdict again |
-| [N3201](N3201-lost-debezium-slot.md) | open | a new Debezium slot loses changes with no gap |
-| [N3202](N3202-snapshots-with-event-column.md) | open | with `--debezium --event-column`, a snapshot's rows count as events |
-| [N3203](N3203-wall-clock-far-behind-credentials.md) | open | a wall clock over 30 days behind the credentials locks Node out of a secured cluster |
-| [N3205](N3205-cleaner-of-old-spool-files.md) | open | Python never leaves a spool whose old files a cleaner has deleted |
-| [N3301](N3301-debezium-during-batch-job.md) | open | Debezium by the recipe loses changes during a batch job |
-| [N3302](N3302-long-kafka-transaction.md) | open | a Kafka transaction that is written for over 30 s is refused whole |
-| [N3303](N3303-restart-with-seldom-heartbeats.md) | open | a prompt restart loses records if heartbeats are over about 15 s apart |
-| [N3304](N3304-agent-all-users-after-application.md) | open | `agent --all-users` does not start if an application was first |
-| [N3305](N3305-old-times-in-topic.md) | open | old times in a topic hold rules up, with no gap |
+| [N3301](N3301-batch-jobs-are-lost.md) | partly fixed | Kafka's records were refused as late while their producer was busy |
+| [N3305](N3305-old-times-hold-rules.md) | partly fixed | old times in a topic held rules up without end |
 | [N3401](N3401-race-blamed-on-a-harmless-gap.md) | fixed | a race's suspect named a gap that made no difference |
 | [N3402](N3402-examples-test-fails-at-weekends.md) | fixed | a test of the examples failed on Saturdays and Sundays |
+| [N3403](N3403-a-tags-number-is-given-twice.md) | open | a Java tag's number can come to stand for another source's tag |
+| [N3404](N3404-racing-sums-at-the-least-total.md) | open | a certain failure is only a suspect where racing sums bring a total to its least value |
 | [N3501](N3501-date-in-a-variable.md) | fixed | a date in a variable was judged though the clocks were off |
 | [N3605](N3605-drain-after-stalled-disk.md) | fixed | a node whose disk had stalled could not be drained |
 | [N3606](N3606-backtest-after-upgrade.md) | open | a backtest after a rolling upgrade gives violations that the model lacks |
 | [N3690](N3690-unconfirmed-sightings.md) | open | sightings that were not repeated |
+| [N3701](N3701-mutes-run-nodes-out-of-heap.md) | partly fixed | mutes ran voters out of heap, and again at a restart |
+| [N3703](N3703-otlp-record-from-future.md) | fixed | one OTLP record from the future hid its sender's later holes |
+| [N3801](N3801-bridges-of-any-type.md) | open | a bridge of any type loses alerts when killed, and drops events whose shape changes |

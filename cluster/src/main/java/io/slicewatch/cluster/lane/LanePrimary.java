@@ -164,7 +164,13 @@ final class LanePrimary implements ClientListener {
 
     feed =
         new Feed(
-            context, services, map, lane, log, new CommittedEntries(committed), gaps::reliefNs);
+            context,
+            services,
+            map,
+            lane,
+            log,
+            new CommittedEntries(committed),
+            committed.noticePlaces()::reliefNs);
     admission =
         new Admission(
             log,
@@ -216,6 +222,7 @@ final class LanePrimary implements ClientListener {
         gaps.dismiss(
             dismiss.gapId(), Objects.requireNonNullElse(dismiss.logged(), committed.frontier()));
         postTrouble.dismissed(dismiss.gapId());
+        registry.standIns().dismissed();
         posts.relays().logSamplingsAgain();
         if (dismiss.gapId() == Gap.ALL) {
           postWatermark.forgetOverdueNodes();

@@ -10,12 +10,10 @@ import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.order.SourceNames;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.SourceInfo;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,8 +38,6 @@ final class LaneState implements RecordSink {
   /** The most recently retired emitters are kept whole, and the others leave {@link Receipts}. */
   private static final int REMEMBERED_RETIRED = 10_000;
 
-  private static final int REMEMBERED_STRETCHES = 100;
-
   private record Identity(String name, long incarnation, int visit) {}
 
   private final Map<Integer, Source> byRef = new LinkedHashMap<>();
@@ -56,7 +52,7 @@ final class LaneState implements RecordSink {
   /** The values of {@link #byRef}. Each tick visits all, and in an array their misses overlap. */
   private @Nullable List<Source> listed;
 
-  private final Deque<LaneHead.Placed> stretches = new ArrayDeque<>();
+  private final NoticePlaces noticePlaces = new NoticePlaces();
   private final Map<Integer, Long> leases = new TreeMap<>();
   private final Map<String, Note.SenderDelay> senderDelays = new TreeMap<>();
   private final GapsAhead gapsAhead = new GapsAhead();
@@ -349,20 +345,11 @@ final class LaneState implements RecordSink {
   public void gap(GapNotice notice) {
     greatestNs = Math.max(greatestNs, notice.atNs());
     gapsAhead.take(notice, greatestNs());
-    if (notice instanceof GapNotice.Stretch) {
-      stretches.add(new LaneHead.Placed(notice.gapId(), notice.atNs()));
-      if (stretches.size() > REMEMBERED_STRETCHES) {
-        stretches.remove();
-      }
-    }
+    noticePlaces.take(notice);
   }
 
-  /** The IDs of those of the last closed gaps that are placed after a time. */
-  List<Long> stretchesAfter(long timeNs) {
-    return stretches.stream()
-        .filter(each -> each.atNs() > timeNs)
-        .map(LaneHead.Placed::gapId)
-        .toList();
+  NoticePlaces noticePlaces() {
+    return noticePlaces;
   }
 
   @Override
@@ -517,7 +504,7 @@ final class LaneState implements RecordSink {
         beganNs,
         lastPostedRef,
         lastTimes.stored(),
-        List.copyOf(stretches),
+        noticePlaces.stretches(),
         guessedAtNs,
         keyOwners.stored(),
         sources().stream().filter(source -> source.isBack).map(Source::ref).toList(),
@@ -556,7 +543,7 @@ final class LaneState implements RecordSink {
     state.unsettled = Objects.requireNonNullElse(head.unsettled(), state.unsettled);
     state.receipts = head.receipts() == null ? state.receipts : new Receipts(head.receipts());
     state.lastPostedRef = head.lastPostedRef();
-    state.stretches.addAll(Objects.requireNonNullElse(head.stretches(), List.of()));
+    state.noticePlaces.restore(head);
     if (head.keyOwners() != null) {
       state.keyOwners = new KeyOwners(head.keyOwners());
     }

@@ -38,6 +38,12 @@ final class Relays {
   /** A log whose producers sample says so for a while ahead, so that it makes few gaps. */
   private static final long MOST_SAMPLED_AHEAD_NS = TimeUnit.MINUTES.toNanos(15);
 
+  /**
+   * A connector that restarts repeats this much before it goes on. A backlog that is further behind
+   * its log's promise would only be late, so it is not waited for.
+   */
+  private static final long MOST_REPEATED_NS = TimeUnit.SECONDS.toNanos(90);
+
   private final EntryDraft draft;
   private final PostedSources sources;
   private final FrameIntake intake;
@@ -117,7 +123,10 @@ final class Relays {
     if (!Objects.equals(relay.bookmark(), source.bookmark)) {
       draft.note(new Note.Bookmarked(source.ref(), relay.bookmark()));
     }
-    if (post.parts().size() > 1 && post.parts().getLast().lines().isEmpty()) {
+    Post.Part last = post.parts().getLast();
+    if (post.parts().size() > 1
+        && last.lines().isEmpty()
+        && requireNonNull(last.ownTimes()).promiseNs() >= source.promiseNs - MOST_REPEATED_NS) {
       sources.catchesUp(source);
     }
     sources.finish(log, source, nowNs);
@@ -206,7 +215,10 @@ final class Relays {
     boolean isOld = loss.reason() == Gap.Reason.LATE && loss.fromNs() > 0;
     // A repeat of a loss that starts at the last promise may come when that has passed its end.
     boolean isLate = untilNs <= promisedNs && loss.fromNs() > 0;
-    long fromNs = isOld || isLate ? loss.fromNs() : Math.max(loss.fromNs(), promisedNs + 1);
+    // An emitter knows when it dropped events. The lane may have taken a later promise for granted.
+    boolean isDated = loss.reason() == Gap.Reason.OVERFLOW && loss.fromNs() > 0;
+    long afterNs = isDated ? Math.min(promisedNs, source.postedPromiseNs) : promisedNs;
+    long fromNs = isOld || isLate ? loss.fromNs() : Math.max(loss.fromNs(), afterNs + 1);
     List<String> types = loss.types().isEmpty() ? source.declarations.names : loss.types();
     if (!types.isEmpty()) {
       intake.stretch(source, types, Math.clamp(fromNs, 1, untilNs), untilNs, loss.reason());

@@ -185,7 +185,11 @@ final class RuleLookups {
   /** Hears that all that was admitted has been given. */
   void applied() {
     isPrepared = false;
-    doubts.forgetAfter(joinedUntilNs);
+    // An interrupted rule has yet to weigh its failures against the later events that race with
+    // them.
+    if (!engine.isInterrupted(rule)) {
+      doubts.forgetAfter(joinedUntilNs);
+    }
     events = List.of();
   }
 
