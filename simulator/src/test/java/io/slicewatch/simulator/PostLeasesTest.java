@@ -357,7 +357,6 @@ class PostLeasesTest extends ClusterScenario {
   }
 
   @Test
-  @KnownBug("N2410")
   void theFirstPostInTenMinutesIsNotBlamedForAPausedNode() {
     var shop = connect("till", "hold");
     run(602_000);
@@ -372,18 +371,46 @@ class PostLeasesTest extends ClusterScenario {
     assertThat(subscriber.violations()).isEmpty();
   }
 
-  @Test
-  void theLossOfANodeDelaysNothingWhileNoNodeHasALease() {
+  /** The capture waits at a node that never answers, and is sent again long after its deadline. */
+  @ParameterizedTest
+  @ValueSource(strings = {"bystander", "primaries", "all"})
+  void norForNodesThatAreLost(String victims) {
     var shop = connect("till", "hold");
     run(602_000);
     shop.emit("hold", Map.of("id", "a"));
     run(4000);
-    world.host(troubled).losePower();
-    run(3000);
+    var lost =
+        switch (victims) {
+          case "bystander" -> List.of(world.host(troubled));
+          case "primaries" ->
+              cluster.map().lanes().stream().map(lane -> world.host(lane.primary().node())).distinct().toList();
+          default -> cluster.hosts();
+        };
+    lost.forEach(host -> host.losePower());
+    run(10_000);
+    lost.forEach(cluster::boot);
+    run(10_000);
+    post(healthy, "capture", "a");
 
-    assertThat(standing()).containsExactly("a");
-    run(30_000);
-    assertThat(subscriber.verdicts()).hasSize(1);
+    assertOnlyAPlantedViolationStands();
+    assertThat(subscriber.violations()).hasSize(1);
+  }
+
+  @Test
+  void aPostThatReachesItsLaneAMinuteLateIsAGapOnlyAroundItsArrival() {
+    post(healthy, "hold", "a");
+    run(1000);
+    long arrivedNs = world.trueTimeNs();
+    run(60_000);
+    Post capture = new Posted(RULES).event("shop", "capture", "a").as(Post.Numbering.NODE, 9, 0, null);
+    Post late = new Post(capture.schemas(), capture.parts(), capture.values(), new Post.Arrival(arrivedNs, arrivedNs, 0), null, null, null);
+    var forward = new PostDesk.Forward(1, late, false, Integer.MAX_VALUE);
+    operator.ask(cluster.map().log(0).primary(), forward, _ -> {});
+    run(1000);
+    post(healthy, "hold", "planted");
+    run(7000);
+
+    assertThat(standing()).containsExactly("planted");
   }
 
   /** The post that it held is never sent again, and rules stand still past the time for retries. */

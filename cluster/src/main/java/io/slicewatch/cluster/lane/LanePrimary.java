@@ -142,7 +142,7 @@ final class LanePrimary implements ClientListener {
     postTrouble = new PostTrouble(clock, draft, gaps, postedTypes);
     postWatermark = new PostWatermark(context, clock, draft, postedTypes, postTrouble);
     if (watch.isInOutage() && (newSourceWait.areAwaited() || !postedTypes.all().isEmpty())) {
-      postTrouble.processIsGone(postedTypes.frontierNs() + 1, false);
+      postWatermark.afterOutage(map);
     }
     refusedPosts = new RefusedPosts(draft, gaps, intake, bridges, context.random(), clock.nowNs());
     misfits = new Misfits(services.programs(), map);
@@ -279,6 +279,9 @@ final class LanePrimary implements ClientListener {
   }
 
   private void take(Address desk, PostDesk.Forward forward, boolean mayBeLate) {
+    if (posts.dropIfAbandoned(forward.post())) {
+      return;
+    }
     if (!forward.refused()) {
       senderDelays.stated(forward.post().delayNsByType());
     }

@@ -120,6 +120,23 @@ final class PostIntake {
     return answer instanceof Post.Busy ? answer : backpressure();
   }
 
+  /**
+   * Makes a gap of a post whose node has long given it up, or has died. A link that heals may still
+   * bring it. Its client had no 200, and taking it now would put all the time since in doubt.
+   */
+  boolean dropIfAbandoned(Post post) {
+    Post.Arrival arrival = post.arrival();
+    long patienceNs = PostDesk.PATIENCE.toNanos();
+    // A post that is read again after a change of rules gets its node's patience anew.
+    if (arrival == null || clock.nowNs() - arrival.readNs() - arrival.errorNs() < 4 * patienceNs) {
+      return false;
+    }
+    postedTypes.add(awaited(post, newTypes(post)));
+    trouble.keptOut(
+        new KeptOut(arrival.earliestNs() - arrival.errorNs(), arrival.readNs() + patienceNs));
+    return true;
+  }
+
   /** A post's source, if rules are waiting for its own times. */
   private @Nullable Source holderOf(Post post) {
     Post.Part first = post.parts().getFirst();

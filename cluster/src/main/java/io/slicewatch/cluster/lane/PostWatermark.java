@@ -22,9 +22,9 @@ import org.jspecify.annotations.Nullable;
  * reported} their posts done. One that falls silent is {@link PostTrouble} instead, for as long as
  * it may be alive: it may be cut off together with its clients.
  *
- * <p>Other nodes are asked less often. While any lease runs, a client may turn to any of them, so
- * they are waited for too, and one that falls silent is trouble until the map has it down. One whose process is seen to
- * end is no trouble, since clients are turned away at once.
+ * <p>A client may turn to any other node, however long ago the last post was. So those are waited
+ * for too, though asked less often, and one that falls silent is trouble until the map has it down.
+ * One whose process is seen to end is no trouble, since clients are turned away at once.
  */
 final class PostWatermark {
   /** A watermark stays this far behind the clock, so that another node has time to take a lease. */
@@ -33,13 +33,11 @@ final class PostWatermark {
   /** A node that has left a question unanswered for this long may be keeping posts out. */
   private static final long SILENCE_NS = Duration.ofMillis(1200).toNanos();
 
-  /** A silent holder is waited for this long, unless a gap already stands for its posts. */
+  /** A silent node is waited for this long, unless a gap already stands for its posts. */
   private static final long PATIENCE_NS = Duration.ofSeconds(5).toNanos();
 
-  /** While a lease runs, so that every node's last word is newer than the watermark. */
+  /** So that every node's last word is newer than the watermark. */
   private static final long ASK_ALL_EVERY_NS = Duration.ofMillis(400).toNanos();
-
-  private static final long ASK_ALL_WHEN_IDLE_NS = Duration.ofSeconds(1).toNanos();
 
   /** Lanes tick a little before round times, and all ask at the same ones. */
   private static final long TICK_LEAD_NS = Duration.ofMillis(80).toNanos();
@@ -59,6 +57,7 @@ final class PostWatermark {
   private final Map<Integer, Long> unansweredSinceNs = new HashMap<>();
   private final Map<Integer, Long> endedBootByNode = new HashMap<>();
   private long lastRound;
+  private boolean inheritsPosts;
 
   PostWatermark(
       Context context,
@@ -71,9 +70,27 @@ final class PostWatermark {
     this.draft = draft;
     this.types = types;
     this.trouble = trouble;
+    inheritsPosts = !types.all().isEmpty();
     leases()
         .forEach((node, boot) ->
             wordByNode.put(node, new Word(boot, types.frontierNs(), 0, clock.nowNs())));
+  }
+
+  /**
+   * The lane has been without a primary. Clients may have waited meanwhile at nodes that will never
+   * tell of it, unless the break was short and every node that is down was seen to end.
+   */
+  void afterOutage(ClusterMap map) {
+    long sinceNs = types.frontierNs() + 1;
+    boolean mayHideClients =
+        clock.nowNs() - sinceNs > PATIENCE_NS
+            || map.members().stream().anyMatch(node -> !node.up() && !hasEnded(node, 0));
+    trouble.processIsGone(sinceNs, inheritsPosts && mayHideClients);
+  }
+
+  private boolean hasEnded(Member node, long waitedNs) {
+    return node.fitness() == Member.Fitness.STOPPING
+        || (waitedNs < PROMPT_END_NS && context.findsNoProcessAt(node.id()));
   }
 
   /** Call this every tick. */
@@ -84,12 +101,11 @@ final class PostWatermark {
       return;
     }
     long nowNs = clock.nowNs();
-    long round =
-        (nowNs + TICK_LEAD_NS) / (leases().isEmpty() ? ASK_ALL_WHEN_IDLE_NS : ASK_ALL_EVERY_NS);
+    long round = (nowNs + TICK_LEAD_NS) / ASK_ALL_EVERY_NS;
     boolean asksAll = round != lastRound;
     // A new primary cannot know what the nodes had told the one before it.
-    long sinceNs =
-        lastRound == 0 && !leases().isEmpty() ? types.frontierNs() : nowNs - SLACK_NS;
+    long sinceNs = inheritsPosts ? types.frontierNs() : nowNs - SLACK_NS;
+    inheritsPosts = false;
     lastRound = round;
     for (Member node : map.members()) {
       if (node.up()
@@ -118,12 +134,11 @@ final class PostWatermark {
       if (isSilent(node, last)) {
         trouble.nodeIsSilent(last.doneNs + 1, false);
       }
-    } else if (member.fitness() == Member.Fitness.STOPPING
-        || (waitedNs < PROMPT_END_NS && context.findsNoProcessAt(node))) {
+    } else if (hasEnded(member, waitedNs)) {
       endedBootByNode.put(node, last.bootId);
       forget(node);
     } else if (!member.up()) {
-      trouble.processIsGone(last.doneNs + 1, !leases().isEmpty());
+      trouble.processIsGone(last.doneNs + 1, true);
       forget(node);
     } else if (isSilent(node, last)) {
       trouble.nodeIsSilent(last.doneNs + 1, false);
@@ -147,28 +162,24 @@ final class PostWatermark {
   private void takeWord(int node, PostDesk.Report report) {
     unansweredSinceNs.remove(node);
     endedBootByNode.remove(node, report.bootId());
-    Word before = wordByNode.get(node);
-    // A report that a link held back takes back nothing that is known of its process.
-    long doneNs = before != null && before.bootId == report.bootId() ? Math.max(before.doneNs, report.doneNs()) : report.doneNs();
-    wordByNode.put(node, new Word(report.bootId(), doneNs, report.errorNs(), clock.nowNs()));
+    Word before =
+        wordByNode.put(
+            node, new Word(report.bootId(), report.doneNs(), report.errorNs(), clock.nowNs()));
     if (before != null && before.bootId != report.bootId()) {
-      trouble.processIsGone(before.doneNs + 1, !leases().isEmpty());
+      trouble.processIsGone(before.doneNs + 1, true);
     }
     noteLease(node, report.hasLease() ? report.bootId() : Member.NO_BOOT);
   }
 
   /** Holds the posted types in the next frontier at the watermark. */
   LaneFrontier hold(LaneFrontier next) {
-    long watermarkNs = Long.MAX_VALUE;
-    if (!leases().isEmpty()) {
-      watermarkNs = clock.nowNs() - SLACK_NS;
-      for (Map.Entry<Integer, Word> word : wordByNode.entrySet()) {
-        Word last = word.getValue();
-        if (isOverdue(word.getKey())) {
-          trouble.nodeIsSilent(last.doneNs + 1, true);
-        } else {
-          watermarkNs = Math.min(watermarkNs, last.doneNs);
-        }
+    long watermarkNs = clock.nowNs() - SLACK_NS;
+    for (Map.Entry<Integer, Word> word : wordByNode.entrySet()) {
+      Word last = word.getValue();
+      if (isOverdue(word.getKey())) {
+        trouble.nodeIsSilent(last.doneNs + 1, true);
+      } else {
+        watermarkNs = Math.min(watermarkNs, last.doneNs);
       }
     }
     Map<String, Long> limits = new HashMap<>();
