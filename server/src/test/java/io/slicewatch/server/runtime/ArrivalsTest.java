@@ -1,5 +1,7 @@
 package io.slicewatch.server.runtime;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -182,11 +184,12 @@ class ArrivalsTest {
     }
   }
 
-  @Test
-  void aPostIsDatedFromAStallThatItsHandshakeMet() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aPostIsDatedFromTheHandshakeThatItWaitedFor(boolean nodeStalls) throws Exception {
     ClusterKey key = ClusterKey.generate(List.of());
     try (TestNode node = start(new Guard(key));
-        SlowLink link = new SlowLink(node);
+        SlowLink link = new SlowLink(node, nodeStalls);
         Socket client = secured(link, key)) {
       send(client, POST);
 
@@ -225,14 +228,16 @@ class ArrivalsTest {
     return tls.context().getSocketFactory().createSocket(link, "localhost", 0, true);
   }
 
-  /** It stalls the node at its first bytes, and then holds those back for a while. */
+  /** It may stall the node at its first bytes, and then holds those back for a while. */
   private static final class SlowLink extends Socket {
     private final TestNode node;
+    private final boolean nodeStalls;
     long stalledNs;
 
-    SlowLink(TestNode node) throws IOException {
+    SlowLink(TestNode node, boolean nodeStalls) throws IOException {
       super(InetAddress.getLoopbackAddress(), node.port.number());
       this.node = node;
+      this.nodeStalls = nodeStalls;
     }
 
     @Override
@@ -242,7 +247,7 @@ class ArrivalsTest {
         public int read(byte[] into, int offset, int length) throws IOException {
           int read = super.read(into, offset, length);
           if (stalledNs == 0) {
-            stalledNs =
+            stalledNs = !nodeStalls ? System.nanoTime() :
                 node.port
                     .loop()
                     .submit(ArrivalsTest::pauseFromTheMiddle)

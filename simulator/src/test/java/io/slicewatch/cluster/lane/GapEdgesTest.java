@@ -100,6 +100,20 @@ class GapEdgesTest {
     assertThat(((GapNotice.Stretch) rig.notices.getLast()).gap().fromNs()).isEqualTo(droppedNs);
   }
 
+  @Test
+  void aSlowUploadIsAGapFromItsFirstByte() {
+    rig.run(3000);
+    Post slow = new Posted(RULES).event("", "login", "slow").unnumbered();
+    long nowNs = rig.nowNs();
+    send(slow.with(slow.parts(), new Post.Arrival(nowNs - 1500 * MS, nowNs, 0)));
+    rig.run(1000);
+
+    assertThat(rig.transcript).containsExactly("Stretch", "slow");
+    Gap gap = ((GapNotice.Stretch) rig.notices.getFirst()).gap();
+    assertThat(gap.types()).containsExactly("login");
+    assertThat(gap.fromNs()).isEqualTo(nowNs - 1500 * MS);
+  }
+
   private void send(Post post) {
     rig.post(post);
     rig.run(200);
