@@ -1,15 +1,13 @@
-# N2415: refused posts and planned restarts give needless or misnamed gaps
+# N2415: a wrong field was called late, a mended post stayed a gap, and a planned restart made one
 
-State: open
+State: fixed
 
-**Found by** a tester, which is a model, at commit c0e276ff, with `finds/http/refused_post_is_misreported.py`, `finds/http/planned_restart_blinds_posted_types.py`. This is its account. No fix has been merged.
+**Found by** a model that tested posts, with `finds/http/refused_post_is_misreported.py` and `finds/http/planned_restart_blinds_posted_types.py`. A fourth find, in which a record of two events moved the next past its deadline, is [N2302](N2302-successor-before-predecessor.md).
 
-- **A 400 for a wrong field has the cause `late`** (misleading), for which the runbook says to raise the delay.
-  `refused_post_is_misreported.py cause`, 3 of 3. `RefusedPosts.logKeys` logs a `RefusedEvent`, which has no reason.
-- **A post that is mended by adding `max_delay_ms`, as its 400 asks, stays a gap** (needless suspect). The same script, `mended`,
-  3 of 3. `RefusedPost.eventOf` leaves the time out for the first try only, so the two never match.
-- **A planned restart** with no post under way makes `delayed` gaps, and a rule without timers then gives suspects.
-  `planned_restart_blinds_posted_types.py`, 2 of 2. Give the lease up at SIGTERM.
-- `alerts --rule` with a name that no rule has prints nothing and exits with 0. No script.
+| What happened | Cause | Fix | Test |
+|---|---|---|---|
+| A prompt post's 400 gave the cause `late`, whose advice is to raise the delay | The engine called every refused event late | From level 2 on, one that was refused before its time was judged is `dropped`, which the runbook already gave for a wrong field. No format changes | `PostedTimesTest.aPromptPostThatIsRefusedIsNotCalledLate` |
+| A post that was mended by adding `max_delay_ms` stayed a gap | Its times were left out of the first try only, so the two never matched | The refused post remembers those times, and takes events that have them for its own. Ignoring times altogether would have matched a later, equal event | `PostedTimesTest.aPostThatIsMendedByStatingItsDelayMakesNoGap` |
+| A planned restart of a node that had had a post was a gap | Its lease ran on | A node that is told to stop gives it up, once it has no post open and has had none for 0.3 s | `PostLeasesTest.aPlannedRestartIsNoGap` |
 
-A fifth, in which a record of two events moved the next past its deadline, is fixed (N2302).
+**Cost.** None known. A node that clients post to until its very end still leaves a gap, since one of them may have lost an answer.

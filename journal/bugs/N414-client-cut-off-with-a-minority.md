@@ -14,4 +14,4 @@ That is time on the network, which [the manual](../../docs/http.md) leaves out o
 
 **Weighed at first.** Not narrowing while a member is down would cover it, but would blind rules for every key whenever a node is lost for good. The node that turned the posts away could report that when it returns, but by then violations may be out.
 
-**Fix.** Both of those, with the first only for nodes that have lately had posts: see [W10](W10-post-beside-a-cut-off-node.md), which has the tests. The second form is a stated limit: a post whose client reached no node counts as later.
+**Fix.** Both of those, with the first only for nodes that have lately had posts: see [W10](W10-post-beside-a-cut-off-node.md), which has the tests. The second form is a stated limit: a post whose client reached no node counts as later. [N2410](N2410-posts-without-times-during-fault.md) proves that no node can know of it.
