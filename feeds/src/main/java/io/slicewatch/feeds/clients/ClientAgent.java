@@ -2,6 +2,7 @@ package io.slicewatch.feeds.clients;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
+import io.slicewatch.emitter.sender.ClockReadings;
 import io.slicewatch.feeds.ClusterTimes;
 import io.slicewatch.feeds.Nodes;
 import io.slicewatch.feeds.RareWarning;
@@ -12,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -48,6 +50,9 @@ public final class ClientAgent {
   private final ClockFiles clock;
   private final AgentLock agentLock;
   private Set<Path> seen = Set.of();
+
+  /** A cluster time from before the last scan, which may be an earlier agent's. */
+  private long scannedAfterNs;
 
   /**
    * Makes an agent, and its folder.
@@ -95,6 +100,7 @@ public final class ClientAgent {
 
   /** Runs until it is interrupted. */
   public void run() throws InterruptedException {
+    scannedAfterNs = clock.lastKnownTimeNs();
     ClusterTimes times = ClusterTimes.start(nodes, clock.lastReading());
     serve(times);
     LOG.info("serving the Python and Node emitters in {}", folder);
@@ -129,18 +135,21 @@ public final class ClientAgent {
     try {
       createFolder();
       long scanNs = System.nanoTime();
+      ClockReadings.Summary reading = times.readings().summary();
       Set<Path> clients = clients();
-      newEmitters.found(
+      List<Path> found =
           clients.stream()
               .filter(client -> !seen.contains(client) && !new ClientFolder(client).isWatched())
-              .toList(),
-          scanNs);
+              .toList();
+      found.forEach(client -> new ClientFolder(client).markStartedAfter(scannedAfterNs));
+      scannedAfterNs = reading.monotonicNs() + reading.offset().earliestNs();
+      newEmitters.found(found, scanNs);
       seen = clients;
       stalls.mark(clients, scanNs);
       for (Path client : clients.stream().filter(relayed::add).toList()) {
         Thread.startVirtualThread(() -> relay(client, times));
       }
-      clock.publish(times.readings().summary());
+      clock.publish(reading);
     } catch (IOException | UncheckedIOException e) {
       trouble.warn("cannot use " + folder + ": " + e);
     }
