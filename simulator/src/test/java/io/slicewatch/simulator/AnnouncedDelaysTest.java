@@ -17,7 +17,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A sender announces its delay with an empty post, and something happens before its first batch. */
+/**
+ * A sender announces its delay with an empty post, and something happens before its first batch.
+ */
 class AnnouncedDelaysTest extends ClusterScenario {
   private static final long MS = 1_000_000;
   private static final String TEXT =

@@ -382,7 +382,10 @@ class PostLeasesTest extends ClusterScenario {
         switch (victims) {
           case "bystander" -> List.of(world.host(troubled));
           case "primaries" ->
-              cluster.map().lanes().stream().map(lane -> world.host(lane.primary().node())).distinct().toList();
+              cluster.map().lanes().stream()
+                  .map(lane -> world.host(lane.primary().node()))
+                  .distinct()
+                  .toList();
           default -> cluster.hosts();
         };
     lost.forEach(host -> host.losePower());
@@ -401,8 +404,17 @@ class PostLeasesTest extends ClusterScenario {
     run(1000);
     long arrivedNs = world.trueTimeNs();
     run(60_000);
-    Post capture = new Posted(RULES).event("shop", "capture", "a").as(Post.Numbering.NODE, 9, 0, null);
-    Post late = new Post(capture.schemas(), capture.parts(), capture.values(), new Post.Arrival(arrivedNs, arrivedNs, 0), null, null, null);
+    Post capture =
+        new Posted(RULES).event("shop", "capture", "a").as(Post.Numbering.NODE, 9, 0, null);
+    Post late =
+        new Post(
+            capture.schemas(),
+            capture.parts(),
+            capture.values(),
+            new Post.Arrival(arrivedNs, arrivedNs, 0),
+            null,
+            null,
+            null);
     var forward = new PostDesk.Forward(1, late, false, Integer.MAX_VALUE);
     operator.ask(cluster.map().log(0).primary(), forward, _ -> {});
     run(1000);

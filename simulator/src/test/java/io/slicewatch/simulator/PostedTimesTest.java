@@ -110,7 +110,8 @@ class PostedTimesTest {
     post(0, event("auth", "close", "first").unnumbered().with(new Post.Batching(2000 * MS, 0)));
     run(5000);
     long timeNs = world.trueTimeNs() - 100 * MS;
-    Post timed = new Posted(RULES).line("auth", "close", "a", timeNs, Post.ABSENT, false).unnumbered();
+    Post timed =
+        new Posted(RULES).line("auth", "close", "a", timeNs, Post.ABSENT, false).unnumbered();
     refuse(timed);
     post(1, timed.with(new Post.Batching(2000 * MS, 0)));
     run(8000);
@@ -250,7 +251,8 @@ class PostedTimesTest {
     "true, false, true", "true, true, true", "false, true, true",
     "true, false, false", "true, true, false", "false, true, false"
   })
-  void aRetryThatIsRefusedIsNotBlamedForTheFault(boolean hasKeys, boolean othersPost, boolean hasLease) {
+  void aRetryThatIsRefusedIsNotBlamedForTheFault(
+      boolean hasKeys, boolean othersPost, boolean hasLease) {
     post(firstNode(hasLease), event("auth", "hold", "a").event("auth", "hold", "b").unnumbered());
     run(1000);
     bystander().pause();

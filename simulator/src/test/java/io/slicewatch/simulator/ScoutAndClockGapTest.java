@@ -143,7 +143,8 @@ class ScoutAndClockGapTest extends ClusterScenario {
     assertPostAfterTroubleIsASuspect(panel, troubleAfterMs, hasLease);
   }
 
-  private void assertPostAfterTroubleIsASuspect(Application panel, int troubleAfterMs, boolean hasLease) {
+  private void assertPostAfterTroubleIsASuspect(
+      Application panel, int troubleAfterMs, boolean hasLease) {
     Host idle = idleNode();
     if (hasLease) {
       postEnter(idle.id(), "for a lease");

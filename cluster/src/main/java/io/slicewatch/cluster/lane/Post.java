@@ -370,7 +370,9 @@ public record Post(
   /** A post that its node refused is on record, and becomes a gap unless it is sent again. */
   public record Noted() implements LaneMessage {}
 
-  /** Tells a lane that events of these types may be posted without times. It comes back committed. */
+  /**
+   * Tells a lane that events of these types may be posted without times. It comes back committed.
+   */
   public record Expect(Set<String> types) implements LaneMessage {}
 
   /** Tells a lane of a post's {@link #delayNsByType}. It comes back committed. */

@@ -198,9 +198,7 @@ final class PostWatermark {
 
   /** The holders of leases that keep a gap going. */
   List<Integer> overdueNodes() {
-    return leases().keySet().stream()
-        .filter(this::isOverdue)
-        .toList();
+    return leases().keySet().stream().filter(this::isOverdue).toList();
   }
 
   /** An operator answers for the posts of those nodes. One that returns still tells of them. */
@@ -217,7 +215,9 @@ final class PostWatermark {
         && (clock.nowNs() - last.doneNs > PATIENCE_NS || trouble.covers(last.doneNs + 1));
   }
 
-  /** A node without a lease is seldom asked, so part of its silence may be for want of a question. */
+  /**
+   * A node without a lease is seldom asked, so part of its silence may be for want of a question.
+   */
   private boolean isSilent(int node, Word last) {
     long waitedNs = clock.nowNs() - unansweredSinceNs.getOrDefault(node, clock.nowNs());
     long unaskedNs = leases().isEmpty() ? 0 : ASK_ALL_EVERY_NS;

@@ -158,7 +158,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     } catch (HttpFailure refused) {
       refusal = refused;
     }
-    incoming.admit(isPostOfEvents() && UNSTAMPED.stream().noneMatch(this::isGiven), refusal == null && !isGiven("max_delay_ms"));
+    incoming.admit(
+        isPostOfEvents() && UNSTAMPED.stream().noneMatch(this::isGiven),
+        refusal == null && !isGiven("max_delay_ms"));
     if (HttpUtil.is100ContinueExpected(head)) {
       if (refusal != null && isPostOfEvents()) {
         HttpUtil.setKeepAlive(head, false);

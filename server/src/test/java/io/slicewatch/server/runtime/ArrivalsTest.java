@@ -1,7 +1,5 @@
 package io.slicewatch.server.runtime;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -37,6 +35,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** When a port says that posts reached it. */
 @Timeout(120)
@@ -247,12 +247,14 @@ class ArrivalsTest {
         public int read(byte[] into, int offset, int length) throws IOException {
           int read = super.read(into, offset, length);
           if (stalledNs == 0) {
-            stalledNs = !nodeStalls ? System.nanoTime() :
-                node.port
-                    .loop()
-                    .submit(ArrivalsTest::pauseFromTheMiddle)
-                    .syncUninterruptibly()
-                    .getNow();
+            stalledNs =
+                !nodeStalls
+                    ? System.nanoTime()
+                    : node.port
+                        .loop()
+                        .submit(ArrivalsTest::pauseFromTheMiddle)
+                        .syncUninterruptibly()
+                        .getNow();
             LockSupport.parkNanos(PAUSE_NS);
           }
           return read;
