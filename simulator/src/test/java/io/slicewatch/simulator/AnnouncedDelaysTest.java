@@ -80,6 +80,22 @@ class AnnouncedDelaysTest extends ClusterScenario {
     assertThat(subscriber.verdicts()).anyMatch(Verdict::suspect);
   }
 
+  @Test
+  void aPostThatIsMendedByStatingItsDelayMakesNoGap() {
+    announce(2000);
+    run(5000);
+    long timeNs = world.trueTimeNs() - 100 * MS;
+    Post timed = new Posted(RULES).line("s", "hold", "a", timeNs, Post.ABSENT, false).unnumbered();
+    long nowNs = world.host(0).monotonicNs();
+    var refused = new PostDesk.Submit(timed, true, false, nowNs, nowNs);
+    assertThat(operator.await(PostDesk.address(0), refused, Duration.ofSeconds(10)))
+        .containsInstanceOf(Post.Noted.class);
+    assertThat(submit(timed, 2000)).isInstanceOf(Post.Taken.class);
+    run(8000);
+
+    assertThat(subscriber.verdicts()).isEmpty();
+  }
+
   private void loseAnnouncements() {
     world.network().setFilter((_, _, message) -> message instanceof Post.ExpectDelays);
   }

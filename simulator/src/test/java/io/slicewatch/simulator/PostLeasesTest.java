@@ -30,42 +30,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Trouble at one node, which has lately had posts without times or has not. */
-class PostLeasesTest extends ClusterScenario {
-  private static final String TEXT =
-      """
-      event hold(id: key) event capture(id: key) event charge(id: key)
-      rule settled per id { expect hold followed by capture within 5s }
-      rule once per id {
-        state start   { on charge -> charged }
-        state charged { on charge fail "twice"  after 20s -> done }
-      }
-      """;
-  private static final RuleSet RULES = RuleSet.compile(TEXT);
-
-  private final Operator operator = new Operator(cluster);
-
-  /** It holds no copy of a lane, so that its trouble is its own. */
-  private final int troubled;
-
-  private final int healthy;
-
-  PostLeasesTest() {
-    super(new Shape(6, 6, 2, 2, 1L << 30, Duration.ofSeconds(30)), TEXT);
-    run(20_000);
-    troubled =
-        IntStream.range(0, 6)
-            .filter(node ->
-                cluster.map().lanes().stream()
-                    .noneMatch(lane -> lane.open().holders().contains(node)))
-            .max()
-            .orElseThrow();
-    healthy = (troubled + 1) % 6;
-    post(healthy, "hold", "first");
-    post(healthy, "capture", "first");
-    post(healthy, "charge", "first");
-    run(2000);
-  }
-
+class PostLeasesTest extends LeaseScenario {
   @ParameterizedTest
   @CsvSource({"true, 200", "true, 1000", "true, 8000", "false, 500", "false, 1000", "false, 8000"})
   void aRetryAfterALossOfPowerIsNotBlamed(boolean hasLease, int patienceMs) {
@@ -574,39 +539,5 @@ class PostLeasesTest extends ClusterScenario {
       post(healthy, "hold", "k" + i);
       run(100);
     }
-  }
-
-  private void assertOnlyAPlantedViolationStands() {
-    plant();
-    assertThat(standing()).containsExactly("planted");
-    assertThat(subscriber.verdicts())
-        .anyMatch(each -> !each.isViolation() && each.binding().containsValue("a"));
-  }
-
-  private void plant() {
-    run(45_000);
-    post(healthy, "hold", "planted");
-    run(7000);
-  }
-
-  /** The keys of the violations that have not been withdrawn. */
-  private List<String> standing() {
-    return subscriber.violations().stream()
-        .filter(violation ->
-            subscriber.verdicts().stream()
-                .noneMatch(other -> violation.id().equals(other.withdraws())))
-        .flatMap(violation -> violation.binding().values().stream())
-        .toList();
-  }
-
-  private void post(int node, String type, String key) {
-    assertThat(submit(node, type, key, 0)).isInstanceOf(Post.Taken.class);
-  }
-
-  private Message submit(int node, String type, String key, int waitedMs) {
-    long nowNs = world.host(node).monotonicNs();
-    Post post = new Posted(RULES).event("shop", type, key).unnumbered();
-    var submit = new PostDesk.Submit(post, false, false, nowNs - waitedMs * 1_000_000L, nowNs);
-    return operator.await(PostDesk.address(node), submit, Duration.ofSeconds(15)).orElseThrow();
   }
 }

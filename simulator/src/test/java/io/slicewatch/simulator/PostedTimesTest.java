@@ -106,20 +106,6 @@ class PostedTimesTest {
   }
 
   @Test
-  void aPostThatIsMendedByStatingItsDelayMakesNoGap() {
-    post(0, event("auth", "close", "first").unnumbered().with(new Post.Batching(2000 * MS, 0)));
-    run(5000);
-    long timeNs = world.trueTimeNs() - 100 * MS;
-    Post timed =
-        new Posted(RULES).line("auth", "close", "a", timeNs, Post.ABSENT, false).unnumbered();
-    refuse(timed);
-    post(1, timed.with(new Post.Batching(2000 * MS, 0)));
-    run(8000);
-
-    assertThat(verdicts()).isEmpty();
-  }
-
-  @Test
   void aPromptPostThatIsRefusedIsNotCalledLate() {
     holdThreeAndRefuseTwoCaptures();
     run(8000);
