@@ -2,32 +2,15 @@ package io.slicewatch.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.cluster.control.OperatorReply;
-import io.slicewatch.cluster.control.OperatorRequest;
-import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.cluster.lane.PostDesk;
-import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
-import io.slicewatch.engine.Verdict;
-import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.rules.RuleSet;
-import io.slicewatch.simulator.cluster.FakePort;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
-import io.slicewatch.simulator.world.FakeDisk;
-import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cluster in which one node has had posts without times, and another is about to fail. */
 abstract class LeaseScenario extends ClusterScenario {
