@@ -1,6 +1,5 @@
 package io.slicewatch.simulator.control;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.ControlMessage;
@@ -11,6 +10,7 @@ import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.simulator.world.FakeDisk;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -50,10 +50,15 @@ class ConsensusTest {
     try (ControlRig rig = ControlRig.started(1, 3, 3)) {
       rig.run(5);
       rig.ask(0, OperatorRequest.SetValue.of("large", "x".repeat(1 << 20)));
-List<WeakReference<?>> entries = new ArrayList<>();
-rig.world.network().setFilter((_, _, message) -> {
- if (message instanceof ControlMessage.Push push && push.delta() != null) { entries.add(new WeakReference<>(push.delta())); }
- return false; });
+      List<WeakReference<?>> entries = new ArrayList<>();
+      rig.world
+          .network()
+          .setFilter((_, _, message) -> {
+            if (message instanceof ControlMessage.Push push && push.delta() != null) {
+              entries.add(new WeakReference<>(push.delta()));
+            }
+            return false;
+          });
       for (int change = 0; change < 40; change++) {
         rig.ask(0, OperatorRequest.SetValue.of("small", "" + change));
       }
