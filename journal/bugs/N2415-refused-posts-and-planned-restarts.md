@@ -10,6 +10,8 @@ State: fixed
 | A post that was mended by adding `max_delay_ms` stayed a gap | Its times were left out of the first try only, so the two never matched | The refused post remembers those times, and takes events that have them for its own. Ignoring times altogether would have matched a later, equal event | `AnnouncedDelaysTest.aPostThatIsMendedByStatingItsDelayMakesNoGap` |
 | A planned restart of a node that had had a post was a gap | Its lease ran on | A node that is told to stop gives it up, once it has no post open and has had none for 0.3 s | `PostLeasesTest.aPlannedRestartIsNoGap` |
 
+`alerts --rule` with a name that no rule has printed nothing. It now says so on standard error. It still exits with 0, since a removed rule's verdicts stay stored (`ConsoleTruthTest.alertsSaysWhenNoRuleHasTheName`).
+
 The three cases of the scripts pass, and so do their controls.
 
 **Cost.** None known. A node that clients post to until its very end still leaves a gap, since one of them may have lost an answer.

@@ -1,8 +1,8 @@
 # N2921: `inspect` and the console call a suspended rule judged
 
-State: open
+State: fixed
 
-**Found by** a tester, which is a model, at commit c0e276ff. It has no script. This is its account. No fix has been merged.
+**Found by** a tester, which is a model, at commit c0e276ff. It has no script.
 
 Seen in a real browser, on three nodes with `examples/tallyfin.rules` and these rules of a team:
 
@@ -17,4 +17,8 @@ rule watch per hold { state start { on hold -> open } state open { on capture or
 
 **Got.** "Judged up to" the present, and "It has ended, or had not begun". `inspect` says the same.
 
-**Suspected cause.** Not traced.
+**Cause.** A suspension ends the rule's version and drops its instances, but its cut goes on. The look-up asked only shards.
+
+**Fix.** The answer has `suspended`, from the map, is in doubt, and has no `as_of`. `inspect` and the console say so.
+
+**Test.** `ConsoleTruthTest.aKeyOfASuspendedRuleIsNotCalledJudgedOrEnded`, in Chromium on real nodes. It failed before the fix.

@@ -1,8 +1,8 @@
 # N2922: the console shows no mute
 
-State: open
+State: fixed
 
-**Found by** a tester, which is a model, at commit c0e276ff. It has no script. This is its account. No fix has been merged.
+**Found by** a tester, which is a model, at commit c0e276ff. It has no script.
 
 Seen in a real browser, on three nodes with `examples/tallyfin.rules` and these rules of a team:
 
@@ -17,4 +17,13 @@ rule watch per hold { state start { on hold -> open } state open { on capture or
 
 **Got.** No sign, so a reader believes that it pages.
 
-**Suspected cause.** `rules.js` never reads the mute.
+**Cause.** The console never read the mutes.
+
+**Fix.** Rules, a rule's page and an alert's page read them from `/v1/rules/list`. A mute goes by the verdict's time, so the alert's page asks for those that held then, with `muted_at`.
+Putting them in `status` would have added up to 1 MB to an answer that every page polls.
+
+**Test.** `ConsoleTruthTest.aMuteShowsOnItsRuleWhileItLastsAndOnItsAlertsAfterwardsToo`, in Chromium on real nodes. It failed before the fix.
+
+**Cost.** Those pages make a second request every 2 s.
+
+**Left.** A mute that ended over a day ago may be forgotten, and its alerts then lose the note.

@@ -1,8 +1,8 @@
 # N2923: an invalid post is called late
 
-State: open
+State: fixed
 
-**Found by** a tester, which is a model, at commit c0e276ff. It has no script. This is its account. No fix has been merged.
+**Found by** a tester, which is a model, at commit c0e276ff. It has no script.
 
 Seen in a real browser, on three nodes with `examples/tallyfin.rules`.
 
@@ -12,4 +12,8 @@ Seen in a real browser, on three nodes with `examples/tallyfin.rules`.
 
 **Got.** "Refused as late", and the cause `late`.
 
-**Suspected cause.** Probably that of N2415: `RefusedPosts.logKeys` logs a `RefusedEvent`, which has no reason.
+**Cause.** The engine called every refused event late.
+
+**Fix.** That of [N2415](N2415-refused-posts-and-planned-restarts.md), from level 2 on.
+
+**Test.** `ConsoleTruthTest.anInvalidPostIsNotCalledLate`, in Chromium on real nodes. It was written after the fix.

@@ -1,8 +1,8 @@
 # N2924: trends count withdrawn violations
 
-State: open
+State: fixed
 
-**Found by** a tester, which is a model, at commit c0e276ff. It has no script. This is its account. No fix has been merged.
+**Found by** a tester, which is a model, at commit c0e276ff. It has no script.
 
 Seen in a real browser, on three nodes with `examples/tallyfin.rules`.
 
@@ -12,4 +12,8 @@ Seen in a real browser, on three nodes with `examples/tallyfin.rules`.
 
 **Got.** "Violations 1 in all".
 
-**Suspected cause.** Not traced.
+**Cause.** Trends counted stored verdicts by kind, and a withdrawn violation stays stored.
+
+**Fix.** A withdrawal has its violation's time, and takes one off that bar.
+
+**Test.** `ConsoleTruthTest.trendsLeaveOutAViolationOnceItIsWithdrawn`, in Chromium on real nodes. It failed before the fix.

@@ -1,8 +1,8 @@
 # N2925: trends miss a peak of events
 
-State: open
+State: fixed
 
-**Found by** a tester, which is a model, at commit c0e276ff. It has no script. This is its account. No fix has been merged.
+**Found by** a tester, which is a model, at commit c0e276ff. It has no script.
 
 Seen in a real browser, on three nodes with `examples/tallyfin.rules`.
 
@@ -12,4 +12,8 @@ Seen in a real browser, on three nodes with `examples/tallyfin.rules`.
 
 **Got.** "most 0.1" events a second. A sample is lost, in 2 tries of 2.
 
-**Suspected cause.** Not traced.
+**Cause.** Counts were kept by each rule's place in the list. So any change of the list lost one sample of every rule.
+
+**Fix.** They are kept by name. A chart with an unknown sample says "most at least".
+
+**Test.** `ConsoleTruthTest.theSuspensionOfOneRuleCostsAnotherNoSample`, on real nodes. It failed before the fix.

@@ -1,8 +1,8 @@
 # N2926: the console says that every rule waits for a source
 
-State: open
+State: fixed
 
-**Found by** a tester, which is a model, at commit c0e276ff. It has no script. This is its account. No fix has been merged.
+**Found by** a tester, which is a model, at commit c0e276ff. It has no script.
 
 Seen in a real browser, on three nodes with `examples/tallyfin.rules`.
 
@@ -12,4 +12,8 @@ Seen in a real browser, on three nodes with `examples/tallyfin.rules`.
 
 **Got.** For minutes every rule "waits for a source", while Cluster lists no wait and no source. The trigger was not isolated.
 
-**Suspected cause.** Not traced.
+**Cause.** The late post was not the trigger. Any post without a promise keeps its types 0.3 s behind the others, and a shard reports any such type as a wait.
+
+**Fix.** `waits_for` names a source only if the rule is over 2 s behind.
+
+**Test.** `ReportedLagsTest.aRuleWaitsForASourceOnlyIfThatMakesItLate`. A test in a browser would depend on the machine's speed.

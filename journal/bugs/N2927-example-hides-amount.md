@@ -1,8 +1,8 @@
 # N2927: the example's alert lacks the amount that was held
 
-State: open
+State: fixed
 
-**Found by** a tester, which is a model, at commit c0e276ff. It has no script. This is its account. No fix has been merged.
+**Found by** a tester, which is a model, at commit c0e276ff. It has no script.
 
 Seen in a real browser, on three nodes with `examples/tallyfin.rules`.
 
@@ -12,4 +12,8 @@ Seen in a real browser, on three nodes with `examples/tallyfin.rules`.
 
 **Got.** Only 1500. `show held` in the example mends it.
 
-**Suspected cause.** The example has no `show held`.
+**Cause.** The example had no `show held`.
+
+**Fix.** It has. That makes a new version of the rule.
+
+**Test.** `ConsoleTruthTest.theExamplesAlertHasBothAmounts`, in Chromium on real nodes. It failed before the fix.

@@ -1,8 +1,8 @@
 # N2929: a label overprints its value at phone width
 
-State: open
+State: fixed
 
-**Found by** a tester, which is a model, at commit c0e276ff. It has no script. This is its account. No fix has been merged.
+**Found by** a tester, which is a model, at commit c0e276ff. It has no script.
 
 Seen in a real browser, on three nodes with `examples/tallyfin.rules`.
 
@@ -10,4 +10,8 @@ Seen in a real browser, on three nodes with `examples/tallyfin.rules`.
 
 **Got.** "Steps a second" overprints its value.
 
-**Suspected cause.** Not traced.
+**Cause.** A cell with a number never wraps, and its label inherited that.
+
+**Fix.** Labels wrap.
+
+**Test.** `ConsoleTruthTest.onAPhoneALongLabelWraps`, in Chromium on real nodes. It failed before the fix.

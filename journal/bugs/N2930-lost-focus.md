@@ -1,8 +1,8 @@
 # N2930: submitting a look-up drops the focus
 
-State: open
+State: fixed
 
-**Found by** a tester, which is a model, at commit c0e276ff. It has no script. This is its account. No fix has been merged.
+**Found by** a tester, which is a model, at commit c0e276ff. It has no script.
 
 Seen in a real browser, on three nodes with `examples/tallyfin.rules`.
 
@@ -12,4 +12,8 @@ Seen in a real browser, on three nodes with `examples/tallyfin.rules`.
 
 **Got.** It drops to the page.
 
-**Suspected cause.** Not traced.
+**Cause.** A look-up changes the address, which draws the page anew.
+
+**Fix.** The new form gives the focus to the same control, with the caret at the end.
+
+**Test.** `ConsoleTruthTest.aLookUpKeepsTheFocus`, in Chromium on real nodes. It failed before the fix.

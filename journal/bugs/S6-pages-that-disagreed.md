@@ -32,9 +32,17 @@ A later tester followed `demo` from the archive, `drain --cancel`, and upgrades 
 
 **The systemd unit** passes `systemd-analyze verify`. Its command also ran three secured nodes by the manual's steps, with the unit's confinement made by hand: another user, no home, a read-only root and a private `/tmp`. They raised an alert, and exited with 143.
 
-**Left.** systemd itself did not run it. `status` at a drained node calls the cluster not ready, and on a side that is cut off it says that lanes wait for sources that started during an outage.
-A replaced machine that is started with its successor's `--host` exits with 3 and a stack trace. After an upgrade from baf7057, `sources` counts bytes as events for a Node source that ran through it.
+## Untrue words of `status`
 
-Two more were each seen once, on a busy machine, and not traced. Just after the first `rules apply`, `status` said "checking is 1799407374 s behind". And with two nodes paused, a webhook for troubles heard of none for 40 s.
+| It said | Cause | Now | Test |
+|---|---|---|---|
+| At a drained node, that the cluster is not ready | It gave one node's view as the cluster's | It says to ask another node. Any "not ready" names the node that thinks so | `UpAndNodeTest.aDrainedNodeIsNotHealthyAndKeepsNoClientWaiting` |
+| Behind a cut, that lanes wait for sources that started during an outage | A lane that hears nobody takes that for an outage | It says so only once it is in touch again | `CutOffStatusTest`, which was expected to fail |
+| "checking is 1799407374 s behind" | A rule that has judged nothing has a cut of 0. The survey rebuilt that from the lag, by a later clock, and got a time just after 1970 | Such a shard has no lag | `ReportedLagsTest` |
 
-`CutOffStatusTest` shows the word of an outage, and is expected to fail.
+A replaced machine with its successor's `--host` now stops with its message, and no stack trace.
+
+**Left.** systemd itself did not run the unit. After an upgrade from baf7057, `sources` counts bytes as events for a Node source that ran through it.
+
+With two nodes paused on a busy machine, a webhook for troubles once heard of none for 40 s. Three more tries, with two of three real nodes paused, took 16, 18 and 19 s, which is what a look every 5 s and a patience of 9 s should give.
+One lead was not tried: a new leader's courier saves its progress after each look, which takes 8 s while the verdict log is away. It has no test.

@@ -221,6 +221,15 @@ final class ClusterClient {
             answer.status() == 200 || errorIn(answer).endsWith(OperatorReply.NodeView.DRAINED));
   }
 
+  /** Whether one node answers 404. It never fails, and asks no other. */
+  boolean saysNotFound(String path) {
+    try {
+      return once(endpoints.getFirst(), "GET", path, null, 5 * PROMPT_MS).status() == 404;
+    } catch (IOException noAnswer) {
+      return false;
+    }
+  }
+
   /** What a node says of itself to one that is about to found or join a cluster. */
   Bootstrap.Peer probe(String endpoint) {
     try {

@@ -46,6 +46,12 @@ final class InspectCommand implements Callable<Integer> {
             "/v1/instances?limit=" + limit + "&rule=" + URLEncoder.encode(rule, UTF_8));
     keys.forEach(key -> path.append("&key=").append(URLEncoder.encode(key, UTF_8)));
     JsonNode result = cluster.client().call("GET", path.toString(), null);
+    if (result.has("suspended") && !json) {
+      System.err.println(
+          "The rule is suspended, because %s. So the state of these keys is not known."
+              .formatted(text(result.path("suspended"))));
+      return 0;
+    }
     result
         .path("instances")
         .forEach(instance -> Terminal.println(json ? instance.toString() : describe(instance)));

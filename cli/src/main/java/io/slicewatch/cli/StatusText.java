@@ -1,5 +1,6 @@
 package io.slicewatch.cli;
 
+import io.slicewatch.cluster.control.OperatorReply;
 import static io.slicewatch.cli.Terminal.bytes;
 import static io.slicewatch.cli.Terminal.count;
 import static io.slicewatch.cli.Terminal.millis;
@@ -29,6 +30,10 @@ final class StatusText {
   }
 
   String render() {
+    if (status.path("waits").findValuesAsString("reason").contains(OperatorReply.NodeView.DRAINED)) {
+      return "Node %s has been drained from cluster %s, and no longer hears of it. Ask another node.%n"
+          .formatted(text(status.path("node")), text(status.path("cluster")));
+    }
     out.append("Cluster %s is %s.%n".formatted(text(status.path("cluster")), state()));
     out.append(
         "Sources %s, events accepted %s, live instances %s, lag %s.%n"
@@ -115,7 +120,7 @@ final class StatusText {
   private String state() {
     JsonNode blind = status.path("blind_rules");
     if (!status.path("ready").asBoolean()) {
-      return styled("bold,red", "not ready");
+      return styled("bold,red", "not ready") + ", as far as node " + text(status.path("node")) + " can tell";
     } else if (blind.isEmpty()) {
       return styled("bold,green", "ready");
     }

@@ -218,6 +218,9 @@ class UpAndNodeTest {
         () -> answerTo(port + 2, "GET /readyz HTTP/1.0\r\n\r\n"),
         answer -> answer.contains("has been drained"));
 
+    assertThat(slicewatch("status", "--cluster", "127.0.0.1:" + (port + 2)).out())
+        .contains("Ask another node")
+        .doesNotContain("not ready");
     assertThat(answerTo(port + 2, "GET /healthz HTTP/1.0\r\n\r\n")).contains(" 503 ");
     assertThat(
             answerTo(
@@ -338,6 +341,7 @@ class UpAndNodeTest {
 
     assertThat(returned.waitFor(Duration.ofSeconds(90))).isTrue();
     assertThat(returned.exitValue()).isEqualTo(3);
+    assertThat(folder.resolve("errors")).content().contains("its ID is in use").doesNotContain("PeerLinks.displaced");
 
     // As if it had died before it stored its first map.
     Files.move(folder.resolve("old/state"), folder.resolve("aside"));

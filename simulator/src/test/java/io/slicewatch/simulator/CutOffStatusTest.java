@@ -6,14 +6,12 @@ import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.lane.LaneStatus;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.simulator.world.Host;
-import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 /** What a lane tells {@code status} on a node that reaches no other, while the rest carry on. */
 class CutOffStatusTest {
   @Test
-  @KnownBug("S6")
   void itDoesNotSpeakOfSourcesThatStartedInAnOutage() {
     try (Pingers rig = new Pingers(3, 1, 0)) {
       Address lane = rig.lane(0).primary();

@@ -552,7 +552,7 @@ final class LanePrimary implements ClientListener {
         clock.nowNs(),
         committed.frontier(),
         admission.pressure(),
-        watch.waitsForNewcomers() || newSourceWait.areAwaited(),
+        watch.recoversFromOutage() || newSourceWait.areAwaited(),
         postWatermark.overdueNodes(),
         state.openSources(),
         connections,

@@ -232,6 +232,11 @@ final class SourceWatch {
     return clock.nowNs() < frozenUntilNs || isInOutage();
   }
 
+  /** The same, once that outage is over. A lane that is cut off cannot tell whether it is one. */
+  boolean recoversFromOutage() {
+    return waitsForNewcomers() && !isInOutage();
+  }
+
   boolean isInOutage() {
     return clock.nowNs() - lastCommitNs > OUTAGE_NS;
   }

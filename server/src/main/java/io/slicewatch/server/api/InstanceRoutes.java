@@ -57,6 +57,7 @@ final class InstanceRoutes {
    * The doubt is that of some binding with these keys, which may have no instance.
    *
    * @param missingKeys the rule's other parameters. With any, not all doubt can be found
+   * @param suspended why the rule is suspended, if it is. Nothing is then known of any key
    */
   record Instances(
       String rule,
@@ -65,7 +66,8 @@ final class InstanceRoutes {
       @Nullable String asOf,
       boolean inDoubt,
       List<Gap> gaps,
-      List<String> missingKeys) {}
+      List<String> missingKeys,
+      @Nullable String suspended) {}
 
   private static final int MAX_LIMIT = 1000;
   private static final Duration PATIENCE = Duration.ofSeconds(3);
@@ -122,6 +124,10 @@ final class InstanceRoutes {
                   instance.binding().size() + " " + instance.binding() + instance.index(),
                   describe(instance)));
     }
+    String suspended = cluster.mapWithLogs().inForce().suspended().get(rule);
+    if (suspended != null) {
+      return Answer.json(new Instances(rule, List.of(), false, null, true, List.of(), List.of(), suspended));
+    }
     return Answer.json(
         new Instances(
             rule,
@@ -130,7 +136,7 @@ final class InstanceRoutes {
             AnswerText.time(asOfNs),
             !gaps.isEmpty(),
             describe(gaps),
-            parameters.stream().filter(name -> !binding.containsKey(name)).toList()));
+            parameters.stream().filter(name -> !binding.containsKey(name)).toList(), null));
   }
 
   /** Asks one copy of each range, and its twin where that one cannot answer. */

@@ -51,9 +51,12 @@ public record Mute(
     return false;
   }
 
+  boolean holdsAt(long timeNs) {
+    return timeNs >= fromNs && timeNs < untilNs;
+  }
+
   private boolean covers(long timeNs, Supplier<Map<String, String>> binding) {
-    return timeNs >= fromNs
-        && timeNs < untilNs
+    return holdsAt(timeNs)
         && (key.isEmpty() || binding.get().entrySet().containsAll(key.entrySet()));
   }
 

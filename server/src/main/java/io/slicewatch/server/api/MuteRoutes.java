@@ -63,8 +63,16 @@ final class MuteRoutes {
   }
 
   static Stream<Shown> lasting(Settings settings, long nowNs) {
+    return shown(settings, mute -> mute.untilNs() > nowNs);
+  }
+
+  static Stream<Shown> heldAt(Settings settings, long timeNs) {
+    return shown(settings, mute -> mute.holdsAt(timeNs));
+  }
+
+  private static Stream<Shown> shown(Settings settings, Predicate<Mute> isWanted) {
     return Mute.allIn(settings).stream()
-        .filter(mute -> mute.untilNs() > nowNs)
+        .filter(isWanted)
         .map(mute ->
             new Shown(
                 mute.rule(),

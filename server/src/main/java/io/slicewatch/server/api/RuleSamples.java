@@ -38,7 +38,7 @@ public final class RuleSamples {
 
   private final ClusterAccess cluster;
   private final Deque<Sample> samples = new ArrayDeque<>();
-  private Map<Long, long[]> matchesByCopy = Map.of();
+  private Map<Long, Map<String, Long>> matchesByCopy = Map.of();
   private int values;
 
   public RuleSamples(ClusterAccess cluster) {
@@ -98,15 +98,14 @@ public final class RuleSamples {
         .distinct()
         .sorted()
         .forEach(name -> named.put(name, named.size()));
-    boolean isComparable = last != null && last.rules.equals(named);
-    Map<String, Integer> rules = last != null && isComparable ? last.rules : named;
-    Map<Long, long[]> before = isComparable ? matchesByCopy : Map.of();
+    Map<String, Integer> rules = last != null && last.rules.equals(named) ? last.rules : named;
+    Map<Long, Map<String, Long>> before = matchesByCopy;
     matchesByCopy = new HashMap<>();
-    survey.shards().forEach((copy, shard) -> matchesByCopy.put(copy, matches(shard, rules)));
+    survey.shards().forEach((copy, shard) -> matchesByCopy.put(copy, matches(shard)));
 
     Sample sample = new Sample(nowNs, rules, new float[rules.size()], new float[rules.size()]);
     for (ShardStatus shard : survey.oneCopyOfEachRange()) {
-      add(sample, shard, before.get(shard.copy()), last == null ? 0 : nowNs - last.timeNs);
+      add(sample, shard, before.getOrDefault(shard.copy(), Map.of()), last == null ? 0 : nowNs - last.timeNs);
     }
     if (!survey.hasEveryRange()) {
       Arrays.fill(sample.rates, Float.NaN);
@@ -121,25 +120,21 @@ public final class RuleSamples {
 
   /** Each copy counts from its own start, so only one copy's two counts give a rate. */
   private static void add(
-      Sample sample, ShardStatus shard, long @Nullable [] before, long elapsedNs) {
-    long[] matches = matches(shard, sample.rules);
+      Sample sample, ShardStatus shard, Map<String, Long> before, long elapsedNs) {
+    Map<String, Long> matches = matches(shard);
     Map<String, Long> cutsNs = new HashMap<>();
     shard.rules().forEach(rule -> cutsNs.merge(rule.rule(), rule.cutNs(), Math::min));
     sample.rules.forEach((name, i) -> {
       Long lagMs = AnswerText.lagMs(sample.timeNs, cutsNs.getOrDefault(name, 0L));
       sample.lagsMs[i] = lagMs == null ? Float.NaN : Math.max(sample.lagsMs[i], lagMs.floatValue());
-      sample.rates[i] +=
-          lagMs == null || before == null || before[i] > matches[i]
-              ? Float.NaN
-              : 1e9f * (float) (matches[i] - before[i]) / (float) elapsedNs;
+      long added = matches.getOrDefault(name, 0L) - before.getOrDefault(name, Long.MAX_VALUE);
+      sample.rates[i] += lagMs == null || added < 0 ? Float.NaN : 1e9f * (float) added / (float) elapsedNs;
     });
   }
 
-  private static long[] matches(ShardStatus shard, Map<String, Integer> rules) {
-    long[] counts = new long[rules.size()];
-    shard
-        .rules()
-        .forEach(rule -> counts[Objects.requireNonNull(rules.get(rule.rule()))] += rule.matches());
+  private static Map<String, Long> matches(ShardStatus shard) {
+    Map<String, Long> counts = new HashMap<>();
+    shard.rules().forEach(rule -> counts.merge(rule.rule(), rule.matches(), Long::sum));
     return counts;
   }
 }

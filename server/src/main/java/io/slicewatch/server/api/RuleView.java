@@ -45,6 +45,9 @@ record RuleView(
 
   private static final int DEAREST = 5;
 
+  /** Posted types are always kept a little behind the others, which is no wait for a source. */
+  private static final long PROMPT_NS = 2_000_000_000L;
+
   static List<RuleView> of(Survey survey, RulesInForce rules) {
     List<ShardStatus> once = survey.oneCopyOfEachRange();
     Map<String, List<ShardStatus.RuleStatus>> byName =
@@ -88,11 +91,11 @@ record RuleView(
         .toList();
   }
 
-  private static @Nullable String waitsFor(ShardStatus.RuleStatus rule) {
+  static @Nullable String waitsFor(ShardStatus.RuleStatus rule, long nowNs) {
     if (rule.isInStorm()) {
       return OWN_WORK;
     }
-    return rule.waitingLane() < 0
+    return rule.waitingLane() < 0 || nowNs - rule.cutNs() <= PROMPT_NS
         ? null
         : "a source of " + rule.waitingType() + " in lane " + rule.waitingLane();
   }
@@ -130,7 +133,7 @@ record RuleView(
         Math.round(parts.stream().mapToDouble(ShardStatus.RuleStatus::stepsPerSecond).sum()),
         parts.stream()
             .min(Comparator.comparingLong(ShardStatus.RuleStatus::cutNs))
-            .map(RuleView::waitsFor)
+            .map(slowest -> waitsFor(slowest, nowNs))
             .orElse(null),
         suspended,
         RulesInForce.typesOf(rule).stream().filter(hasNoSource).toList(),

@@ -156,7 +156,14 @@ record Survey(
     if (shard == null) {
       return AnswerText.lagMs(nowNs(), Math.max(0, busyShardsJudgedNs.getOrDefault(copy.id(), 0L)));
     }
-    return shard.rules().isEmpty() ? null : AnswerText.lagMs(nowNs(), nowNs() - shard.lagNs());
+    return leadingLagMs(shard, nowNs());
+  }
+
+  static @Nullable Long leadingLagMs(ShardStatus shard, long nowNs) {
+    // A cut of 0 is no time: the rule has judged nothing yet.
+    return shard.rules().stream().allMatch(rule -> rule.cutNs() == 0)
+        ? null
+        : AnswerText.lagMs(nowNs, nowNs - shard.lagNs());
   }
 
   /** The leading copy of the range that is furthest behind, if any copy's lag is known. */

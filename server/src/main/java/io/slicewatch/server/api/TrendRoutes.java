@@ -21,6 +21,7 @@ final class TrendRoutes {
   /**
    * The counts are of stored verdicts, by their times, in equal parts of the stretch.
    *
+   * @param violations those that have not been withdrawn
    * @param partial whether there were too many verdicts to count them all
    */
   record Trends(
@@ -63,8 +64,12 @@ final class TrendRoutes {
                   verdict.model().isViolation()
                       ? violations
                       : verdict.model().suspect() ? suspects : others;
-              counts[
-                  (int) Math.min(BUCKETS - 1, (verdict.timeNs() - fromNs) / (spanNs / BUCKETS))]++;
+              int bucket = (int) Math.min(BUCKETS - 1, (verdict.timeNs() - fromNs) / (spanNs / BUCKETS));
+              counts[bucket]++;
+              // A withdrawal has its violation's time, and follows it unless that has expired.
+              if (verdict.model().withdraws() != null && violations[bucket] > 0) {
+                violations[bucket]--;
+              }
             });
     return Answer.json(
         new Trends(

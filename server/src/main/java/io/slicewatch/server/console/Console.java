@@ -31,6 +31,7 @@ public final class Console {
           "feed.js",
           "alert.js",
           "diagram.js",
+          "mutes.js",
           "partial.js",
           "passers.js",
           "settled.js",

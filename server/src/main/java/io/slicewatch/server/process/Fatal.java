@@ -13,6 +13,15 @@ public final class Fatal {
   private static final int REFUSED_STATUS = 2;
   private static final Logger LOG = LoggerFactory.getLogger(Fatal.class);
 
+  /** A cause that is no bug, so that its message says all and it has no stack trace. */
+  public static final class Explained extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    public Explained(String message) {
+      super(message, null, false, false);
+    }
+  }
+
   private Fatal() {}
 
   public static void stop(String what, Throwable cause) {

@@ -1,5 +1,6 @@
 package io.slicewatch.server.runtime;
 
+import io.slicewatch.server.process.Fatal;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.runtime.Actor;
 import io.slicewatch.cluster.runtime.Address;
@@ -56,7 +57,7 @@ public final class NodeRuntime implements AutoCloseable {
             guard,
             actorThreads.control(),
             this::receive,
-            why -> onFailure.accept("its ID is in use", new IllegalStateException(why)));
+            why -> onFailure.accept("its ID is in use", new Fatal.Explained(why)));
   }
 
   public int node() {

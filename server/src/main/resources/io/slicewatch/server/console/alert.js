@@ -4,6 +4,7 @@ import { get, verdicts, watchStatus } from './api.js';
 import { diagram } from './diagram.js';
 import { card, chips, count, h, notice, pill, route, table, update, verdictPill } from './dom.js';
 import { gapColumns } from './gaps.js';
+import { covers, watchMutes } from './mutes.js';
 import { isSettled, supersedes } from './settled.js';
 import { timeline } from './timeline.js';
 
@@ -81,7 +82,7 @@ export async function showAlert(page, query, signal) {
   const from = query.get('from') ?? 0;
   const verdict = await find(from, query.get('id'), signal);
   const readAt = performance.now();
-  const [kind, notices, gaps] = [h('span'), h('div'), h('div')];
+  const [kind, notices, muting, gaps] = [h('span'), h('div'), h('div'), h('div')];
   const keys = Object.entries(verdict.binding).map(([name, value]) => ['key', `${name}=${value}`]);
   const tone = verdict.verdict === 'violation' ? 'bad' : 'warn';
   page.append(
@@ -96,12 +97,18 @@ export async function showAlert(page, query, signal) {
       verdict.owner && pill(verdict.owner), verdict.severity && pill(verdict.severity), verdict.shadow && pill('shadow'),
       h('span', { class: 'muted' }, verdict.time), h('code', { class: 'muted' }, verdict.id)),
     notices,
+    muting,
     h('div', { class: 'pair' },
       card('What happened', verdict.evidence.length
         ? [timeline(verdict.evidence.map((step) => ({ ...step, dropped: wasDropped(step, verdict) })), tone), h('footer', {}, KEPT_STEPS)]
         : notice('No step is on record.')),
       card('The path through the rule', await drawRule(verdict))),
     gaps);
+
+  watchMutes({ muted_at: verdict.time }, (mutes) => {
+    const wasMuted = mutes?.get(verdict.rule)?.some((mute) => covers(mute, verdict.binding));
+    if (mutes) update(muting, wasMuted && notice('A mute kept this from every destination.', 'warn'));
+  }, signal);
 
   let status, successor;
   let searchedTo = from;

@@ -8,6 +8,9 @@ import { timeline } from './timeline.js';
 /** Choosing a rule draws the page anew, and the list must keep the focus for the next arrow key. */
 let wasChosen = false;
 
+/** So does a look-up. This is the place in the form of the control that had the focus, or -1. */
+let submittedFrom = -1;
+
 function describe(instance) {
   return card('',
     h('p', { class: 'facts' },
@@ -19,6 +22,7 @@ function describe(instance) {
 }
 
 function results(found) {
+  if (found.suspended) return notice(`The rule is suspended, because ${found.suspended}. So the state of these keys is not known.`, 'bad');
   const missing = found.missing_keys.join(' and ');
   const none = found.in_doubt || missing ? 'The accepted events leave no live instance with these keys.' : 'No live instance has these keys. It has ended, or had not begun by then.';
   return [
@@ -40,6 +44,8 @@ export async function showLookup(page, query, signal) {
   page.append(form);
   if (wasChosen) rules.focus();
   wasChosen = false;
+  const focused = submittedFrom;
+  submittedFrom = -1;
 
   function choose() {
     wasChosen = true;
@@ -54,8 +60,12 @@ export async function showLookup(page, query, signal) {
   const inputs = parameters.map((name) =>
     h('input', { name, 'aria-label': name, placeholder: name, value: keys.find((key) => key.startsWith(`${name}=`))?.slice(name.length + 1) }));
   form.append(...inputs, h('button', { class: 'primary' }, 'Find'));
+  const control = form.elements[focused];
+  control?.focus();
+  control?.setSelectionRange?.(control.value.length, control.value.length);
   form.addEventListener('submit', (event) => {
     event.preventDefault();
+    submittedFrom = [...form.elements].indexOf(document.activeElement);
     const given = inputs.filter((input) => input.value).map((input) => ['key', `${input.name}=${input.value}`]);
     const target = route('lookup', [['rule', rule], ...given]);
     if (target === location.hash) dispatchEvent(new HashChangeEvent('hashchange'));

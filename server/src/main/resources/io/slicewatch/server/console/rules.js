@@ -3,6 +3,7 @@
 import { get, watchStatus } from './api.js';
 import { diagram } from './diagram.js';
 import { card, chips, count, duration, h, notice, pill, route, table, update } from './dom.js';
+import { muteCard, mutePill, watchMutes } from './mutes.js';
 import { isPartial, partialNotices, total } from './partial.js';
 import { trendsOf } from './trends.js';
 
@@ -11,13 +12,17 @@ const SHOWN = 300;
 const counted = (counts) =>
   chips(Object.fromEntries(Object.entries(counts).filter(([, n]) => n > 0).map(([name, n]) => [name, count(n)])));
 
-const withBlindness = (rule, status) => ({ ...rule, isBlind: status.blind_rules.includes(rule.name) });
+const UNKNOWN_MUTES = 'The mutes cannot be read now.';
+
+const described = (rule, status, mutes) =>
+  ({ ...rule, isBlind: status.blind_rules.includes(rule.name), mutes: mutes?.get(rule.name) ?? [] });
 
 function flags(rule) {
   return [
     rule.isBlind && pill('blind', 'bad'),
     rule.in_doubt && !rule.isBlind && pill('some keys in doubt', 'warn'),
     rule.suspended && pill(`suspended: ${rule.suspended}`, 'bad'),
+    mutePill(rule.mutes),
     rule.waits_for && pill(`waits for ${rule.waits_for}`, 'warn'),
     rule.partial && pill('partly counted', 'warn'),
     !rule.partial && rule.matches === 0 && rule.instances === 0 && pill('no match since its shards started', 'warn'),
@@ -36,11 +41,11 @@ const COLUMNS = [
 ];
 
 export function showRules(page, query, signal) {
-  let status;
-  const list = h('div');
+  let status, mutes;
+  const [list, trouble] = [h('div'), h('div')];
   const text = h('input', { type: 'search', 'aria-label': 'Filter', placeholder: 'Name', input: filter });
   text.value = query.get('text') ?? '';
-  page.append(h('div', { class: 'bar' }, h('h1', {}, 'Rules'), text), card('', list));
+  page.append(h('div', { class: 'bar' }, h('h1', {}, 'Rules'), text), card('', list), trouble);
 
   function filter() {
     history.replaceState(null, '', route('rules', text.value ? { text: text.value } : {}));
@@ -49,7 +54,7 @@ export function showRules(page, query, signal) {
 
   function draw() {
     if (!status) return;
-    const rules = status.rules.map((rule) => withBlindness(rule, status));
+    const rules = status.rules.map((rule) => described(rule, status, mutes));
     if (!rules.length) {
       return update(list, isPartial(status, 'rules') ? partialNotices(status)[0] : notice('No rules yet. Load some with "slicewatch rules apply".'));
     }
@@ -64,6 +69,11 @@ export function showRules(page, query, signal) {
     status = latest;
     draw();
   }, signal);
+  watchMutes({}, (latest) => {
+    mutes = latest;
+    update(trouble, !mutes && notice(UNKNOWN_MUTES));
+    draw();
+  }, signal);
 }
 
 export async function showRule(page, query, signal) {
@@ -71,7 +81,8 @@ export async function showRule(page, query, signal) {
   const readAt = performance.now();
   const facts = h('p', { class: 'facts' });
   const body = h('div', { class: 'pair' });
-  let drawn;
+  const muting = h('div');
+  let drawn, mutes;
   function draw(latest) {
     if (latest.text !== drawn) body.replaceChildren(card('Text', h('pre', { class: 'scroll' }, latest.text)), card('States', diagram(latest)));
     drawn = latest.text;
@@ -83,11 +94,16 @@ export async function showRule(page, query, signal) {
       h('a', { class: 'button', href: route('alerts', { rule: machine.name }) }, 'Alerts'),
       h('a', { class: 'button', href: route('lookup', { rule: machine.name }) }, 'Look up a key')),
     facts,
+    muting,
     body,
     trendsOf(machine.name, signal));
+  watchMutes({}, (latest) => {
+    mutes = latest;
+    update(muting, mutes ? muteCard(mutes.get(machine.name) ?? []) : notice(UNKNOWN_MUTES));
+  }, signal);
   watchStatus((status) => {
     const rule = status.rules.find((each) => each.name === machine.name);
-    if (rule) update(facts, `Instances: ${total(rule.instances, rule.partial)}`, counted(rule.instances_by_state), flags(withBlindness(rule, status)));
+    if (rule) update(facts, `Instances: ${total(rule.instances, rule.partial)}`, counted(rule.instances_by_state), flags(described(rule, status, mutes)));
     else update(facts, isPartial(status, 'rules') ? partialNotices(status)[0] : status.askedAt > readAt && notice('This rule is no longer in force.', 'warn'));
     if (rule) get('/v1/machine', { rule: machine.name }).then(draw, () => {});
   }, signal);

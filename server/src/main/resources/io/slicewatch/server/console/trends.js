@@ -10,15 +10,19 @@ const SPANS = [['5 minutes', 5], ['hour', 60], ['6 hours', 360], ['day', 1440]];
 /** It outlasts the page, so that rules can be compared. */
 let minutes = 60;
 
-const clock = (ms) => new Date(ms).toISOString().slice(11, 19);
+const iso = (ms) => new Date(ms).toISOString();
+
+/** It has the month and day too, if the chart has more than one day. */
+const clock = (ms, { from, until }) =>
+  iso(ms).slice(iso(from).slice(0, 10) === iso(until).slice(0, 10) ? 11 : 5, 19).replace('T', ' ');
 
 const rate = (n) => (n < 10 ? n.toFixed(1) : count(n));
 
-function chart(title, tone, { from, until }, summary, shapes) {
+function chart(title, tone, trends, summary, shapes) {
   return h('figure', { class: `trend ${tone}` },
     h('figcaption', {}, h('b', {}, title), h('span', { class: 'muted' }, summary)),
     svg('svg', { role: 'img', 'aria-label': `${title}: ${summary}`, viewBox: `0 0 ${WIDTH} ${HEIGHT}`, preserveAspectRatio: 'none' }, shapes),
-    h('div', { class: 'muted' }, h('time', {}, clock(from)), h('time', {}, `${clock(until)} UTC`)));
+    h('div', { class: 'muted' }, h('time', {}, clock(trends.from, trends)), h('time', {}, `${clock(trends.until, trends)} UTC`)));
 }
 
 function bars(title, tone, trends, counts) {
@@ -28,7 +32,7 @@ function bars(title, tone, trends, counts) {
   const shapes = counts.flatMap((n, i) => {
     const height = Math.max(3, (HEIGHT * n) / most);
     return n ? svg('rect', { x: i * width, y: HEIGHT - height, width: width - 2, height },
-      svg('title', {}, `${count(n)} in ${duration(bucketMs)} from ${clock(trends.from + i * bucketMs)}`)) : [];
+      svg('title', {}, `${count(n)} in ${duration(bucketMs)} from ${clock(trends.from + i * bucketMs, trends)}`)) : [];
   });
   return chart(title, tone, trends, `${trends.partial ? 'at least ' : ''}${count(counts.reduce((a, b) => a + b))} in all`, shapes);
 }
@@ -43,7 +47,7 @@ function line(title, trends, member, format) {
     const place = `${(WIDTH * (Date.parse(time) - trends.from)) / (trends.until - trends.from)} ${HEIGHT * (1 - values[i] / (most || 1))}`;
     return values[i - 1] === undefined ? `M${place}h0` : `L${place}`;
   });
-  const summary = known.length ? `last ${format(known.at(-1))}, most ${format(most)}` : 'not known yet';
+  const summary = known.length ? `last ${format(known.at(-1))}, most ${known.length < values.length ? 'at least ' : ''}${format(most)}` : 'not known yet';
   return chart(title, 'info', trends, summary, svg('path', { d: path.join('') }));
 }
 

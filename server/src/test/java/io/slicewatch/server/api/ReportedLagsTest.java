@@ -1,0 +1,38 @@
+package io.slicewatch.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.cluster.shard.ShardStatus;
+import io.slicewatch.cluster.shard.ShardStatus.RuleStatus;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** What {@code status} makes of how far rules have been judged. */
+class ReportedLagsTest {
+  private static final long MS = 1_000_000;
+  private static final long NOW_NS = 1_800_000_000_000L * MS;
+
+  @Test
+  void aRuleWaitsForASourceOnlyIfThatMakesItLate() {
+    assertThat(RuleView.waitsFor(heldAt(NOW_NS - 900 * MS), NOW_NS)).isNull();
+    assertThat(RuleView.waitsFor(heldAt(NOW_NS - 3000 * MS), NOW_NS))
+        .isEqualTo("a source of hold in lane 1");
+  }
+
+  /** The survey reads its clock a little after the shard did. */
+  @Test
+  void aShardThatHasJudgedNothingHasNoLag() {
+    assertThat(Survey.leadingLagMs(shardAt(0), NOW_NS + MS)).isNull();
+    assertThat(Survey.leadingLagMs(shardAt(NOW_NS - 900 * MS), NOW_NS + MS)).isEqualTo(900);
+  }
+
+  private static ShardStatus shardAt(long cutNs) {
+    return new ShardStatus(
+        1, "running", NOW_NS - cutNs, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, List.of(heldAt(cutNs)), List.of());
+  }
+
+  private static RuleStatus heldAt(long cutNs) {
+    return new RuleStatus("r", "v", cutNs, 0, 0, 0, false, false, 1, "hold", Map.of(), Map.of());
+  }
+}
