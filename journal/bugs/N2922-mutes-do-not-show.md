@@ -19,7 +19,8 @@ rule watch per hold { state start { on hold -> open } state open { on capture or
 
 **Cause.** The console never read the mutes.
 
-**Fix.** Rules, a rule's page and an alert's page read them from `/v1/rules/list`. A mute goes by the verdict's time, so the alert's page asks for those that held then, with `muted_at`.
+**Fix.** Rules, a rule's page and an alert's page read them from the new `GET /v1/rules/mutes`. A mute goes by the verdict's time, so the alert's page asks for those that held then.
+The first version used `/v1/rules/list`, which shows a team's token only its own rules, and surveys the whole cluster.
 Putting them in `status` would have added up to 1 MB to an answer that every page polls.
 
 **Test.** `ConsoleTruthTest.aMuteShowsOnItsRuleWhileItLastsAndOnItsAlertsAfterwardsToo`, in Chromium on real nodes. It failed before the fix.

@@ -78,6 +78,7 @@ class ConsoleTruthTest {
   void aMuteShowsOnItsRuleWhileItLastsAndOnItsAlertsAfterwardsToo() {
     post("/v1/rules/mute", "{'rule':'loud','key':{'id':'quiet'},'for_ms':3600000}", 200);
     emit("{'event':'ring','id':'quiet'}\n{'event':'ring','id':'heard'}");
+    Assertions.assertThat(api.get("/v1/rules/mutes").json().path("mutes")).hasSize(1);
     open("rules?text=loud");
     assertThat(page.getByText("some keys muted")).isVisible();
     eventually(() -> Processes.verdicts(client, "rang").size(), found -> found == 2);
@@ -92,8 +93,8 @@ class ConsoleTruthTest {
 
     openAlert("loud&text=quiet");
     assertThat(page.getByText("A mute kept this from every destination")).isVisible();
-    page.waitForResponse("**/v1/rules/list*", () -> openAlert("loud&text=heard"));
-    page.waitForResponse("**/v1/rules/list*", () -> {});
+    page.waitForResponse("**/v1/rules/mutes*", () -> openAlert("loud&text=heard"));
+    page.waitForResponse("**/v1/rules/mutes*", () -> {});
     assertThat(page.getByText("A mute kept this")).hasCount(0);
   }
 

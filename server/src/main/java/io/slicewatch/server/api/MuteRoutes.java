@@ -58,6 +58,7 @@ final class MuteRoutes {
 
   List<HttpRoute> routes() {
     return List.of(
+        HttpRoute.read("/v1/rules/mutes", cluster.whenCurrent(this::list)),
         HttpRoute.team("/v1/rules/mute", this::start),
         HttpRoute.team("/v1/rules/unmute", this::end));
   }
@@ -66,8 +67,11 @@ final class MuteRoutes {
     return shown(settings, mute -> mute.untilNs() > nowNs);
   }
 
-  static Stream<Shown> heldAt(Settings settings, long timeNs) {
-    return shown(settings, mute -> mute.holdsAt(timeNs));
+  private Answer list(Call call) {
+    Long atNs = AnswerText.timeOf(call, "at");
+    Settings settings = cluster.map().settings();
+    Stream<Shown> mutes = atNs == null ? lasting(settings, nowNs()) : shown(settings, mute -> mute.holdsAt(atNs));
+    return Answer.json(Map.of("mutes", mutes.toList()));
   }
 
   private static Stream<Shown> shown(Settings settings, Predicate<Mute> isWanted) {

@@ -63,9 +63,8 @@ final class RuleListRoutes {
     TeamScope scope = TeamScope.toRead(call);
     RulesInForce rules = RulesInForce.of(cluster.viewWithRules());
     Survey survey = Survey.take(cluster, _ -> true);
-    Long mutedAtNs = AnswerText.timeOf(call, "muted_at");
     Map<String, List<MuteRoutes.Shown>> mutes =
-        (mutedAtNs == null ? MuteRoutes.lasting(survey.map().settings(), survey.nowNs()) : MuteRoutes.heldAt(survey.map().settings(), mutedAtNs))
+        MuteRoutes.lasting(survey.map().settings(), survey.nowNs())
             .collect(Collectors.groupingBy(MuteRoutes.Shown::rule));
     Iterator<Rule> texts = rules.ruleSet().rules().iterator();
     List<ListedRule> listed = new ArrayList<>();

@@ -105,7 +105,7 @@ export async function showAlert(page, query, signal) {
       card('The path through the rule', await drawRule(verdict))),
     gaps);
 
-  watchMutes({ muted_at: verdict.time }, (mutes) => {
+  watchMutes({ at: verdict.time }, (mutes) => {
     const wasMuted = mutes?.get(verdict.rule)?.some((mute) => covers(mute, verdict.binding));
     if (mutes) update(muting, wasMuted && notice('A mute kept this from every destination.', 'warn'));
   }, signal);

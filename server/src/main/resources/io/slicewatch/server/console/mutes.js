@@ -9,9 +9,9 @@ export function watchMutes(query, watcher, signal) {
   watchStatus(async () => {
     if (isAsking) return;
     isAsking = true;
-    const answer = await get('/v1/rules/list', query).catch(() => undefined);
+    const answer = await get('/v1/rules/mutes', query).catch(() => undefined);
     isAsking = false;
-    if (!signal.aborted) watcher(answer && new Map(answer.rules.map((rule) => [rule.name, rule.mutes])));
+    if (!signal.aborted) watcher(answer && Map.groupBy(answer.mutes, (mute) => mute.rule));
   }, signal);
 }
 
