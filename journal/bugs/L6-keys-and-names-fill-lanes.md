@@ -48,3 +48,6 @@ Receipts are as they were, so no retry can count twice or be refused for this. T
 
 **Left.** The answer is still 200 if the key's lane was silent or applied backpressure at either use, or failed over within about 0.1 s of the first. Both bodies are then applied once, so nothing is lost or doubled: each source has its own receipt, a retry finds that whatever the claim says, and no change of rules alters a body's first source.
 A node that cannot reach that lane cannot know, and refusing instead would let one lane's fault refuse every source's posts. `KeyClaimsTest.aKeyIsGoodForOneBodyEvenWhileItsLaneIsSilent` is expected to fail.
+
+**Why it stays.** Take two runs in which the key's lane and another are cut off. In one, that other lane took the key under another source just before. The node and the post's own lane get the same messages in both, so they must accept both posts or refuse both.
+The only fix is therefore a 503 for every keyed post whose key's lane is silent, which `KeyClaimsTest.aSilentLaneRefusesNoPostOfAnotherAndDelaysOnlyTheFirst` forbids. Each such 503 is a `delayed` gap for clients that did nothing wrong, and only a client that reuses keys would gain. It was not built.

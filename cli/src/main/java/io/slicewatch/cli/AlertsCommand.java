@@ -98,20 +98,20 @@ final class AlertsCommand implements Callable<Integer> {
     Optional.ofNullable(since).ifPresent(time -> filter.put("since", time.toString()));
     Optional.ofNullable(until).ifPresent(time -> filter.put("until", time.toString()));
     VerdictFeed feed = new VerdictFeed(cluster.client(), cursor, filter, !follow || showCursor);
-    if (rule != null) {
-      noteIfUnknown(rule);
-    }
     if (follow) {
+      Thread.startVirtualThread(this::noteUnknownRule);
       feed.follow(this::print);
     } else {
       feed.readStored(this::print);
+      noteUnknownRule();
     }
     return hasSkipped ? CommandFailure.UNFINISHED : 0;
   }
 
   /** A removed rule's verdicts are still stored, so an unknown name is no error. */
-  private void noteIfUnknown(String name) {
-    if (cluster.client().saysNotFound("/v1/machine?rule=" + URLEncoder.encode(name, UTF_8))) {
+  private void noteUnknownRule() {
+    String name = rule;
+    if (name != null && cluster.client().saysNotFound("/v1/machine?rule=" + URLEncoder.encode(name, UTF_8))) {
       System.err.println("slicewatch: no rule in force is named " + Terminal.safe(name));
     }
   }

@@ -41,7 +41,14 @@ final class MachineRoutes {
   }
 
   List<HttpRoute> routes() {
-    return List.of(HttpRoute.read("/v1/machine", cluster.whenCurrent(this::describe)));
+    return List.of(
+        HttpRoute.read(
+            "/v1/machine",
+            call -> {
+              // A node that is starting says so at once, without a wait for the controller.
+              var _ = cluster.viewWithRules();
+              return cluster.whenCurrent(this::describe).handle(call);
+            }));
   }
 
   private Answer describe(Call call) {
