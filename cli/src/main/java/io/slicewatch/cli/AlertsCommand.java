@@ -1,6 +1,5 @@
 package io.slicewatch.cli;
 
-import java.net.URLEncoder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.engine.ByteWriter;
@@ -10,6 +9,7 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.net.URLEncoder;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
@@ -111,7 +111,8 @@ final class AlertsCommand implements Callable<Integer> {
   /** A removed rule's verdicts are still stored, so an unknown name is no error. */
   private void noteUnknownRule() {
     String name = rule;
-    if (name != null && cluster.client().saysNotFound("/v1/machine?rule=" + URLEncoder.encode(name, UTF_8))) {
+    if (name != null
+        && cluster.client().saysNotFound("/v1/machine?rule=" + URLEncoder.encode(name, UTF_8))) {
       System.err.println("slicewatch: no rule in force is named " + Terminal.safe(name));
     }
   }

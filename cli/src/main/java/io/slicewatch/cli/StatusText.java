@@ -1,12 +1,12 @@
 package io.slicewatch.cli;
 
-import io.slicewatch.cluster.control.OperatorReply;
 import static io.slicewatch.cli.Terminal.bytes;
 import static io.slicewatch.cli.Terminal.count;
 import static io.slicewatch.cli.Terminal.millis;
 import static io.slicewatch.cli.Terminal.styled;
 import static io.slicewatch.cli.Terminal.text;
 
+import io.slicewatch.cluster.control.OperatorReply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +30,10 @@ final class StatusText {
   }
 
   String render() {
-    if (status.path("waits").findValuesAsString("reason").contains(OperatorReply.NodeView.DRAINED)) {
+    if (status
+        .path("waits")
+        .findValuesAsString("reason")
+        .contains(OperatorReply.NodeView.DRAINED)) {
       return "Node %s has been drained from cluster %s, and no longer hears of it. Ask another node.%n"
           .formatted(text(status.path("node")), text(status.path("cluster")));
     }
@@ -120,7 +123,10 @@ final class StatusText {
   private String state() {
     JsonNode blind = status.path("blind_rules");
     if (!status.path("ready").asBoolean()) {
-      return styled("bold,red", "not ready") + ", as far as node " + text(status.path("node")) + " can tell";
+      return styled("bold,red", "not ready")
+          + ", as far as node "
+          + text(status.path("node"))
+          + " can tell";
     } else if (blind.isEmpty()) {
       return styled("bold,green", "ready");
     }

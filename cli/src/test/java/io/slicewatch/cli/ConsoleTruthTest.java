@@ -101,7 +101,10 @@ class ConsoleTruthTest {
   @Test
   void anInvalidPostIsNotCalledLate() {
     emit("{'event':'lock','id':'a'}");
-    post("/v1/events?on_arrival=true", "{'event':'unlock','id':'a'}\n{'event':'enter','id':'b','n':'x'}", 400);
+    post(
+        "/v1/events?on_arrival=true",
+        "{'event':'unlock','id':'a'}\n{'event':'enter','id':'b','n':'x'}",
+        400);
     emit("{'event':'enter','id':'a','n':1}");
 
     openAlert("locked&verdict=suspect&text=id%3Da");
@@ -120,7 +123,8 @@ class ConsoleTruthTest {
     assertThat(page.getByLabel("Violations: 2 in all")).isVisible();
 
     post(
-        "/v1/events?source=bank&incarnation=1&sequence=0&types=paid&error_ms=0&close=true&promise=" + paid,
+        "/v1/events?source=bank&incarnation=1&sequence=0&types=paid&error_ms=0&close=true&promise="
+            + paid,
         "{'event':'paid','id':'early','time':'" + paid + "'}",
         422);
 
@@ -139,7 +143,8 @@ class ConsoleTruthTest {
     JsonNode points = eventually(this::points, all -> all.size() > before + 1);
 
     Assertions.assertThat(points.valueStream().skip(known))
-        .allMatch(point -> point.has("events_per_second") || !point.has("lag_ms") || followsAHole(points, point));
+        .allMatch(point ->
+            point.has("events_per_second") || !point.has("lag_ms") || followsAHole(points, point));
   }
 
   /** A node that answers too slowly leaves a sample unknown, and so the next one's rate. */
@@ -158,7 +163,8 @@ class ConsoleTruthTest {
 
     openAlert("capture_within_hold");
 
-    assertThat(page.locator(".timeline li").last().locator(".chip")).containsText(new String[] {"1500", "1200"});
+    assertThat(page.locator(".timeline li").last().locator(".chip"))
+        .containsText(new String[] {"1500", "1200"});
   }
 
   @Test
@@ -166,7 +172,8 @@ class ConsoleTruthTest {
     open("rule?name=busy");
     page.getByLabel("Time shown").selectOption("1440");
 
-    assertThat(page.locator(".trend time").first()).hasText(Pattern.compile("\\d\\d-\\d\\d \\d\\d:"));
+    assertThat(page.locator(".trend time").first())
+        .hasText(Pattern.compile("\\d\\d-\\d\\d \\d\\d:"));
     Chromium.shoot(page, "a-day");
   }
 

@@ -341,7 +341,10 @@ class UpAndNodeTest {
 
     assertThat(returned.waitFor(Duration.ofSeconds(90))).isTrue();
     assertThat(returned.exitValue()).isEqualTo(3);
-    assertThat(folder.resolve("errors")).content().contains("its ID is in use").doesNotContain("PeerLinks.displaced");
+    assertThat(folder.resolve("errors"))
+        .content()
+        .contains("its ID is in use")
+        .doesNotContain("PeerLinks.displaced");
 
     // As if it had died before it stored its first map.
     Files.move(folder.resolve("old/state"), folder.resolve("aside"));

@@ -126,7 +126,8 @@ final class InstanceRoutes {
     }
     String suspended = cluster.mapWithLogs().inForce().suspended().get(rule);
     if (suspended != null) {
-      return Answer.json(new Instances(rule, List.of(), false, null, true, List.of(), List.of(), suspended));
+      return Answer.json(
+          new Instances(rule, List.of(), false, null, true, List.of(), List.of(), suspended));
     }
     return Answer.json(
         new Instances(
@@ -136,7 +137,8 @@ final class InstanceRoutes {
             AnswerText.time(asOfNs),
             !gaps.isEmpty(),
             describe(gaps),
-            parameters.stream().filter(name -> !binding.containsKey(name)).toList(), null));
+            parameters.stream().filter(name -> !binding.containsKey(name)).toList(),
+            null));
   }
 
   /** Asks one copy of each range, and its twin where that one cannot answer. */

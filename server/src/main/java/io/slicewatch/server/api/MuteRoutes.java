@@ -70,7 +70,8 @@ final class MuteRoutes {
   private Answer list(Call call) {
     Long atNs = AnswerText.timeOf(call, "at");
     Settings settings = cluster.map().settings();
-    Stream<Shown> mutes = atNs == null ? lasting(settings, nowNs()) : shown(settings, mute -> mute.holdsAt(atNs));
+    Stream<Shown> mutes =
+        atNs == null ? lasting(settings, nowNs()) : shown(settings, mute -> mute.holdsAt(atNs));
     return Answer.json(Map.of("mutes", mutes.toList()));
   }
 

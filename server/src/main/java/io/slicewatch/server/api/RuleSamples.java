@@ -105,7 +105,11 @@ public final class RuleSamples {
 
     Sample sample = new Sample(nowNs, rules, new float[rules.size()], new float[rules.size()]);
     for (ShardStatus shard : survey.oneCopyOfEachRange()) {
-      add(sample, shard, before.getOrDefault(shard.copy(), Map.of()), last == null ? 0 : nowNs - last.timeNs);
+      add(
+          sample,
+          shard,
+          before.getOrDefault(shard.copy(), Map.of()),
+          last == null ? 0 : nowNs - last.timeNs);
     }
     if (!survey.hasEveryRange()) {
       Arrays.fill(sample.rates, Float.NaN);
@@ -128,7 +132,8 @@ public final class RuleSamples {
       Long lagMs = AnswerText.lagMs(sample.timeNs, cutsNs.getOrDefault(name, 0L));
       sample.lagsMs[i] = lagMs == null ? Float.NaN : Math.max(sample.lagsMs[i], lagMs.floatValue());
       long added = matches.getOrDefault(name, 0L) - before.getOrDefault(name, Long.MAX_VALUE);
-      sample.rates[i] += lagMs == null || added < 0 ? Float.NaN : 1e9f * (float) added / (float) elapsedNs;
+      sample.rates[i] +=
+          lagMs == null || added < 0 ? Float.NaN : 1e9f * (float) added / (float) elapsedNs;
     });
   }
 

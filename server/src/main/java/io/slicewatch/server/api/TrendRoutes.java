@@ -64,7 +64,8 @@ final class TrendRoutes {
                   verdict.model().isViolation()
                       ? violations
                       : verdict.model().suspect() ? suspects : others;
-              int bucket = (int) Math.min(BUCKETS - 1, (verdict.timeNs() - fromNs) / (spanNs / BUCKETS));
+              int bucket =
+                  (int) Math.min(BUCKETS - 1, (verdict.timeNs() - fromNs) / (spanNs / BUCKETS));
               counts[bucket]++;
               // A withdrawal has its violation's time, and follows it unless that has expired.
               if (verdict.model().withdraws() != null && violations[bucket] > 0) {

@@ -1,6 +1,5 @@
 package io.slicewatch.server.runtime;
 
-import io.slicewatch.server.process.Fatal;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.runtime.Actor;
 import io.slicewatch.cluster.runtime.Address;
@@ -10,6 +9,7 @@ import io.slicewatch.server.disk.FileDisk;
 import io.slicewatch.server.net.Envelope;
 import io.slicewatch.server.net.Listeners;
 import io.slicewatch.server.net.PeerLinks;
+import io.slicewatch.server.process.Fatal;
 import io.slicewatch.server.security.Guard;
 import java.security.SecureRandom;
 import java.time.Duration;

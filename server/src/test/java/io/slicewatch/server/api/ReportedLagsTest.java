@@ -29,7 +29,22 @@ class ReportedLagsTest {
 
   private static ShardStatus shardAt(long cutNs) {
     return new ShardStatus(
-        1, "running", NOW_NS - cutNs, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, List.of(heldAt(cutNs)), List.of());
+        1,
+        "running",
+        NOW_NS - cutNs,
+        1,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        List.of(heldAt(cutNs)),
+        List.of());
   }
 
   private static RuleStatus heldAt(long cutNs) {
