@@ -22,6 +22,7 @@ import java.util.Map;
  * @param change the newest that it knows to be in force
  * @param rulesToSuspend each with its reason. See {@link RuleShares}
  * @param useByRule what each rule uses whose team has a quota of instances or steps
+ * @param hasGivenUp whether it has abandoned a rule that is in force. See {@link RuleCrashes}
  */
 public record ShardLoad(
     long copy,
@@ -39,7 +40,8 @@ public record ShardLoad(
     Map<Integer, Long> runawayStopsNs,
     int change,
     Map<String, String> rulesToSuspend,
-    Map<String, RuleUse> useByRule)
+    Map<String, RuleUse> useByRule,
+    boolean hasGivenUp)
     implements Message {
   /** What a rule uses, in all its versions. */
   public record RuleUse(long instances, long stepsPerSecond) {

@@ -85,7 +85,7 @@ class ThrowingRuleTest {
   }
 
   @Test
-  @KnownBug("N2944")
+  
   void aMergeKeepsTheRuleWhereItWasSound() {
     throwsLeft = Integer.MAX_VALUE;
     meetTheMistake();

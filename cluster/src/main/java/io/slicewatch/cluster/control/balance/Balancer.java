@@ -296,7 +296,7 @@ public final class Balancer {
             && load(lower).known()
             && load(upper).known()
             && !loads.behind()
-            && cuts.canMerge(load(lower), load(upper))
+            && plan.checksEveryRule(lower) && plan.checksEveryRule(upper) && cuts.canMerge(load(lower), load(upper))
             && canReplace(lower)
             && canReplace(upper);
     if (merges) {

@@ -66,6 +66,7 @@ public record Loads(
    * @param work where in the range that work is
    * @param known false while this is only a guess from the ranges that it was made from
    * @param smallSeconds for how long it has been small enough to merge
+   * @param hasGivenUp whether it has abandoned a rule, as any range merged with it would have to
    */
   public record RangeLoad(
       double cores,
@@ -75,11 +76,11 @@ public record Loads(
       long rowSplit,
       List<WorkProfile.Point> work,
       boolean known,
-      int smallSeconds) {
-    static final RangeLoad UNKNOWN = new RangeLoad(0, 0, 0, 0, 0, List.of(), false, 0);
+      int smallSeconds, boolean hasGivenUp) {
+    static final RangeLoad UNKNOWN = new RangeLoad(0, 0, 0, 0, 0, List.of(), false, 0, false);
 
     RangeLoad withCores(double other) {
-      return new RangeLoad(other, rows, rowsPerSecond, bytes, rowSplit, work, known, smallSeconds);
+      return new RangeLoad(other, rows, rowsPerSecond, bytes, rowSplit, work, known, smallSeconds, hasGivenUp);
     }
   }
 

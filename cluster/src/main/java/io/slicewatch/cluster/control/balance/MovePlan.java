@@ -266,6 +266,11 @@ public final class MovePlan {
     replace(List.of(range), pieces);
   }
 
+  /** A shard checks a rule for all its positions or for none, so a merge must not spread that. */
+  boolean checksEveryRule(Range range) {
+    return !loads.of(range.positions()).hasGivenUp();
+  }
+
   /** Merges two neighbours. */
   void merge(Range lower, Range upper) {
     RangeLoad low = loads.of(lower.positions());

@@ -264,9 +264,7 @@ final class Model {
         List.of(),
         List.of(),
         Map.of(),
-        0,
-        Map.of(),
-        Map.of());
+        0, Map.of(), Map.of(), false);
   }
 
   private Truth truthOf(PositionRange range) {
