@@ -103,7 +103,7 @@ public final class Balancer {
             .toList();
     for (Range range : largestFirst) {
       RangeLoad load = load(range);
-      List<Long> at = cuts.toFit(range, load);
+      List<Long> at = cuts.toFit(range, load, budget.hasMemoryFor(plan.weightOf(range)));
       boolean urgent =
           count < mostRanges
               && cuts.isHot(load, URGENT_SIZE)
@@ -296,7 +296,9 @@ public final class Balancer {
             && load(lower).known()
             && load(upper).known()
             && !loads.behind()
-            && plan.checksEveryRule(lower) && plan.checksEveryRule(upper) && cuts.canMerge(load(lower), load(upper))
+            && plan.checksEveryRule(lower)
+            && plan.checksEveryRule(upper)
+            && cuts.canMerge(load(lower), load(upper))
             && canReplace(lower)
             && canReplace(upper);
     if (merges) {

@@ -36,6 +36,11 @@ final class Cuts {
 
   private static final int WEIGHT_OF_MORE_MEMORY = 3;
 
+  private static final long MOST_ROWS = 64_000_000;
+
+  /** A quarter of what an engine can hold. */
+  private static final long MOST_BYTES = 4L << 30;
+
   /** A cut copies every row, so one that will soon be needed is made while there are few. */
   private static final int SECONDS_OF_GROWTH_FORESEEN = 70;
 
@@ -72,7 +77,7 @@ final class Cuts {
     long memoryBytes = nodes.stream().mapToLong(Member::memoryBytes).min().orElseThrow();
     long moreBytes = Math.max(0, memoryBytes - SMALL_NODE_BYTES);
     long countedBytes = memoryBytes + (WEIGHT_OF_MORE_MEMORY - 1) * moreBytes;
-    return Math.clamp(countedBytes / MEMORY_BYTES_A_ROW_OF_THE_LIMIT, 2_000_000, 64_000_000);
+    return Math.clamp(countedBytes / MEMORY_BYTES_A_ROW_OF_THE_LIMIT, 2_000_000, MOST_ROWS);
   }
 
   /** A range's demand or its rows, whichever is the greater share of what a range may have. */
@@ -108,8 +113,13 @@ final class Cuts {
     return size(load) > 0.75 * PIECE_SIZE;
   }
 
-  /** The cuts that bring a range within the limit. There are none if it is, or none would help. */
-  List<Long> toFit(Range range, RangeLoad load) {
+  /**
+   * The cuts that bring a range within the limit. There are none if it is, or none would help.
+   *
+   * @param hasMemory whether the pieces fit in memory beside the range. If not, they push the rows
+   *     in use to disk, which all but stops checking. So it is then cut by rows only if it must be
+   */
+  List<Long> toFit(Range range, RangeLoad load, boolean hasMemory) {
     List<Long> cuts = List.of();
     if (sizeByWork(load) > 1 && load.cores() > leastCoresWorthCutting) {
       cuts = ofWork(range, load, (int) Math.round(load.cores() / mostCores / PIECE_SIZE));
@@ -118,6 +128,7 @@ final class Cuts {
     boolean byRows =
         cuts.isEmpty()
             && sizeByRows(load) > (behind ? 2 : 1)
+            && (hasMemory || load.rows() > MOST_ROWS || load.bytes() > MOST_BYTES)
             && range.canSplitAfter(load.rowSplit());
     return byRows ? List.of(load.rowSplit()) : cuts;
   }

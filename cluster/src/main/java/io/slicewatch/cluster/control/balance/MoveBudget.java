@@ -110,7 +110,7 @@ final class MoveBudget {
   }
 
   /** Two more copies must fit with room to grow. If they push rows to disk, they never catch up. */
-  private boolean hasMemoryFor(Weight range) {
+  boolean hasMemoryFor(Weight range) {
     return spareBytes >= 3 * range.bytes();
   }
 

@@ -98,12 +98,24 @@ class BalancerTest {
   }
 
   @Test
-  void aNodeThatIsShortOfMemorySplitsOneShardAtATime() {
+  void rowsThatPileUpBeyondMemoryAreNoReasonToSplit() {
+    assertThat(shortOfMemory().decisionsIn(60)).noneMatch(note -> note.startsWith("split"));
+  }
+
+  private static Model shortOfMemory() {
     Model model = new Model(1, 4, 4, 8);
     for (Member node : model.map.members()) {
       model.map = model.map.with(Member.of(node.id(), node.endpoint(), node.machine(), 8, 1 << 30));
     }
     model.spread(ALL, 0, 40e6);
+    return model;
+  }
+
+  @Test
+  void aNodeThatIsShortOfMemorySplitsOneShardAtATime() {
+    Model model = shortOfMemory();
+    // Each shard then has 5 GB, and must be split whatever that costs.
+    model.bytesARow = 2000;
     for (int second = 0; second < 60; second++) {
       model.run(1);
       assertThat(model.map.shards().stream().filter(ShardCopy::leaving).map(ShardCopy::node))
