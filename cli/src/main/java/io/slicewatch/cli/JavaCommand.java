@@ -3,6 +3,7 @@ package io.slicewatch.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.slicewatch.server.NodeSettings;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -12,17 +13,11 @@ import java.util.List;
 
 /** The command line that runs this program again, with the JVM options that the launcher gives. */
 final class JavaCommand {
-  /**
-   * A node's heap is a quarter of its memory, which its queues and windows can fill, and 64 MiB for
-   * what does not grow with the memory: the libraries' objects, and the lanes' and links' buffers.
-   */
-  private static final long ADDED_RAM_BYTES = 4 * (64L << 20);
-
   private JavaCommand() {}
 
   /** The words before {@code node}, for a node that must stay inside this much memory. */
   static List<String> forNode(long memoryBytes) {
-    return of("node.options", "-XX:MaxRAM=" + (memoryBytes + ADDED_RAM_BYTES));
+    return of("node.options", "-XX:MaxRAM=" + (memoryBytes + NodeSettings.ADDED_RAM_BYTES));
   }
 
   /** The words before a command, with one of the option files in {@code conf}. */

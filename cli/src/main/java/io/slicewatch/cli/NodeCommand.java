@@ -134,7 +134,7 @@ final class NodeCommand implements Callable<Integer> {
       names = "--memory",
       paramLabel = "SIZE",
       converter = Units.Memory.class,
-      description = "This node's share of the memory, such as 16g. Default: all.")
+      description = "This node's share of the memory, such as 16g. Default: all but 256m.")
   @Nullable Long memoryBytes;
 
   @Mixin FoundingOptions foundingOptions;

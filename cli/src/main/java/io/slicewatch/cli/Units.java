@@ -1,5 +1,6 @@
 package io.slicewatch.cli;
 
+import io.slicewatch.server.NodeSettings;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
@@ -56,12 +57,10 @@ final class Units {
 
   /** A memory size such as {@code 512m} or {@code 16g}, in bytes. */
   static final class Memory implements CommandLine.ITypeConverter<Long> {
-    private static final long LEAST_BYTES = 256L << 20;
-
     @Override
     public Long convert(String text) {
       long bytes = bytesIn(text);
-      if (bytes < LEAST_BYTES) {
+      if (bytes < NodeSettings.LEAST_MEMORY_BYTES) {
         throw new CommandLine.TypeConversionException("give a size of at least 256m, such as 16g");
       }
       return bytes;

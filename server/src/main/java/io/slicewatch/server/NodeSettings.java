@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param machine null to work it out, with {@link Machine#nameFor}
  * @param zone null if it names none
  * @param cores its share of the machine's cores, or null for all
- * @param memoryBytes its share of the machine's memory, or null for all
+ * @param memoryBytes its share of the machine's memory, or null for nearly all
  * @param credentials the file with the cluster's key, or null on a cluster that is not secured
  */
 public record NodeSettings(
@@ -37,6 +37,15 @@ public record NodeSettings(
     @Nullable Integer cores,
     @Nullable Long memoryBytes,
     @Nullable Path credentials) {
+  /**
+   * A node's heap is a quarter of its memory and this. Queues and windows can fill the first part.
+   * The other 64 MiB are for what does not grow with the memory: the libraries' objects, and the
+   * lanes' and links' buffers.
+   */
+  public static final long ADDED_RAM_BYTES = 256L << 20;
+
+  public static final long LEAST_MEMORY_BYTES = 256L << 20;
+
   private static final String FILE = "settings";
   private static final Pattern LOOPBACK_NAME =
       Pattern.compile("(?i)(.*[.-])?(localhost|loopback)[46]?(\\.localdomain[46]?)?\\.?");
@@ -106,7 +115,12 @@ public record NodeSettings(
             endpoint(),
             machine != null ? machine : Machine.nameFor(folder),
             cores != null ? cores : Machine.cores(),
-            memoryBytes != null ? memoryBytes : Machine.memoryBytes())
+            memoryBytes != null ? memoryBytes : defaultMemoryBytes(Machine.memoryBytes()))
         .withZone(zone != null ? zone : "");
+  }
+
+  /** With no memory given, the heap is a quarter of the machine's, so it cannot be added to. */
+  static long defaultMemoryBytes(long machineBytes) {
+    return Math.min(machineBytes, Math.max(LEAST_MEMORY_BYTES, machineBytes - ADDED_RAM_BYTES));
   }
 }
