@@ -18,7 +18,6 @@ import io.slicewatch.server.http.HttpRoute;
 import io.slicewatch.server.security.ClusterKey;
 import io.slicewatch.server.security.Guard;
 import io.slicewatch.server.security.Role;
-import io.slicewatch.testing.KnownBug;
 import io.slicewatch.wire.Protocol;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -306,7 +305,6 @@ class PortTest {
   }
 
   @Test
-  @KnownBug("N1204")
   void aFullNodeShowsItsLaneEvenALargeHello() throws IOException {
     CompletableFuture<byte[]> shown = new CompletableFuture<>();
     node.spawnEcho(Address.log(0, LANE + 1), context -> context.listen(LANE + 1, noting(shown)));
