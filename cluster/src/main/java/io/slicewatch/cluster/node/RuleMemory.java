@@ -25,12 +25,17 @@ final class RuleMemory {
   /** All texts that the rules have had may be this many times as large as the rules in force. */
   private static final int HISTORY_FACTOR = 4;
 
+  /** However small a text is, it keeps about 10 KB of heap once it has been replaced or removed. */
+  private static final long MEMORY_BYTES_PER_OLD_TEXT = 128 << 10;
+
+  private final long mostOldTexts;
   private final long mostCells;
   private final RuleSet before;
 
   RuleMemory(ClusterMap map, RuleSet before) {
     long leastBytes = map.members().stream().mapToLong(Member::memoryBytes).min().orElseThrow();
     this.mostCells = leastBytes / MEMORY_BYTES_PER_CELL;
+    this.mostOldTexts = leastBytes / MEMORY_BYTES_PER_OLD_TEXT;
     this.before = before;
   }
 
@@ -68,6 +73,24 @@ final class RuleMemory {
           ("nothing was changed: nodes hold every text that the rules have had, and %d more table"
                   + " cells could fill them. Lower the largest counts, or raise the nodes' --memory")
               .formatted(added));
+    }
+    checkOldTexts(team, present, changes);
+  }
+
+  /** A removal is always taken. Teams leave a quarter of the room to operators. */
+  private void checkOldTexts(String team, Program present, List<RuleChange> changes) {
+    long texts = present.rules().stream().mapToLong(version -> version.texts().size()).sum();
+    long old = texts - before.rules().size();
+    long most = team.isEmpty() ? mostOldTexts : mostOldTexts * 3 / 4;
+    if (old >= most
+        && changes.stream()
+            .map(RuleChange::kind)
+            .anyMatch(
+                kind -> kind != RuleChange.Kind.UNCHANGED && kind != RuleChange.Kind.REMOVED)) {
+      throw new RuleFileMerge.BadRequest(
+          ("nothing was changed: nodes hold every text that the rules have had, and %d old ones leave"
+                  + " no room for more. Raise the nodes' --memory")
+              .formatted(old));
     }
   }
 

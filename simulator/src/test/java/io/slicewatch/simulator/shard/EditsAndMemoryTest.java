@@ -95,6 +95,28 @@ class EditsAndMemoryTest {
     assertThat(rig.violated("once", "id")).containsExactly("twice");
   }
 
+  @Test
+  void anEditIsRefusedOnceOldTextsFillTheirRoomButARemovalIsNot() {
+    shop.emit("pay", Map.of("id", "twice"));
+    int fitting = 9;
+    for (int number = 0; number < fitting; number++) {
+      assertThat(applyMany(1024, number)).isInstanceOf(OperatorReply.Applied.class);
+    }
+
+    assertThat(applyMany(1024, fitting))
+        .isInstanceOf(OperatorReply.Refused.class)
+        .asString()
+        .contains("8192 old ones", "--memory");
+    assertThat(applyMany(1, fitting - 1)).isInstanceOf(OperatorReply.Applied.class);
+    shop.emit("pay", Map.of("id", "twice"));
+    rig.run(3);
+    assertThat(rig.violated("once", "id")).containsExactly("twice");
+  }
+
+  private Message applyMany(int rules, int number) {
+    return apply(rules, "state s { on e fail \"edition " + number + "\" }", false);
+  }
+
   private Message applyDeadline(int number) {
     return apply("expect e followed by pay within " + (1000 - number) + "m", true);
   }
@@ -112,8 +134,12 @@ class EditsAndMemoryTest {
   }
 
   private Message apply(String body, boolean fresh) {
+    return apply(RULES, body, fresh);
+  }
+
+  private Message apply(int rules, String body, boolean fresh) {
     String rule = "rule r%d per id { " + body + " }\n";
-    String text = IntStream.range(0, RULES).mapToObj(rule::formatted).collect(joining());
+    String text = IntStream.range(0, rules).mapToObj(rule::formatted).collect(joining());
     return rig.operator
         .await(new OperatorRequest.ApplyRules(Map.of("edited", text), fresh, false))
         .orElseThrow();
