@@ -2,6 +2,7 @@ package io.slicewatch.engine.gaps;
 
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.Times;
 import io.slicewatch.engine.gaps.GapNotice.Dismissed;
 import io.slicewatch.engine.gaps.GapNotice.Ended;
 import io.slicewatch.engine.gaps.GapNotice.Opened;
@@ -15,7 +16,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 
 /**
  * The notices that a rule version which has not started yet may need, and those that lie ahead.
@@ -23,6 +26,9 @@ import java.util.function.LongSupplier;
  */
 final class Ledger {
   private static final int LEAST_SIZE_TO_PRUNE = 64;
+
+  /** No step that is still being weighed lies this far behind every rule's cut. */
+  private static final long LONG_AGO_NS = TimeUnit.HOURS.toNanos(1);
 
   private final TreeSet<GapNotice> notices = new TreeSet<>(GapNotice.ORDER);
   private final TreeSet<Dismissed> dismissals = new TreeSet<>(GapNotice.ORDER);
@@ -34,6 +40,7 @@ final class Ledger {
   void add(GapNotice notice, LongSupplier passedNs) {
     if (note(notice) && notices.size() >= pruneAtSize) {
       prune(passedNs.getAsLong());
+      forgetRepeatedDismissals(Math.min(passedNs.getAsLong(), notice.atNs()));
       pruneAtSize = Math.max(LEAST_SIZE_TO_PRUNE, 2 * notices.size());
     }
   }
@@ -49,7 +56,7 @@ final class Ledger {
     return notices.add(notice);
   }
 
-  /** Dismissals are few, and stay so that a replayed notice cannot bring their gaps back. */
+  /** Dismissals stay, so that a replayed notice cannot bring their gaps back. */
   private void prune(long passedNs) {
     Set<Long> over = new HashSet<>();
     for (GapNotice notice : notices) {
@@ -59,6 +66,27 @@ final class Ledger {
       }
     }
     notices.removeIf(notice -> !(notice instanceof Dismissed) && over.contains(notice.gapId()));
+  }
+
+  /** Forgets the dismissals that cover no more than a later one of all gaps has long done. */
+  private void forgetRepeatedDismissals(long passedNs) {
+    Set<Long> gapIds =
+        notices.stream()
+            .filter(notice -> !(notice instanceof Dismissed))
+            .map(GapNotice::gapId)
+            .collect(Collectors.toSet());
+    long coveredNs = Long.MIN_VALUE;
+    for (Dismissed word : dismissalsBefore(Times.plus(passedNs, -LONG_AGO_NS)).reversed()) {
+      boolean isOfAll = word.gapId() == Gap.ALL;
+      if (isOfAll
+          ? word.loggedNs() <= coveredNs
+          : word.atNs() <= coveredNs && !gapIds.contains(word.gapId())) {
+        dismissals.remove(word);
+        notices.remove(word);
+      } else if (isOfAll) {
+        coveredNs = Math.max(coveredNs, word.throughNs(word.lagging().keySet()));
+      }
+    }
   }
 
   List<Dismissed> dismissalsBefore(long timeNs) {
