@@ -14,9 +14,9 @@ import io.slicewatch.cluster.verdicts.VerdictMessage;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.Host;
-import io.slicewatch.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -57,6 +57,15 @@ class ThrowingRuleTest {
   @Test
   void theOtherRulesGoOnThroughRestartsAndMergesUntilItIsRemoved() {
     throwsLeft = Integer.MAX_VALUE;
+    AtomicBoolean isMerged = new AtomicBoolean();
+    rig.world.plantBugs();
+    rig.world
+        .network()
+        .addObserver((_, _, message) -> {
+          if (message instanceof ShardLoad load && load.hasGivenUp() && !isMerged.get()) {
+            throw new IllegalStateException("a leader that heard this would merge nothing");
+          }
+        });
     meetTheMistake();
     assertThat(phases()).anyMatch(phase -> phase.startsWith("not checking rule unlucky"));
     assertThat(rig.inconclusive())
@@ -66,6 +75,7 @@ class ThrowingRuleTest {
     assertThat(gapsOfAHold()).isNotEmpty();
 
     rig.shuffle(Move.MERGE_SHARDS, 0);
+    isMerged.set(true);
     rig.await(rig::isSettled);
     rig.run(150);
     Host host = rig.world.host(rig.copies().getFirst().node());
@@ -85,7 +95,6 @@ class ThrowingRuleTest {
   }
 
   @Test
-  
   void aMergeKeepsTheRuleWhereItWasSound() {
     throwsLeft = Integer.MAX_VALUE;
     meetTheMistake();
