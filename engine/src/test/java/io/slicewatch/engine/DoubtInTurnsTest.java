@@ -4,7 +4,6 @@ import static io.slicewatch.engine.EngineDriver.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.reference.TraceEvent;
-import io.slicewatch.testing.KnownBug;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -23,6 +22,9 @@ class DoubtInTurnsTest {
   private static final Input.Event CLOSE =
       Input.Event.accepted(
           TraceEvent.of("close", "app", 2 * SECOND, Map.of("account", "a")), HOLDS);
+  private static final Input.Event LATER_CLOSE =
+      Input.Event.accepted(
+          TraceEvent.of("close", "app", 19 * SECOND, Map.of("account", "b")), HOLDS + 1);
 
   @Test
   void aTurnOfAHundredStepsEndsAmongTheTimeouts() {
@@ -30,21 +32,44 @@ class DoubtInTurnsTest {
   }
 
   @Test
-  @KnownBug("N1361")
   void soItDoesIfTheCloseWasDropped() {
     assertThat(isInterruptedAfter(CLOSE.lost())).isTrue();
   }
 
-  private static boolean isInterruptedAfter(Input.Event close) {
-    try (EngineDriver driver = new EngineDriver(RULE)) {
-      for (int hold = 0; hold < HOLDS; hold++) {
-        driver.emit(SECOND, "hold", "account", "a", "hold", "h" + hold);
+  @Test
+  void andIfAnotherEventComesBeforeTheAdvance() {
+    assertThat(isInterruptedAfter(CLOSE.lost(), LATER_CLOSE)).isTrue();
+  }
+
+  @Test
+  void theReviewsDoNotCountTowardsASuspension() {
+    try (EngineDriver driver = afterOneTurn(20 * SECOND, CLOSE.lost())) {
+      while (driver.engine.isInterrupted(0)) {
+        driver.engine.startTurn(100, _ -> true);
+        driver.engine.resume(0);
       }
-      driver.flush();
-      driver.queue(close, driver.engine.program().latestType("close"));
-      driver.engine.startTurn(100, _ -> true);
-      driver.advance(20 * SECOND);
+      assertThat(driver.engine.cutNs(0)).isEqualTo(20 * SECOND);
+      assertThat(driver.engine.stats().getFirst().steps()).isLessThan(10 * HOLDS);
+    }
+  }
+
+  private static boolean isInterruptedAfter(Input.Event... closes) {
+    try (EngineDriver driver = afterOneTurn(20 * SECOND, closes)) {
       return driver.engine.isInterrupted(0);
     }
+  }
+
+  private static EngineDriver afterOneTurn(long untilNs, Input.Event... closes) {
+    EngineDriver driver = new EngineDriver(RULE);
+    for (int hold = 0; hold < HOLDS; hold++) {
+      driver.emit(SECOND, "hold", "account", "a", "hold", "h" + hold);
+    }
+    driver.flush();
+    for (Input.Event close : closes) {
+      driver.queue(close, driver.engine.program().latestType("close"));
+    }
+    driver.engine.startTurn(100, _ -> true);
+    driver.advance(untilNs);
+    return driver;
   }
 }

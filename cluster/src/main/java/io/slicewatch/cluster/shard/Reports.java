@@ -93,8 +93,8 @@ final class Reports {
             : Map.of(),
         parts.isWhole()
             ? checker.shares().useByRule(parts.whole().program(), site.map().settings())
- : Map.of(),
- parts.givenUpRule().isPresent());
+            : Map.of(),
+        parts.givenUpRule().isPresent());
   }
 
   /** A slow copy takes in only what it can hold, so most of its backlog is still in the lanes. */

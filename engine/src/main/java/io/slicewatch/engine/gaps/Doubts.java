@@ -16,7 +16,6 @@ import io.slicewatch.engine.gaps.GapNotice.Dismissed;
 import io.slicewatch.engine.gaps.GapNotice.Ended;
 import io.slicewatch.engine.gaps.GapNotice.Opened;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
-import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.Arrays;
@@ -27,6 +26,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
@@ -56,7 +56,7 @@ public final class Doubts implements GapHooks {
   private static final int REMEMBERED_REPORTS = 1 << 16;
 
   /** A version that has yet to start must be told of its first event. */
-  private static final Interest UNSTARTED = everyEvent();
+  private static final Interest UNSTARTED = Editions.everyEvent();
 
   private static final Interest FAILURES =
       new Interest(new boolean[1], new boolean[0][], new boolean[0], Interest.ByKey.ALL, false);
@@ -333,6 +333,16 @@ public final class Doubts implements GapHooks {
     }
   }
 
+  /**
+   * Reviews the cases that are due by a time, up to which the rule's steps must have been taken. It
+   * asks before each, and returns false if told to stop. Any other hook would review them all at
+   * once.
+   */
+  public boolean reviewBy(int rule, long timeNs, BooleanSupplier mayGoOn) {
+    Tracker tracker = find(rule);
+    return tracker == null || tracker.reviews.reviewBy(timeNs, mayGoOn);
+  }
+
   @Override
   public void beforeTimer(Instance instance) {
     reach(instance.rule(), instance.deadlineNs());
@@ -443,12 +453,6 @@ public final class Doubts implements GapHooks {
 
   private List<Tracker> trackers() {
     return Arrays.stream(trackers).filter(Objects::nonNull).toList();
-  }
-
-  private static Interest everyEvent() {
-    boolean[] events = new boolean[Rule.MAX_TRIGGERS];
-    Arrays.fill(events, true);
-    return new Interest(events, new boolean[0][], new boolean[0], Interest.ByKey.ALL, false);
   }
 
   private Tracker tracker(RuleVersion rule) {

@@ -2,6 +2,7 @@ package io.slicewatch.engine.gaps;
 
 import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.Interest;
+import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -63,5 +64,11 @@ final class Editions {
     boolean[] all = new boolean[Math.max(own.events().length, own.timers().length)];
     Arrays.fill(all, true);
     return new Interest(all, own.untraced(), all, Interest.ByKey.ALL, own.expectsTimeouts());
+  }
+
+  static Interest everyEvent() {
+    boolean[] events = new boolean[Rule.MAX_TRIGGERS];
+    Arrays.fill(events, true);
+    return new Interest(events, new boolean[0][], new boolean[0], Interest.ByKey.ALL, false);
   }
 }

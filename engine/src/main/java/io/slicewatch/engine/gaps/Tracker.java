@@ -34,6 +34,7 @@ final class Tracker {
   final Cases cases;
   final Losses losses;
   final Stores stores;
+  final Reviews reviews;
 
   private final EngineCore engine;
   private final Edges edges;
@@ -72,6 +73,7 @@ final class Tracker {
         new BindingMap(room, engine.program().keyHasher(), cases.shape().partMasks, (_, _, _) -> 0);
     pastDoubts.keepKeysIn(dropKeys);
     this.stores = new Stores(cases, judge.heldBack, dropKeys);
+    this.reviews = new Reviews(cases, judge, edges, pastDoubts, () -> Arrays.fill(interests, null));
     this.timeline = cases.timeline;
     this.presumption = cases.presumption;
     this.marker = cases.marker;
@@ -169,42 +171,7 @@ final class Tracker {
 
   /** Deals with everything that is due before a time, whose earlier timers have fired. */
   void reach(long timeNs) {
-    marker.catchUp();
-    long endNs = presumption.endNs();
-    if (endNs < timeNs && endNs != Timer.NEVER) {
-      passCases(endNs);
-      pastDoubts.pass(endNs, true);
-      cases.sweep(endNs + 1, judge, _ -> {});
-      cases.marks.tidy(endNs + 1);
-      presumption.becomeExact();
-      cases.quiet.map().clear();
-      Arrays.fill(interests, null);
-    }
-    passCases(timeNs - 1);
-    pastDoubts.pass(timeNs, marker.isNeeded() || cases.table.size() > 0);
-  }
-
-  private void passCases(long timeNs) {
-    for (long nextNs;
-        (nextNs = edges.races().nextSettlementNs()) - 1 <= timeNs && nextNs != Timer.NEVER; ) {
-      reviewCases(nextNs - 1);
-      edges.settle(judge);
-    }
-    reviewCases(timeNs);
-  }
-
-  private void reviewCases(long timeNs) {
-    for (Binding next = cases.table.firstDueBy(timeNs);
-        next != null;
-        next = cases.table.firstDueBy(timeNs)) {
-      long dueNs = cases.table.near.firstDueNs();
-      pastDoubts.pass(dueNs, true);
-      Case due = cases.get(next);
-      if (!cases.putsOffReview(due, dueNs)) {
-        due.pass(timeline, dueNs, judge);
-        cases.review(due, dueNs);
-      }
-    }
+    reviews.reach(timeNs, () -> true);
   }
 
   void beforeEvent(Occasion.Event event) {

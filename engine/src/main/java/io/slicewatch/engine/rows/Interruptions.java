@@ -19,6 +19,8 @@ final class Interruptions {
   /** What a verdict costs, in steps. */
   static final int STEPS_PER_VERDICT = 8;
 
+  private static final int STEPS_PER_REVIEW = 64;
+
   private final BitSet rules = new BitSet();
 
   /** Each piece of input tells whether it was finished, and goes on where it was if run again. */
@@ -43,6 +45,20 @@ final class Interruptions {
       run.hasMetOverflow = false;
     }
     return run.hasMetOverflow || (run.stepsInTurn >= stepsPerTurn && allowed.test(run.index));
+  }
+
+  /**
+   * Whether a rule may review one more binding in doubt. That uses up its turn, but is left out of
+   * its count of steps: doubt comes from faults, and must not get a rule suspended.
+   */
+  boolean mayReview(RuleRun run) {
+    if (isDue(run)) {
+      return false;
+    }
+    run.reviews++;
+    run.stepsInTurn += STEPS_PER_REVIEW;
+    run.earlierSteps -= STEPS_PER_REVIEW;
+    return true;
   }
 
   /** How many of a group's members to list at a time. */

@@ -110,7 +110,7 @@ final class MatchLoop {
       }
       run.stoppedAtTrigger = -1;
     }
-    int stop = fireBefore(run, firstNs) ? takeSteps(block, run, first, end) : first;
+    int stop = fireBefore(run, firstNs, false) ? takeSteps(block, run, first, end) : first;
     run.matches += stop - first;
     if (stop < end) {
       run.stoppedAtEvent = events.event(Matches.record(matches[stop]));
@@ -141,7 +141,7 @@ final class MatchLoop {
       boolean watched = !interest.isIdle() || events.isFlagged(record);
       if (!watched && plan.touchesOneRow && stepper.applyEvent(plan, events, match)) {
         continue;
-      } else if (!fireBefore(run, events.timeNs(record))) {
+      } else if (!fireBefore(run, events.timeNs(record), watched)) {
         return step;
       } else if (watched && run.unfinished == null) {
         if (plan.route.hasWindows()) {
@@ -158,8 +158,9 @@ final class MatchLoop {
   }
 
   /** A late event may come after its rule has stopped, and no timer fires from then on. */
-  private boolean fireBefore(RuleRun run, long timeNs) {
-    return run.timers.firstDueNs() >= timeNs || timers.fire(run, Math.min(timeNs, run.untilNs) - 1);
+  private boolean fireBefore(RuleRun run, long timeNs, boolean mayHaveCases) {
+    return (!mayHaveCases && run.timers.firstDueNs() >= timeNs)
+        || timers.fire(run, Math.min(timeNs, run.untilNs) - 1);
   }
 
   /** Shows an event to the gap hooks, and applies it unless it was lost or late. */

@@ -97,7 +97,7 @@ public final class RowEngine implements Engine {
             new Reporter(this, inspector, watchedRules, races, sink::isOverflowing),
             spiller,
             interruptions);
-    this.timers = new Timers(store, stepper, spiller, interruptions);
+    this.timers = new Timers(store, stepper, spiller, interruptions, watchedRules);
     this.loop = new MatchLoop(this, store, watchedRules, stepper, timers, interruptions);
     setProgram(program);
   }

@@ -30,6 +30,10 @@ final class RuleRun {
 
   long stepsInTurn;
   long earlierSteps;
+
+  /** How many times one of its bindings in doubt has been reviewed. */
+  long reviews;
+
   boolean hasMetOverflow;
 
   /** The event of a block at which the rule was interrupted. It is 0 between blocks. */

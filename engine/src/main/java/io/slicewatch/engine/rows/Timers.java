@@ -12,8 +12,15 @@ final class Timers {
   private final Row row = new Row();
   private final Expiry expiry;
   private final Interruptions interruptions;
+  private final WatchedRules watchedRules;
 
-  Timers(RowStore store, Stepper stepper, Spiller spiller, Interruptions interruptions) {
+  Timers(
+      RowStore store,
+      Stepper stepper,
+      Spiller spiller,
+      Interruptions interruptions,
+      WatchedRules watchedRules) {
+    this.watchedRules = watchedRules;
     this.interruptions = interruptions;
     this.store = store;
     this.stepper = stepper;
@@ -24,7 +31,7 @@ final class Timers {
   /** Fires a rule's timers up to and including a time, or returns false if it is to stop first. */
   boolean fire(RuleRun run, long untilNs) {
     while (run.timers.firstDueNs() <= untilNs) {
-      if (interruptions.isDue(run)) {
+      if (!reviewCases(run, run.timers.firstDueNs() - 1) || interruptions.isDue(run)) {
         return false;
       }
       switch (run.timers.first()) {
@@ -32,7 +39,18 @@ final class Timers {
         case Group group -> stepper.fireGroup(group);
       }
     }
-    return true;
+    return reviewCases(run, untilNs);
+  }
+
+  /** Reviews a rule's bindings in doubt up to a time, or returns false if it is to stop first. */
+  boolean reviewCases(RuleRun run, long untilNs) {
+    long before = run.reviews;
+    boolean isDone =
+        watchedRules.hooks.reviewBy(run.index, untilNs, () -> interruptions.mayReview(run));
+    if (run.reviews != before) {
+      watchedRules.ask(run.index);
+    }
+    return isDone;
   }
 
   /**

@@ -63,7 +63,7 @@ final class Demand {
     long rowSplit;
     final List<Long> recentRows = new ArrayList<>();
     int smallSeconds;
- boolean hasGivenUp;
+    boolean hasGivenUp;
 
     boolean isMeasured() {
       return measured.size() >= SECONDS_TO_MEASURE;
@@ -101,7 +101,9 @@ final class Demand {
           bytes,
           rowSplit,
           work(),
-          isMeasured() || sent.size() >= LEAST_SAMPLES, smallSeconds, hasGivenUp);
+          isMeasured() || sent.size() >= LEAST_SAMPLES,
+          smallSeconds,
+          hasGivenUp);
     }
   }
 
@@ -162,7 +164,7 @@ final class Demand {
         successor.usualSteps += track.usualSteps * share;
         successor.rows += track.rows / successors;
         successor.bytes += track.bytes / successors;
- successor.hasGivenUp |= track.hasGivenUp;
+        successor.hasGivenUp |= track.hasGivenUp;
         successor.smallSeconds =
             Math.min(successor.smallSeconds, successors > 1 ? 0 : track.smallSeconds);
       }
@@ -194,7 +196,7 @@ final class Demand {
     track.rows = report.rows();
     track.bytes = report.bytes();
     track.rowSplit = report.rowSplit();
- track.hasGivenUp = report.hasGivenUp();
+    track.hasGivenUp = report.hasGivenUp();
     track.reported = report.work().stream().map(position -> new Point(position, 1)).toList();
     if (cores != null && second >= track.measuredFrom) {
       track.measured.add(cores);

@@ -76,11 +76,13 @@ public record Loads(
       long rowSplit,
       List<WorkProfile.Point> work,
       boolean known,
-      int smallSeconds, boolean hasGivenUp) {
+      int smallSeconds,
+      boolean hasGivenUp) {
     static final RangeLoad UNKNOWN = new RangeLoad(0, 0, 0, 0, 0, List.of(), false, 0, false);
 
     RangeLoad withCores(double other) {
-      return new RangeLoad(other, rows, rowsPerSecond, bytes, rowSplit, work, known, smallSeconds, hasGivenUp);
+      return new RangeLoad(
+          other, rows, rowsPerSecond, bytes, rowSplit, work, known, smallSeconds, hasGivenUp);
     }
   }
 

@@ -45,7 +45,10 @@ public final class Shuffler {
     for (int i : shuffled(IntStream.range(1, ranges.size()).boxed().toList())) {
       Range lower = ranges.get(i - 1);
       Range upper = ranges.get(i);
-      if (canReplace(lower) && canReplace(upper) && plan.checksEveryRule(lower) && plan.checksEveryRule(upper)) {
+      if (canReplace(lower)
+          && canReplace(upper)
+          && plan.checksEveryRule(lower)
+          && plan.checksEveryRule(upper)) {
         plan.merge(lower, upper);
         plan.note("merge shards %s and %s, as asked".formatted(lower.name(), upper.name()));
         return;

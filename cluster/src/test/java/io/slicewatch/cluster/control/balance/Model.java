@@ -264,7 +264,10 @@ final class Model {
         List.of(),
         List.of(),
         Map.of(),
-        0, Map.of(), Map.of(), false);
+        0,
+        Map.of(),
+        Map.of(),
+        false);
   }
 
   private Truth truthOf(PositionRange range) {
