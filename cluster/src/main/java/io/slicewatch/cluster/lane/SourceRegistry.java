@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.Protocol;
@@ -10,6 +11,7 @@ import io.slicewatch.wire.SourceKind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Lets sources into a lane, and out of it. */
@@ -27,10 +29,17 @@ final class SourceRegistry {
   private final SourceGaps gaps;
   private final Bridges bridges;
   private final StandIns standIns;
+  private final IntSupplier level;
   private final long termStartNs;
 
   SourceRegistry(
-      EntryDraft draft, SourceWatch watch, SourceGaps gaps, Bridges bridges, StandIns standIns) {
+      EntryDraft draft,
+      SourceWatch watch,
+      SourceGaps gaps,
+      Bridges bridges,
+      StandIns standIns,
+      IntSupplier level) {
+    this.level = level;
     this.standIns = standIns;
     this.draft = draft;
     this.watch = watch;
@@ -49,12 +58,7 @@ final class SourceRegistry {
     List<EventSchema> schemas = hello.source().schemas();
     Source known = state.find(hello.source(), hello.visit());
     if (known != null) {
-      return known.declarations.schemas.equals(schemas)
-          ? null
-          : new Reply.Rejected(
-              hello.handle(),
-              Reply.Rejection.INVALID,
-              "this incarnation of the source declared other event types before");
+      return known.declarations.schemas.equals(schemas) ? null : objectionToChange(known, hello);
     }
     if (!bringsNothingOld(hello)
         && hello.firstSequence() == 0
@@ -76,6 +80,25 @@ final class SourceRegistry {
         : null;
   }
 
+  /** A bridge of any type may add types. A reboot may take the last ones from its spool. */
+  private Reply.@Nullable Rejected objectionToChange(Source known, Request.Hello hello) {
+    List<EventSchema> before = known.declarations.schemas;
+    List<EventSchema> now = hello.source().schemas();
+    int common = Math.min(before.size(), now.size());
+    if (hello.kind() != SourceKind.BRIDGE_OF_ANY_TYPE
+        || level.getAsInt() < Release.SECOND_LEVEL
+        || !before.subList(0, common).equals(now.subList(0, common))) {
+      return new Reply.Rejected(
+          hello.handle(),
+          Reply.Rejection.INVALID,
+          "this incarnation of the source declared other event types before");
+    }
+    return now.size() > common && declaredFields() > MAX_DECLARED_FIELDS
+        ? new Reply.Rejected(
+            hello.handle(), Reply.Rejection.BUSY, "the lane has as many event types as it can hold")
+        : null;
+  }
+
   /** Finds or opens the source of an emitter's hello that met no objection. */
   Source greet(Request.Hello hello, long nowNs) {
     Source known = recall(hello.source(), hello.visit(), draft.state().nextRef());
@@ -92,6 +115,7 @@ final class SourceRegistry {
       draft.note(new Note.ActsOnceAccepted(source.ref()));
     }
     if (source.kind == SourceKind.BRIDGE_OF_ANY_TYPE) {
+      bridges.widen(source, hello.source().schemas());
       bridges.awaitOnAll(source);
     }
     if (known == null && source.kind.isBridge()) {
