@@ -25,8 +25,11 @@ to other work at the kill. It then took over two minutes to catch up, and gave t
 
 Both also showed that a node which had returned got no lane for 8 s, since backups were moved only in calm. Those of an overfull node are now moved at once.
 
-**What remains.** While the nodes that are up cannot hold all sources, rules wait for those that are kept out, and `status` says so. A hello of over 64 KiB is not shown.
+**What remains.** While the nodes that are up cannot hold all sources, rules wait for those that are kept out, and `status` says so.
 
 **Tests.** `UnreachablePrimaryTest.aSourceThatStartsWhileEveryNodeIsFullIsWaitedFor`, and in `PortTest`, `aNodeThatSourcesHaveFilledStillAnswersHttpAndTheDirectory` and `standbysThatTheirLanesAreTooBusyToCloseStillLeaveRoomForASource`.
 
-**Left.** `PortTest.aFullNodeShowsItsLaneEvenALargeHello` is expected to fail. A lane does not learn of a source with such a hello, so it cannot wait for it.
+**Large hellos.** The first fix read at most 64 KiB, so that refused connections could not fill the heap. A source with a larger hello was still not waited for. The frame is now read as any emitter's is, up to the protocol's 1 MiB.
+The half-read frames of all refused connections share 1/32 of the heap, and so do those that wait for a busy lane. An emitter whose frame finds no room shows it at its next try. `PortTest.aFullNodeShowsItsLaneEvenALargeHello` failed before.
+
+**Left.** The wait above, while the nodes that are up cannot hold all sources. It loses nothing, and ends when a node returns or joins.

@@ -1,6 +1,6 @@
 # N1361: work on bindings in doubt is not cut into turns
 
-State: open
+State: partly fixed
 
 **Found by** a model tester's script, in which an account with 400,000 holds has its `close` dropped. With two other heavy scripts on three cores, another rule gave no alert for 180 s. No node died.
 Alone the script passed, with a shard 21 s behind in `Cases.review`.
@@ -29,6 +29,11 @@ One warm engine with 40,000 holds and the cluster's turns of 65,536 steps, in CP
 - The longest turn is no shorter. The drop is not cut, and nor are the reviews that an event, a timer or a notice sets off.
 - It risks a loss where there is now a delay. `RuleShares` suspends a rule that falls 30 s behind and takes over 100 steps for each instance, and these reviews count 256. That follows from the code, and was not run.
 
-**A fix needs** a place to stop inside a drop and inside `Cases.sweep`, another before every call of `Tracker.reach`, and a count that ends a turn but does not count towards suspension.
+**Fix,** of the reviews. `Reviews` can stop between any two cases, as their result does not depend on when time is advanced. `Timers` runs it before each timer, each event that doubt may concern, each notice and each advance, so the hooks that follow find nothing due.
+A review uses up 64 steps of the rule's turn, and is left out of the count by which rules are suspended.
 
-**Test.** `DoubtInTurnsTest.soItDoesIfTheCloseWasDropped` is expected to fail. It covers only the second row, so a fix needs tests of the others too.
+**Test.** In `DoubtInTurnsTest`, `soItDoesIfTheCloseWasDropped` failed before. Its neighbours cover the third row, and the count. `GapsPropertyTest` compares verdicts with the brute force, in turns of 1 to 32 steps.
+
+**Cost.** A rule with many cases now falls behind alone, where it held its shard. Not timed.
+
+**Left.** Three kinds of work are still one turn each, at about 10 µs for each binding: a parent's event that is dropped or in doubt, a dismissal, and the end of a gap's doubt. Each ends by itself.

@@ -1,6 +1,6 @@
 # N2944: a rule that one twin had given up stayed so, and spread to new copies
 
-State: partly fixed
+State: fixed
 
 **Found by** a model that reviewed the design, by reading.
 
@@ -14,4 +14,7 @@ State: partly fixed
 
 **Cost.** One transfer of state. The `abandoned` gap that the copy reported stays among the verdicts, though the twin missed nothing.
 
-**Left.** If both twins have given a rule up, a merge with a sound neighbour gives it up there too, with a gap. The balancer would have to know, which takes a new part of the load report. `ThrowingRuleTest.aMergeKeepsTheRuleWhereItWasSound` is expected to fail.
+**Merges.** If both twins had given a rule up, a merge with a sound neighbour gave it up there too, since an engine has one cut for each rule. A copy's load report now says that it has given up a rule, and such a range is not merged until the rule is removed or changed.
+A leader of 0.2.0 skips that part of the report. `ThrowingRuleTest.aMergeKeepsTheRuleWhereItWasSound` failed before.
+
+A merge that is decided in the seconds before the report arrives still goes ahead, with a gap. The result is the same as if the merge had come first, and the merged shard had met the bug. The first case of `ThrowingRuleTest` keeps the reports back, so that it still covers this.

@@ -24,7 +24,11 @@ State: partly fixed
 
 **Cost.** A shard compiles a version's lines on its own thread, at its first event after a change. Not timed.
 
-**Left.** The history still has each version's parsed text and its times: about 10 KB on each node, measured for a sliding window. So 10,000 changed rules take 100 MB of heap. Versions that cannot retire are [N760](N760-replaced-versions-fill-the-heap.md).
+**Old texts.** Thousands of small edits still ran every node out of heap, and would again at each start. The limit on the history counted table cells, and always let a small edit pass.
+`RuleMemory` now also counts the texts that have been replaced, adjusted or removed. At one for each 128 KiB of the smallest node's memory it refuses any change but a removal, and says to raise `--memory`. Teams are refused at three quarters of that, so that an operator can still mend a rule.
+`EditsAndMemoryTest.anEditIsRefusedOnceOldTextsFillTheirRoomButARemovalIsNot` covers it. So a node of 1g takes 8,192 changed rules, and one of 16g 131,072.
+
+**Left.** Only more memory ends that refusal. The history still has each version's parsed text and its times: about 10 KB on each node, measured for a sliding window. So 10,000 changed rules take 100 MB of heap. Versions that cannot retire are [N760](N760-replaced-versions-fill-the-heap.md).
 `EditsAndMemoryTest` has a case for the history, marked as expected to fail.
 
 Quick edits also cost CPU. At each one, every copy works out `RuleShape` and `Deviations` again for each version that still runs, as stack samples show. A copy that is behind retires none, so its next edit costs more.
