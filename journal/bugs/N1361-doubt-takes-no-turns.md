@@ -36,4 +36,5 @@ A review uses up 64 steps of the rule's turn, and is left out of the count by wh
 
 **Cost.** A rule with many cases now falls behind alone, where it held its shard. Not timed.
 
-**Left.** Three kinds of work are still one turn each, at about 10 µs for each binding: a parent's event that is dropped or in doubt, a dismissal, and the end of a gap's doubt. Each ends by itself.
+**Left.** Three kinds of work are still one turn each, at about 10 µs for each binding: a parent's event that is dropped or in doubt, a dismissal, and the end of a gap's doubt. Each ends by itself. `theDropItselfTakesSeveralTurns` is expected to fail.
+Cutting the first needs a listing of the children that can stop, and all their cases must be opened before any takes the event. That has not been tried, and the first script has not been run again.

@@ -30,7 +30,30 @@ With a heap of 192 MiB no node died in one run of 330 s, on four busy cores.
 
 **Cost.** A small node can take 64 MiB more. In that run the three took 1,688 MiB together, which is over their `--memory`.
 
-**Left.**
+**A node without `--memory`** did not get the 64 MiB, since the launcher does not know its container's size. It now counts 256 MiB less as its own, which leaves the same room in the same heap (`DefaultMemoryTest`). A container of under 512 MiB gets only a part of it.
 
-- That run had not caught up when it was cut off, so its verdicts were not checked. Nor were those of `bench/targets pile-up`, which kept alerting with the first two fixes, but was 317 s behind at its time limit. It has not been run with the third.
-- A node without `--memory` does not get the 64 MiB, since the launcher does not know its container's size.
+## Why `pile-up` fell behind
+
+A smaller case showed it: three nodes of 512m and the load on four shared cores, at 80,000 events/s for 230 s. Checking was 3 s behind when the balancer split a shard for having 2 million rows.
+For the next 80 s it checked some 4,000 events/s with busy threads, and it was back at over 40,000 once the old copies had gone.
+
+**Cause.** The limit of rows for a shard is meant to leave a node room for splits. It was also applied when the rows were already beyond memory. A split holds the rows in use twice, so those went to disk too, and most steps needed a read.
+The budget of moves knew this, but asked for memory only while the cluster was behind. So each time that it caught up, the next split could start. By their sizes, the full workload's shards would need dozens.
+
+**Fix.** A shard is split for its rows only if there is memory for that, or once it has 64 million rows or 4 GiB. Splits for CPU and for new nodes are as before.
+
+| One run each | Splits | Dropped by emitters | Median alert | False, missing or unjudged | Deaths |
+|---|---|---|---|---|---|
+| Before | 1 for rows | 5.1M | 22 s | 0 | 0 |
+| After | 0 | 1.1M | 0.7 s | 0 | 0 |
+
+Other work loaded the machine unevenly, so the rows are only roughly comparable. The second run kept up until 8 million instances. Then the rows in use no longer fitted, and it went at 5,000 to 30,000 events/s, with a profile of reads and writes of idle rows. It ended by itself, with alerts up to 213 s late. That is the [stated limit](../../docs/engine.md#when-instances-do-not-fit-in-memory).
+
+**A run that shows nothing.** The script's own load, run to its end on those cores, killed no node and was judged to its end. But the generator fell 61 s behind its plan, which is twice the rules' deadline. `bench` counted 640,467 timeouts as false, and said that the load may have caused them. They were not checked one by one.
+
+**Tests.** `BalancerTest.rowsThatPileUpBeyondMemoryAreNoReasonToSplit`. Its neighbour demanded those very splits, one at a time. It keeps its checks, with shards of 5 GB.
+The script passed once: no node stopped in its 180 s, though `bench` had not finished. Its control passed, with every alert.
+
+**Cost.** Shards whose rows are on disk grow larger, so a rebuild or a move copies more at once.
+
+**Left.** `bench/targets pile-up` has not been run at its full size on these fixes.

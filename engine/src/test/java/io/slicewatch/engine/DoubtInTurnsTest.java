@@ -4,6 +4,7 @@ import static io.slicewatch.engine.EngineDriver.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.reference.TraceEvent;
+import io.slicewatch.testing.KnownBug;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -50,6 +51,14 @@ class DoubtInTurnsTest {
       }
       assertThat(driver.engine.cutNs(0)).isEqualTo(20 * SECOND);
       assertThat(driver.engine.stats().getFirst().steps()).isLessThan(10 * HOLDS);
+    }
+  }
+
+  @Test
+  @KnownBug("N1361")
+  void theDropItselfTakesSeveralTurns() {
+    try (EngineDriver driver = afterOneTurn(3 * SECOND, CLOSE.lost())) {
+      assertThat(driver.verdicts.size()).isLessThan(HOLDS);
     }
   }
 

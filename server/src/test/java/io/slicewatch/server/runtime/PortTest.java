@@ -18,6 +18,7 @@ import io.slicewatch.server.http.HttpRoute;
 import io.slicewatch.server.security.ClusterKey;
 import io.slicewatch.server.security.Guard;
 import io.slicewatch.server.security.Role;
+import io.slicewatch.testing.KnownBug;
 import io.slicewatch.wire.Protocol;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -325,6 +326,22 @@ class PortTest {
       assertThatThrownBy(() -> openLane(LANE + 1)).isInstanceOf(IOException.class);
 
       assertThat(shown.orTimeout(60, SECONDS).join()).hasSize(100_000);
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
+  @KnownBug("N1204")
+  void aSourceThatAFullNodeKeepsOutGetsATurn() throws IOException {
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      while (catchThrowable(() -> sockets.add(openLane(LANE))) == null) {
+        assertThat(sockets).hasSizeLessThan(TestNode.OPEN_FILES);
+      }
+      assertThat(catchThrowable(() -> sockets.add(openLane(LANE)))).isNull();
     } finally {
       for (Socket socket : sockets) {
         socket.close();
