@@ -335,11 +335,7 @@ public final class Doubts implements GapHooks {
     }
   }
 
-  /**
-   * Reviews the cases that are due by a time, up to which the rule's steps must have been taken. It
-   * asks before each, and returns false if told to stop. Any other hook would review them all at
-   * once.
-   */
+  /** Reviews the cases that are due by a time, in turns. See {@link Reviews#reviewBy}. */
   public boolean reviewBy(int rule, long timeNs, BooleanSupplier mayGoOn) {
     Tracker tracker = find(rule);
     return tracker == null || tracker.reviews.reviewBy(timeNs, mayGoOn);
