@@ -24,7 +24,11 @@ final class Reviews {
     this.becameExact = becameExact;
   }
 
-  /** Reviews the cases that are due by a time, up to which the rule's steps must have been taken. It asks before each, and returns false if told to stop. It stays short of an edit, which {@link Editions} takes in. */
+  /**
+   * Reviews the cases that are due by a time, up to which the rule's steps must have been taken. It
+   * asks before each, and returns false if told to stop. It stays short of an edit, which {@link
+   * Editions} takes in.
+   */
   boolean reviewBy(long timeNs, BooleanSupplier mayGoOn) {
     long byNs = Math.min(timeNs, cases.shape().version.nextEditNs() - 1);
     return cases.table.size() == 0
