@@ -11,6 +11,6 @@ State: fixed
 
 A gap without keys from the lane would have needed no level, but would have put every key in doubt for one event.
 
-**Test.** `AnnouncedDelaysTest.aHoldFromBeforeAnEditIsAGapForTheNewText`. Both cases of the script pass, and so do their controls.
+**Test.** `AnnouncedDelaysTest.aHoldFromBeforeAnEditIsAGapForTheNewText`. It fails without the fix. Both cases of the script pass, and so do their controls.
 
 **Cost.** A type with an announced delay of over a second or so has a past, even if none of its events ever comes. `--fresh` declines that, but not the gap of a late event.

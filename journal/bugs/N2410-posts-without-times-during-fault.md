@@ -27,7 +27,7 @@ So does a type's first post, which nobody could expect. A type is new again afte
 
 **Tests.** These run with and without a lease again: three in `PostedTimesTest`, two in `DelayedPostsTest`, two in `ScoutAndClockGapTest` and one in `JoiningNodeTest`. `PostLeasesTest` allows no withdrawal in either case.
 `aPostThatDiesWithANewNodeBeforeItsFirstReportMissesNoDeadline` allows no violation again. `ArrivalsTest` dates a slow post from its first byte, with no loop, and from its handshake without a stall. `GapEdgesTest` has a slow upload again.
-`PostLeasesTest` gained `theFirstPostInTenMinutesIsNotBlamedForAPausedNode`, `norForNodesThatAreLost` and `aPostThatReachesItsLaneAMinuteLateIsAGapOnlyAroundItsArrival`.
+`PostLeasesTest` gained `theFirstPostInTenMinutesIsNotBlamedForAPausedNode`, `norForNodesThatAreLost` and `aPostThatReachesItsLaneAMinuteLateIsAGapOnlyAroundItsArrival`. All three fail on the code before these fixes, the second in two of its three cases.
 The script passes in `paused`, `lost`, `forgotten` and `upload`, and so does its control. `unreached` still shows its violation.
 
 Three old expectations were not restored, since each demands a claim that was found to be unsound. The slow upload's gap was narrowed to its keys, and `aRetryThatIsRefusedIsNotBlamedForTheFault` wanted a violation for a key whose capture may be in the paused node ([W9](W9-prompt-retry-is-blamed.md)).

@@ -11,6 +11,6 @@ So an empty post gets its 200 only when every lane has its delay, and a 503 afte
 
 No message is new. A lane of release 0.2.0 never answers, so below level 2 each is still sent once.
 
-**Tests.** The first two of `AnnouncedDelaysTest`. The script and its control pass.
+**Tests.** The first two of `AnnouncedDelaysTest`. Both fail without the fix. The script and its control pass.
 
 **Cost.** An empty post takes 0.1 s longer, and waits through a failover.
