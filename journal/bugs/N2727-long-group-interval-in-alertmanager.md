@@ -16,7 +16,7 @@ State: fixed
 | A distant `endsAt` | A restart of Alertmanager would lose the alert |
 | Only the route that matches | That would copy Alertmanager's matching |
 
-**Test.** `AlertmanagerTest.anAlertFiresUntilItsGroupMustHaveBeenNotified`.
+**Test.** `AlertmanagerTest.anAlertFiresUntilItsGroupMustHaveBeenNotified`. Its status page is a mock. The case was not run again with a real Alertmanager.
 
 **Cost.** A slow route makes all alerts fire for longer, even if they never take it, and holds the destination's cursor back as long. A rule with over 60 grouped alerts firing gets its next ones further apart, so that they stay few.
 

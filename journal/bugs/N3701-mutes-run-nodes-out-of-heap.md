@@ -21,6 +21,6 @@ The cause was that a generation stayed in memory after its end. MicroRaft's time
 - A ledger is decoded one record at a time, and keeps the settings of only its last two entries that have any. So a start needs little more heap than the file's size.
 - Once mutes take 2M characters, a team may have 5,000. So a few teams cannot fill the settings.
 
-**Test.** `ConsensusTest`, from `changesOfLargeSettingsSoonEndTheirGeneration` to `aNodeThatMissesChangesOfLargeSettingsGetsThemOnce`. `MuteRoutesTest.whenMutesFillHalfOfTheSettingsEachTeamStillHasAFew`. The script and its control pass.
+**Test.** `ConsensusTest`, from `changesOfLargeSettingsSoonEndTheirGeneration` to `aNodeThatMissesChangesOfLargeSettingsGetsThemOnce`. `MuteRoutesTest.whenMutesFillHalfOfTheSettingsEachTeamStillHasAFew`. The script and its control pass. A start on a large ledger of 0.2.0 has no test.
 
 **Cost.** A node that lags while the settings are large gets the whole map.

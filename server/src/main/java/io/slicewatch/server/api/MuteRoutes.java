@@ -62,13 +62,26 @@ final class MuteRoutes {
 
   List<HttpRoute> routes() {
     return List.of(
+        HttpRoute.read("/v1/rules/mutes", cluster.whenCurrent(this::list)),
         HttpRoute.team("/v1/rules/mute", this::start),
         HttpRoute.team("/v1/rules/unmute", this::end));
   }
 
   static Stream<Shown> lasting(Settings settings, long nowNs) {
+    return shown(settings, mute -> mute.untilNs() > nowNs);
+  }
+
+  private Answer list(Call call) {
+    Long atNs = AnswerText.timeOf(call, "at");
+    Settings settings = cluster.map().settings();
+    Stream<Shown> mutes =
+        atNs == null ? lasting(settings, nowNs()) : shown(settings, mute -> mute.holdsAt(atNs));
+    return Answer.json(Map.of("mutes", mutes.toList()));
+  }
+
+  private static Stream<Shown> shown(Settings settings, Predicate<Mute> isWanted) {
     return Mute.allIn(settings).stream()
-        .filter(mute -> mute.untilNs() > nowNs)
+        .filter(isWanted)
         .map(mute ->
             new Shown(
                 mute.rule(),

@@ -9,6 +9,7 @@ import io.slicewatch.server.disk.FileDisk;
 import io.slicewatch.server.net.Envelope;
 import io.slicewatch.server.net.Listeners;
 import io.slicewatch.server.net.PeerLinks;
+import io.slicewatch.server.process.Fatal;
 import io.slicewatch.server.security.Guard;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -56,7 +57,7 @@ public final class NodeRuntime implements AutoCloseable {
             guard,
             actorThreads.control(),
             this::receive,
-            why -> onFailure.accept("its ID is in use", new IllegalStateException(why)));
+            why -> onFailure.accept("its ID is in use", new Fatal.Explained(why)));
   }
 
   public int node() {

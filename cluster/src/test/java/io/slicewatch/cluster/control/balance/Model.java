@@ -266,7 +266,8 @@ final class Model {
         Map.of(),
         0,
         Map.of(),
-        Map.of());
+        Map.of(),
+        false);
   }
 
   private Truth truthOf(PositionRange range) {
