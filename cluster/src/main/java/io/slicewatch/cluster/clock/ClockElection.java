@@ -44,7 +44,7 @@ final class ClockElection {
    */
   record Result(long offsetNs, long errorNs, boolean isGuess) {}
 
-  private record Counted(ClockVote vote, Result result, long wallOffsetNs, long atNs) {
+  private record Counted(ClockVote vote, Result result, long wallOffsetNs, long atNs, long witnessSetNs) {
     long offsetNs() {
       return result.offsetNs();
     }
@@ -74,7 +74,7 @@ final class ClockElection {
   }
 
   /** Counts a vote that was cast between two monotonic times, unless they are too far apart. */
-  void count(int node, ClockVote vote, long notBeforeNs, long nowNs) {
+  void count(int node, ClockVote vote, long notBeforeNs, long nowNs, long witnessSetNs) {
     long halfTripNs = (nowNs - notBeforeNs) / 2;
     long patienceNs = Math.clamp((nowNs - startedNs) / PATIENCE_DIVISOR, PROMPT_NS, SLOWEST_NS);
     // A trip is negative if the voter's clock has jumped ahead meanwhile.
@@ -82,7 +82,7 @@ final class ClockElection {
       long castNs = nowNs - halfTripNs;
       Result result =
           new Result(vote.nowNs() - castNs, vote.errorNs() + Math.abs(halfTripNs), false);
-      votes.put(node, new Counted(vote, result, vote.wallNs() - castNs, nowNs));
+      votes.put(node, new Counted(vote, result, vote.wallNs() - castNs, nowNs, witnessSetNs));
     }
   }
 
@@ -128,7 +128,7 @@ final class ClockElection {
     }
     long floorNs = floorNs();
     votes.replaceAll((_, c) ->
-        new Counted(c.vote().roughIfStale(floorNs), c.result(), c.wallOffsetNs(), c.atNs()));
+        new Counted(c.vote().roughIfStale(c.witnessSetNs(), floorNs), c.result(), c.wallOffsetNs(), c.atNs(), c.witnessSetNs()));
     List<Counted> possible =
         votes.values().stream().filter(c -> nowNs + c.offsetNs() >= floorNs).toList();
     List<Counted> confirmed = with(Basis.CONFIRMED, possible);

@@ -99,7 +99,7 @@ public final class ClockKeeper {
   }
 
   /** Counts the vote in a heartbeat that has just arrived, and sets the clock once it can. */
-  public void count(int node, ClockVote vote, RoundTrip trip, ClusterMap map) {
+  public void count(int node, ClockVote vote, long witnessSetNs, RoundTrip trip, ClusterMap map) {
     long notBeforeNs = trip.earliestAnswerNs();
     long nowNs = trip.returnedNs();
     forgetWhatAJumpSpoiled(nowNs);
@@ -115,7 +115,7 @@ public final class ClockKeeper {
       rates.record(node, trip);
       goBack(leapCheck.hear(node, vote, trip), nowNs);
     }
-    election.count(node, vote, notBeforeNs, nowNs);
+    election.count(node, vote, notBeforeNs, nowNs, witnessSetNs);
     ClockElection.Result result = clock.isSet() ? null : election.result(map.voters(), nowNs);
     if (result != null && !doubtsLoneClock(nowNs + result.offsetNs(), nowNs, map)) {
       // Rules that were applied show that there was a time before, which every node has forgotten.

@@ -143,7 +143,14 @@ public final class ClockMemory {
     }
   }
 
+  /** A vote, and when the cluster last set the witness that it rests on, or 0 if it has none. */
+  public record DatedVote(ClockVote vote, long witnessSetNs) {}
+
   public ClockVote vote() {
+    return datedVote().vote();
+  }
+
+  public DatedVote datedVote() {
     if (clock.isSet()) {
       long nowNs = clock.nowNs();
       long sinceNs = context.monotonicNs() - witnessedAtNs;
@@ -153,7 +160,7 @@ public final class ClockMemory {
               && witnessedUpsets == clock.upsets();
       long errorNs = clock.ownErrorNs();
       long leastNs = witnessedNs + sinceNs - witnessedErrorNs - Protocol.driftNs(sinceNs);
-      return new ClockVote(
+      ClockVote running = new ClockVote(
           Basis.RUNNING,
           nowNs,
           errorNs,
@@ -162,21 +169,22 @@ public final class ClockMemory {
           context.wallNs(),
           clock.guess(),
           isRecent ? witnessedNs + sinceNs : 0,
-          isRecent && leastNs - nowNs - errorNs > SlewedClock.AGREEING_NS,
-          0);
+          isRecent && leastNs - nowNs - errorNs > SlewedClock.AGREEING_NS);
+      return new DatedVote(running, 0);
     }
-    ClockVote vote = voteFromMemory();
+    DatedVote dated = voteFromMemory();
+    ClockVote vote = dated.vote();
     witnessedAtNs = context.monotonicNs();
     witnessedNs = vote.basis().compareTo(Basis.CORRECTED) >= 0 ? vote.nowNs() : 0;
     long downNs = vote.floorNs() == 0 ? 0 : vote.nowNs() - vote.floorNs();
     witnessedErrorNs = vote.errorNs() + Protocol.driftNs(Math.max(0, downNs));
     witnessedUpsets = clock.upsets();
-    return vote;
+    return dated;
   }
 
   /** What this process knows of the time now, for a later one to date its monotonic times by. */
   public ClockSnapshot snapshot() {
-    ClockVote vote = clock.isSet() ? vote() : voteFromMemory();
+    ClockVote vote = clock.isSet() ? vote() : voteFromMemory().vote();
     long aheadOfWallNs = vote.nowNs() - vote.wallNs();
     return new ClockSnapshot(
         new Saved(
@@ -186,7 +194,7 @@ public final class ClockMemory {
         clock.rememberedNs());
   }
 
-  private ClockVote voteFromMemory() {
+  private DatedVote voteFromMemory() {
     TimeGuess guess = clock.guess();
     List<Witness> witnesses = new ArrayList<>(emitters.heard());
     Optional<Witness> uptime = saved == null ? Optional.empty() : saved.byUptime(context);
@@ -201,9 +209,10 @@ public final class ClockMemory {
     long newestNs = witnesses.stream().mapToLong(Witness::setNs).max().orElse(0);
     witnesses.removeIf(witness -> Witness.isStale(witness.setNs(), newestNs));
     if (witnesses.isEmpty()) {
-      return saved == null
+      ClockVote byWall = saved == null
           ? new ClockVote(Basis.WALL, byWallNs, 0, floorNs, wallNs, guess)
           : new ClockVote(Basis.REMEMBERED, byWallNs, ERROR_NS, floorNs, wallNs, guess);
+      return new DatedVote(byWall, 0);
     }
     List<Witness> best = witnesses.stream().map(one -> mostExact(one, witnesses)).toList();
     Witness middle = middleOfLargestGroup(best);
@@ -216,14 +225,14 @@ public final class ClockMemory {
       long wallErrorNs = Math.abs(byWallNs - witness.nowNs()) + witness.measuredErrorNs();
       boolean isWitnessBetter = witness.isExact() && wallErrorNs > ClockElection.NEGLIGIBLE_NS;
       long nowNs = isWitnessBetter ? witness.nowNs() : byWallNs;
-      return new ClockVote(Basis.CONFIRMED, nowNs, ERROR_NS, floorNs, wallNs, guess)
+      return new DatedVote(new ClockVote(Basis.CONFIRMED, nowNs, ERROR_NS, floorNs, wallNs, guess)
           .measuredWithin(
-              isWitnessBetter ? witness.measuredErrorNs() : wallErrorNs, witness.setNs());
+              isWitnessBetter ? witness.measuredErrorNs() : wallErrorNs), witness.setNs());
     }
     boolean isSure = middle.measuredErrorNs() <= ERROR_NS && !middle.mayHaveSlept();
     Basis basis = isSure ? Basis.CORRECTED : Basis.ROUGH;
-    return new ClockVote(basis, middle.nowNs(), middle.errorNs(), floorNs, wallNs, guess)
-        .measuredWithin(middle.measuredErrorNs(), middle.setNs());
+    return new DatedVote(new ClockVote(basis, middle.nowNs(), middle.errorNs(), floorNs, wallNs, guess)
+        .measuredWithin(middle.measuredErrorNs()), middle.setNs());
   }
 
   /**

@@ -10,7 +10,6 @@ package io.slicewatch.cluster.clock;
  * @param witnessedNs for a clock that was set only lately, the time now by the witnessed vote that
  *     the node cast before that. Otherwise 0
  * @param isBehindWitness whether the time that the node was given is provably earlier than that
- * @param witnessSetNs when its witness was last set by the cluster. 0 from release 0.2.0
  */
 public record ClockVote(
     Basis basis,
@@ -21,24 +20,23 @@ public record ClockVote(
     long wallNs,
     TimeGuess guess,
     long witnessedNs,
-    boolean isBehindWitness,
-    long witnessSetNs) {
+    boolean isBehindWitness) {
   /** Makes the vote of a node whose clock is not set. */
   ClockVote(Basis basis, long nowNs, long errorNs, long floorNs, long wallNs, TimeGuess guess) {
-    this(basis, nowNs, errorNs, 0, floorNs, wallNs, guess, 0, false, 0);
+    this(basis, nowNs, errorNs, 0, floorNs, wallNs, guess, 0, false);
   }
 
   /** The same vote, by a witness that was set and read this exactly. */
-  ClockVote measuredWithin(long withinNs, long setNs) {
-    return new ClockVote(basis, nowNs, errorNs, withinNs, floorNs, wallNs, guess, 0, false, setNs);
+  ClockVote measuredWithin(long withinNs) {
+    return new ClockVote(basis, nowNs, errorNs, withinNs, floorNs, wallNs, guess, 0, false);
   }
 
   /** The same vote, but only a rough one if its witness missed the time that others remember. */
-  ClockVote roughIfStale(long knownNs) {
+  ClockVote roughIfStale(long witnessSetNs, long knownNs) {
     return basis.compareTo(Basis.CORRECTED) >= 0
             && Witness.isStale(witnessSetNs == 0 ? floorNs : witnessSetNs, knownNs)
         ? new ClockVote(Basis.ROUGH, nowNs, errorNs, floorNs, wallNs, guess)
-            .measuredWithin(measuredErrorNs, witnessSetNs)
+            .measuredWithin(measuredErrorNs)
         : this;
   }
 

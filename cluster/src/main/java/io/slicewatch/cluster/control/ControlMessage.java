@@ -41,6 +41,7 @@ public sealed interface ControlMessage extends Message {
    * @param ancestry that of the newest map that it has, on disk or not
    * @param sentNs on the sender's monotonic clock
    * @param echo null if the node has had no pulse yet
+   * @param witnessSetNs when the witness of the vote in {@code clock} was last set. 0 from 0.2.0
    */
   record Heartbeat(
       Member node,
@@ -52,7 +53,8 @@ public sealed interface ControlMessage extends Message {
       Health health,
       List<CopyCheckpointed> checkpoints,
       List<ShardLoad> shards,
-      List<LaneLoad> lanes)
+      List<LaneLoad> lanes,
+      long witnessSetNs)
       implements ControlMessage {}
 
   /**

@@ -169,7 +169,7 @@ final class Leader {
       consensus.heardFrom(member.id());
       if (echo != null && echoes) {
         RoundTrip trip = new RoundTrip(echo.leaderNs(), echo.receivedNs(), echo.sentNs(), nowNs);
-        keeper.count(member.id(), heartbeat.clock(), trip, feed.map());
+        keeper.count(member.id(), heartbeat.clock(), heartbeat.witnessSetNs(), trip, feed.map());
       }
       admit(member, heartbeat.node().heardAs(member));
       if (fitness.record(member, heartbeat.health(), nowNs)) {

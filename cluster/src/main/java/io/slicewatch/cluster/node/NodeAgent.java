@@ -235,18 +235,20 @@ public final class NodeAgent implements Actor {
 
   private Heartbeat heartbeat() {
     memory.refresh(this::runNewestMap);
+    ClockMemory.DatedVote dated = memory.datedVote();
     Heartbeat heartbeat =
         new Heartbeat(
             self,
             map == null ? -1 : map.version(),
             peers.ancestry(),
             context.monotonicNs(),
-            memory.vote(),
+            dated.vote(),
             echo(),
             health.report(departure.hasBegun()),
             List.copyOf(checkpoints.values()),
             List.copyOf(shardLoads.values()),
-            List.copyOf(laneLoads.values()));
+            List.copyOf(laneLoads.values()),
+            dated.witnessSetNs());
     checkpoints.clear();
     shardLoads.clear();
     laneLoads.clear();

@@ -43,8 +43,8 @@ class ClockElectionTest {
   @Test
   void aWitnessThatBearsOutARunningClockEndsItsDoubt() {
     ClockElection election = new ClockElection(0, 0);
-    election.count(0, vote(Basis.CORRECTED, 3, 10), 0, 0);
-    election.count(1, vote(Basis.RUNNING, 0, 5000), 0, 0);
+    election.count(0, vote(Basis.CORRECTED, 3, 10), 0, 0, 0);
+    election.count(1, vote(Basis.RUNNING, 0, 5000), 0, 0, 0);
     assertThat(election.result(List.of(0, 1), 2000 * MS))
         .isEqualTo(new ClockElection.Result(OFFSET_NS, 20 * MS, false));
   }
@@ -52,10 +52,10 @@ class ClockElectionTest {
   @Test
   void aRunningClockThatIsUnsureIsNotTakenAtOnce() {
     ClockElection election = new ClockElection(0, 0);
-    election.count(0, vote(Basis.REMEMBERED, 0, 20), 0, 0);
-    election.count(1, vote(Basis.RUNNING, 0, 60_000), 0, 0);
+    election.count(0, vote(Basis.REMEMBERED, 0, 20), 0, 0, 0);
+    election.count(1, vote(Basis.RUNNING, 0, 60_000), 0, 0, 0);
     assertThat(election.result(List.of(0, 1), 0)).isNull();
-    election.count(1, vote(Basis.RUNNING, 0, 1), 0, 0);
+    election.count(1, vote(Basis.RUNNING, 0, 1), 0, 0, 0);
     assertThat(election.result(List.of(0, 1), 0))
         .isEqualTo(new ClockElection.Result(OFFSET_NS, MS, false));
   }
@@ -63,10 +63,10 @@ class ClockElectionTest {
   @Test
   void norIsItInAnElectionThatHasWaitedForAMissingVoter() {
     ClockElection election = new ClockElection(0, -3000 * MS);
-    election.count(0, vote(Basis.REMEMBERED, 0, 20), 0, 0);
-    election.count(1, vote(Basis.RUNNING, 0, 5030), 0, 0);
+    election.count(0, vote(Basis.REMEMBERED, 0, 20), 0, 0, 0);
+    election.count(1, vote(Basis.RUNNING, 0, 5030), 0, 0, 0);
     assertThat(election.result(List.of(0, 1, 2), 0)).isNull();
-    election.count(1, vote(Basis.RUNNING, 0, 30), 0, 0);
+    election.count(1, vote(Basis.RUNNING, 0, 30), 0, 0, 0);
     assertThat(election.result(List.of(0, 1, 2), 0))
         .isEqualTo(new ClockElection.Result(OFFSET_NS, 30 * MS, false));
   }
@@ -74,9 +74,9 @@ class ClockElectionTest {
   @Test
   void aVoteThatSpansAJumpOfItsNodesClockAddsNoError() {
     ClockElection election = new ClockElection(0, -3000 * MS);
-    election.count(0, vote(Basis.CORRECTED, 0, 2), 0, 0);
-    election.count(1, vote(Basis.CORRECTED, 0, 2), 0, 0);
-    election.count(2, vote(Basis.CORRECTED, 0, 2), 30_000 * MS, 0);
+    election.count(0, vote(Basis.CORRECTED, 0, 2), 0, 0, 0);
+    election.count(1, vote(Basis.CORRECTED, 0, 2), 0, 0, 0);
+    election.count(2, vote(Basis.CORRECTED, 0, 2), 30_000 * MS, 0, 0);
     ClockElection.Result result = Objects.requireNonNull(election.result(List.of(0, 1, 2), 0));
     assertThat(result.offsetNs()).isEqualTo(OFFSET_NS);
     assertThat(election.shiftNs(result)).isZero();
@@ -90,9 +90,9 @@ class ClockElectionTest {
   @Test
   void nodesThatHeardOnlyASuspendedWitnessDoNotOutvoteOneThatHeardBetter() {
     ClockElection election = new ClockElection(0, 0);
-    election.count(0, vote(Basis.CORRECTED, -1100, 11), 0, 0);
-    election.count(1, vote(Basis.CORRECTED, -1100, 11), 0, 0);
-    election.count(2, vote(Basis.CORRECTED, 0, 11), 0, 0);
+    election.count(0, vote(Basis.CORRECTED, -1100, 11), 0, 0, 0);
+    election.count(1, vote(Basis.CORRECTED, -1100, 11), 0, 0, 0);
+    election.count(2, vote(Basis.CORRECTED, 0, 11), 0, 0, 0);
     assertThat(election.result(List.of(0, 1, 2), 0))
         .isEqualTo(new ClockElection.Result(OFFSET_NS, 11 * MS, false));
   }
@@ -102,9 +102,9 @@ class ClockElectionTest {
   @CsvSource({"1, 0, false", "9, 0, true", "26, 0, true", "0, 10, true", "3, 1, true"})
   void aTimeThatMayBeOffByMoreThanIsNegligibleIsAGuess(int tripMs, int withinMs, boolean isGuess) {
     ClockElection election = new ClockElection(0, -2000 * MS);
-    election.count(0, vote(Basis.REMEMBERED, 900, 20), 0, 0);
+    election.count(0, vote(Basis.REMEMBERED, 900, 20), 0, 0, 0);
     election.count(
-        1, vote(Basis.CORRECTED, 0, 20).measuredWithin(withinMs * MS, 0), -tripMs * MS, 0);
+        1, vote(Basis.CORRECTED, 0, 20).measuredWithin(withinMs * MS), -tripMs * MS, 0, 0);
     assertThat(Objects.requireNonNull(election.result(List.of(0, 1), 0)).isGuess())
         .isEqualTo(isGuess);
   }
@@ -112,10 +112,10 @@ class ClockElectionTest {
   @Test
   void aDelayedOrCoarseVoteWaitsForAnExactOne() {
     ClockElection election = new ClockElection(0, 0);
-    election.count(0, vote(Basis.CORRECTED, -9, 10).measuredWithin(10 * MS, 0), 0, 0);
-    election.count(1, vote(Basis.CORRECTED, 0, 1), -8 * MS, 0);
+    election.count(0, vote(Basis.CORRECTED, -9, 10).measuredWithin(10 * MS), 0, 0, 0);
+    election.count(1, vote(Basis.CORRECTED, 0, 1), -8 * MS, 0, 0);
     assertThat(election.result(List.of(0, 1), 0)).isNull();
-    election.count(1, vote(Basis.CORRECTED, 0, 1), 0, 0);
+    election.count(1, vote(Basis.CORRECTED, 0, 1), 0, 0, 0);
     assertThat(election.result(List.of(0, 1), 0))
         .isEqualTo(new ClockElection.Result(OFFSET_NS, MS, false));
   }
@@ -135,16 +135,16 @@ class ClockElectionTest {
         new ClockVote(Basis.REMEMBERED, nowNs, 20 * MS, floorNs, nowNs, TimeGuess.NONE);
     ClockVote absent =
         new ClockVote(Basis.CONFIRMED, nowNs, 20 * MS, floorNs - earlierNs, nowNs, TimeGuess.NONE);
-    election.count(0, rebooted, 0, 0);
-    election.count(1, rebooted, 0, 0);
-    election.count(2, absent.measuredWithin(0, floorNs - earlierNs), 0, 0);
+    election.count(0, rebooted, 0, 0, 0);
+    election.count(1, rebooted, 0, 0, 0);
+    election.count(2, absent, 0, 0, floorNs - earlierNs);
     return Objects.requireNonNull(election.result(List.of(0, 1, 2), 2000 * MS)).isGuess();
   }
 
   private static long mistakeOf(ClockVote own, ClockVote other) {
     ClockElection election = new ClockElection(0, 0);
-    election.count(0, own, 0, 0);
-    election.count(1, other, 0, 0);
+    election.count(0, own, 0, 0, 0);
+    election.count(1, other, 0, 0, 0);
     return Objects.requireNonNull(election.result(List.of(0, 1), 0)).offsetNs() - OFFSET_NS;
   }
 
@@ -152,9 +152,9 @@ class ClockElectionTest {
   private static long electedOffsetNs(long ownMistakeNs) {
     long nowNs = 1500 * MS;
     ClockElection election = new ClockElection(0, 0);
-    election.count(0, vote(nowNs + OFFSET_NS + ownMistakeNs), nowNs, nowNs);
-    election.count(1, vote(nowNs + OFFSET_NS), nowNs - 26 * MS, nowNs);
-    election.count(2, vote(nowNs + OFFSET_NS), nowNs - 26 * MS, nowNs);
+    election.count(0, vote(nowNs + OFFSET_NS + ownMistakeNs), nowNs, nowNs, 0);
+    election.count(1, vote(nowNs + OFFSET_NS), nowNs - 26 * MS, nowNs, 0);
+    election.count(2, vote(nowNs + OFFSET_NS), nowNs - 26 * MS, nowNs, 0);
     return Objects.requireNonNull(election.result(List.of(0, 1, 2), nowNs)).offsetNs();
   }
 

@@ -59,6 +59,7 @@ class ClockKeeperTest {
       keeper.count(
           node,
           new ClockVote(ClockVote.Basis.RUNNING, nowNs, MS, nowNs, monotonicNs, TimeGuess.NONE),
+          0,
           new RoundTrip(monotonicNs - MS, 0, 1000 * MS, monotonicNs),
           MAP);
     }
@@ -97,7 +98,7 @@ class ClockKeeperTest {
     monotonicNs += 1000 * MS;
     while (!clock.isSet()) {
       hearNodeOne(keeper, 26 * MS);
-      keeper.count(0, byWall(), new RoundTrip(monotonicNs, 0, 0, monotonicNs), MAP);
+      keeper.count(0, byWall(), 0, new RoundTrip(monotonicNs, 0, 0, monotonicNs), MAP);
     }
     assertThat(clock.nowNs()).isEqualTo(START_NS + monotonicNs - 13 * MS);
     assertThat(clock.guess().atNs()).isZero();
@@ -113,7 +114,7 @@ class ClockKeeperTest {
     long castNs = monotonicNs - delayNs;
     var vote =
         new ClockVote(ClockVote.Basis.RUNNING, START_NS + castNs, MS, 0, castNs, TimeGuess.NONE);
-    keeper.count(1, vote, new RoundTrip(castNs, castNs, castNs, monotonicNs), MAP);
+    keeper.count(1, vote, 0, new RoundTrip(castNs, castNs, castNs, monotonicNs), MAP);
   }
 
   @Test

@@ -17,7 +17,9 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Nodes of two releases run side by side in an upgrade, so what the last release sends must keep
- * its shape. That includes the map. {@code -DfreezeShapes} records today's, for a new release.
+ * its shape. That includes the map. A record may gain components only if it always travels by name,
+ * and so never inside a compact message. {@code -DfreezeShapes} records today's shapes. Use it only
+ * on a released commit, as it hides every change since the last one.
  */
 class ReleasedShapesTest {
   private static final Path RELEASED = Path.of("src/test/resources/released-shapes.txt");
@@ -25,10 +27,14 @@ class ReleasedShapesTest {
   @Test
   void everyReleasedMessageKeepsItsIdAndComponents() throws IOException {
     Set<String> shapes = new TreeSet<>();
+    Set<String> compact = new TreeSet<>();
     for (MessageCodec.Listing listing : MessageCodec.LISTINGS) {
       Class<?> type = MessageCodec.classOf(listing);
       shapes.add(nameOf(type) + " = " + listing.id() + (listing.isCompact() ? " compact" : ""));
       describe(type, shapes);
+      if (listing.isCompact()) {
+        describe(type, compact);
+      }
     }
     if (Boolean.getBoolean("freezeShapes")) {
       Files.write(RELEASED, shapes);
@@ -37,8 +43,14 @@ class ReleasedShapesTest {
     assertThat(Files.readAllLines(RELEASED))
         .isNotEmpty()
         .filteredOn(released -> !shapes.contains(released))
+        .filteredOn(released -> shapes.stream().noneMatch(now -> !compact.contains(now) && addsTo(released, now)))
         .as("shapes that have changed, which takes a new level: see docs/upgrading.md")
         .isEmpty();
+  }
+
+  private static boolean addsTo(String released, String now) {
+    return released.endsWith(")")
+        && now.startsWith(released.replace(")", released.endsWith("()") ? "" : ", "));
   }
 
   private static void describe(Type type, Set<String> shapes) {
