@@ -17,3 +17,18 @@ script that shows it reliably, a control, or a traced cause. Give one its own fi
 
 The checker of the second and third rows is not in `finds`. It was loosened after its last run, and that version was
 never run.
+
+A tester of gaps and dismissals saw these, and confirmed none:
+
+| Seen | How often | Guess |
+|---|---|---|
+| Every rule lost the true violation of an unrelated key | In one of two runs of `finds/dismissals/gap_probes.py`, on busy cores | A newcomer got 429s, and then counted as silent from its late event's time |
+| `promise-check` had 923 needless `unsure` verdicts in `new-merges`, and more in `new-shrinking` | Once each | The checker allows a look-up's verdict only if it lists no gap, and these now list `unsure` |
+| 4 needless suspects and 48 `silent` verdicts in `new-turnover`, which ended 260 s behind | Once, on starved cores | Not traced |
+| `old-and-empty-disks` was 109 s behind, 90 s after its faults. `new-shrinking` did not end in six minutes | Once each | Shared cores |
+| A look-up gives `unsure` for drops, though the manual says that no event is missing | Not counted | See N3993 |
+| `Aversion` takes a `delayed` or `clock` gap that is told late for added events, not moved ones, and takes a timer's full length though it may be shorter | From reading | No effect was shown |
+
+Two checks in `finds/dismissals` were loosened after they failed, and neither change has been reviewed. `random_rules.py` no longer
+wants a verdict for each true failure under `mixed` or `bad` error bounds. `gap_probes.py` lets rules with look-ups lose true
+violations (N1523), and was not run again.
