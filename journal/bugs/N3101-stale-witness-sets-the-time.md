@@ -9,10 +9,10 @@ with no gap.
 **Cause.** A clock that ran on counts as an exact witness of an outage, since cluster time drifts as much while it runs.
 That holds only if the clock was set just before the outage. This one measured its own absence too.
 
-**Fix.** A vote says when its witness was last set. If that is over 10 s before what any voter remembers, the vote is
+**Fix.** A heartbeat says when its vote's witness was last set. If that is over 10 s before what any voter remembers, the vote is
 rough, so that without a better one the time is a guess and a `clock` gap. Emitters that were cut off are treated alike.
 
 **Test.** `ClockElectionTest.aWitnessThatMissedTheLastMinutesMakesOnlyAGuess`.
 
 **Cost.** If the last nodes to stop also reboot, and every other clock was last set over 10 s earlier, timers that span
-the outage are suspects. A vote has one more member, which 0.2.0 ignores.
+the outage are suspects. A heartbeat has one more member, which 0.2.0 ignores. It was first in the vote, which caused N3961.
