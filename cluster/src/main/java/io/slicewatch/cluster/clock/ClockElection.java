@@ -44,7 +44,8 @@ final class ClockElection {
    */
   record Result(long offsetNs, long errorNs, boolean isGuess) {}
 
-  private record Counted(ClockVote vote, Result result, long wallOffsetNs, long atNs, long witnessSetNs) {
+  private record Counted(
+      ClockVote vote, Result result, long wallOffsetNs, long atNs, long witnessSetNs) {
     long offsetNs() {
       return result.offsetNs();
     }
@@ -128,7 +129,12 @@ final class ClockElection {
     }
     long floorNs = floorNs();
     votes.replaceAll((_, c) ->
-        new Counted(c.vote().roughIfStale(c.witnessSetNs(), floorNs), c.result(), c.wallOffsetNs(), c.atNs(), c.witnessSetNs()));
+        new Counted(
+            c.vote().roughIfStale(c.witnessSetNs(), floorNs),
+            c.result(),
+            c.wallOffsetNs(),
+            c.atNs(),
+            c.witnessSetNs()));
     List<Counted> possible =
         votes.values().stream().filter(c -> nowNs + c.offsetNs() >= floorNs).toList();
     List<Counted> confirmed = with(Basis.CONFIRMED, possible);

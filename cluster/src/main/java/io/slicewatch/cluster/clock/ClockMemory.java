@@ -160,16 +160,17 @@ public final class ClockMemory {
               && witnessedUpsets == clock.upsets();
       long errorNs = clock.ownErrorNs();
       long leastNs = witnessedNs + sinceNs - witnessedErrorNs - Protocol.driftNs(sinceNs);
-      ClockVote running = new ClockVote(
-          Basis.RUNNING,
-          nowNs,
-          errorNs,
-          0,
-          nowNs,
-          context.wallNs(),
-          clock.guess(),
-          isRecent ? witnessedNs + sinceNs : 0,
-          isRecent && leastNs - nowNs - errorNs > SlewedClock.AGREEING_NS);
+      ClockVote running =
+          new ClockVote(
+              Basis.RUNNING,
+              nowNs,
+              errorNs,
+              0,
+              nowNs,
+              context.wallNs(),
+              clock.guess(),
+              isRecent ? witnessedNs + sinceNs : 0,
+              isRecent && leastNs - nowNs - errorNs > SlewedClock.AGREEING_NS);
       return new DatedVote(running, 0);
     }
     DatedVote dated = voteFromMemory();
@@ -209,9 +210,10 @@ public final class ClockMemory {
     long newestNs = witnesses.stream().mapToLong(Witness::setNs).max().orElse(0);
     witnesses.removeIf(witness -> Witness.isStale(witness.setNs(), newestNs));
     if (witnesses.isEmpty()) {
-      ClockVote byWall = saved == null
-          ? new ClockVote(Basis.WALL, byWallNs, 0, floorNs, wallNs, guess)
-          : new ClockVote(Basis.REMEMBERED, byWallNs, ERROR_NS, floorNs, wallNs, guess);
+      ClockVote byWall =
+          saved == null
+              ? new ClockVote(Basis.WALL, byWallNs, 0, floorNs, wallNs, guess)
+              : new ClockVote(Basis.REMEMBERED, byWallNs, ERROR_NS, floorNs, wallNs, guess);
       return new DatedVote(byWall, 0);
     }
     List<Witness> best = witnesses.stream().map(one -> mostExact(one, witnesses)).toList();
@@ -225,14 +227,17 @@ public final class ClockMemory {
       long wallErrorNs = Math.abs(byWallNs - witness.nowNs()) + witness.measuredErrorNs();
       boolean isWitnessBetter = witness.isExact() && wallErrorNs > ClockElection.NEGLIGIBLE_NS;
       long nowNs = isWitnessBetter ? witness.nowNs() : byWallNs;
-      return new DatedVote(new ClockVote(Basis.CONFIRMED, nowNs, ERROR_NS, floorNs, wallNs, guess)
-          .measuredWithin(
-              isWitnessBetter ? witness.measuredErrorNs() : wallErrorNs), witness.setNs());
+      return new DatedVote(
+          new ClockVote(Basis.CONFIRMED, nowNs, ERROR_NS, floorNs, wallNs, guess)
+              .measuredWithin(isWitnessBetter ? witness.measuredErrorNs() : wallErrorNs),
+          witness.setNs());
     }
     boolean isSure = middle.measuredErrorNs() <= ERROR_NS && !middle.mayHaveSlept();
     Basis basis = isSure ? Basis.CORRECTED : Basis.ROUGH;
-    return new DatedVote(new ClockVote(basis, middle.nowNs(), middle.errorNs(), floorNs, wallNs, guess)
-        .measuredWithin(middle.measuredErrorNs()), middle.setNs());
+    return new DatedVote(
+        new ClockVote(basis, middle.nowNs(), middle.errorNs(), floorNs, wallNs, guess)
+            .measuredWithin(middle.measuredErrorNs()),
+        middle.setNs());
   }
 
   /**

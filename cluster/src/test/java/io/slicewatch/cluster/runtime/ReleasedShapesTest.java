@@ -43,7 +43,8 @@ class ReleasedShapesTest {
     assertThat(Files.readAllLines(RELEASED))
         .isNotEmpty()
         .filteredOn(released -> !shapes.contains(released))
-        .filteredOn(released -> shapes.stream().noneMatch(now -> !compact.contains(now) && addsTo(released, now)))
+        .filteredOn(released ->
+            shapes.stream().noneMatch(now -> !compact.contains(now) && addsTo(released, now)))
         .as("shapes that have changed, which takes a new level: see docs/upgrading.md")
         .isEmpty();
   }
