@@ -50,6 +50,17 @@ final class Application {
       case "hook" -> Runtime.getRuntime().addShutdownHook(new Thread(() -> emitLate(emitter)));
       case "many hooks" -> addManyHooks(emitter);
       case "virtual hooks" -> addVirtualHooks(emitter);
+      case "no turn" -> watchForATurn(emitter);
+      case "virtual adder" ->
+          Runtime.getRuntime()
+              .addShutdownHook(
+                  virtualThreads()
+                      .newThread(() -> {
+                        awaitTheLastHook();
+                        new File("no such file").deleteOnExit();
+                        hold(emitter, "from-hook").emit();
+                        emitter.close();
+                      }));
       case "copies" -> {
         hold(emitter, "last").emit();
         runInAnotherLoader("exit");
@@ -104,12 +115,45 @@ final class Application {
     }
   }
 
+  /**
+   * A hook has a thread wait for the monitor as the exiting thread would, and says if it got it.
+   */
+  private static void watchForATurn(Emitter emitter) throws ClassNotFoundException {
+    Object monitor = Class.forName("java.io.DeleteOnExitHook");
+    CompletableFuture<Boolean> slipped = new CompletableFuture<>();
+    Runnable slip =
+        () -> {
+          synchronized (monitor) {
+            slipped.complete(true);
+          }
+        };
+    Runnable hook =
+        () -> {
+          awaitTheLastHook();
+          new Thread(slip).start();
+          Emitter.await(slipped, Duration.ofSeconds(4));
+          hold(emitter, slipped.isDone() ? "slipped" : "held").emit();
+        };
+    Runtime.getRuntime().addShutdownHook(new Thread(hook));
+  }
+
+  private static void awaitTheLastHook() {
+    while (Thread.getAllStackTraces().values().stream()
+        .flatMap(Stream::of)
+        .noneMatch(frame -> frame.getMethodName().equals("holdUntilWanted"))) {
+      Thread.onSpinWait();
+    }
+  }
+
   /** No list of threads shows these. They are made by reflection, since Java 17 lacks them. */
-  private static void addVirtualHooks(Emitter emitter) throws ReflectiveOperationException {
+  private static ThreadFactory virtualThreads() throws ReflectiveOperationException {
     Object builder = Thread.class.getMethod("ofVirtual").invoke(null);
-    ThreadFactory threads =
-        (ThreadFactory)
-            Class.forName("java.lang.Thread$Builder").getMethod("factory").invoke(builder);
+    return (ThreadFactory)
+        Class.forName("java.lang.Thread$Builder").getMethod("factory").invoke(builder);
+  }
+
+  private static void addVirtualHooks(Emitter emitter) throws ReflectiveOperationException {
+    ThreadFactory threads = virtualThreads();
     for (int i = 0; i < HOOKS; i++) {
       Duration delay = Duration.ofMillis(100L * i);
       Runnable hook =

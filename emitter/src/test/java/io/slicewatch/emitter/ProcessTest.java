@@ -87,6 +87,19 @@ class ProcessTest {
   }
 
   @Test
+  void theJvmHasNoChanceToHaltWhileNobodyNeedsATurn() throws Exception {
+    assertThat(start("no turn").waitFor()).isZero();
+    assertThat(node.lane.only().texts()).containsExactly("held 1");
+  }
+
+  @Test
+  @EnabledForJreRange(min = JRE.JAVA_21)
+  void aHookOnAVirtualThreadMayCallDeleteOnExit() throws Exception {
+    assertThat(start("virtual adder").waitFor()).isZero();
+    assertThat(node.lane.only().texts()).containsExactly("from-hook 1");
+  }
+
+  @Test
   void anExitWithBusyThreadsLosesNoEventAndLeavesNoSourceOpen() throws Exception {
     Process process = start("busy");
     List<String> emitted = process.inputReader().lines().toList();

@@ -28,7 +28,7 @@ public final class LastHook extends Thread implements Executor {
   private static final int POLLS_BETWEEN_SEARCHES = 20;
 
   /** A search does not see virtual threads. */
-  private static final int POLLS_BETWEEN_BLIND_TURNS = 200;
+  private static final int POLLS_BETWEEN_DUMPS = 200;
 
   private static final long LONGEST_TURN_NS = 1_000_000;
 
@@ -118,7 +118,7 @@ public final class LastHook extends Thread implements Executor {
    * Gives that thread, if it was seen.
    */
   private @Nullable Thread holdUntilWanted() throws InterruptedException {
-    for (int polls = 1; polls < POLLS_BETWEEN_BLIND_TURNS && !areHooksDone(); polls++) {
+    for (int polls = 1; !areHooksDone(); polls++) {
       sleep(POLL.toMillis());
       if (lastAdder != null && waitsIn(lastAdder, "add")) {
         return lastAdder;
@@ -129,6 +129,9 @@ public final class LastHook extends Thread implements Executor {
             return lastAdder;
           }
         }
+      }
+      if (polls % POLLS_BETWEEN_DUMPS == 0 && VirtualThreads.mayBeIn(FILES_TO_DELETE + ".add")) {
+        return null;
       }
     }
     return null;
