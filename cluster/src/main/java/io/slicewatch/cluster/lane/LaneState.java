@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a lane's log adds up to: its sources, the event types used so far, and its frontier. */
@@ -390,6 +391,7 @@ final class LaneState implements RecordSink {
         declare(source(declared.ref()), declared.types().stream().map(EventSchema::of).toList());
         source(declared.ref()).listing = declared.listing();
       }
+      case Note.Widened wider -> widen(source(wider.ref()), wider.added());
       case Note.Rehosted moved -> source(moved.ref()).rehost(moved.host());
       case Note.Bookmarked marked -> source(marked.ref()).bookmark = marked.bookmark();
       case Note.RefusedLines lines -> recentRefusals.put(lines);
@@ -451,6 +453,11 @@ final class LaneState implements RecordSink {
     release(source.declarations);
     source.declare(share(schemas));
     idleWeight += idleWeightOf(source);
+  }
+
+  private void widen(Source source, List<EventSchema> added) {
+    declare(source, Stream.concat(source.info.schemas().stream(), added.stream()).toList());
+    source.viewAllTypes();
   }
 
   private DeclaredTypes share(List<EventSchema> schemas) {

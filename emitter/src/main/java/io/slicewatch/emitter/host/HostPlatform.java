@@ -120,6 +120,11 @@ final class HostPlatform implements Platform {
   }
 
   @Override
+  public long lastKnownTimeNs() {
+    return LastKnownTime.read(spools);
+  }
+
+  @Override
   public void warn(String message) {
     WarningLog.warn(message, null);
   }

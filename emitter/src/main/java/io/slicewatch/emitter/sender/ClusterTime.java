@@ -110,7 +110,7 @@ public final class ClusterTime {
   }
 
   /** Returns a time that is surely past, and no later than any stamp from now on. */
-  long earliestNs() {
+  public long earliestNs() {
     long monotonicNs = platform.monotonicNs();
     return monotonicNs + offsetNs - 2 * (errorNs + Protocol.driftNs(monotonicNs - readAtNs));
   }
@@ -137,6 +137,10 @@ public final class ClusterTime {
   /** Returns a moment by the wall clock as it was when this process started. */
   long guessAt(long monotonicNs) {
     return monotonicNs + guessedOffsetNs;
+  }
+
+  long lastKnownOnHostNs() {
+    return platform.lastKnownTimeNs();
   }
 
   ClockHistory history() {
