@@ -9,6 +9,7 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.net.URLEncoder;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
@@ -98,11 +99,22 @@ final class AlertsCommand implements Callable<Integer> {
     Optional.ofNullable(until).ifPresent(time -> filter.put("until", time.toString()));
     VerdictFeed feed = new VerdictFeed(cluster.client(), cursor, filter, !follow || showCursor);
     if (follow) {
+      Thread.startVirtualThread(this::noteUnknownRule);
       feed.follow(this::print);
     } else {
       feed.readStored(this::print);
+      noteUnknownRule();
     }
     return hasSkipped ? CommandFailure.UNFINISHED : 0;
+  }
+
+  /** A removed rule's verdicts are still stored, so an unknown name is no error. */
+  private void noteUnknownRule() {
+    String name = rule;
+    if (name != null
+        && cluster.client().saysNotFound("/v1/machine?rule=" + URLEncoder.encode(name, UTF_8))) {
+      System.err.println("slicewatch: no rule in force is named " + Terminal.safe(name));
+    }
   }
 
   private void print(ClusterClient.VerdictPage page) {

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -365,6 +366,11 @@ public final class RuleShape {
   /** Does the same if its only events are of some types, or lack a parameter. */
   long lifeNs(int state, long types) {
     return arrows(types).lifeNs(state);
+  }
+
+  /** The same for each of many states. */
+  IntToLongFunction livesNs(long types) {
+    return arrows(types)::lifeNs;
   }
 
   /** Returns the longest that any instance lives, or {@link Timer#NEVER}. */

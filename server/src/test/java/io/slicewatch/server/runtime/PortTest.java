@@ -306,7 +306,6 @@ class PortTest {
   }
 
   @Test
-  @KnownBug("N1204")
   void aFullNodeShowsItsLaneEvenALargeHello() throws IOException {
     CompletableFuture<byte[]> shown = new CompletableFuture<>();
     node.spawnEcho(Address.log(0, LANE + 1), context -> context.listen(LANE + 1, noting(shown)));
@@ -327,6 +326,22 @@ class PortTest {
       assertThatThrownBy(() -> openLane(LANE + 1)).isInstanceOf(IOException.class);
 
       assertThat(shown.orTimeout(60, SECONDS).join()).hasSize(100_000);
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
+  @KnownBug("N1204")
+  void aSourceThatAFullNodeKeepsOutGetsATurn() throws IOException {
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      while (catchThrowable(() -> sockets.add(openLane(LANE))) == null) {
+        assertThat(sockets).hasSizeLessThan(TestNode.OPEN_FILES);
+      }
+      assertThat(catchThrowable(() -> sockets.add(openLane(LANE)))).isNull();
     } finally {
       for (Socket socket : sockets) {
         socket.close();
