@@ -28,6 +28,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -125,6 +126,51 @@ class EditsKeepTheirPromiseTest {
   @MethodSource("seeds")
   void ofRulesThatKeepAKeyBusy(int seed) {
     busyEdits(seed).forEach(EditsKeepTheirPromiseTest::check);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          false | state s { on a if w > 1 fail "x" }
+          false | state s { on a if w > 1 fail "x" -> t } state t { after D -> done }
+          false | state s { on b -> t } state t { on a if w > 1 fail "x" after D -> done }
+          true  | state s { on a if w > 1 -> t } state t { after D fail "x" -> done }
+          true  | state s { on b -> t } state t { on c if w == 0 -> done on c fail "x" }
+          true  | var most: int = 99 state s { on b set most = 1 on a if w > most fail "x" }
+          true  | var seen: int = 0 state s { on b set seen = w on c if seen > 0 fail "x" }
+          """)
+  void aKeyWithEventsInAWindowIsToldOfUnlessTheEditIsRefused(boolean isRefused, String machine) {
+    String body = "window w = count(a) in any %dms " + machine;
+    int missed = 0;
+    for (int seed = 0; seed < 40; seed++) {
+      RandomCase given = new RandomCase(seed, 60, start -> windowed(start, body, 8));
+      Edit edit = run(given, windowed(given, body, 9)).orElseThrow();
+      assertThat(edit.needsFresh).isEqualTo(isRefused);
+      for (Finding failure : edit.failuresOfBoth(Instance.NONE_AT_THE_EDIT)) {
+        boolean wasLive =
+            given.trace.stream()
+                .anyMatch(event ->
+                    event.type().equals("a")
+                        && failure.binding().containsValue(String.valueOf(event.fields().get("k")))
+                        && event.timeNs() < edit.timeNs
+                        && event.timeNs() >= edit.timeNs - 8 * given.tickNs);
+        missed +=
+            wasLive && !hasStep(edit.alerts(), failure) ? 1 : 0;
+      }
+    }
+    assertThat(missed > 0)
+        .as("whether a failure of both texts has no verdict")
+        .isEqualTo(isRefused);
+  }
+
+  private static String windowed(RandomCase given, String body, int ticks) {
+    long tickMs = given.tickNs / 1_000_000;
+    return EVENTS
+        + "rule r0 per k { "
+        + body.formatted(ticks * tickMs).replace("D", 5 * tickMs + "ms")
+        + " }";
   }
 
   @Test

@@ -246,11 +246,7 @@ public final class Interpreter {
         if (line.triggers().contains(trigger)) {
           hasRead |= rule.windows().stream().anyMatch(window -> window.isReadIn(guard));
           if (guard == null || values.holds(guard)) {
-            boolean onlyMoves =
-                line.failure() == null && LingeringStates.isMovedByWindow(rule, state, line);
-            return onlyMoves
-                ? List.of(new Expr.TextLiteral(LingeringStates.UNFOLLOWED))
-                : hasRead ? line.failure() : null;
+            return hasRead ? line.failure() : null;
           }
         }
       }

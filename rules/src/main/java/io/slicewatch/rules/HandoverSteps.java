@@ -369,7 +369,7 @@ public final class HandoverSteps {
     return parts;
   }
 
-  private static boolean readsVariables(Expr value) {
+  static boolean readsVariables(Expr value) {
     List<Expr> read = new ArrayList<>();
     value.forEach(read::add);
     return read.stream().anyMatch(Expr.VariableRef.class::isInstance);

@@ -25,10 +25,6 @@ import java.util.stream.IntStream;
  * and {@link HandoverSteps} says where each leads.
  */
 public final class LingeringStates {
-  /** The message for a key that has no instance, and whose windows would have moved one. */
-  public static final String UNFOLLOWED =
-      "its window takes this key to a state that may fail later";
-
   private static final String SUFFIX = " (lingering)";
   private static final String RESTING = "ended" + SUFFIX;
 
@@ -60,13 +56,6 @@ public final class LingeringStates {
   /** Whether a state is one of these, by its name. */
   public static boolean has(String state) {
     return state.endsWith(SUFFIX);
-  }
-
-  /** Whether a line of a state tests a window, and leads to another state. */
-  public static boolean isMovedByWindow(Rule text, State state, Transition line) {
-    return line.target() >= 0
-        && !text.states().get(line.target()).name().equals(state.name())
-        && text.windows().stream().anyMatch(window -> window.isReadIn(line.guard()));
   }
 
   /** Gives a text these states, if it has room for them. */

@@ -1,6 +1,7 @@
 package io.slicewatch.rules;
 
 import io.slicewatch.rules.ast.EventDeclaration;
+import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.State;
 import io.slicewatch.rules.ast.Transition;
@@ -16,6 +17,9 @@ import java.util.Set;
  *
  * <p>That is so in every state that a child can be in. A child that rested would keep its parent
  * from being copied, and lines cannot tell a parent from a child.
+ *
+ * <p>A key that has only events in a window gets no instance of the old text. So it is lost too, if
+ * that text's windows and instances bear on each other.
  */
 public final class LostKeys {
   private final Rule old;
@@ -36,7 +40,9 @@ public final class LostKeys {
   public static boolean arePossible(Rule old, Rule next, RuleSet declared) {
     if (!Set.copyOf(old.parameters()).equals(Set.copyOf(next.parameters()))) {
       return false;
-    } else if (!LingeringStates.fit(old) || Lockstep.areTooLarge(old, next)) {
+    } else if (!LingeringStates.fit(old)
+        || windowsMeetInstances(old)
+        || Lockstep.areTooLarge(old, next)) {
       return true;
     }
     BitSet childStates = HandoverSteps.childStates(old);
@@ -47,6 +53,41 @@ public final class LostKeys {
     Lockstep lockstep = new Lockstep(old, next);
     return childStates.stream().anyMatch(state -> edit.losesParent(state, lockstep))
         || (edit.childrenCanReturn() && childStates.stream().anyMatch(edit::losesChild));
+  }
+
+  private static boolean windowsMeetInstances(Rule old) {
+    for (State state : old.windows().isEmpty() ? List.<State>of() : old.states()) {
+      for (Trigger trigger : old.triggers()) {
+        List<Transition> lines =
+            state.on().stream().filter(line -> line.triggers().contains(trigger)).toList();
+        if (windowsMeetInstances(old, lines)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Takes one event's lines in one state. Where a window leads to a failure, that is told. */
+  private static boolean windowsMeetInstances(Rule old, List<Transition> lines) {
+    boolean testsWindow = false;
+    boolean testsVariable = false;
+    for (Transition line : lines) {
+      Expr guard = line.guard();
+      testsWindow |= guard != null && readsWindow(old, guard);
+      testsVariable |= guard != null && HandoverSteps.readsVariables(guard);
+      boolean writes = line.target() != Transition.STAY || !line.assignments().isEmpty();
+      if (testsWindow
+          ? testsVariable || (writes && line.failure() == null)
+          : line.assignments().stream().anyMatch(set -> readsWindow(old, set.value()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean readsWindow(Rule text, Expr value) {
+    return text.windows().stream().anyMatch(window -> window.isReadIn(value));
   }
 
   private void addParentState(int state) {

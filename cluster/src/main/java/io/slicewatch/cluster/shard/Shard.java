@@ -89,6 +89,8 @@ public final class Shard implements Actor {
     } else if (message instanceof Digest digest) {
       digests.receive(from, digest);
       heardDigestOf(from.id());
+    } else if (message instanceof ShardMessage.PeriodDigest digest) {
+      digests.periods.receive(digest);
     }
     Running now = running;
     if (now == null) {

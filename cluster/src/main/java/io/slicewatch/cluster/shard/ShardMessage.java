@@ -79,4 +79,11 @@ public interface ShardMessage extends Message {
       this(cutNs, digest, null, 0);
     }
   }
+
+  /**
+   * The digest of some rules' state at a time, and of their steps in the period before it.
+   *
+   * @param scope a hash of which rules those are. Twins compare only digests of one scope
+   */
+  record PeriodDigest(long cutNs, long scope, long digest) implements ShardMessage {}
 }

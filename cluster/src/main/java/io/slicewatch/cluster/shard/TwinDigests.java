@@ -3,6 +3,7 @@ package io.slicewatch.cluster.shard;
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.shard.ShardMessage.Digest;
+import io.slicewatch.cluster.shard.ShardMessage.PeriodDigest;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.rules.program.RuleVersion;
@@ -37,10 +38,16 @@ final class TwinDigests {
     long digest;
     boolean mayDiffer;
     long lossNs = NO_LOSS;
+    PeriodDigest period;
+
+    Sum(long cutNs) {
+      period = new PeriodDigest(cutNs, 0, 0);
+    }
   }
 
   private record Heard(long copy, Digest digest) {}
 
+  final PeriodDigests periods;
   private final ShardSite site;
   private final TreeMap<Long, Sum> partial = new TreeMap<>();
   private final TreeMap<Long, Digest> own = new TreeMap<>();
@@ -49,9 +56,11 @@ final class TwinDigests {
   private long upgrade;
   private long compared;
   private long mismatches;
+  private long lastMismatchNs = Long.MIN_VALUE;
 
   TwinDigests(ShardSite site) {
     this.site = site;
+    this.periods = new PeriodDigests(site, this::mismatch);
   }
 
   /** See {@link StateHeader#upgrade}. */
@@ -74,7 +83,7 @@ final class TwinDigests {
     if (cutNs % PERIOD_NS != 0) {
       return;
     }
-    Sum sum = partial.computeIfAbsent(cutNs, _ -> new Sum());
+    Sum sum = partial.computeIfAbsent(cutNs, Sum::new);
     int running = 0;
     for (RuleVersion rule : engine.program().rules()) {
       // A twin that has not yet heard of a later rule must get the same sum.
@@ -86,23 +95,34 @@ final class TwinDigests {
           sum.mayDiffer |= cutNs < rule.verdictsUntilNs();
         } else if (rules.get(rule.index()) && !sum.rules.get(rule.index())) {
           sum.rules.set(rule.index());
-          List<Gap> gaps = engine.gaps().gapsThatCount(rule.index());
-          sum.mayDiffer |= gaps.stream().anyMatch(Gap::isLocal);
-          // The twin may have come this far before it heard that the rule was stopped early.
-          sum.mayDiffer |= rule.untilNs() < rule.verdictsUntilNs() && cutNs < rule.removedNs();
-          sum.lossNs = Math.min(sum.lossNs, lossNs(gaps, cutNs));
-          sum.digest += engine.digest(rule.index()) * (2L * rule.index() + 1);
+          add(sum, engine, rule, cutNs);
         }
       }
     }
     if (running > 0 && sum.rules.cardinality() == running) {
       partial.headMap(cutNs, true).clear();
+      periods.completed(sum.period, upgrade);
       if (!sum.mayDiffer) {
         completed(
             new Digest(cutNs, sum.digest, sum.lossNs == NO_LOSS ? null : sum.lossNs, upgrade));
       }
     }
     trim(partial);
+  }
+
+  private static void add(Sum sum, Engine engine, RuleVersion rule, long cutNs) {
+    List<Gap> gaps = engine.gaps().gapsThatCount(rule.index());
+    boolean mayDiffer = gaps.stream().anyMatch(Gap::isLocal);
+    // The twin may have come this far before it heard that the rule was stopped early.
+    mayDiffer |= rule.untilNs() < rule.verdictsUntilNs() && cutNs < rule.removedNs();
+    long lossNs = lossNs(gaps, cutNs);
+    long digest = engine.digest(rule.index());
+    sum.mayDiffer |= mayDiffer;
+    sum.lossNs = Math.min(sum.lossNs, lossNs);
+    sum.digest += digest * (2L * rule.index() + 1);
+    if (!mayDiffer && lossNs == NO_LOSS) {
+      sum.period = PeriodDigests.with(sum.period, engine, rule, digest);
+    }
   }
 
   /** Twins have the same gaps, but not from the same times. So their ages are added up. */
@@ -154,15 +174,21 @@ final class TwinDigests {
     } else if (twinNs == NO_LOSS && digest.upgrade() < heard.digest.upgrade()) {
       betterTwin = site.map().shard(heard.copy);
     } else if (twinNs == NO_LOSS && digest.upgrade() == heard.digest.upgrade()) {
-      mismatches++;
-      Shard.LOG.error(
-          "{} and its twin, copy {}, differ at {}. Verdicts of this shard may be wrong."
-              + " Keep both nodes' data, and report this as a bug",
-          site,
-          heard.copy,
-          Instant.EPOCH.plusNanos(heard.digest.cutNs()));
+      mismatch(digest.cutNs());
     }
     return true;
+  }
+
+  private void mismatch(long cutNs) {
+    if (cutNs != lastMismatchNs) {
+      lastMismatchNs = cutNs;
+      mismatches++;
+      Shard.LOG.error(
+          "{} and its twin differ at {}. Verdicts of this shard may be wrong."
+              + " Keep both nodes' data, and report this as a bug",
+          site,
+          Instant.EPOCH.plusNanos(cutNs));
+    }
   }
 
   void prefer(long twin) {
@@ -177,11 +203,12 @@ final class TwinDigests {
       partial.clear();
       own.clear();
       early.clear();
+      periods.clear();
     }
     return twin;
   }
 
-  private static void trim(NavigableMap<Long, ?> byTime) {
+  static void trim(NavigableMap<Long, ?> byTime) {
     while (byTime.size() > KEPT) {
       byTime.pollFirstEntry();
     }

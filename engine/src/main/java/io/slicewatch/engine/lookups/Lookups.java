@@ -8,9 +8,9 @@ import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.IndirectDoubt;
 import io.slicewatch.engine.Lookahead;
 import io.slicewatch.engine.PositionRange;
+import io.slicewatch.engine.StepDigests;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.Verdict;
-import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.gaps.Doubts;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
@@ -19,10 +19,12 @@ import io.slicewatch.engine.gaps.RuleShape;
 import io.slicewatch.engine.gaps.SavedEntries;
 import io.slicewatch.engine.races.Races;
 import io.slicewatch.engine.windows.WindowPlan;
+import io.slicewatch.engine.windows.WindowStep;
 import io.slicewatch.engine.windows.Windows;
 import io.slicewatch.rules.ast.Durations;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.program.AppliedRules;
+import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.wire.Protocol;
@@ -30,6 +32,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One engine's look-ups.
@@ -53,7 +56,7 @@ public final class Lookups implements Lookahead {
   private final Doubts gaps;
   private final Races races;
   private final Windows windows;
-  private final VerdictSink sink;
+  private final StepDigests sink;
   private final Room room = new Room();
   private final Map<Integer, RuleLookups> byRule = new TreeMap<>();
 
@@ -65,7 +68,7 @@ public final class Lookups implements Lookahead {
   private EventBlock joined = new EventBlock(0);
 
   /** Serves an engine, which it does not call before the engine calls it. */
-  public Lookups(EngineCore engine, Doubts gaps, Races races, Windows windows, VerdictSink sink) {
+  public Lookups(EngineCore engine, Doubts gaps, Races races, Windows windows, StepDigests sink) {
     this.windows = windows;
     this.engine = engine;
     this.gaps = gaps;
@@ -267,6 +270,32 @@ public final class Lookups implements Lookahead {
   public IndirectDoubt doubt(int rule, Binding binding, long deadlineNs, long latestNs) {
     of(rule).doubts.reach(deadlineNs);
     return of(rule).doubts.doubt(binding, false, deadlineNs, latestNs);
+  }
+
+  /** Hears of an event's windows, before its step. */
+  public void weighWindows(int rule, WindowStep step, EventBlock block, int event) {
+    MatchDoubts doubts = of(rule).doubts;
+    if (doubts.isFirstRisk(step, block.timeNs(event))) {
+      doubts.reach(block, event);
+      doubts.noteRisk(block.timeNs(event));
+    }
+  }
+
+  /**
+   * Hears of the variables that a step has set.
+   *
+   * @param block null for a deadline
+   */
+  public void weighVariables(int rule, Frame step, @Nullable EventBlock block, int event) {
+    MatchDoubts doubts = of(rule).doubts;
+    if (doubts.isFirstRisk(step, step.timeNs())) {
+      if (block == null) {
+        doubts.reach(step.timeNs());
+      } else {
+        doubts.reach(block, event);
+      }
+      doubts.noteRisk(step.timeNs());
+    }
   }
 
   /** Some of what puts a binding in doubt through a match, at its rule's cut. */

@@ -16,8 +16,10 @@ import io.slicewatch.engine.gaps.Room;
 import io.slicewatch.engine.gaps.RuleGaps;
 import io.slicewatch.engine.gaps.SpillingMap;
 import io.slicewatch.engine.windows.WindowPlan;
+import io.slicewatch.engine.windows.WindowStep;
 import io.slicewatch.rules.ast.Lookup;
 import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.rules.program.Timer;
 import java.util.ArrayDeque;
@@ -50,27 +52,47 @@ final class MatchDoubts {
    * @param unsureNs the last time at which a race or a drop left a match open, if one did
    * @param sinceNs a gap from this time up to {@code lastNs} could have changed a match
    * @param untilNs the last time at which any of that can matter, unless timers are lengthened
+   * @param events how many the binding may have had since a match was left open
+   * @param largest the size of their largest number
    */
-  private record Mark(long unsureNs, long sinceNs, long lastNs, long untilNs) {
+  private record Mark(
+      long unsureNs, long sinceNs, long lastNs, long untilNs, long events, double largest) {
     static final Mark NONE = new Mark(NO_TIME, Long.MAX_VALUE, NO_TIME, NO_TIME);
+
+    Mark(long unsureNs, long sinceNs, long lastNs, long untilNs) {
+      this(unsureNs, sinceNs, lastNs, untilNs, 0, 0);
+    }
+
+    Mark after(long count, double size) {
+      return new Mark(unsureNs, sinceNs, lastNs, untilNs, count, size);
+    }
 
     Mark join(Mark other) {
       return new Mark(
           Math.max(unsureNs, other.unsureNs),
           Math.min(sinceNs, other.sinceNs),
           Math.max(lastNs, other.lastNs),
-          Math.max(untilNs, other.untilNs));
+          Math.max(untilNs, other.untilNs),
+          Times.plus(events, other.events),
+          Math.max(largest, other.largest));
     }
 
     byte[] toBytes() {
       ByteWriter out = new ByteWriter(4 * Long.BYTES);
       LongStream.of(unsureNs, sinceNs, lastNs, untilNs).forEach(out::writeLong);
+      if (events > 0) {
+        out.writeLong(events);
+        out.writeLong(Double.doubleToLongBits(largest));
+      }
       return out.toArray();
     }
 
     static Mark of(byte[] bytes) {
       ByteReader in = new ByteReader(bytes, 0, bytes.length);
-      return new Mark(in.readLong(), in.readLong(), in.readLong(), in.readLong());
+      Mark mark = new Mark(in.readLong(), in.readLong(), in.readLong(), in.readLong());
+      return in.hasMore()
+          ? mark.after(in.readLong(), Double.longBitsToDouble(in.readLong()))
+          : mark;
     }
   }
 
@@ -87,7 +109,7 @@ final class MatchDoubts {
   private final long effectNs;
 
   private final boolean isRenewed;
-  private final double riskySize;
+  private final OverflowRisk risk;
 
   private final ArrayDeque<JoinedEvent> coming = new ArrayDeque<>();
   private final Set<Integer> markedMasks = new TreeSet<>();
@@ -117,7 +139,7 @@ final class MatchDoubts {
     this.reports = reports;
     this.marks = new SpillingMap(room, engine.program(), new int[0], engine.spillSpace());
     this.effectNs = plan.effectNs();
-    this.riskySize = OverflowRisk.leastSize(text);
+    this.risk = new OverflowRisk(text);
     this.isRenewed = effectNs != Timer.NEVER && !text.openingTriggers().isEmpty();
   }
 
@@ -158,9 +180,7 @@ final class MatchDoubts {
   private void takeNext() {
     JoinedEvent event = coming.remove();
     current = event;
-    if (riskyFromNs == Timer.NEVER
-        && event.largestWithMatches() >= riskySize
-        && engine.program().rule(rule).isAtSecondLevel(event.placeNs)) {
+    if (watchesSizes(event.placeNs) && risk.isInNumber(event.largestWithMatches())) {
       riskyFromNs = event.placeNs;
     }
     if (isRenewed && marks.size() > 0) {
@@ -179,6 +199,41 @@ final class MatchDoubts {
         event.possibleBindings(_ -> true).forEach(binding -> mark(binding, own, event.placeNs));
       }
     }
+    if (marks.size() > 0 && watchesSizes(event.placeNs)) {
+      event
+          .possibleBindings(JoinLayout.BoundCells::writes)
+          .forEach(binding -> count(binding, event));
+    }
+  }
+
+  private boolean watchesSizes(long timeNs) {
+    return riskyFromNs == Timer.NEVER && engine.program().rule(rule).isAtSecondLevel(timeNs);
+  }
+
+  /** No row shows what a marked binding's events have added up to after another match. */
+  private void count(Binding binding, JoinedEvent event) {
+    Mark own = stored(binding, event.placeNs);
+    if (own != null && own.unsureNs > dismissedNs) {
+      Mark all = Objects.requireNonNull(markOf(binding, event.placeNs));
+      Mark more =
+          own.after(Times.plus(all.events, 1), Math.max(all.largest, event.largestWithMatches()));
+      marks.put(binding, more.toBytes(), more.untilNs);
+    }
+  }
+
+  /** Whether a step at a time has left the rule's first total that a wrong match may overflow. */
+  boolean isFirstRisk(Frame instance, long timeNs) {
+    return watchesSizes(timeNs) && risk.isInVariables(instance);
+  }
+
+  /** The same for a step's windows. */
+  boolean isFirstRisk(WindowStep step, long timeNs) {
+    return watchesSizes(timeNs) && step.hasExtreme(risk::isInWindow);
+  }
+
+  /** Notes such a step, once the events up to it have been taken in. */
+  void noteRisk(long timeNs) {
+    riskyFromNs = Math.min(riskyFromNs, timeNs);
   }
 
   /** A hidden match may have had any keys. */
@@ -279,7 +334,8 @@ final class MatchDoubts {
 
   /** A gap is taken to hold nothing that overflows, so only an open choice of matches counts. */
   private boolean mayHideOverflow(Mark mark, long untilNs) {
-    return mark.unsureNs > dismissedNs && untilNs >= riskyFromNs;
+    return mark.unsureNs > dismissedNs
+        && (untilNs >= riskyFromNs || risk.isInEvents(mark.events, mark.largest));
   }
 
   /** Joins the marks of a binding and of its parts. */
@@ -304,7 +360,8 @@ final class MatchDoubts {
     } else if (lastGapNs(mark.sinceNs, mark.lastNs, timeNs) != NO_TIME) {
       return mark;
     } else if (mark.unsureNs > dismissedNs) {
-      return new Mark(mark.unsureNs, Long.MAX_VALUE, NO_TIME, mark.untilNs);
+      return new Mark(
+          mark.unsureNs, Long.MAX_VALUE, NO_TIME, mark.untilNs, mark.events, mark.largest);
     }
     marks.remove(binding);
     return null;

@@ -4,41 +4,71 @@ import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Expr.Operator;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.Transition;
+import io.slicewatch.rules.ast.Transition.Assignment;
 import io.slicewatch.rules.ast.Window;
+import io.slicewatch.rules.program.Frame;
 import io.slicewatch.wire.FieldType;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.DoubleConsumer;
 
 /**
- * Tells from a rule's text how large its events' numbers must be before it can overflow. An
+ * Tells from a rule's text how large or many its numbers must be before it can overflow. An
  * overflow stops an instance for good, so doubt about such a rule does not end with its timers.
  */
 final class OverflowRisk {
-  /** A total is taken to be no larger than so many of the largest numbers make it. */
+  /** A number is a risk if so many steps with it may overflow. */
   private static final int STEPS = 1024;
+
+  /** A total is a risk unless it has room for at least so many more. */
+  private static final int SPARE_STEPS = STEPS / 4;
 
   private static final double MILLION = 1e6;
 
   private final Rule rule;
   private final List<Transition> lines;
-  private final double largest;
-  private final double[] variables;
+  private final List<Assignment> assignments;
 
-  private OverflowRisk(Rule rule, double largest) {
+  /** The variables that can grow with each step. */
+  private final BitSet totals = new BitSet();
+
+  private final double riskyNumber;
+  private final double riskyTotal;
+  private final Map<List<Double>, Boolean> byNumberAndSteps = new HashMap<>();
+
+  /** The sizes that are being tried. */
+  private double largest;
+
+  private double window;
+  private double[] variables = {};
+
+  OverflowRisk(Rule rule) {
     this.rule = rule;
     this.lines = rule.states().stream().flatMap(state -> state.transitions().stream()).toList();
-    this.largest = largest;
-    this.variables = rule.variables().stream().mapToDouble(each -> size(each.initial())).toArray();
+    this.assignments = lines.stream().flatMap(line -> line.assignments().stream()).toList();
+    start(1, 0, SPARE_STEPS);
+    double[] before = variables;
+    grow(SPARE_STEPS);
+    for (int i = 0; i < variables.length; i++) {
+      totals.set(i, variables[i] > before[i] || !Double.isFinite(variables[i]));
+    }
+    this.riskyNumber = leastRisky(size -> start(size, 0, STEPS));
+    double total = leastRisky(size -> start(safeNumber(), size, SPARE_STEPS));
+    this.riskyTotal = Math.min(total, Long.MAX_VALUE) / 2;
   }
 
-  /** The least size of a number that is a risk. It is 0 if any is, and infinite if none is. */
-  static double leastSize(Rule rule) {
+  /** The least size that is a risk. It is 0 if any is, and infinite if none is. */
+  private double leastRisky(DoubleConsumer trial) {
     int safe = -1;
     int risky = Long.SIZE;
     while (risky - safe > 1) {
       int bits = (safe + risky) / 2;
-      if (new OverflowRisk(rule, Math.scalb(1.0, bits)).exists()) {
+      trial.accept(Math.scalb(1.0, bits));
+      if (exists()) {
         risky = bits;
       } else {
         safe = bits;
@@ -47,24 +77,106 @@ final class OverflowRisk {
     return risky == Long.SIZE ? Double.POSITIVE_INFINITY : safe < 0 ? 0 : Math.scalb(1.0, safe);
   }
 
+  private double safeNumber() {
+    return Math.min(riskyNumber, Long.MAX_VALUE);
+  }
+
   /** The size of an int, or of a decimal that is given in millionths. */
   static double size(long number, FieldType type) {
     return Math.abs((double) number) / (type == FieldType.DECIMAL ? MILLION : 1);
   }
 
-  private boolean exists() {
+  boolean isInNumber(double size) {
+    return size >= riskyNumber;
+  }
+
+  boolean isInWindow(long value, FieldType type) {
+    return size(value, type) >= riskyTotal;
+  }
+
+  boolean isInVariables(Frame instance) {
+    for (int i = totals.nextSetBit(0); i >= 0; i = totals.nextSetBit(i + 1)) {
+      if (size(instance.number(i), rule.variables().get(i).type()) >= riskyTotal) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether so many events, with numbers up to a size, may overflow totals that were no risk. */
+  boolean isInEvents(long events, double size) {
+    // Each part of a binding has a count of its own, and each event can set off every timer.
+    double steps =
+        Math.scalb((double) events, rule.parameters().size())
+            * (rule.triggers().size() + rule.states().size());
+    return steps > SPARE_STEPS
+        && byNumberAndSteps.computeIfAbsent(
+            List.of(roundedUp(size), roundedUp(steps)),
+            key -> isInSteps(key.getLast(), key.getFirst()));
+  }
+
+  private static double roundedUp(double size) {
+    return Math.scalb(2.0, Math.max(0, Math.getExponent(size)));
+  }
+
+  /** Only sums are followed this far. A total that grows in another way is a risk. */
+  private boolean isInSteps(double steps, double size) {
+    start(safeNumber(), riskyTotal, SPARE_STEPS);
+    window += steps * size;
+    largest = size;
+    double[] after = variables.clone();
+    totals.stream().forEach(total -> variables[total] = 0);
+    for (Assignment set : assignments) {
+      if (readsTotal(set.value())) {
+        if (!addsTo(set.variable(), set.value())) {
+          return true;
+        }
+        after[set.variable().index()] += steps * size(set.value());
+      }
+    }
+    variables = after;
+    largest = safeNumber();
+    grow(variables.length);
+    return exists();
+  }
+
+  private boolean addsTo(Expr total, Expr value) {
+    return value.equals(total)
+        || (value instanceof Expr.Binary sum
+            && (sum.operator() == Operator.ADD || sum.operator() == Operator.SUBTRACT)
+            && ((addsTo(total, sum.left()) && !readsTotal(sum.right()))
+                || (addsTo(total, sum.right()) && !readsTotal(sum.left()))));
+  }
+
+  private boolean readsTotal(Expr value) {
+    List<Expr> parts = new ArrayList<>();
+    value.forEach(parts::add);
+    return parts.stream()
+        .anyMatch(part -> part instanceof Expr.VariableRef named && totals.get(named.index()));
+  }
+
+  /** Tries some steps with numbers of a size, from totals and windows of another. */
+  private void start(double number, double total, int steps) {
+    largest = number;
+    window = total + steps * number;
+    variables = rule.variables().stream().mapToDouble(each -> size(each.initial())).toArray();
+    totals.stream().forEach(i -> variables[i] += total);
+    grow(steps);
+  }
+
+  private void grow(int steps) {
     boolean hasGrown = true;
-    for (int step = 0; step < STEPS && hasGrown; step++) {
+    for (int step = 0; step < steps && hasGrown; step++) {
       double[] next = variables.clone();
-      for (Transition line : lines) {
-        line.assignments()
-            .forEach(set ->
-                next[set.variable().index()] =
-                    Math.max(next[set.variable().index()], size(set.value())));
+      for (Assignment set : assignments) {
+        next[set.variable().index()] = Math.max(next[set.variable().index()], size(set.value()));
       }
       hasGrown = !Arrays.equals(next, variables);
-      System.arraycopy(next, 0, variables, 0, next.length);
+      variables = next;
     }
+  }
+
+  private boolean exists() {
     List<Expr> computed = new ArrayList<>();
     for (Transition line : lines) {
       line.forEachExpr(part -> {
@@ -132,7 +244,7 @@ final class OverflowRisk {
     return Window.isExcess(field)
         ? 0
         : rule.windows().stream().anyMatch(window -> window.isReadIn(field))
-            ? STEPS * largest
+            ? this.window
             : largest;
   }
 }

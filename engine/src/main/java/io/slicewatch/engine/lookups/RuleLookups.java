@@ -6,8 +6,8 @@ import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.StepDigests;
 import io.slicewatch.engine.Times;
-import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.gaps.BindingMap;
 import io.slicewatch.engine.gaps.Doubts;
 import io.slicewatch.engine.gaps.Gap;
@@ -44,6 +44,7 @@ final class RuleLookups {
   private final EngineCore engine;
   private final Doubts gapDoubts;
   private final Room room;
+  private final StepDigests digests;
   private final BitSet only = new BitSet();
   private final SpillingMap origins;
   private final List<LookupTable> tables;
@@ -63,12 +64,13 @@ final class RuleLookups {
 
   private long joinedUntilNs = Long.MIN_VALUE;
 
-  RuleLookups(EngineCore engine, Doubts gapDoubts, int rule, Room room, VerdictSink sink) {
+  RuleLookups(EngineCore engine, Doubts gapDoubts, int rule, Room room, StepDigests sink) {
     Rule text = engine.program().rule(rule).written();
     this.engine = engine;
     this.gapDoubts = gapDoubts;
     this.rule = rule;
     this.room = room;
+    this.digests = sink;
     this.origins = new SpillingMap(room, engine.program(), new int[0], engine.spillSpace());
     this.tables =
         IntStream.range(0, text.lookups().size())
@@ -208,6 +210,8 @@ final class RuleLookups {
         if (next.isLate || (next.isDropped && next.fields == null)) {
           flush(joined);
           tellOfDrop(next, block, event);
+        } else if (!next.isDropped && next.fields != null) {
+          digests.add(next.input.rule(), next.fields);
         }
         add(next.input, next.fields, block, event, joined);
       }

@@ -112,4 +112,10 @@ final class Census {
     }
     return ageClass;
   }
+
+  static long rows(RowStore store) {
+    long ended = store.endedGroups.stream().mapToLong(group -> group.size).sum();
+    long inRings = store.rings == null ? 0 : store.rings.reader().count();
+    return store.liveRows - ended + inRings;
+  }
 }

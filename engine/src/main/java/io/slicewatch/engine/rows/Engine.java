@@ -7,6 +7,7 @@ import io.slicewatch.engine.Restore;
 import io.slicewatch.engine.RuleStats;
 import io.slicewatch.engine.Snapshot;
 import io.slicewatch.engine.Sources;
+import io.slicewatch.engine.StepDigests;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.gaps.Doubts;
 import io.slicewatch.engine.gaps.GapNotice;
@@ -145,6 +146,9 @@ public interface Engine extends EngineCore, AutoCloseable {
    * Engines with the same range and cut have the same digest, however they got there.
    */
   long digest(int rule);
+
+  /** Returns the hashes that cover windows, look-ups and races. */
+  StepDigests stepDigests();
 
   /** Whether a rule has no instance here, and no gap could yet give it one or change a verdict. */
   boolean holdsNothing(int rule);

@@ -2,6 +2,9 @@ package io.slicewatch.engine.rows;
 
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Interest;
+import io.slicewatch.engine.windows.WindowStep;
+import io.slicewatch.engine.windows.Windows;
+import io.slicewatch.rules.program.Route;
 import java.util.BitSet;
 import java.util.stream.LongStream;
 
@@ -145,7 +148,7 @@ final class MatchLoop {
         return step;
       } else if (watched && run.unfinished == null) {
         if (plan.route.hasWindows()) {
-          engine.windows().apply(plan.route, block, events.event(record));
+          applyToWindows(plan.route, block, events.event(record));
         }
         applyWatched(block, plan, match);
       } else {
@@ -154,6 +157,14 @@ final class MatchLoop {
       if (run.unfinished != null) {
         return step;
       }
+    }
+  }
+
+  private void applyToWindows(Route route, EventBlock block, int event) {
+    engine.windows().apply(route, block, event);
+    WindowStep step = route.rule().hasLookups() ? Windows.stepOf(block, event, route) : null;
+    if (step != null) {
+      engine.lookups().weighWindows(route.rule().index(), step, block, event);
     }
   }
 

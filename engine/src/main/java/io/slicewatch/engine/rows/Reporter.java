@@ -99,6 +99,11 @@ final class Reporter {
     engine.races().weighLargeStep(route.rule().index(), binding, step, block.timeNs(event));
   }
 
+  /** Tells a rule's look-ups of the variables that a step has set. A timer has no route. */
+  void variablesSet(RuleRun run, @Nullable Route route, Frame frame) {
+    engine.lookups().weighVariables(run.index, frame, route == null ? null : block, event);
+  }
+
   private record Outcome(
       Verdict.Kind kind, int target, String message, Map<String, String> shown) {}
 

@@ -90,7 +90,11 @@ final class RoutePlan {
             .toArray();
     this.touchesOneRow = route.level() == 0 && below.isEmpty();
     this.plainTable =
-        partials == null && table != null && table.layout.isPlain() && !route.hasWindows()
+        partials == null
+                && table != null
+                && table.layout.isPlain()
+                && !route.hasWindows()
+                && !(route.rule().hasLookups() && route.rule().variables().count() > 0)
             ? table
             : null;
   }

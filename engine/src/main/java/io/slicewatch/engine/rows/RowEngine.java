@@ -13,6 +13,7 @@ import io.slicewatch.engine.Restore;
 import io.slicewatch.engine.RuleStats;
 import io.slicewatch.engine.Snapshot;
 import io.slicewatch.engine.Sources;
+import io.slicewatch.engine.StepDigests;
 import io.slicewatch.engine.StepState;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.gaps.Doubts;
@@ -70,6 +71,7 @@ public final class RowEngine implements Engine {
   private long[] cutsNs = {};
   private final Caveats caveats;
   private final EarlyStops earlyStops;
+  private final StepDigests stepDigests;
   private long firstReleaseCutNs = BEGINNING;
   private boolean open = true;
 
@@ -83,11 +85,12 @@ public final class RowEngine implements Engine {
     this.inspector = new RowInspector(this, store);
     this.verdicts = new VerdictQueue(sink, spillSpace);
     this.earlyStops = new EarlyStops(this, verdicts);
-    this.caveats = new Caveats(this, earlyStops);
-    this.windows = new Windows(this, this::gaps, earlyStops);
+    this.stepDigests = new StepDigests(earlyStops);
+    this.caveats = new Caveats(this, stepDigests);
+    this.windows = new Windows(this, this::gaps, stepDigests);
     this.races = new Races(this, windows, caveats);
     this.watchedRules = new WatchedRules(new Doubts(this, range, races));
-    this.lookups = new Lookups(this, watchedRules.hooks, races, windows, earlyStops);
+    this.lookups = new Lookups(this, watchedRules.hooks, races, windows, stepDigests);
     this.others = new DoubtAnswers(races, windows, lookups);
     store.doubtBytes =
         () -> watchedRules.hooks.bytes() + races.bytes() + windows.bytes() + lookups.bytes();
@@ -265,9 +268,7 @@ public final class RowEngine implements Engine {
   }
 
   private void forgetRows(RuleRun run) {
-    for (Table table : run.tables) {
-      table.clear();
-    }
+    Arrays.stream(run.tables).forEach(Table::clear);
     started.remove(run);
     runs[run.index] = null;
     loop.forgetPlans();
@@ -411,10 +412,13 @@ public final class RowEngine implements Engine {
   }
 
   @Override
+  public StepDigests stepDigests() {
+    return stepDigests;
+  }
+
+  @Override
   public long rows() {
-    long ended = store.endedGroups.stream().mapToLong(group -> group.size).sum();
-    long inRings = store.rings == null ? 0 : store.rings.reader().count();
-    return store.liveRows - ended + inRings;
+    return Census.rows(store);
   }
 
   @Override

@@ -274,6 +274,10 @@ final class Stepper {
     if (line.sets()) {
       int grade = ChangeCause.grade(line.target() >= 0 ? row.enteredCause : cause);
       row.settingGrade = Math.max(row.settingGrade, grade);
+      if (table.run.rule.hasLookups()) {
+        reporter.setEvent(block, event);
+        reporter.variablesSet(table.run, route, frame);
+      }
     }
   }
 }

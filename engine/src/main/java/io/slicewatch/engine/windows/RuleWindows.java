@@ -5,9 +5,9 @@ import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.IndirectDoubt;
+import io.slicewatch.engine.StepDigests;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.Verdict;
-import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.gaps.Doubts;
 import io.slicewatch.engine.gaps.Room;
 import io.slicewatch.engine.gaps.RuleGaps;
@@ -39,7 +39,7 @@ final class RuleWindows {
 
   private final EngineCore engine;
   private final Doubts gapDoubts;
-  private final VerdictSink sink;
+  private final StepDigests sink;
   private final int rule;
   private final Frame frame;
   private final ByteWriter fields = new ByteWriter(64);
@@ -56,7 +56,7 @@ final class RuleWindows {
   private int[] offsets = {};
 
   RuleWindows(
-      EngineCore engine, Doubts gapDoubts, VerdictSink sink, int rule, Room room, Frame scratch) {
+      EngineCore engine, Doubts gapDoubts, StepDigests sink, int rule, Room room, Frame scratch) {
     this.engine = engine;
     this.gapDoubts = gapDoubts;
     this.sink = sink;
@@ -244,6 +244,9 @@ final class RuleWindows {
       if ((step.mayHaveEntered >>> window & 1) != 0) {
         log.lastDropNs = Math.max(log.lastDropNs, step.latestNs);
       }
+    }
+    if (!step.isDropped) {
+      sink.add(now.version, step.fields);
     }
     if (now.keepsInstances) {
       weigh(step, gaps, (block.flags(event) & EventBlock.LATE) != 0);

@@ -3,7 +3,6 @@ package io.slicewatch.engine.windows;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.gaps.Reckoner;
 import io.slicewatch.engine.gaps.Value;
-import io.slicewatch.rules.LingeringStates;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.State;
@@ -85,8 +84,8 @@ final class StepRanges {
   }
 
   /**
-   * The message of a line that the stamped windows lead to fail or move, in any state, with the
-   * initial variables.
+   * The message of a line that the stamped windows lead to fail, in any state, with the initial
+   * variables.
    */
   @Nullable String failureByWindow() {
     Rule text = plan.version.textAt(step.timeNs).getValue();
@@ -105,8 +104,6 @@ final class StepRanges {
           return parts.stream()
               .map(part -> Objects.requireNonNull(valueOf(part)).show(part.type()))
               .collect(Collectors.joining());
-        } else if (holds != null && LingeringStates.isMovedByWindow(text, state, line)) {
-          return LingeringStates.UNFOLLOWED;
         }
         break;
       }

@@ -3,8 +3,11 @@ package io.slicewatch.engine.windows;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.StepFields;
+import io.slicewatch.engine.Times;
 import io.slicewatch.rules.program.Route;
+import io.slicewatch.wire.FieldType;
 import io.slicewatch.wire.Tags;
+import java.util.function.BiPredicate;
 
 /**
  * One event of one binding, through one route, and where it lies in each of the binding's windows.
@@ -76,6 +79,26 @@ public final class WindowStep implements StepFields {
         && sequence == block.sequence(event)
         && source == block.source(event)
         && route.trigger() == other.trigger();
+  }
+
+  /** Whether some of the entries of a sum or a count add up to a total that passes a test. */
+  public boolean hasExtreme(BiPredicate<Long, FieldType> test) {
+    for (int window = 0; window < ends.length; window++) {
+      WindowLog log = owner.logs[window];
+      if (log.window.kind().mayBeAbsent()) {
+        continue;
+      }
+      WindowRange range = new WindowRange(log);
+      range.add(
+          log.firstFrom(Times.plus(timeNs, -log.window.durationNs()), log.lastStart()),
+          ends[window],
+          false);
+      FieldType type = log.window.type();
+      if (test.test(range.value().low(), type) || test.test(range.value().high(), type)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   long errorNs() {

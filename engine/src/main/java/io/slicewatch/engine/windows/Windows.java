@@ -6,8 +6,8 @@ import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.IndirectDoubt;
 import io.slicewatch.engine.PositionRange;
+import io.slicewatch.engine.StepDigests;
 import io.slicewatch.engine.Verdict;
-import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.gaps.Doubts;
 import io.slicewatch.engine.gaps.Room;
 import io.slicewatch.engine.gaps.SavedEntries;
@@ -38,14 +38,14 @@ import org.jspecify.annotations.Nullable;
 public final class Windows {
   private final EngineCore engine;
   private final Supplier<Doubts> gaps;
-  private final VerdictSink sink;
+  private final StepDigests sink;
   private final Room room = new Room();
   private final Map<Integer, RuleWindows> byRule = new TreeMap<>();
   private final BitSet windowed = new BitSet();
   private int rulesSeen;
   private @Nullable Frame frame;
 
-  public Windows(EngineCore engine, Supplier<Doubts> gaps, VerdictSink sink) {
+  public Windows(EngineCore engine, Supplier<Doubts> gaps, StepDigests sink) {
     this.gaps = gaps;
     this.sink = sink;
     this.engine = engine;

@@ -147,28 +147,6 @@ final class IndirectDoubtTest extends StampedScenarios {
         .containsExactly("suspect 1500");
   }
 
-  @Test
-  void alsoWhereTheWindowOnlyStartsTheInstanceThatFails() {
-    emit(500, 0, "x", "a");
-    emit(1500, 0, "x", "a");
-    String body =
-        "window w = count(a) in any %s state s { on a if w > 1 -> t } state t { after 1s fail \"x\" -> done }";
-
-    assertThat(failures(edited(body, "2s", "3s"))).containsExactly("suspect 1500");
-  }
-
-  @Test
-  @KnownBug("N2812")
-  void andWhereItIsComparedWithAVariableThatIsSetAfterTheEdit() {
-    emit(500, 0, "x", "a");
-    emit(1200, 0, "x", "b", 1);
-    emit(1500, 0, "x", "a");
-    String body =
-        "var most: int = 9 window w = count(a) in any %s state s { on b set most = n -> t } state t { on a if w > most fail \"x\" after 1s -> done }";
-
-    assertThat(failures(edited(body, "2s", "3s"))).isNotEmpty();
-  }
-
   @ParameterizedTest
   @ValueSource(
       strings = {"state s { on asks", "window w = count(a) in any 1h state s { on b if w > 0"})
@@ -419,7 +397,6 @@ final class IndirectDoubtTest extends StampedScenarios {
   }
 
   @Test
-  @KnownBug("N2911")
   void doubtAboutAMatchLastsIfManySmallNumbersHaveNearlyFilledATotal() {
     long small = 1L << 51;
     for (int i = 0; i < 4095; i++) {
@@ -435,13 +412,59 @@ final class IndirectDoubtTest extends StampedScenarios {
     assertThat(failures(rule(body), 5000)).containsExactly("suspect 20000");
   }
 
-  @Test
-  @KnownBug("N2945")
-  void twinsWhoseWindowsDifferHaveDifferentDigests() {
-    emit(1000, 0, "x", "a", 1);
-    Map<List<Long>, Long> ofOne = digests(LIMIT);
-    emit(1100, 0, "x", "a", 1);
+  @ParameterizedTest
+  @CsvSource({"1, violation", "2251799813685248, suspect"})
+  void orAWindow(long amount, String kind) {
+    for (int i = 0; i < 4095; i++) {
+      emit(1000, 0, "z", "b", amount);
+    }
+    emit(1200, 50, "x", "a", amount + 1);
+    emit(1201, 50, "y", "a", 1);
+    emit(1500, 0, "x", "asks");
+    emit(20_000, 0, "x", "c");
+    String body =
+        "window w = sum(b.n) in any 1s state s { on asks if w + m < 0 fail \"y\" on c fail \"x\" }";
+    assertThat(failures(rule(body), 5000)).containsExactly(kind + " 20000");
+  }
 
-    assertThat(digests(LIMIT)).isNotEqualTo(ofOne);
+  @ParameterizedTest
+  @CsvSource({"1000000, violation", "2251799813685248, suspect"})
+  void orIfTheyFillATotalThatOnlyAnotherMatchHasStarted(long amount, String kind) {
+    emit(1000, 50, "x", "a", 1);
+    emit(1001, 50, "y", "a", 0);
+    emit(1200, 0, "x", "asks");
+    for (int i = 0; i < 4096; i++) {
+      emit(1500, 0, "z", "b", amount);
+    }
+    emit(20_000, 0, "x", "c");
+    String body =
+        "var t: int = 0 state s { on asks if m > 0 -> u on c fail \"x\" } state u { on b set t = t + n after 1s -> done }";
+    assertThat(failures(rule(body), 5000)).containsExactly(kind + " 20000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"state s { on asks if m", "window w = sum(a.n) in any 1h state s { on b if w"})
+  void twinsWhoseWindowsOrMatchesDifferHaveDifferentDigests(String start) {
+    String rules = rule(start + " > 100 fail \"x\" }");
+    emit(1000, 0, "x", "a", 1);
+    emit(2000, 0, "y", "b");
+    emit(2000, 0, "y", "asks");
+    long ofOne = stepDigest(rules, 2000);
+    emit(1100, 0, "x", "a", 2);
+
+    assertThat(stepDigest(rules, 2000)).isNotEqualTo(ofOne);
+  }
+
+  @Test
+  void soHaveThoseOfWhichOneRemembersARace() {
+    String rules = rule("expect no b after a until c");
+    emit(1000, 0, "x", "c");
+    emit(9000, 0, "z", "b");
+    emit(1010, 0, "y", "a");
+    long ifOrdered = stepDigest(rules, 9000);
+    lifted(50);
+
+    assertThat(stepDigest(rules, 9000)).isNotEqualTo(ifOrdered);
   }
 }

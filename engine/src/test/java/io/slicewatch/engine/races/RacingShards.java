@@ -204,6 +204,25 @@ final class RacingShards {
     return digests;
   }
 
+  /** Runs one engine, and returns the digests of its first rule's steps, by their periods' ends. */
+  Map<Long, Long> stepDigests(long periodNs) {
+    Map<Long, Long> digests = new HashMap<>();
+    stopPeriodNs = periodNs;
+    afterTurn =
+        engine -> {
+          long cutNs = engine.cutNs(0);
+          if (cutNs > 0 && cutNs % periodNs == 0) {
+            engine
+                .stepDigests()
+                .since(program.rule(0), cutNs - periodNs)
+                .ifPresent(digest -> digests.put(cutNs, digest));
+            engine.stepDigests().start(program.rule(0), cutNs);
+          }
+        };
+    whole();
+    return digests;
+  }
+
   /** Runs two engines that are cut at a position, and merges them before the last entry. */
   RacingShards mergedAt(long position) {
     List<Shard> halves =

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 
 /** What scenarios of one key's stamped events share. Times are in ms. */
@@ -121,9 +122,12 @@ abstract class StampedScenarios {
         .isEqualTo(shards(program, events.size()).digests(100L * MS, _ -> false));
   }
 
-  /** One engine's digests, every 100 ms. */
-  Map<List<Long>, Long> digests(String rules) {
-    return shards(Program.of(RuleSet.compile(rules)), events.size()).digests(100L * MS, _ -> false);
+  /** The digest of the first rule's steps in the 100 ms up to a time, once twins agree on it. */
+  long stepDigest(String rules, long ms) {
+    Program program = Program.of(RuleSet.compile(rules));
+    Map<Long, Long> digests = shards(program, events.size()).stepDigests(100L * MS);
+    assertThat(shards(program, 1).stepDigests(100L * MS)).isEqualTo(digests);
+    return Objects.requireNonNull(digests.get(at(ms)));
   }
 
   /** Gives the times of the violations that late events withdraw. */

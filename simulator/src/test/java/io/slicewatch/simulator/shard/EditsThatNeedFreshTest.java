@@ -42,6 +42,27 @@ class EditsThatNeedFreshTest {
   }
 
   @Test
+  void soIsOneOfAWindowThatIsComparedWithAVariable() {
+    String limited =
+        """
+        event use(account: key, card: key) event limit(card: key, n: int)
+        rule uses per card {
+          var most: int = 9  window w = count(use) in any 1m
+          state start { on limit set most = n  on use if w > most fail "too many" }
+        }
+        """;
+    try (ShardRig rig = new ShardRig(limited)) {
+      rig.source("bank", "use").emit("use", CARD);
+
+      assertThat(edit(rig, limited, false))
+          .isInstanceOfSatisfying(
+              OperatorReply.Refused.class,
+              refused -> assertThat(refused.message()).contains("edit of uses", "--fresh"));
+      assertThat(edit(rig, limited, true)).isInstanceOf(OperatorReply.Applied.class);
+    }
+  }
+
+  @Test
   void withFreshItIsApplied() {
     try (ShardRig rig = new ShardRig(RULES)) {
       rig.source("bank", "use").emit("use", CARD);

@@ -6,15 +6,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.control.OperatorRequest.Shuffle.Move;
 import io.slicewatch.cluster.feed.FeedMessage;
+import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.shard.Inspection;
 import io.slicewatch.cluster.shard.ShardLoad;
 import io.slicewatch.cluster.shard.ShardMessage;
+import io.slicewatch.cluster.shard.ShardMessage.PeriodDigest;
 import io.slicewatch.cluster.shard.ShardStatus;
 import io.slicewatch.cluster.verdicts.VerdictMessage;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.testing.KnownBug;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
@@ -95,6 +98,31 @@ class ThrowingRuleTest {
     rig.run(700);
 
     assertThat(rig.subscriber.violations()).extracting(Verdict::message).contains("never closed");
+  }
+
+  @Test
+  void twinsThatHaveGivenUpARuleStillCompareTheOthers() {
+    throwsLeft = Integer.MAX_VALUE;
+    meetTheMistake();
+    Map<Address, PeriodDigest> last = new HashMap<>();
+    rig.world
+        .network()
+        .addObserver((from, _, message) -> {
+          if (message instanceof PeriodDigest digest) {
+            last.put(from, digest);
+          }
+        });
+    rig.run(30);
+
+    assertThat(last).hasSameSizeAs(rig.copies());
+    assertThat(last.values()).noneMatch(digest -> digest.scope() == 0);
+    assertThat(rig.total(ShardStatus::digestMismatches)).isZero();
+    Map.copyOf(last)
+        .forEach((copy, real) ->
+            rig.operator.ask(
+                copy, new PeriodDigest(real.cutNs(), real.scope(), real.digest() + 1), _ -> {}));
+    rig.run(1);
+    assertThat(rig.total(ShardStatus::digestMismatches)).isEqualTo(rig.copies().size());
   }
 
   @Test
