@@ -1,6 +1,6 @@
 # N2812: an edit forgot a full window, so a burst across it had no verdict
 
-State: partly fixed
+State: fixed
 
 It covers N2603 too.
 
@@ -10,10 +10,24 @@ It covers N2603 too.
 
 **Cause.** The old text follows only keys that have an instance, and a window is none.
 
-**Fix.** It also follows each key whose window held an event at the edit, for as long as either text remembers. A step that its windows fail, or take to another state, is an `edit:` suspect (`LingeringWindows`). It waits for [level 2](../doubt-and-levels.md).
+**Fix.** It also follows each key whose window held an event at the edit, for as long as either text remembers. A step that its windows fail is an `edit:` suspect (`LingeringWindows`). It waits for [level 2](../doubt-and-levels.md).
 
 **Test.** `IndirectDoubtTest.aBurstAcrossAnEditIsASuspect`. **Cost.** Such an old text runs for longer, and so counts longer against the limit on old texts.
 
-**Left.** Variables are taken at their initial values. So a window that is compared with one that is set after the edit, or is copied into one, can still break both texts with no verdict. `andWhereItIsComparedWithAVariableThatIsSetAfterTheEdit` is expected to fail.
+## Windows that bear on instances
 
-**Options for that, all on paper.** Taking variables as unknown makes each step of each such key a suspect. A private instance in the windows would repeat the timers and the handover. The best is to let the old text start real instances until its windows have run out, whose failures `Caveats` makes suspects. That would replace `LingeringWindows`, but `Step`, `ScenarioSteps` and `Presumption` must agree on which keys get one.
+Such a key has no instance of the old text, so its variables were taken at their initial values. A window that was compared with a variable, copied into one, or that kept an instance from ending could still break both texts with no verdict.
+
+**Fix.** `apply` refuses to change such a text without `--fresh`, as it does for [others that cannot linger](W25-edits-that-need-fresh.md), and names the other way: to remove the rule and add it again (`LostKeys`).
+That replaced the suspect for a window that only took a key to another state, which was given to steps that broke nothing.
+
+| Option | Why it lost |
+|---|---|
+| Taking variables as unknown | Each step of each such key would be a suspect |
+| A private instance in the windows | It would repeat the timers and the handover |
+| Real instances of the old text, until its windows run out | Rows, gaps and races each decide by the time alone who gets an instance, and all three would have to ask the windows |
+
+**Tests.** `EditsKeepTheirPromiseTest.aKeyWithEventsInAWindowIsToldOfUnlessTheEditIsRefused` runs each text alone over random traces. The three texts that are accepted miss no step that breaks both, and each of the four that are refused misses some.
+`EditsThatNeedFreshTest.soIsOneOfAWindowThatIsComparedWithAVariable` has the refusal.
+
+**Cost.** Nothing counts the keys in windows, so the edit is refused even if they are empty.

@@ -1,6 +1,6 @@
 # N2911: a violation of an instance that the true match had stopped by an overflow
 
-State: partly fixed
+State: fixed
 
 **Found by** seed 7100001878 of the simulator, which breaks `NO_FALSE_VIOLATION` at c0e276ff.
 
@@ -14,4 +14,18 @@ State: partly fixed
 
 **Cost.** Each event of a rule with look-ups has its numbers decoded. Rules that divide have more suspects after a race of matches.
 
-**Left.** A total that over 1,024 smaller numbers have brought so near its type's end that a wrong match decides whether it overflows. The look-ups do not see the instance's variables. `doubtAboutAMatchLastsIfManySmallNumbersHaveNearlyFilledATotal` is expected to fail.
+## Totals of many small numbers
+
+That fix took a total to be at most 1,024 of the largest numbers. Three false violations were left: a variable that more numbers had nearly filled, such a window, and a total that only the other match had started, which no row shows.
+
+**Fix.** Each step that sets a variable or reads a window now tells the look-ups how large those are. One that lacks room for 256 more steps counts as a large number does. And the doubt about a binding counts the events under it, and
+keeps their largest number. It lasts once they could fill the rest of the room. Sums are followed to any count. A total that grows in another way, or that is copied, lasts after a few dozen events.
+
+| Option | Why it lost |
+|---|---|
+| Any doubt lasts after 1,024 events | One race and one busy hour would leave a plain counter in doubt for good |
+| Reading the rows when a match is open | Events are weighed after their steps, and an open match may have any key, and so every row |
+
+**Tests.** `doubtAboutAMatchLastsIfManySmallNumbersHaveNearlyFilledATotal`, `orAWindow` and `orIfTheyFillATotalThatOnlyAnotherMatchHasStarted` each gave a false violation before. With everyday amounts the last two give a violation, before and after.
+
+**Cost.** A rule with look-ups and variables no longer takes the engine's shortest path. Doubt about a match takes 16 more bytes.

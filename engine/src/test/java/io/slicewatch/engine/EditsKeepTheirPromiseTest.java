@@ -137,9 +137,9 @@ class EditsKeepTheirPromiseTest {
           false | state s { on a if w > 1 fail "x" -> t } state t { after D -> done }
           false | state s { on b -> t } state t { on a if w > 1 fail "x" after D -> done }
           true  | state s { on a if w > 1 -> t } state t { after D fail "x" -> done }
-          true  | state s { on b -> t } state t { on c if w == 0 -> done on c fail "x" }
-          true  | var most: int = 99 state s { on b set most = 1 on a if w > most fail "x" }
-          true  | var seen: int = 0 state s { on b set seen = w on c if seen > 0 fail "x" }
+          true  | state s { on b -> t } state t { on c if w == 0 -> done after D fail "x" -> done }
+          true  | var most: int = 99 state s { on b set most = 1 -> t } state t { on a if w > most fail "x" after D -> done }
+          true  | var seen: int = 0 state s { on b set seen = w -> t } state t { on c if seen > 0 fail "x" after D -> done }
           """)
   void aKeyWithEventsInAWindowIsToldOfUnlessTheEditIsRefused(boolean isRefused, String machine) {
     String body = "window w = count(a) in any %dms " + machine;
