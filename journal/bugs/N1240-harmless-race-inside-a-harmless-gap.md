@@ -1,6 +1,6 @@
 # N1240: a race that changes nothing, inside a gap that changes nothing, makes a suspect
 
-State: partly fixed
+State: fixed
 
 **Found by** seed 161000002 of the simulator, which breaks `SCOUT_AGREES` at `994aba37`.
 
@@ -19,4 +19,9 @@ It asks whether the race leaves the row alone only if the gap does bear on the r
 
 **Test.** `GapsInRacesTest.norDoesItIfTheFailureRacesWithAnEventThatTheStateIgnores`, and seed 6000011466.
 
-**Left.** Seed 161000002 still fails, and is expected to in `seeds.csv`. Its state restarts its own timer, which may be why the row does not count as unchangeable. That was not traced.
+## Seed 161000002
+
+The guess that its timer was to blame was wrong. The failing event's type changes a state that the row could have come to later, and the test covered the row's whole possible life.
+It is now enough that the row is in one state throughout the race, and that no racer writes there. It waits for [level 2](../doubt-and-levels.md).
+
+**Test.** `GapsInRacesTest.evenIfBothWouldChangeAStateThatTheInstanceMayComeTo`, and that seed.

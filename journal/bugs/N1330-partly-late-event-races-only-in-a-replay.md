@@ -1,6 +1,6 @@
 # N1330: a partly late event races with an earlier step only in a copy that replays
 
-State: open
+State: fixed
 
 **Found by** seed 6000071368 of the simulator, which breaks `SAME_VERDICT_EVERYWHERE` at `ad627b29`.
 
@@ -9,6 +9,8 @@ A live copy has already called a step at 9.55 s a violation, and now withdraws i
 
 The step ends as a suspect either way, but may be listed as one twice.
 
-**Not built.** Races should see only the part of the bound that lies after the frontier. The lane does not rewrite accepted records, so the router would have to cut it.
+**Fix.** While a rule's cut is short of the lane's frontier, the engine cuts the event's bound there, and ends the stretch there (`PartlyLate`). After that the bound is whole again, since the event's own windows and matches need it. That is why the router could not cut it once and for all. It waits for [level 2](../doubt-and-levels.md).
 
-**Test.** The seed is in `seeds.csv`, where it is expected to break that invariant.
+**Tests.** `OneVerdictTest.anEventRacesWithNoStepThatItsLaneHadLetBeJudged` and the seed, which both failed before. `EveryHistoryTest` makes an event of each slice partly late, and demands that no false violation stands, and that violations do not depend on batches.
+
+**Cost.** A copy that is behind now reports such a violation and withdraws it, as one that keeps up does. It used to give only the suspect.

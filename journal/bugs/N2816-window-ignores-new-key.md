@@ -1,6 +1,6 @@
 # N2816: a window ignored `new key`
 
-State: partly fixed
+State: fixed
 
 **Found by** a model that tested release 0.2.0, with `finds/verdicts/window_ignores_new_key.py`.
 
@@ -12,4 +12,11 @@ State: partly fixed
 
 **Test.** `IndirectDoubtTest.aGapBeforeAKeyWasMintedIsInNoneOfItsWindows`. **Cost.** An entry for each key that is minted in that time.
 
-**Left.** A key that a parent's event mints: its children's certain violations are suspects. Windows are kept by whole binding and see no parent's event, so each shard of the parent would need an entry for it. `aGapBeforeAParentWasMintedIsInNoneOfItsChildrensWindows` is expected to fail.
+## A key that a parent's event mints
+
+Windows are kept by whole binding, and saw no parent's event. Such an event now leaves its time in empty windows of the parent's own, in each shard that has the parent. A child takes the time from there at its next step.
+Reading the parent's row would have needed no entry, but a parent may have none.
+
+**Test.** `aGapBeforeAParentWasMintedIsInNoneOfItsChildrensWindows` failed before. A gap that lasts past the minting still gives a suspect.
+
+An event that has no `set` or arrow in the rule reaches only one of its children's shards, and so mints nothing for them.

@@ -25,7 +25,11 @@ has had one for a timeout. One entry for the whole family would have been smalle
 
 The two tests of rounding were seen to fail without their fix.
 
-**Left.** These stay in doubt until a dismissal, which errs only towards suspects: a binding with a dropped event, a gap from before the upgrade, a rule in which parents have instances, and one whose events lack keys in two different ways.
-`DoubtLifetimeTest.andIfTheParentHasAnInstance` is the known bug.
+## Parents with instances, and drops
 
-A fix for parents with instances, and for drops, was built: after a lull no level has an instance, so the same proof holds. It passed the known bug's test, but no tester or new seed had tried it, so it was not kept.
+After a lull no level has an instance, so the same proof holds where parents have them. A child that has had its lull no longer takes its doubt from a parent's case, unless that has a drop. And a dropped event now starts a lull as an accepted one does. It waits for [level 2](../doubt-and-levels.md).
+
+**Tests.** In `DoubtLifetimeTest`, `andIfTheParentHasAnInstance`, `andIfTheParentIsFirstSeenLongAfterTheGap` and `andIfTheKeyHadADroppedEvent`, which failed before. `GapsPropertyTest.alsoIfTheParentHasAnInstance` searches for false violations.
+
+**Left.** These stay in doubt until a dismissal, which errs only towards suspects: a gap from before the upgrade, and a parent with an event in the first timeout after a gap, in a rule whose events lack keys in two different ways.
+Two kinds of parent could take turns to keep a hidden child alive, and they reach different shards. `DoubtLifetimeTest.andIfTwoKindsOfParentRenewIt` is the known bug.

@@ -60,6 +60,11 @@ Since [N811](N811-violation-and-suspect-at-a-gaps-end.md), such a bound makes no
 **What failed.** A failure was to stand if the gap could only have started its instance earlier. But an event that leaves no mark may then have ended the instance, and a search of short traces found that false violation once in 85,000.
 A mended form was not tested enough to keep.
 
+## A drop under a wrong clock
+
+In seed 6000011104 an event was dropped that could change nothing in the row's life. It was blamed all the same, since the `clock` gap's worlds differed from the row, and a drop keeps `Unmoved` from ruling. Such a drop is no longer blamed. It waits for [level 2](../doubt-and-levels.md).
+`OneVerdictTest.aDropThatTheRowIgnoresAddsNoDoubtToAWrongClocks` and the seed failed before.
+
 **Left.** In each of these the claim keeps the engine's suspect out of the log. With no scout, the step is a suspect.
 
 - The overdue source turns out to have a `clock` or `delayed` gap, and the instance opened during the stall. The scout knows that key's whole history, and a row does not. `GapScenariosTest.aWrongClockOfHoldsSavesNoHoldThatIsSettledTwiceMeanwhile` is the known bug.

@@ -108,6 +108,11 @@ public final class EventBlock {
     hasOwnTag[event] = tagNs != Tags.NONE;
   }
 
+  /** Narrows an event's bound, so that it did not happen before a time. */
+  public void raiseEarliest(int event, long timeNs) {
+    earlyNs[event] = Math.clamp(timesNs[event] - timeNs, 0, earlyNs[event]);
+  }
+
   /** Says whose events that tag follows. Without this call it proves nothing. */
   public void setTagGiver(int event, long giver) {
     tagGivers[event] = giver;

@@ -156,8 +156,7 @@ class EditsKeepTheirPromiseTest {
                         && failure.binding().containsValue(String.valueOf(event.fields().get("k")))
                         && event.timeNs() < edit.timeNs
                         && event.timeNs() >= edit.timeNs - 8 * given.tickNs);
-        missed +=
-            wasLive && !hasStep(edit.alerts(), failure) ? 1 : 0;
+        missed += wasLive && !hasStep(edit.alerts(), failure) ? 1 : 0;
       }
     }
     assertThat(missed > 0)

@@ -213,7 +213,7 @@ final class Case {
             && (shape.readsTime || Math.min(metDeadlineNs, firstPlainDeadlineNs()) <= reachNs);
   }
 
-  private long firstPlainDeadlineNs() {
+  long firstPlainDeadlineNs() {
     long firstNs = Timer.NEVER;
     for (Belief belief : possible) {
       for (World world : belief.worlds()) {

@@ -208,6 +208,7 @@ final class Cases {
     Binding above = row == null ? caseAbove(binding) : null;
     Case inferred =
         above == null
+                || (!shape.isFlat() && quiet.hasHad(binding, timeNs) && get(above).drops.isEmpty())
             ? presume(binding, row, timeNs, errorNs)
             : peek(above, timeNs, errorNs).extendedTo(binding);
     for (int mask : shape.partMasks) {
@@ -421,7 +422,10 @@ final class Cases {
     if (doubt.reviewNs <= timeNs) {
       doubt.reviewNs = Value.later(timeNs, Math.max(Marker.GRACE_NS, timeNs - doubt.touchedNs));
     }
-    long settledNs = doubt.isSettling(timeNs) ? doubt.settledNs() : Timer.NEVER;
+    // Each review inside a deadline's range starts the settling again, so it cannot end there.
+    boolean mayFireNow =
+        doubt.firstPlainDeadlineNs() <= timeNs + 1 && shape.version.isAtSecondLevel(timeNs);
+    long settledNs = doubt.isSettling(timeNs) && !mayFireNow ? doubt.settledNs() : Timer.NEVER;
     put(doubt, Math.min(dueNs(doubt), settledNs));
   }
 

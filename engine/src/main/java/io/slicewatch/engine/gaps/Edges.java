@@ -8,8 +8,10 @@ import io.slicewatch.engine.RaceFacts;
 import io.slicewatch.engine.RaceFacts.Racers;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
+import io.slicewatch.rules.program.Timer;
 import io.slicewatch.wire.Protocol;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -268,10 +270,34 @@ final class Edges {
 
   /** Whether neither an event nor any of its rivals can change its row. */
   private boolean isIgnoredRace(Occasion.Event event) {
-    Racers effective = cases.shape().readsTime ? Racers.ALL : effective(event.binding());
+    Racers inLife = cases.shape().readsTime ? Racers.ALL : effective(event.binding());
+    Instance row =
+        cases.shape().version.isAtSecondLevel(event.timeNs()) ? cases.rowOf(event.binding()) : null;
+    Racers effective =
+        (trigger, timeNs, earliestNs) ->
+            inLife.include(trigger, timeNs, earliestNs)
+                && (row == null || !ignores(row, trigger, earliestNs, event.timeNs()));
     return cases.shape().isFull(event.route().trigger())
         && !effective.include(event.route().trigger(), event.timeNs(), event.earliestNs())
         && !hasRival(event.binding(), event, effective);
+  }
+
+  /** Whether a row is in one state from a time until all races of a step, and ignores a trigger. */
+  private boolean ignores(Instance row, int trigger, long fromNs, long stepNs) {
+    RuleShape shape = cases.shape();
+    if (row.overflowed() || !shape.isFlat() || shape.version.hasWindows()) {
+      return false;
+    }
+    Instance.Story story = row.story();
+    Timer timer = shape.version.timer(row.state());
+    boolean wasRenewed = story.enteredTrigger() == Step.TIMER && story.enteredFrom() == row.state();
+    long sinceNs =
+        Math.max(
+            story.openedNs(), Times.plus(story.enteredNs(), wasRenewed ? -timer.durationNs() : 0));
+    return sinceNs < fromNs - story.worstErrorNs()
+        && Arrays.stream(shape.lines(trigger, row.state())).noneMatch(RuleShape::writes)
+        && (row.deadlineNs() > Value.later(stepNs, MOST_OVERHANG_NS + story.worstErrorNs())
+            || Arrays.stream(timer.lines()).allMatch(line -> line.target() == row.state()));
   }
 
   /**

@@ -111,10 +111,27 @@ final class Losses {
     noteWhetherHastening(doubt, event);
     doubt.strayThrough(event);
     doubt.take(step, false);
-    if (!doubt.isWithin(before) || !doubt.agreesWithRows()) {
+    if ((!doubt.isWithin(before) || !doubt.agreesWithRows()) && !isIgnored(doubt, event)) {
       judge.noteRace(doubt, event);
       doubt.blame(drop);
     }
+  }
+
+  /** Whether a drop can change nothing in its row's life, so that any doubt is the gaps' alone. */
+  private boolean isIgnored(Case doubt, Occasion.Event event) {
+    RuleShape shape = cases.shape();
+    Instance row =
+        shape.version.isAtSecondLevel(event.timeNs())
+                && !shape.version.hasWindowsOrLookups()
+                && !shape.readsTime
+                && doubt.drops.isEmpty()
+                && !doubt.isAstray()
+            ? cases.rowOf(doubt.binding)
+            : null;
+    return row != null
+        && cases.isDeafTo(
+            row, shape.typeBit(event.route().trigger()), event.earliestNs(), event.timeNs())
+        && !edges.hasRacedToEffect(doubt.binding, event);
   }
 
   private static @Nullable String failure(Outcome outcome) {

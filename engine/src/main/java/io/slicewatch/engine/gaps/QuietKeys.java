@@ -13,8 +13,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Ends doubt key by key, in a rule with one level whose {@link Presumption} never ends, because
- * events that lack a key could keep an unseen instance alive for ever.
+ * Ends doubt key by key, in a rule whose {@link Presumption} never ends, because events that lack a
+ * key could keep an unseen instance alive for ever.
  *
  * <p>Timers alone end every instance within some time. A binding whose slice has had no event for
  * that long after the last gap has none, and is exact from then on. So this notes who has an event
@@ -41,8 +41,13 @@ final class QuietKeys {
     return cases.shape().quietNs == Timer.NEVER
             || cases.presumption.isExact()
             || cases.presumption.lastHiddenNs() < unnotedUntilNs
+            || !(cases.shape().isFlat() || isAtSecondLevel(cases.presumption.lastHiddenNs()))
         ? Timer.NEVER
         : endNs(cases.presumption.lastHiddenNs());
+  }
+
+  private boolean isAtSecondLevel(long timeNs) {
+    return cases.shape().version.isAtSecondLevel(timeNs);
   }
 
   private long endNs(long fromNs) {
@@ -96,7 +101,10 @@ final class QuietKeys {
     if (shape.quietNs != Timer.NEVER
         && !cases.presumption.isExact()
         && shape.isWriter(event.route().trigger())) {
-      put(event.binding(), Timer.NEVER);
+      boolean ends =
+          isAtSecondLevel(event.timeNs())
+              && (shape.isFull(event.route().trigger()) || hasOneKindOfPart());
+      put(event.binding(), ends ? endNs(event.timeNs()) : Timer.NEVER);
     }
   }
 

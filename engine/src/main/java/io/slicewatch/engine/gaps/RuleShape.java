@@ -139,8 +139,7 @@ public final class RuleShape {
     this.preludes = new Preludes(this);
     this.lifetimeNs = longestLifeNs(arrows(Cause.ALL_TYPES));
     this.quietLifetimeNs = longestLifeNs(arrows(0));
-    this.quietNs =
-        isFlat() && quietLifetimeNs == Timer.NEVER ? longestLifeNs(timerArrows) : Timer.NEVER;
+    this.quietNs = quietLifetimeNs == Timer.NEVER ? longestLifeNs(timerArrows) : Timer.NEVER;
   }
 
   /**

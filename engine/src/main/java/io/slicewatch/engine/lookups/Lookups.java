@@ -17,6 +17,7 @@ import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.gaps.Room;
 import io.slicewatch.engine.gaps.RuleShape;
 import io.slicewatch.engine.gaps.SavedEntries;
+import io.slicewatch.engine.races.PartlyLate;
 import io.slicewatch.engine.races.Races;
 import io.slicewatch.engine.windows.WindowPlan;
 import io.slicewatch.engine.windows.WindowStep;
@@ -64,6 +65,10 @@ public final class Lookups implements Lookahead {
   private final BitSet owned = new BitSet();
 
   private int rulesSeen;
+
+  /** Whether the last stretch ended at a partly late event, and so not for want of input. */
+  private boolean isCutShort;
+
   private EventBlock shown = new EventBlock(0);
   private EventBlock joined = new EventBlock(0);
 
@@ -132,6 +137,17 @@ public final class Lookups implements Lookahead {
 
   @Override
   public long prepare(EventBlock around, BitSet rules, long cutNs, long stopNs, long horizonNs) {
+    long lastNs =
+        engine.program().rule(rules.nextSetBit(0)).isAtSecondLevel(cutNs)
+            ? new PartlyLate(engine.sources(), around).hideFromSteps(around, cutNs)
+            : Long.MAX_VALUE;
+    long untilNs = joinAndPrepare(around, rules, cutNs, Math.min(stopNs, lastNs), horizonNs);
+    isCutShort = untilNs == lastNs;
+    return untilNs;
+  }
+
+  private long joinAndPrepare(
+      EventBlock around, BitSet rules, long cutNs, long stopNs, long horizonNs) {
     List<RuleLookups> some =
         around.size() == 0 ? List.of() : among(rules, around.timeNs(around.size() - 1));
     if (some.isEmpty()) {
@@ -224,7 +240,10 @@ public final class Lookups implements Lookahead {
 
   @Override
   public void await(BitSet rules, long frontierNs) {
-    races.await(rules, frontierNs);
+    if (!isCutShort) {
+      races.await(rules, frontierNs);
+    }
+    isCutShort = false;
   }
 
   @Override

@@ -7,9 +7,9 @@ import java.util.Arrays;
 record Box(long[] low, long[] high) {
   void include(long[] amounts, int sign) {
     for (int i = 0; i < low.length; i++) {
-      long amount = Math.multiplyExact(amounts[i], sign);
-      low[i] = Math.addExact(low[i], Math.min(0, amount));
-      high[i] = Math.addExact(high[i], Math.max(0, amount));
+      long[] end = (amounts[i] < 0) == (sign < 0) ? high : low;
+      end[i] =
+          sign < 0 ? Math.subtractExact(end[i], amounts[i]) : Math.addExact(end[i], amounts[i]);
     }
   }
 

@@ -117,7 +117,7 @@ final class SliceReplay {
     all.subList(0, start.pending().size()).removeIf(this::isLink);
     List<SliceEvent> changing = new ArrayList<>(all);
     changing.removeIf(steps::isObserver);
-    this.writers = new Writers(steps, changing, stretch.horizonNs);
+    this.writers = new Writers(steps, trace.top(), changing, stretch.horizonNs);
     this.observers = new Observers(steps, orders, writers, stretch, trace, all);
     if (doubt != null) {
       hasRaced = true;

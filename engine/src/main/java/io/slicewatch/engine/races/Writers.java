@@ -1,5 +1,6 @@
 package io.slicewatch.engine.races;
 
+import io.slicewatch.engine.StepState;
 import io.slicewatch.engine.Times;
 import java.util.BitSet;
 import java.util.List;
@@ -24,11 +25,22 @@ final class Writers {
   private final BitSet triggers = new BitSet();
   private final long[] floorsNs;
 
+  /** The same for the writers that can start the binding's own instance. */
+  private final long[] ownFloorsNs;
+
+  /** The parameters of the binding's nearest parent, or all bits if it has none. */
+  private final int parentMask;
+
   /** For each writer, the last of the unbroken run of its source's that it is in. */
   private final int[] runEnds;
 
-  /** Takes all the writers that may have happened by a time, and perhaps some later ones. */
-  Writers(ScenarioSteps steps, List<SliceEvent> events, long horizonNs) {
+  /**
+   * Takes all the writers that may have happened by a time, and perhaps some later ones.
+   *
+   * @param level that of the binding
+   */
+  Writers(ScenarioSteps steps, int level, List<SliceEvent> events, long horizonNs) {
+    this.parentMask = level == 0 ? -1 : steps.rule.levels()[level - 1];
     this.steps = steps;
     this.events = events;
     this.horizonNs = horizonNs;
@@ -36,11 +48,15 @@ final class Writers {
     this.margins = steps.hasRoughSums ? new Margins(steps, events) : null;
     this.floorsNs = new long[events.size() + 1];
     floorsNs[events.size()] = Times.plus(horizonNs, 1);
+    this.ownFloorsNs = floorsNs.clone();
     this.runEnds = new int[events.size()];
     for (int i = events.size() - 1; i >= 0; i--) {
       boolean goesOn = i + 1 < events.size() && events.get(i).sharesOrderWith(events.get(i + 1));
       runEnds[i] = goesOn ? runEnds[i + 1] : i;
       floorsNs[i] = Math.min(floorsNs[i + 1], events.get(i).span().firstNs());
+      boolean isOwn = events.get(i).route().mask() == steps.rule.levels()[level];
+      ownFloorsNs[i] =
+          Math.min(ownFloorsNs[i + 1], isOwn ? events.get(i).span().firstNs() : Long.MAX_VALUE);
       triggers.set(events.get(i).trigger());
     }
   }
@@ -77,15 +93,17 @@ final class Writers {
   private int groupEnd(int first, List<Scenario> scenarios, int mostEvents, boolean isRoughEnough) {
     int limit = first + mostEvents;
     int end = first + 1;
+    long absentNs = absentUntilNs(first, scenarios);
     for (int member = first; member < end; member++) {
       if (member == events.size() || events.get(member).span().lastNs() > horizonNs) {
         return UNKNOWN;
       }
       // Once an event may come after a racer, the state that it meets is no longer known.
       boolean isAlone =
-          member == first && lastRacer(first, limit, scenarios, scenarios, isRoughEnough) == first;
+          member == first
+              && lastRacer(first, limit, scenarios, scenarios, isRoughEnough, absentNs) == first;
       if (!isAlone && end <= limit) {
-        int last = lastRacer(member, limit, scenarios, List.of(), false);
+        int last = lastRacer(member, limit, scenarios, List.of(), false, absentNs);
         if (events.get(last).timeNs() > horizonNs) {
           // A proof that it came later may pass through an event that is not known yet.
           return UNKNOWN;
@@ -103,12 +121,18 @@ final class Writers {
    * @param met the scenarios that the writer meets, or none if those are not known
    */
   private int lastRacer(
-      int index, int limit, List<Scenario> scenarios, List<Scenario> met, boolean isRoughEnough) {
+      int index,
+      int limit,
+      List<Scenario> scenarios,
+      List<Scenario> met,
+      boolean isRoughEnough,
+      long absentNs) {
     SliceEvent event = events.get(index);
     if (floorsNs[index + 1] >= event.span().lastNs()) {
       return index;
     }
-    BitSet rivals = rivals(index, met, isRoughEnough);
+    BitSet rivals =
+        reachesNothing(event, absentNs) ? new BitSet() : rivals(index, met, isRoughEnough);
     // Taking the event first would fire these timers, or might, before a writer that came earlier.
     long missedNs = lastDueNs(scenarios, Span::lastNs, event.span().firstNs());
     long nearNs = lastDueNs(scenarios, Span::firstNs, event.span().lastNs());
@@ -122,7 +146,8 @@ final class Writers {
         i++) {
       SliceEvent later = events.get(i);
       if ((!followers.covers(later)
-              && (rivals.get(later.trigger()) || later.span().firstNs() <= missedNs))
+              && ((rivals.get(later.trigger()) && !reachesNothing(later, absentNs))
+                  || later.span().firstNs() <= missedNs))
           || later.span().lastNs() <= nearNs) {
         last = i;
       }
@@ -134,6 +159,25 @@ final class Writers {
       }
     }
     return last;
+  }
+
+  /** Until when the binding has no instance of its own in any order, from a writer on. */
+  private long absentUntilNs(int first, List<Scenario> scenarios) {
+    boolean isAbsent =
+        parentMask != -1
+            && !scenarios.isEmpty()
+            && scenarios.stream().allMatch(each -> each.own().state() == StepState.ABSENT);
+    return isAbsent ? ownFloorsNs[first] : Long.MIN_VALUE;
+  }
+
+  /**
+   * Such an event is no rival. The binding takes after its parent until an engine sees an event of
+   * its own, and the parent's slice lacks this one, so the two must have the same groups.
+   */
+  private boolean reachesNothing(SliceEvent event, long absentNs) {
+    return event.span().lastNs() < absentNs
+        && (event.route().mask() & ~parentMask) != 0
+        && steps.rule.isAtSecondLevel(event.timeNs());
   }
 
   /** The triggers whose order with a writer matters in some scenarios, or if none, at all. */

@@ -149,6 +149,8 @@ final class MatchLoop {
       } else if (watched && run.unfinished == null) {
         if (plan.route.hasWindows()) {
           applyToWindows(plan.route, block, events.event(record));
+        } else if (run.rule.hasWindows()) {
+          engine.windows().applyParents(plan.route, block, events.event(record));
         }
         applyWatched(block, plan, match);
       } else {

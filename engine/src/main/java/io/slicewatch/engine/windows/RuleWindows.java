@@ -264,8 +264,9 @@ final class RuleWindows {
     if (step.mayHaveEntered != 0) {
       doubt.drops = RuleGaps.withDrop(doubt.drops, step.route, engine.sources(), block, event);
     }
-    if (!step.isDropped && doubt.mintedNs == WindowDoubt.NO_TIME && mintsAfterGap(step, gaps)) {
-      doubt.mintedNs = step.earliestNs;
+    if (!step.isDropped && doubt.mintedNs == WindowDoubt.NO_TIME) {
+      doubt.mintedNs =
+          mintsAfterGap(step.route, step.earliestNs, gaps) ? step.earliestNs : parentMintedNs(step);
     }
     boolean isLarge = false;
     for (WindowLog log : step.owner.logs) {
@@ -281,11 +282,44 @@ final class RuleWindows {
     }
   }
 
-  private boolean mintsAfterGap(WindowStep step, RuleGaps gaps) {
-    long fromNs = Times.plus(step.earliestNs, -plan.mintKeptNs());
-    return RuleShape.mintedMask(step.route) != 0
+  private boolean mintsAfterGap(Route route, long earliestNs, RuleGaps gaps) {
+    long fromNs = Times.plus(earliestNs, -plan.mintKeptNs());
+    return RuleShape.mintedMask(route) != 0
         && ((plan.version.pastIsGap() && fromNs < plan.version.fromNs())
-            || !gaps.hiding(plan.eventsFed(), fromNs, step.earliestNs).isEmpty());
+            || !gaps.hiding(plan.eventsFed(), fromNs, earliestNs).isEmpty());
+  }
+
+  /** Keeps the time at which a parent's key was minted, in empty windows of the parent's own. */
+  void mintParent(Route route, EventBlock block, int event) {
+    WindowPlan now = plan(block.timeNs(event));
+    RuleGaps gaps = gapDoubts.of(rule);
+    Binding binding = Binding.of(route, block, event);
+    if (mintsAfterGap(route, block.earliestNs(event), gaps)
+        && mintedNs(binding, block.timeNs(event)) == WindowDoubt.NO_TIME) {
+      BindingWindows parent = new BindingWindows(binding, now, map);
+      parent.doubt.mintedNs = block.earliestNs(event);
+      parent.save(now, gaps, engine.cutNs(rule), fields);
+    }
+  }
+
+  private long parentMintedNs(WindowStep step) {
+    long lastNs = WindowDoubt.NO_TIME;
+    for (int mask : plan.parentMasks) {
+      lastNs = Math.max(lastNs, mintedNs(step.owner.binding.project(mask), step.timeNs));
+    }
+    return lastNs;
+  }
+
+  /** One that has run out does not count, since engines remove it at different times. */
+  private long mintedNs(Binding parent, long nowNs) {
+    long mintedNs = copyOf(parent).doubt.mintedNs;
+    return nowNs <= Times.plus(mintedNs, plan.mintKeptNs()) ? mintedNs : WindowDoubt.NO_TIME;
+  }
+
+  private BindingWindows copyOf(Binding binding) {
+    BindingWindows copy = new BindingWindows(binding, plan, map);
+    Optional.ofNullable(map.get(binding)).ifPresent(copy::read);
+    return copy;
   }
 
   /** Notes what a step of a rule with instances leaves open. */
@@ -397,10 +431,9 @@ final class RuleWindows {
   List<Verdict.Gap> gapsDoubting(Binding binding) {
     long timeNs = engine.cutNs(rule) + 1;
     RuleGaps gaps = gapDoubts.of(rule);
-    BindingWindows copy = new BindingWindows(binding, plan(timeNs), map);
-    Optional.ofNullable(map.get(binding)).ifPresent(copy::read);
+    BindingWindows copy = copyOf(binding);
     WindowDoubt doubt = copy.doubt;
-    doubt.review(plan, gaps, copy.logs, timeNs);
+    doubt.review(plan(timeNs), gaps, copy.logs, timeNs);
     boolean isInRun = timeNs <= doubt.run.endNs(plan, gaps, timeNs);
     List<Verdict.Gap> blamed = blamed(doubt, isInRun);
     long fromNs = reachNs(doubt, gaps, isInRun ? doubt.run.fromNs() : timeNs, timeNs);

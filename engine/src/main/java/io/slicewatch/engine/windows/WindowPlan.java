@@ -1,6 +1,7 @@
 package io.slicewatch.engine.windows;
 
 import io.slicewatch.engine.Times;
+import io.slicewatch.engine.gaps.RuleShape;
 import io.slicewatch.rules.HandoverSteps;
 import io.slicewatch.rules.ast.Deadline;
 import io.slicewatch.rules.ast.Expr;
@@ -41,6 +42,9 @@ public final class WindowPlan {
   final List<Window> windows;
   final long longestNs;
 
+  /** The masks of the events that lack a parameter, and mint a key. */
+  final int[] parentMasks;
+
   /** Whether any line changes an instance. */
   final boolean keepsInstances;
 
@@ -68,6 +72,12 @@ public final class WindowPlan {
     this.rule = version.written();
     this.windows = rule.windows();
     this.longestNs = windows.stream().mapToLong(Window::durationNs).max().orElse(0);
+    this.parentMasks =
+        version.routes().stream()
+            .filter(route -> route.mask() != rule.fullMask() && RuleShape.mintedMask(route) != 0)
+            .mapToInt(Route::mask)
+            .distinct()
+            .toArray();
     this.linesByTrigger =
         rule.triggers().stream()
             .map(trigger ->

@@ -10,6 +10,7 @@ import io.slicewatch.engine.StepDigests;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.gaps.Doubts;
 import io.slicewatch.engine.gaps.Room;
+import io.slicewatch.engine.gaps.RuleShape;
 import io.slicewatch.engine.gaps.SavedEntries;
 import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.Program;
@@ -89,6 +90,18 @@ public final class Windows {
   public void apply(Route route, EventBlock block, int event) {
     if (route.appliesAt(block.timeNs(event))) {
       of(route.rule().index()).apply(route, block, event);
+    }
+  }
+
+  /** Hears of an event that binds only some parameters, and so enters no window. */
+  public void applyParents(Route route, EventBlock block, int event) {
+    long timeNs = block.timeNs(event);
+    // A reader reaches only one of the engines that have its children.
+    if (RuleShape.mintedMask(route) != 0
+        && !route.isReader()
+        && block.flags(event) == 0
+        && route.rule().isAtSecondLevel(timeNs)) {
+      of(route.rule().index()).mintParent(route, block, event);
     }
   }
 

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -217,8 +218,40 @@ class DoubtLifetimeTest {
   }
 
   @Test
-  @KnownBug("V22")
-  void andIfTheParentHasAnInstance() {
+  void andIfTheKeyHadADroppedEvent() {
+    gap(Gap.Reason.DIED, 0, 1, 0, "grant");
+    event(20, "grant").lost();
+    event(MONTH, "write");
+
+    assertThat(failures(LEASED)).containsExactly("violation " + MONTH);
+  }
+
+  @Test
+  void andIfTheParentIsFirstSeenLongAfterTheGap() {
+    gap(Gap.Reason.DIED, 0, 1, 0, "grant");
+    event(MONTH - 5, "beat");
+    event(MONTH, "write");
+    String rules =
+        LEASED
+            .replace("state start { on", "state start { on beat -> up  on")
+            .replace(
+                "state held", "state up { on write fail \"x\"  after 30s -> done } state held");
+
+    assertThat(failures(rules)).containsExactly("violation " + MONTH);
+  }
+
+  @Test
+@KnownBug("V22")
+void andIfTwoKindsOfParentRenewIt() {
+gap(Gap.Reason.DIED, 0, 1, 0, "grant");
+event(20, "beat");
+event(MONTH, "write");
+
+assertThat(failures("event ping(j: key) " + LEASED.replace("on beat", "on beat or ping"))).containsExactly("violation " + MONTH);
+}
+
+@Test
+void andIfTheParentHasAnInstance() {
     gap(Gap.Reason.DIED, 0, 1, 0, "grant");
     event(MONTH, "write");
 
@@ -306,6 +339,29 @@ class DoubtLifetimeTest {
             failures(
                 "event pay(k: key, card: text) rule r per k { expect pay at most 1 distinct card }"))
         .containsExactly("violation 2");
+  }
+
+  /** A review each second would be 700 million. */
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aDeadlineThatMayLieAnywhereInDecadesIsPassed() {
+    int day = 86_400;
+    event(0, "activity");
+    event(8000 * day, "activity").lost();
+    Program program =
+        Program.of(
+            RuleSet.compile(
+                """
+                event activity(k: key, n: int)
+                rule dormant per k {
+                  state start  { on activity -> active }
+                  state active { on activity if n > 0 -> active  after 9000d fail "x" -> done }
+                }
+                """));
+
+    assertThat(Fleet.plain(program).run(trace.inputs(), at(20_000 * day)))
+        .noneMatch(Verdict::isViolation)
+        .anyMatch(Verdict::suspect);
   }
 
   private static Program addedAtZero(String text) {

@@ -185,6 +185,32 @@ class GapsPropertyTest {
     }
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void alsoIfTheParentHasAnInstance(int seed) {
+    for (int variant = 0; variant < 2; variant++) {
+      String arrow = variant == 0 ? "held" : "up";
+      String more =
+          variant == 0
+              ? ""
+              : "state up { on grant -> held  on write fail \"early\"  after %dms -> done } ";
+      RandomCase given =
+          new RandomCase(
+              2 * seed + variant,
+              EVENTS / 2,
+              start ->
+                  leases(start)
+                      .replace("start { on", "start { on beat -> " + arrow + " on")
+                      .replace(
+                          "state held",
+                          more.formatted(Math.max(1, 3 * start.tickNs / 1_000_000))
+                              + "state held"));
+      RandomGaps gaps = someGaps(given);
+      gaps.addBeforeTheTrace();
+      assertSoundForEachBinding(given, gaps);
+    }
+  }
+
   private static String leases(RandomCase given) {
     long stayMs = Math.max(1, given.tickNs * given.random.nextInt(1, 12) / 1_000_000);
     return """

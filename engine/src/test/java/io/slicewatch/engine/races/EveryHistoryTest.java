@@ -41,7 +41,8 @@ final class EveryHistoryTest {
     WINDOWS,
     LOOKUPS,
     WINDOWS_OF_LOOKUPS,
-    ADJUSTED
+    ADJUSTED,
+    STRAYS
   }
 
   /** The last column is the share of certain failures, in percent, that were violations so far. */
@@ -86,7 +87,9 @@ final class EveryHistoryTest {
     "ADJUSTED, DROPS, 84.7",
     "ADJUSTED, CLOSED_GAPS, 88.3",
     "ADJUSTED, OPEN_GAP, 82.0",
-    "ADJUSTED, ALL, 80.3"
+    "ADJUSTED, ALL, 80.3",
+    "STRAYS, RACES, 92.6",
+    "STRAYS, ALL, 61.3"
   })
   void noViolationIsFalseAndNoFewerCertainFailuresAreViolations(
       Rules rules, Mishap mishap, double leastPercent) {
@@ -138,6 +141,7 @@ final class EveryHistoryTest {
               new ToldSlice(slice, seed).withEmptySilence(),
               new ToldSlice(slice, seed).withMassLosses(),
               new ToldSlice(slice, seed).withDropsLate(),
+              new ToldSlice(slice, seed).withOnePartlyLate(),
               new ToldSlice(slice, seed).withFirstGapLate())) {
         List<Long> violationsNs = told.violationsNs();
         List<Long> certainNs = histories.certainAmong(violationsNs);
@@ -195,6 +199,21 @@ final class EveryHistoryTest {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void norDoViolationsIfAnEventIsPartlyLate(Rules rules) {
+    for (int seed : RandomCase.seeds(SEEDS / 5).toArray()) {
+      ToldSlice told = new ToldSlice(draw(rules, Mishap.RACES, seed), seed).withOnePartlyLate();
+
+      assertThat(told.shards(1).whole().verdicts.stream().filter(Verdict::isViolation))
+          .as("seed %d: %s", seed, told)
+          .containsExactlyInAnyOrderElementsOf(
+              told.shards(2 * MOST_EVENTS).whole().verdicts.stream()
+                  .filter(Verdict::isViolation)
+                  .toList());
+    }
+  }
+
   private static Set<String> failures(RacingShards shards) {
     return shards.verdicts.stream()
         .filter(verdict -> verdict.isViolation() || verdict.suspect())
@@ -209,6 +228,7 @@ final class EveryHistoryTest {
       case EXAMPLES -> of.apply(EXAMPLES);
       case FORMS -> of.apply(slices.form());
       case MACHINES -> of.apply(slices.machine());
+      case STRAYS -> of.apply(slices.machineWithStray());
       case ANY -> of.apply(slices.anyRule());
       case WINDOWS -> of.apply(slices.indirect(/* hasWindows= */ true, /* hasLookups= */ false));
       case LOOKUPS -> of.apply(slices.indirect(/* hasWindows= */ false, /* hasLookups= */ true));

@@ -55,6 +55,27 @@ final class GapsInRacesTest extends StampedScenarios {
   }
 
   @Test
+  void evenIfBothWouldChangeAStateThatTheInstanceMayComeTo() {
+    emit(0, 1, "guard", "seal");
+    gap("knock", 1000, 9000);
+    emit(4999, 5, "guard", "seal");
+    emit(5000, 5, "visitor", "open");
+
+    assertThat(
+            failures(
+                """
+                event seal(k: key) event knock(k: key) event open(k: key) event lift(k: key)
+                rule r per k {
+                  var v: int = 0
+                  state start  { on seal -> sealed  on knock set v = 1  on open -> done }
+                  state sealed { on open fail "x"  on lift -> free  after 300ms -> sealed }
+                  state free   { on open -> free }
+                }
+                """))
+        .containsExactly("violation 5000");
+  }
+
+  @Test
   void aGapThatStartsWithinAFailingEventsBoundMayHaveSparedIt() {
     emit(0, 1, "guard", "lock");
     emit(5000, 400, "visitor", "open");

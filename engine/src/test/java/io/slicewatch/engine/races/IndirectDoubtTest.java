@@ -9,7 +9,6 @@ import io.slicewatch.engine.gaps.RuleGaps;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
-import io.slicewatch.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -381,10 +380,10 @@ final class IndirectDoubtTest extends StampedScenarios {
         .containsExactly("first");
   }
 
-  @Test
-  @KnownBug("N2816")
-  void aGapBeforeAParentWasMintedIsInNoneOfItsChildrensWindows() {
-    gap("a", 1000, 2000);
+  @ParameterizedTest
+  @CsvSource({"2000, violation", "5100, suspect"})
+  void aGapBeforeAParentWasMintedIsInNoneOfItsChildrensWindows(long untilMs, String kind) {
+    gap("a", 1000, untilMs);
     emit(5000, 0, "x", "made");
     emit(6000, 0, "x", "a", 500);
 
@@ -393,7 +392,7 @@ final class IndirectDoubtTest extends StampedScenarios {
                 "event made(k: new key) "
                     + EVENTS
                     + "rule r per k, j { window w = sum(a.n) in any 1h state s { on made -> t } state t { on a if w > 100 fail \"x\" after 1d -> done } }"))
-        .containsExactly("violation 6000");
+        .containsExactly(kind + " 6000");
   }
 
   @Test

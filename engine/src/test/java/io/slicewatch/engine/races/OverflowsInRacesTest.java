@@ -305,4 +305,17 @@ final class OverflowsInRacesTest extends StampedScenarios {
 
     assertThat(failures(RULES)).containsExactly("violation 1001");
   }
+
+  @Test
+  void theLeastAmountFreezesNothingIfItFitsInEveryOrder() {
+    emit(1000, 50, "x", "add", Long.MIN_VALUE);
+    emit(1001, 50, "y", "add", 1);
+    emit(5000, 1, "x", "look");
+
+    assertThat(
+            failures(
+                "event add(k: key, n: int) event look(k: key) rule r per k { var t: int = 0"
+                    + " state s { on add set t = t + n on look if t < 0 fail \"x\" } }"))
+        .containsExactly("violation 5000");
+  }
 }

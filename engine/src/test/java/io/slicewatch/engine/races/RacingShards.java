@@ -349,7 +349,8 @@ final class RacingShards {
       feed.router.setTagGiver(stamped.after().giver());
       long ownNs = refusedNs.getOrDefault(stamped, 0L);
       int flags = ownNs == 0 ? 0 : ownNs == stamped.timeNs() ? dropFlags : EventBlock.LATE;
-      feed.route(stamped.event(), sequence, flags, stamped.timeNs(), ownNs);
+      int number = stamped.event().source().startsWith(Stamped.AGAIN) ? sequence - 1 : sequence;
+      feed.route(stamped.event(), number, flags, stamped.timeNs(), ownNs);
     }
 
     Shard restarted(PositionRange part) {

@@ -62,6 +62,14 @@ abstract class StampedScenarios {
     loggedAfterNs.put(events.getLast(), at(ms));
   }
 
+  /** Also logs the part of its bound up to then as a late event, as a lane does. */
+  void partlyLateUntil(long ms) {
+    unforeseenUntil(ms);
+    events.add(events.getLast().partlyLate(at(ms)));
+    refusedNs.put(events.getLast(), at(ms) - events.getLast().lateNs());
+    unforeseenUntil(ms);
+  }
+
   /** Has the last event dropped. */
   void lost() {
     refusedNs.put(events.getLast(), events.getLast().timeNs());

@@ -26,6 +26,7 @@ final class ToldSlice {
   private final SplittableRandom random;
   private final List<Stamped> events = new ArrayList<>();
   private final Map<Stamped, Long> dropped = new HashMap<>();
+  private final Map<Stamped, Long> loggedAfterNs = new HashMap<>();
   private final List<GapNotice> notices = new ArrayList<>();
 
   /** The engine takes short cuts under an overflow, so for odd seeds each closed gap is one. */
@@ -97,6 +98,21 @@ final class ToldSlice {
     return this;
   }
 
+  /** Has an event arrive when a part of its bound has been judged. */
+  ToldSlice withOnePartlyLate() {
+    int index = random.nextInt(events.size());
+    Stamped event = events.get(index);
+    if (event.earlyNs() > 0 && !dropped.containsKey(event)) {
+      long judgedNs = event.timeNs() - random.nextInt(2, event.earlyNs());
+      Stamped again = event.partlyLate(judgedNs);
+      events.add(index + 1, again);
+      dropped.put(again, judgedNs - again.lateNs());
+      loggedAfterNs.put(again, judgedNs);
+      loggedAfterNs.put(event, judgedNs + 1);
+    }
+    return this;
+  }
+
   private long later(long timeNs) {
     return timeNs + random.nextLong(1, 10 * TICK_NS);
   }
@@ -108,7 +124,8 @@ final class ToldSlice {
       history.add(new AppliedRules(edit.rules(), edit.atNs(), Set.of()));
     }
     long lastNs = events.stream().mapToLong(Stamped::timeNs).reduce(END_NS, Math::max);
-    return new RacingShards(Program.of(history, 0), events, lastNs + TICK_NS, entryEvents)
+    return new RacingShards(
+            Program.of(history, 0), events, lastNs + TICK_NS, entryEvents, loggedAfterNs)
         .withGaps(dropped, notices);
   }
 
