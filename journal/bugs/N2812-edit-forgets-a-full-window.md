@@ -28,6 +28,6 @@ That replaced the suspect for a window that only took a key to another state, wh
 | Real instances of the old text, until its windows run out | Rows, gaps and races each decide by the time alone who gets an instance, and all three would have to ask the windows |
 
 **Tests.** `EditsKeepTheirPromiseTest.aKeyWithEventsInAWindowIsToldOfUnlessTheEditIsRefused` runs each text alone over random traces. The three texts that are accepted miss no step that breaks both, and each of the four that are refused misses some.
-`EditsThatNeedFreshTest.soIsOneOfAWindowThatIsComparedWithAVariable` has the refusal.
+`EditsThatNeedFreshTest.soIsOneOfAWindowThatIsComparedWithAVariable` has the refusal. Both scripts and their controls pass.
 
 **Cost.** Nothing counts the keys in windows, so the edit is refused even if they are empty.

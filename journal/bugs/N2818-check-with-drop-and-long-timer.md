@@ -1,8 +1,8 @@
 # N2818: one drop costs `check` a second for each day of a timer
 
-State: open
+State: fixed
 
-**Found by** a tester, which is a model, at commit c0e276ff, with `finds/verdicts/one_drop_makes_check_spin.py`. This is its account. No fix has been merged.
+**Found by** a tester, which is a model, at commit c0e276ff, with `finds/verdicts/one_drop_makes_check_spin.py`. This is its account.
 
 `one_drop_makes_check_spin.py`
 
@@ -12,5 +12,9 @@ State: open
   later they take under 2 s. A random trace of 2,000 events was stopped after 15 minutes of processor time. **Seen:** 2 of 2 runs.
 - **Cause (read, and stack samples):** the drop leaves a deadline that is a range. Each review inside it sets `Case.hasFired`, so
   `strayThrough` moves `firedNs` on. `Cases.review` then comes back at `settledNs`, one second later, until the range ends.
-- **Fix:** on entering the range, set `firedNs` to its end, and review then.
-- **Elsewhere:** a node should review each such key every second, and `send` or a replay should pay as `check` does. Not tried.
+
+**Fix.** A case cannot be forgotten while such a deadline may fall, so it is no longer reviewed for that. Its other reviews come at ever longer intervals, and at the range's end. Nodes run the same code. It waits for [level 2](../doubt-and-levels.md), since twins compare the times of reviews.
+
+The tester proposed to set `firedNs` to the range's end. That would have let each event inside the range put the key in every state.
+
+**Test.** `DoubtLifetimeTest.aDeadlineThatMayLieAnywhereInDecadesIsPassed` was stopped after 30 s without the fix, and takes under a second with it. The script and its control pass, in 3 s each.
