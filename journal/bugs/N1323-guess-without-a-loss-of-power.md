@@ -9,6 +9,7 @@ In the first, no witness is exact to better than 2.08 ms. In the second, the vot
 
 With all faults, 10 of 13,500 seeds showed it. In 6000021006 both nodes restart amid jumps of their monotonic clocks, and the best witness is within 4.5 ms.
 In 6000011365 two restarted voters had witnesses within 3.4 ms, and did not hear the node that still had the time.
+Seed 83003595 has had the same symptom since a new message changed its history. It was not traced.
 
 **Tried, and taken back.** In commit `f693bc0d` the leader passed its unchecked time on to restarted nodes, and only a later leader that had nothing better guessed.
 That passed 6900000210. In 83000597 and in seed 7 the leader's term ended within a second, so the guess only came later, and seed 7 then failed.

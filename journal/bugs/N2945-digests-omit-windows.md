@@ -20,4 +20,5 @@ It waits for [level 2](../doubt-and-levels.md).
 **Tests.** `IndirectDoubtTest.twinsWhoseWindowsOrMatchesDifferHaveDifferentDigests` and `soHaveThoseOfWhichOneRemembersARace`, and `ThrowingRuleTest.twinsThatHaveGivenUpARuleStillCompareTheOthers`. The first replaces a test that demanded a difference before any step read the window.
 Every seed of the simulator demands that no twins differ.
 
-**Cost.** One hash for each step of such a rule, and one more message every 5 s.
+**Cost.** One hash for each step of such a rule, and one more message every 5 s. That message gave every saved seed another history. Three of 479 then met needless doubt, and are now expected to:
+[V23](V23-violation-or-suspect-by-chance.md), [N1323](N1323-guess-without-a-loss-of-power.md) and [N3940](N3940-window-sum-overflows-in-one-order.md).

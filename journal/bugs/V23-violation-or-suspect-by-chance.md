@@ -68,7 +68,7 @@ In seed 6000011104 an event was dropped that could change nothing in the row's l
 **Left.** In each of these the claim keeps the engine's suspect out of the log. With no scout, the step is a suspect.
 
 - The overdue source turns out to have a `clock` or `delayed` gap, and the instance opened during the stall. The scout knows that key's whole history, and a row does not. `GapScenariosTest.aWrongClockOfHoldsSavesNoHoldThatIsSettledTwiceMeanwhile` is the known bug.
-  Seed 1020016 showed it. The scout could leave such steps alone, but then most alerts would wait for an overdue source of holds. The engine could treat the gap as an ordinary one of its types, and doubt only the bindings of the moved events.
+  Seed 1020016 showed it, and 91002578 with crowded lanes looks the same. The scout could leave such steps alone, but then most alerts would wait for an overdue source of holds. The engine could treat the gap as an ordinary one of its types, and doubt only the bindings of the moved events.
   That needs those events marked for the sieve, and was not built.
 - News that nobody was waiting for, such as a newcomer's late event, is placed before the step. The violation is withdrawn if that could have averted it. Seed 93003101 shows it.
 
