@@ -32,6 +32,7 @@ final class VirtualHost implements Platform {
   final Set<String> silent = new HashSet<>();
 
   long hopNs = 200_000;
+  long lastKnownTimeNs = Long.MAX_VALUE;
   int laneConnections;
   int directoryConnections;
 
@@ -70,6 +71,7 @@ final class VirtualHost implements Platform {
   }
 
   VirtualHost(long seed, long wallErrorNs) {
+    RecentTags.OF_PROCESS.clear();
     this.wallErrorNs = wallErrorNs;
     random = new Random(seed);
     sender = new Sender(this, NODES);
@@ -180,6 +182,11 @@ final class VirtualHost implements Platform {
     Memory memory = new Memory(ByteBuffer.allocateDirect(bytes));
     spools.add(memory);
     return memory;
+  }
+
+  @Override
+  public long lastKnownTimeNs() {
+    return lastKnownTimeNs;
   }
 
   @Override
