@@ -15,3 +15,4 @@ State: fixed
 **Tests.** `IndirectDoubtTest.aFormTakesAnEventsBindingsInTheOrderOfItsSentence` and `aRunningFormKeepsTheOrderOfItsMachineUntilLevelTwo`. The reference interpreter shares the compiler, and so had the same mistake. **Cost.** None.
 
 **Three floors of `EveryHistoryTest` moved by 0.1 or 0.2.** Its seed 175 has such a rule, and so gained a failure that the brute force calls certain. Under a gap that is a suspect. The floors demand the same 544, 507 and 468 violations as before.
+A second model ran the test on both releases: 0.2.0 has 544 of 605, 507 of 571 and 468 of 540, and this one has the same of 606, 572 and 541.

@@ -1,6 +1,6 @@
 # N520: the scout reports a violation that the engine calls a suspect, under a silent gap
 
-State: open
+State: fixed
 
 **Found by** a search of 300 seeds with only faults of sources and moves. It is older than the change that the search was for: 8f41992a fails the same seed in the same way.
 
@@ -8,6 +8,6 @@ State: open
 another's at 8.4 s. The instance fails at 11.2 s. The scout reports a violation, which is right, since the second source's types cannot change that state. Once that source is a gap,
 the engine calls the same step a suspect.
 
-**Cause.** Not traced. It looks like [V23](V23-violation-or-suspect-by-chance.md), where the engine knows less of an instance's past than the scout, but has none of that bug's conditions.
+**Cause.** The seed has another history since, so it was replayed at 8f41992a. An event of a third source comes 1.6 ms before the failing one. The two race, and the state ignores both. That is [N1240](N1240-harmless-race-inside-a-harmless-gap.md), whose first fix covers it.
 
-**Test.** That seed is in `seeds.csv`, with the faults of the search.
+**Test.** `OneVerdictTest.twoSilentSourcesCannotSaveAStateThatNothingLeaves` scripts that history, and fails with that fix turned off. The seed is no longer excused.

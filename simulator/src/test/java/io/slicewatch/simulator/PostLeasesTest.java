@@ -11,60 +11,22 @@ import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.gaps.Gap;
-import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.FakePort;
-import io.slicewatch.simulator.cluster.Operator;
-import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.world.FakeDisk;
 import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Trouble at one node, which has lately had posts without times or has not. */
-class PostLeasesTest extends ClusterScenario {
-  private static final String TEXT =
-      """
-      event hold(id: key) event capture(id: key) event charge(id: key)
-      rule settled per id { expect hold followed by capture within 5s }
-      rule once per id {
-        state start   { on charge -> charged }
-        state charged { on charge fail "twice"  after 20s -> done }
-      }
-      """;
-  private static final RuleSet RULES = RuleSet.compile(TEXT);
-
-  private final Operator operator = new Operator(cluster);
-
-  /** It holds no copy of a lane, so that its trouble is its own. */
-  private final int troubled;
-
-  private final int healthy;
-
-  PostLeasesTest() {
-    super(new Shape(6, 6, 2, 2, 1L << 30, Duration.ofSeconds(30)), TEXT);
-    run(20_000);
-    troubled =
-        IntStream.range(0, 6)
-            .filter(node ->
-                cluster.map().lanes().stream()
-                    .noneMatch(lane -> lane.open().holders().contains(node)))
-            .max()
-            .orElseThrow();
-    healthy = (troubled + 1) % 6;
-    post(healthy, "hold", "first");
-    post(healthy, "capture", "first");
-    post(healthy, "charge", "first");
-    run(2000);
-  }
-
+class PostLeasesTest extends LeaseScenario {
   @ParameterizedTest
   @CsvSource({"true, 200", "true, 1000", "true, 8000", "false, 500", "false, 1000", "false, 8000"})
   void aRetryAfterALossOfPowerIsNotBlamed(boolean hasLease, int patienceMs) {
@@ -77,7 +39,7 @@ class PostLeasesTest extends ClusterScenario {
     cluster.boot(world.host(troubled));
 
     assertOnlyAPlantedViolationStands();
-    assertThat(subscriber.verdicts()).noneMatch(each -> hasLease && each.withdraws() != null);
+    assertThat(subscriber.verdicts()).noneMatch(each -> each.withdraws() != null);
   }
 
   @ParameterizedTest
@@ -89,7 +51,7 @@ class PostLeasesTest extends ClusterScenario {
     post(healthy, "capture", "a");
 
     assertOnlyAPlantedViolationStands();
-    assertThat(subscriber.verdicts()).noneMatch(each -> hasLease && each.withdraws() != null);
+    assertThat(subscriber.verdicts()).noneMatch(each -> each.withdraws() != null);
   }
 
   @Test
@@ -133,7 +95,7 @@ class PostLeasesTest extends ClusterScenario {
     world.host(troubled).losePower();
     long absentNs = world.trueTimeNs() + Duration.ofSeconds(30).toNanos();
     run(60_000);
-    assertThat(standing()).containsExactly("a");
+    assertThat(subscriber.violations()).isEmpty();
     cluster.boot(world.host(troubled));
     world.network().healAll();
 
@@ -143,6 +105,24 @@ class PostLeasesTest extends ClusterScenario {
         .filteredOn(gap -> gap.fromNs() < absentNs)
         .isNotEmpty()
         .allMatch(gap -> gap.untilNs() < absentNs);
+  }
+
+  /** Its client reached no part of the cluster, so only the node's return can tell of the post. */
+  @Test
+  void orOneThatHadLongBeenDownWhenThePostCame() {
+    cluster.openPorts();
+    world.network().isolate(troubled);
+    run(60_000);
+    post(healthy, "hold", "a");
+    run(1500);
+    offerCapture();
+    run(1000);
+    world.host(troubled).losePower();
+    run(60_000);
+    cluster.boot(world.host(troubled));
+    world.network().healAll();
+
+    assertOnlyAPlantedViolationStands();
   }
 
   @Test
@@ -319,19 +299,90 @@ class PostLeasesTest extends ClusterScenario {
     assertThat(standing()).isEqualTo(isDrained ? List.of("planted") : List.of("a", "planted"));
   }
 
+  /** The capture may be waiting in that node, so the failure is a suspect. The doubt soon ends. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void theLossOfANodeWithoutALeaseDelaysNothing(boolean onceHadOne) {
+  void theLossOfANodeWithoutALeaseIsAGapThatEndsByItself(boolean onceHadOne) {
     post(onceHadOne ? troubled : healthy, "charge", "second");
     run(onceHadOne ? 602_000 : 2000);
     post(healthy, "hold", "a");
     run(4000);
     world.host(troubled).losePower();
-    run(3000);
+    run(7000);
 
-    assertThat(standing()).containsExactly("a");
+    assertThat(subscriber.verdicts())
+        .anyMatch(each -> each.suspect() && each.binding().containsValue("a"));
+    assertOnlyAPlantedViolationStands();
+    assertThat(subscriber.violations()).hasSize(1);
+  }
+
+  @Test
+  void theFirstPostInTenMinutesIsNotBlamedForAPausedNode() {
+    var shop = connect("till", "hold");
+    run(602_000);
+    shop.emit("hold", Map.of("id", "a"));
+    run(4000);
+    world.host(troubled).pause();
+    run(4000);
+    world.host(troubled).resume();
+    var _ = submit(troubled, "capture", "a", 4000);
     run(30_000);
-    assertThat(subscriber.verdicts()).hasSize(1);
+
+    assertThat(subscriber.violations()).isEmpty();
+  }
+
+  /** The capture waits at a node that never answers, and is sent again long after its deadline. */
+  @ParameterizedTest
+  @ValueSource(strings = {"bystander", "primaries", "all"})
+  void norForNodesThatAreLost(String victims) {
+    var shop = connect("till", "hold");
+    run(602_000);
+    shop.emit("hold", Map.of("id", "a"));
+    run(4000);
+    var lost =
+        switch (victims) {
+          case "bystander" -> List.of(world.host(troubled));
+          case "primaries" ->
+              cluster.map().lanes().stream()
+                  .map(lane -> world.host(lane.primary().node()))
+                  .distinct()
+                  .toList();
+          default -> cluster.hosts();
+        };
+    lost.forEach(host -> host.losePower());
+    run(10_000);
+    lost.forEach(cluster::boot);
+    run(10_000);
+    post(healthy, "capture", "a");
+
+    assertOnlyAPlantedViolationStands();
+    assertThat(subscriber.violations()).hasSize(1);
+  }
+
+  @Test
+  void aPostThatReachesItsLaneAMinuteLateIsAGapOnlyAroundItsArrival() {
+    post(healthy, "hold", "a");
+    run(1000);
+    long arrivedNs = world.trueTimeNs();
+    run(60_000);
+    Post capture =
+        new Posted(RULES).event("shop", "capture", "a").as(Post.Numbering.NODE, 9, 0, null);
+    Post late =
+        new Post(
+            capture.schemas(),
+            capture.parts(),
+            capture.values(),
+            new Post.Arrival(arrivedNs, arrivedNs, 0),
+            null,
+            null,
+            null);
+    var forward = new PostDesk.Forward(1, late, false, Integer.MAX_VALUE);
+    operator.ask(cluster.map().log(0).primary(), forward, _ -> {});
+    run(1000);
+    post(healthy, "hold", "planted");
+    run(7000);
+
+    assertThat(standing()).containsExactly("planted");
   }
 
   /** The post that it held is never sent again, and rules stand still past the time for retries. */
@@ -434,8 +485,8 @@ class PostLeasesTest extends ClusterScenario {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aPlannedRestartWithoutALeaseIsNoGap(boolean leadsALane) {
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void aPlannedRestartIsNoGap(boolean leadsALane, boolean hasLease) {
     int leader =
         cluster.map().lanes().stream()
             .map(lane -> lane.primary().node())
@@ -443,6 +494,9 @@ class PostLeasesTest extends ClusterScenario {
             .findFirst()
             .orElseThrow();
     int node = leadsALane ? leader : troubled;
+    if (hasLease) {
+      post(node, "charge", "second");
+    }
     postHolds(0, 70);
     List<Message> answers = new ArrayList<>();
     operator.ask(Address.agent(node), new OperatorRequest.HandOver(), answers::add);
@@ -481,39 +535,5 @@ class PostLeasesTest extends ClusterScenario {
       post(healthy, "hold", "k" + i);
       run(100);
     }
-  }
-
-  private void assertOnlyAPlantedViolationStands() {
-    plant();
-    assertThat(standing()).containsExactly("planted");
-    assertThat(subscriber.verdicts())
-        .anyMatch(each -> !each.isViolation() && each.binding().containsValue("a"));
-  }
-
-  private void plant() {
-    run(45_000);
-    post(healthy, "hold", "planted");
-    run(7000);
-  }
-
-  /** The keys of the violations that have not been withdrawn. */
-  private List<String> standing() {
-    return subscriber.violations().stream()
-        .filter(violation ->
-            subscriber.verdicts().stream()
-                .noneMatch(other -> violation.id().equals(other.withdraws())))
-        .flatMap(violation -> violation.binding().values().stream())
-        .toList();
-  }
-
-  private void post(int node, String type, String key) {
-    assertThat(submit(node, type, key, 0)).isInstanceOf(Post.Taken.class);
-  }
-
-  private Message submit(int node, String type, String key, int waitedMs) {
-    long nowNs = world.host(node).monotonicNs();
-    Post post = new Posted(RULES).event("shop", type, key).unnumbered();
-    var submit = new PostDesk.Submit(post, false, false, nowNs - waitedMs * 1_000_000L, nowNs);
-    return operator.await(PostDesk.address(node), submit, Duration.ofSeconds(15)).orElseThrow();
   }
 }

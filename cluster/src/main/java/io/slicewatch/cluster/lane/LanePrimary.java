@@ -142,7 +142,7 @@ final class LanePrimary implements ClientListener {
     postTrouble = new PostTrouble(clock, draft, gaps, postedTypes);
     postWatermark = new PostWatermark(context, clock, draft, postedTypes, postTrouble);
     if (watch.isInOutage() && (newSourceWait.areAwaited() || !postedTypes.all().isEmpty())) {
-      postTrouble.processIsGone(postedTypes.frontierNs() + 1, false);
+      postWatermark.afterOutage(map);
     }
     refusedPosts = new RefusedPosts(draft, gaps, intake, bridges, context.random(), clock.nowNs());
     misfits = new Misfits(services.programs(), map);
@@ -241,8 +241,14 @@ final class LanePrimary implements ClientListener {
           context.send(from, KeyClaims.rule(claim, draft, clock.nowNs() <= admission.horizonNs()));
       case LaneMessage.Past past -> overtaking.heard(past);
       case LaneReach.Probe probe -> afterCommit(() -> context.send(from, probe), false);
-      case Post.Expect expect -> postedTypes.add(expect.types());
-      case Post.ExpectDelays expect -> senderDelays.stated(expect.delayNsByType());
+      case Post.Expect expect -> {
+        postedTypes.add(expect.types());
+        afterCommit(() -> context.send(from, expect), false);
+      }
+      case Post.ExpectDelays expect -> {
+        senderDelays.stated(expect.delayNsByType());
+        afterCommit(() -> context.send(from, expect));
+      }
       case PostDesk.Report report -> {
         postWatermark.heard(from.node(), report);
         newSourceWait.heard(from.node(), report.bootId());
@@ -273,6 +279,9 @@ final class LanePrimary implements ClientListener {
   }
 
   private void take(Address desk, PostDesk.Forward forward, boolean mayBeLate) {
+    if (posts.dropIfAbandoned(forward.post())) {
+      return;
+    }
     if (!forward.refused()) {
       senderDelays.stated(forward.post().delayNsByType());
     }

@@ -187,7 +187,9 @@ public final class Doubts implements GapHooks {
     }
     reach(rule, dropped.timeNs());
     Stretch drop = Drops.of(dropped);
-    if (drop.untilNs() < rule.fromNs() && !rule.pastIsGap()) {
+    // From level 2 on, a late writer shows that the text has a past after all, for its own keys.
+    boolean showsPast = !route.isReader() && rule.isAtSecondLevel(dropped.timeNs());
+    if (drop.untilNs() < rule.fromNs() && !rule.pastIsGap() && !showsPast) {
       // It is nothing to this text, but an earlier one may have judged its time.
       if (drop.gap().reason() == Gap.Reason.LATE
           && engine.program().rulesNamed(rule.name()).size() > 1) {
@@ -214,7 +216,7 @@ public final class Doubts implements GapHooks {
   private void take(Tracker tracker, Occasion.Event dropped, Stretch drop) {
     tracker.cases.quiet.refused(dropped);
     boolean isWriter = tracker.cases.shape().isWriter(dropped.route().trigger());
-    if (drop.gap().reason() == Gap.Reason.LATE) {
+    if ((dropped.block().flags(dropped.index()) & EventBlock.LATE) != 0) {
       // A source that was waited for had promised that nothing happened before its gap.
       boolean wasAwaited =
           dropped.block().flags(dropped.index()) == EventBlock.REFUSED_IN_TIME

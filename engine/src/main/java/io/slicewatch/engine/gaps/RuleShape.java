@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What reasoning about gaps needs to know of a rule's text. */
@@ -57,6 +58,9 @@ public final class RuleShape {
 
   /** Whether a line or a deadline computes with the time. */
   final boolean readsTime;
+
+  /** Whether a guard does. */
+  final boolean testsTime;
 
   /** Whether a line that fails may leave its instance alive. */
   final boolean mayOutliveFailure;
@@ -107,6 +111,10 @@ public final class RuleShape {
     triggersWith(Line::readsFields).forEach(fieldReaders::set);
     List<Transition> all = rule.states().stream().flatMap(s -> s.transitions().stream()).toList();
     List<Expr> parts = new ArrayList<>();
+    all.stream()
+        .flatMap(line -> Stream.ofNullable(line.guard()))
+        .forEach(guard -> guard.forEach(parts::add));
+    this.testsTime = parts.stream().anyMatch(Expr.Time.class::isInstance);
     all.forEach(line -> line.forEachExpr(parts::add));
     this.readsTime =
         parts.stream().anyMatch(Expr.Time.class::isInstance)

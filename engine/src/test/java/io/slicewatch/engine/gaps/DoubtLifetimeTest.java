@@ -241,17 +241,18 @@ class DoubtLifetimeTest {
   }
 
   @Test
-@KnownBug("V22")
-void andIfTwoKindsOfParentRenewIt() {
-gap(Gap.Reason.DIED, 0, 1, 0, "grant");
-event(20, "beat");
-event(MONTH, "write");
+  @KnownBug("V22")
+  void andIfTwoKindsOfParentRenewIt() {
+    gap(Gap.Reason.DIED, 0, 1, 0, "grant");
+    event(20, "beat");
+    event(MONTH, "write");
 
-assertThat(failures("event ping(j: key) " + LEASED.replace("on beat", "on beat or ping"))).containsExactly("violation " + MONTH);
-}
+    assertThat(failures("event ping(j: key) " + LEASED.replace("on beat", "on beat or ping")))
+        .containsExactly("violation " + MONTH);
+  }
 
-@Test
-void andIfTheParentHasAnInstance() {
+  @Test
+  void andIfTheParentHasAnInstance() {
     gap(Gap.Reason.DIED, 0, 1, 0, "grant");
     event(MONTH, "write");
 

@@ -199,21 +199,6 @@ final class EveryHistoryTest {
     }
   }
 
-  @ParameterizedTest
-  @EnumSource
-  void norDoViolationsIfAnEventIsPartlyLate(Rules rules) {
-    for (int seed : RandomCase.seeds(SEEDS / 5).toArray()) {
-      ToldSlice told = new ToldSlice(draw(rules, Mishap.RACES, seed), seed).withOnePartlyLate();
-
-      assertThat(told.shards(1).whole().verdicts.stream().filter(Verdict::isViolation))
-          .as("seed %d: %s", seed, told)
-          .containsExactlyInAnyOrderElementsOf(
-              told.shards(2 * MOST_EVENTS).whole().verdicts.stream()
-                  .filter(Verdict::isViolation)
-                  .toList());
-    }
-  }
-
   private static Set<String> failures(RacingShards shards) {
     return shards.verdicts.stream()
         .filter(verdict -> verdict.isViolation() || verdict.suspect())

@@ -142,8 +142,17 @@ final class GapsInRacesTest extends StampedScenarios {
   }
 
   @Test
+  void norInARuleThatStoresTheTime() {
+    assertOpeningFails("");
+  }
+
+  @Test
   @KnownBug("N137")
-  void norInARuleThatReadsTheTime() {
+  void norInOneThatTestsIt() {
+    assertOpeningFails("if time > since");
+  }
+
+  private void assertOpeningFails(String guard) {
     emit(500, 1, "guard", "lock");
     gap("unlock", 1000, 2000);
     emit(2500, 1, "guard", "lock");
@@ -157,9 +166,10 @@ final class GapsInRacesTest extends StampedScenarios {
                 rule r per k {
                   var since: int = 0
                   state start  { on lock set since = time -> locked }
-                  state locked { on open fail "open"  on unlock -> done }
+                  state locked { on open %s fail "open"  on unlock -> done }
                 }
-                """))
+                """
+                    .formatted(guard)))
         .containsExactly("violation 5000");
   }
 

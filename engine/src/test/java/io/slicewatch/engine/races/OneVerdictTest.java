@@ -81,4 +81,17 @@ final class OneVerdictTest extends StampedScenarios {
                     + " state start { on seal set v = v + 1 -> sealed } state sealed { on open fail \"x\" } }"))
         .containsExactly("violation 5000");
   }
+
+  @ParameterizedTest
+@ValueSource(strings = {"", "var v: int = 0"})
+void twoSilentSourcesCannotSaveAStateThatNothingLeaves(String variable) {
+emit(430, 1, "x", "enter");
+gap("enter", 2600, 2700);
+gap("poke", 8270, 20_000);
+emit(11_246, 2, "y", "poke");
+emit(11_247, 2, "x", "enter");
+
+assertThat(failures("event enter(k: key) event poke(k: key) rule r per k { " + variable
+ + " state s { on enter fail \"first\" -> t on poke -> done } state t { on enter fail \"again\" } }")).containsExactly("violation 430", "violation 11247");
+}
 }

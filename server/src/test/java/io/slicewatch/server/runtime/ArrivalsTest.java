@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import io.slicewatch.cluster.lane.KeptOut;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Arrivals;
 import io.slicewatch.server.http.Call;
@@ -34,6 +35,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** When a port says that posts reached it. */
 @Timeout(120)
@@ -46,21 +49,18 @@ class ArrivalsTest {
   private final Semaphore answers = new Semaphore(0);
 
   @Test
-  void aSlowPostArrivesWithItsLastByteAndNobodyWaitsForIt() throws Exception {
+  void aSlowPostIsDatedFromItsFirstByteAndIsWaitedFor() throws Exception {
     try (TestNode node = start(null);
         Socket client = node.connect()) {
-      boolean metStall;
-      do {
-        send(client, POST.substring(0, POST.length() - 1));
-        long beganNs = pauseFromTheMiddle();
-        long sweptNs = node.sweptNs;
-        send(client, "}");
-        // On a busy machine the port may stand still, which rightly dates a post earlier.
-        metStall = arrivals.take().earliestNs() - beganNs < 0 || sweptNs - beganNs < 0;
-        answers.release();
-      } while (metStall && !Thread.currentThread().isInterrupted());
+      send(client, POST.substring(0, POST.length() - 1));
+      long beganNs = pauseFromTheMiddle();
+      long sweptNs = node.sweptNs;
+      KeptOut kept = node.kept;
+      send(client, "}");
 
-      assertThat(metStall).isFalse();
+      assertThat(arrivals.take().earliestNs() - beganNs).isNegative();
+      // On a busy machine the port's patience may be over, and then a gap stands for the wait.
+      assertThat((kept == null ? sweptNs : kept.fromNs()) - beganNs).isNegative();
     }
   }
 
@@ -139,7 +139,7 @@ class ArrivalsTest {
   }
 
   @Test
-  void aPostThatNeverEndsIsSoonPassedAndTurnsNobodyAway() throws Exception {
+  void aPostThatNeverEndsIsSoonPassedButOnlyAsAGap() throws Exception {
     try (TestNode node = start(null);
         Socket client = node.connect()) {
       send(client, POST.substring(0, POST.length() - 1));
@@ -148,7 +148,7 @@ class ArrivalsTest {
         LockSupport.parkNanos(PAUSE_NS / 10);
       }
 
-      assertThat(node.hasTurnedAway).isFalse();
+      assertThat(node.kept).isNotNull().matches(kept -> kept.fromNs() - beganNs < 0);
     }
   }
 
@@ -184,11 +184,12 @@ class ArrivalsTest {
     }
   }
 
-  @Test
-  void aPostIsDatedFromAStallThatItsHandshakeMet() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aPostIsDatedFromTheHandshakeThatItWaitedFor(boolean nodeStalls) throws Exception {
     ClusterKey key = ClusterKey.generate(List.of());
     try (TestNode node = start(new Guard(key));
-        SlowLink link = new SlowLink(node);
+        SlowLink link = new SlowLink(node, nodeStalls);
         Socket client = secured(link, key)) {
       send(client, POST);
 
@@ -227,14 +228,16 @@ class ArrivalsTest {
     return tls.context().getSocketFactory().createSocket(link, "localhost", 0, true);
   }
 
-  /** It stalls the node at its first bytes, and then holds those back for a while. */
+  /** It may stall the node at its first bytes, and then holds those back for a while. */
   private static final class SlowLink extends Socket {
     private final TestNode node;
+    private final boolean nodeStalls;
     long stalledNs;
 
-    SlowLink(TestNode node) throws IOException {
+    SlowLink(TestNode node, boolean nodeStalls) throws IOException {
       super(InetAddress.getLoopbackAddress(), node.port.number());
       this.node = node;
+      this.nodeStalls = nodeStalls;
     }
 
     @Override
@@ -245,11 +248,13 @@ class ArrivalsTest {
           int read = super.read(into, offset, length);
           if (stalledNs == 0) {
             stalledNs =
-                node.port
-                    .loop()
-                    .submit(ArrivalsTest::pauseFromTheMiddle)
-                    .syncUninterruptibly()
-                    .getNow();
+                !nodeStalls
+                    ? System.nanoTime()
+                    : node.port
+                        .loop()
+                        .submit(ArrivalsTest::pauseFromTheMiddle)
+                        .syncUninterruptibly()
+                        .getNow();
             LockSupport.parkNanos(PAUSE_NS);
           }
           return read;
