@@ -8,6 +8,7 @@ State: fixed
 another's at 8.4 s. The instance fails at 11.2 s. The scout reports a violation, which is right, since the second source's types cannot change that state. Once that source is a gap,
 the engine calls the same step a suspect.
 
-**Cause.** The seed has another history since, so it was replayed at 8f41992a. An event of a third source comes 1.6 ms before the failing one. The two race, and the state ignores both. That is [N1240](N1240-harmless-race-inside-a-harmless-gap.md), whose first fix covers it.
+**Cause.** The seed has another history since, so it was replayed at 8f41992a. An event of a third source comes 1.6 ms before the failing one. The two race, and the state ignores both, as in [N1240](N1240-harmless-race-inside-a-harmless-gap.md). Later fixes had closed it.
 
-**Test.** `OneVerdictTest.twoSilentSourcesCannotSaveAStateThatNothingLeaves` scripts that history, and fails with that fix turned off. The seed is no longer excused.
+**Test.** `OneVerdictTest.twoSilentSourcesCannotSaveAStateThatNothingLeaves` scripts that history, and was not run on the old commit. With a variable in the rule, it fails if N1240's fix is turned off.
+Without one, as in the seed, it passes even then, probably since [each world counts its failures](W21-certain-violations-under-a-gap.md). The seed is no longer excused.
