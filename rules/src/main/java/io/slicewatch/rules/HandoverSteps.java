@@ -12,6 +12,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,6 +71,36 @@ public final class HandoverSteps {
     for (int state = 0; state < old.states().size(); state++) {
       findLingering(state);
     }
+  }
+
+  /**
+   * Whether an edit changes a count or a total that has no way out, and whose keys would never pass
+   * to the new text.
+   */
+  public static boolean keepsOldLimitForEver(Rule old, Rule next) {
+    boolean catchesUp = LingeringStates.memoryNs(next) != Long.MAX_VALUE;
+    HandoverSteps handover = new HandoverSteps(old, next, !catchesUp, catchesUp);
+    return IntStream.range(0, old.states().size()).anyMatch(handover::failsForEver);
+  }
+
+  private boolean failsForEver(int state) {
+    int copy = old.states().size() + state;
+    State own = old.states().get(state);
+    return own.deadline() == null
+        && own.on().stream()
+            .allMatch(line ->
+                (line.target() == Transition.STAY || line.target() == state)
+                    && !resetsAll(state, line))
+        && isEdited(own)
+        && linesAsTaken(state)
+            .anyMatch(line -> line.target() == copy || !line.assignments().isEmpty())
+        && linesAsTaken(state).anyMatch(line -> line.failure() != null)
+        && linesAsTaken(copy).noneMatch(line -> line.target() == Transition.DONE);
+  }
+
+  private Stream<Transition> linesAsTaken(int state) {
+    return old.states().get(state % old.states().size()).on().stream()
+        .flatMap(line -> line.triggers().stream().map(each -> asTaken(state, line, each)));
   }
 
   /** The states that an instance can be in if it is not at a text's outermost level. */
@@ -248,10 +280,12 @@ public final class HandoverSteps {
   /** Whether an instance would stay in a state for ever, whose lines the new text has changed. */
   private boolean isOutgrown(int state) {
     State own = old.states().get(state);
-    if (own.deadline() != null
-        || own.on().stream().anyMatch(line -> line.target() != Transition.STAY)) {
-      return false;
-    }
+    return own.deadline() == null
+        && own.on().stream().allMatch(line -> line.target() == Transition.STAY)
+        && isEdited(own);
+  }
+
+  private boolean isEdited(State own) {
     return next.states().stream()
         .filter(other -> other.name().equals(own.name()))
         .noneMatch(other ->

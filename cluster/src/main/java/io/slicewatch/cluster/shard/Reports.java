@@ -92,8 +92,9 @@ final class Reports {
                     (long) elapsedNs)
             : Map.of(),
         parts.isWhole()
-            ? checker.shares().useByRule(parts.whole().program(), site.map().settings())
-            : Map.of());
+            ? checker.shares().useByRule(parts.whole(), site.map().settings())
+            : Map.of(),
+        parts.givenUpRule().isPresent());
   }
 
   /** A slow copy takes in only what it can hold, so most of its backlog is still in the lanes. */
@@ -217,7 +218,8 @@ final class Reports {
         wait == null ? -1 : wait.lane(),
         wait == null ? "" : wait.type(),
         byState,
-        byAge);
+        byAge,
+        engine.rememberedKeys(rule.index()));
   }
 
   private static String label(Duration age) {

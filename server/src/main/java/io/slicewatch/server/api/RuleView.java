@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param matches the events that it has matched since its shards last started
  * @param sievedMatches those of them that the sieve has kept from the engine
+ * @param rememberedKeys those in its windows and look-ups
  * @param lagMs how far behind the cluster's time it has been judged
  * @param stepsPerSecond its work of late, in steps: events, timers, children, verdicts and doubt
  * @param waitsFor why it is further behind than its shards, if it is
@@ -34,6 +35,7 @@ record RuleView(
     long instances,
     Map<String, Long> instancesByState,
     Map<String, Long> instancesByAge,
+    long rememberedKeys,
     @Nullable Long lagMs,
     long stepsPerSecond,
     @Nullable String waitsFor,
@@ -44,6 +46,9 @@ record RuleView(
   static final String OWN_WORK = "its own work";
 
   private static final int DEAREST = 5;
+
+  /** Posted types are always kept a little behind the others, which is no wait for a source. */
+  private static final long PROMPT_NS = 2_000_000_000L;
 
   static List<RuleView> of(Survey survey, RulesInForce rules) {
     List<ShardStatus> once = survey.oneCopyOfEachRange();
@@ -88,11 +93,11 @@ record RuleView(
         .toList();
   }
 
-  private static @Nullable String waitsFor(ShardStatus.RuleStatus rule) {
+  static @Nullable String waitsFor(ShardStatus.RuleStatus rule, long nowNs) {
     if (rule.isInStorm()) {
       return OWN_WORK;
     }
-    return rule.waitingLane() < 0
+    return rule.waitingLane() < 0 || nowNs - rule.cutNs() <= PROMPT_NS
         ? null
         : "a source of " + rule.waitingType() + " in lane " + rule.waitingLane();
   }
@@ -125,12 +130,13 @@ record RuleView(
         StatusReport.sum(byState.values(), Long::longValue),
         byState,
         byAge,
+        StatusReport.sum(parts, ShardStatus.RuleStatus::rememberedKeys),
         AnswerText.lagMs(
             nowNs, parts.stream().mapToLong(ShardStatus.RuleStatus::cutNs).min().orElse(0)),
         Math.round(parts.stream().mapToDouble(ShardStatus.RuleStatus::stepsPerSecond).sum()),
         parts.stream()
             .min(Comparator.comparingLong(ShardStatus.RuleStatus::cutNs))
-            .map(RuleView::waitsFor)
+            .map(slowest -> waitsFor(slowest, nowNs))
             .orElse(null),
         suspended,
         RulesInForce.typesOf(rule).stream().filter(hasNoSource).toList(),

@@ -7,6 +7,7 @@ import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.map.Author;
 import io.slicewatch.cluster.map.FileHistory;
 import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.teams.Quota;
 import io.slicewatch.cluster.teams.TeamSettings;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.syntax.TeamNames;
@@ -267,6 +268,81 @@ class TeamRulesTest {
 
   private static String repeated(String pattern, int count) {
     return IntStream.range(0, count).mapToObj(pattern::formatted).collect(Collectors.joining());
+  }
+
+  @Test
+  void onlyAnOperatorDeclaresWhatIsAlreadySentButATeamMayBringBackItsOwn() {
+    applied("cards", "event swipe(id: key)");
+    Application service = rig.source("service", "hold", "capture");
+    applied("", "event other(id: key)");
+    service.emit("hold", Map.of("id", "h"));
+    rig.run(2);
+
+    assertThat(refusal("cards", "event hold(card: key)")).contains("already sent 'hold'");
+
+    applied("cards", "event capture(id: key)");
+    service.emit("capture", Map.of("id", "h"));
+    rig.run(2);
+    applied("cards", "event swipe(id: key)");
+    assertThat(refusal("ledger", "event capture(id: key)")).contains("already sent 'capture'");
+    applied("cards", "event capture(id: key)");
+    Map<String, String> byOperator = Map.of("@cards/more.rules", "event hold(id: key)");
+    assertThat(rig.operator.await(new OperatorRequest.ApplyRules(byOperator, false, false)))
+        .containsInstanceOf(OperatorReply.Applied.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "rule wide per id { expect hold at most 257 times in any 1d }",
+        "event tick(id: key) with id as who from last hold by id within 1d rule wide per who { expect tick at most once in any 1s }"
+      })
+  void theKeysOfWindowsAndLookUpsCountAsInstances(String text) {
+    rig.operator.await(
+        OperatorRequest.SetValue.of(
+            TeamSettings.key("cards"),
+            new TeamSettings("cards", Map.of(Quota.INSTANCES, 10L)).value()));
+    applied("cards", text);
+    Application bank = rig.source("bank", "hold");
+    for (int key = 0; key < 50; key++) {
+      bank.emit("hold", Map.of("id", "h" + key));
+    }
+    rig.run(80);
+
+    assertThat(rig.cluster.map().inForce().suspended()).containsOnlyKeys("cards.wide");
+  }
+
+  @Test
+  void anOptionalFieldIsRenamedOnlyInTwoSteps() {
+    String renamed = "reason: optional text from \"note\"";
+    applied("cards", "event pay(id: key, note: optional text)");
+
+    assertThat(refusal("cards", "event pay(id: key, " + renamed + ")"))
+        .contains("would read as absent");
+    applied("cards", "event pay(id: key, note: optional text, reason: optional text)");
+    applied("cards", "event pay(id: key, " + renamed + ")");
+  }
+
+  @Test
+  void rulesThatWouldTakeLongToAnalyseAreRefused() {
+    assertThat(refusal("", EVENTS + chain("huge", 6))).contains("analysing huge");
+    assertThat(refusal("cards", chain("a", 1) + chain("b", 2)))
+        .contains("analysing team cards's rules");
+    applied("cards", chain("a", 1));
+  }
+
+  private static String chain(String name, int linesOfAState) {
+    return IntStream.range(0, 1000)
+        .mapToObj(n ->
+            "state s%d { %s }\n"
+                .formatted(
+                    n,
+                    IntStream.range(0, linesOfAState)
+                        .mapToObj(line ->
+                            "on hold if id == \"%d\" fail \"x\" -> s%d "
+                                .formatted(line, (n + 1) % 1000))
+                        .collect(Collectors.joining())))
+        .collect(Collectors.joining("", " rule " + name + " per id {", "}"));
   }
 
   private OperatorReply.Applied applied(String team, String text) {
