@@ -90,13 +90,14 @@ public final class RandomSlices {
   }
 
   /** A machine with a parent, and an event that has only the child's key. */
-public RuleSet machineWithStray() {
-RuleSet rules = firstThatCompiles(() -> machineText().replace("event c(k: key, j", "event c(j"));
-Rule rule = rules.rules().getFirst();
-return rule.levels().length > 1 && rule.eventNames().contains("c") ? rules : machineWithStray();
-}
+  public RuleSet machineWithStray() {
+    RuleSet rules =
+        firstThatCompiles(() -> machineText().replace("event c(k: key, j", "event c(j"));
+    Rule rule = rules.rules().getFirst();
+    return rule.levels().length > 1 && rule.eventNames().contains("c") ? rules : machineWithStray();
+  }
 
-/** One of {@link RandomRules}, which use the whole language. */
+  /** One of {@link RandomRules}, which use the whole language. */
   public RuleSet anyRule() {
     return firstThatCompiles(() -> new RandomRules(random, TICK_NS).file(1));
   }

@@ -83,15 +83,19 @@ final class OneVerdictTest extends StampedScenarios {
   }
 
   @ParameterizedTest
-@ValueSource(strings = {"", "var v: int = 0"})
-void twoSilentSourcesCannotSaveAStateThatNothingLeaves(String variable) {
-emit(430, 1, "x", "enter");
-gap("enter", 2600, 2700);
-gap("poke", 8270, 20_000);
-emit(11_246, 2, "y", "poke");
-emit(11_247, 2, "x", "enter");
+  @ValueSource(strings = {"", "var v: int = 0"})
+  void twoSilentSourcesCannotSaveAStateThatNothingLeaves(String variable) {
+    emit(430, 1, "x", "enter");
+    gap("enter", 2600, 2700);
+    gap("poke", 8270, 20_000);
+    emit(11_246, 2, "y", "poke");
+    emit(11_247, 2, "x", "enter");
 
-assertThat(failures("event enter(k: key) event poke(k: key) rule r per k { " + variable
- + " state s { on enter fail \"first\" -> t on poke -> done } state t { on enter fail \"again\" } }")).containsExactly("violation 430", "violation 11247");
-}
+    assertThat(
+            failures(
+                "event enter(k: key) event poke(k: key) rule r per k { "
+                    + variable
+                    + " state s { on enter fail \"first\" -> t on poke -> done } state t { on enter fail \"again\" } }"))
+        .containsExactly("violation 430", "violation 11247");
+  }
 }
