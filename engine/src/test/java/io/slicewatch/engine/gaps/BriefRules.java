@@ -97,4 +97,26 @@ final class BriefRules {
     int target = random.nextInt(goesForward ? state + 1 : 1, states + 1);
     return target == states ? " -> done" : " -> s" + target;
   }
+
+  static String leases(RandomCase given) {
+    long stayMs = Math.max(1, given.tickNs * given.random.nextInt(1, 12) / 1_000_000);
+    return """
+    event grant(a: key, b: key) event beat(a: key) event write(a: key, b: key)
+    rule leased per a, b {
+      state start { on grant -> held  on write fail "no lease" }
+      state held  { on beat -> held  %s  after %dms %s -> done }
+    }
+    """
+        .formatted(
+            List.of("", "on write -> done", "on grant fail \"twice\"").get(given.random.nextInt(3)),
+            stayMs,
+            given.random.nextBoolean() ? "" : "fail \"ran out\"");
+  }
+
+
+/** The same, where a beat takes the parent to the state "held" or "up". */
+static String leasesWithParent(RandomCase given, String state) {
+String up = "state up { on grant -> held  on write fail \"early\"  after %dms -> done } ".formatted(Math.max(1, 3 * given.tickNs / 1_000_000));
+return leases(given).replace("start { on", "start { on beat -> " + state + " on").replace("state held", (state.equals("up") ? up : "") + "state held");
+}
 }

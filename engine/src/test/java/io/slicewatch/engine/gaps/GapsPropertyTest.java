@@ -178,7 +178,7 @@ class GapsPropertyTest {
   @MethodSource("seeds")
   void andDoesWhenAParentsEventRenewsTimers(int seed) {
     for (int variant = 0; variant < 4; variant++) {
-      RandomCase given = new RandomCase(4 * seed + variant, EVENTS / 2, GapsPropertyTest::leases);
+      RandomCase given = new RandomCase(4 * seed + variant, EVENTS / 2, BriefRules::leases);
       RandomGaps gaps = someGaps(given);
       gaps.addBeforeTheTrace();
       assertSoundForEachBinding(given, gaps);
@@ -189,41 +189,12 @@ class GapsPropertyTest {
   @MethodSource("seeds")
   void alsoIfTheParentHasAnInstance(int seed) {
     for (int variant = 0; variant < 2; variant++) {
-      String arrow = variant == 0 ? "held" : "up";
-      String more =
-          variant == 0
-              ? ""
-              : "state up { on grant -> held  on write fail \"early\"  after %dms -> done } ";
-      RandomCase given =
-          new RandomCase(
-              2 * seed + variant,
-              EVENTS / 2,
-              start ->
-                  leases(start)
-                      .replace("start { on", "start { on beat -> " + arrow + " on")
-                      .replace(
-                          "state held",
-                          more.formatted(Math.max(1, 3 * start.tickNs / 1_000_000))
-                              + "state held"));
+String arrow = variant == 0 ? "held" : "up";
+RandomCase given = new RandomCase(2 * seed + variant, EVENTS / 2, start -> BriefRules.leasesWithParent(start, arrow));
       RandomGaps gaps = someGaps(given);
       gaps.addBeforeTheTrace();
       assertSoundForEachBinding(given, gaps);
     }
-  }
-
-  private static String leases(RandomCase given) {
-    long stayMs = Math.max(1, given.tickNs * given.random.nextInt(1, 12) / 1_000_000);
-    return """
-    event grant(a: key, b: key) event beat(a: key) event write(a: key, b: key)
-    rule leased per a, b {
-      state start { on grant -> held  on write fail "no lease" }
-      state held  { on beat -> held  %s  after %dms %s -> done }
-    }
-    """
-        .formatted(
-            List.of("", "on write -> done", "on grant fail \"twice\"").get(given.random.nextInt(3)),
-            stayMs,
-            given.random.nextBoolean() ? "" : "fail \"ran out\"");
   }
 
   /** Here every binding is first seen after hidden events may have created its instance. */
