@@ -113,10 +113,13 @@ final class BriefRules {
             given.random.nextBoolean() ? "" : "fail \"ran out\"");
   }
 
-
-/** The same, where a beat takes the parent to the state "held" or "up". */
-static String leasesWithParent(RandomCase given, String state) {
-String up = "state up { on grant -> held  on write fail \"early\"  after %dms -> done } ".formatted(Math.max(1, 3 * given.tickNs / 1_000_000));
-return leases(given).replace("start { on", "start { on beat -> " + state + " on").replace("state held", (state.equals("up") ? up : "") + "state held");
-}
+  /** The same, where a beat takes the parent to the state "held" or "up". */
+  static String leasesWithParent(RandomCase given, String state) {
+    String up =
+        "state up { on grant -> held  on write fail \"early\"  after %dms -> done } "
+            .formatted(Math.max(1, 3 * given.tickNs / 1_000_000));
+    return leases(given)
+        .replace("start { on", "start { on beat -> " + state + " on")
+        .replace("state held", (state.equals("up") ? up : "") + "state held");
+  }
 }

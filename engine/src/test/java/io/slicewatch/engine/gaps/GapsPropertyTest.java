@@ -189,8 +189,10 @@ class GapsPropertyTest {
   @MethodSource("seeds")
   void alsoIfTheParentHasAnInstance(int seed) {
     for (int variant = 0; variant < 2; variant++) {
-String arrow = variant == 0 ? "held" : "up";
-RandomCase given = new RandomCase(2 * seed + variant, EVENTS / 2, start -> BriefRules.leasesWithParent(start, arrow));
+      String arrow = variant == 0 ? "held" : "up";
+      RandomCase given =
+          new RandomCase(
+              2 * seed + variant, EVENTS / 2, start -> BriefRules.leasesWithParent(start, arrow));
       RandomGaps gaps = someGaps(given);
       gaps.addBeforeTheTrace();
       assertSoundForEachBinding(given, gaps);
