@@ -7,7 +7,7 @@ script that shows it reliably, a control, or a traced cause. Give one its own fi
 
 | Seen | How | Suspected cause |
 |---|---|---|
-| Both twins of a shard logged "differ" at all 11 digests, and `status` warned. The checker found no wrong verdict | Once, in `finds/clocks/examples_under_faults.py newcomer,dismiss,retire,again,kill 7 50 700`. The first bad digest came within about a second of removing 14 rules, 10 s before a kill. Four like runs did not show it | A replay that already knows of later changes of rules |
+| Both twins of a shard logged "differ" at all 11 digests, and `status` warned. The checker found no wrong verdict | Once, in `finds/clocks/examples_under_faults.py newcomer,dismiss,retire,again,kill 7 50 700`. The first bad digest came within about a second of removing 14 rules, 10 s before a kill. Four like runs did not show it. Nor did four later ones, two with that seed, in which each copy logged each rule's digests: about 13,000 were compared | A replay that already knows of later changes of rules |
 | 4 standing violations had not reached the webhook when the run ended. Totals were exact | Once, with all four clients on a secured cluster, under kills of nodes and agents and of all at once | They may have been late, past a notification's first 100, or lost. The checker did not add up each notification's `count` |
 | 6 missed deadlines had no verdict of their own | Once, in the same load with a suspended host | The one that was examined lay between two sources of that host, so perhaps within their bounds. The other five were not examined |
 | 89 events of a source were refused as late after a restore of folders | Once | Joining nodes made a lane with a lost lane's number, and the source landed there |

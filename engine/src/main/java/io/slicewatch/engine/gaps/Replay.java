@@ -98,7 +98,7 @@ final class Replay {
     }
     boolean isLast =
         shape.isFlat()
-            && !shape.readsTime
+            && !(shape.version.isAtSecondLevel(timeNs) ? shape.testsTime : shape.readsTime)
             && presumption.blurredNs() == Presumption.NOT_YET
             && items.stream().allMatch(item -> item.timeNs + stepsErrorNs < timeNs - errorNs);
     Timeline wide = exact.widened(marginNs);

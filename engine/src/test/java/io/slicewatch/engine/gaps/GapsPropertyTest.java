@@ -178,26 +178,25 @@ class GapsPropertyTest {
   @MethodSource("seeds")
   void andDoesWhenAParentsEventRenewsTimers(int seed) {
     for (int variant = 0; variant < 4; variant++) {
-      RandomCase given = new RandomCase(4 * seed + variant, EVENTS / 2, GapsPropertyTest::leases);
+      RandomCase given = new RandomCase(4 * seed + variant, EVENTS / 2, BriefRules::leases);
       RandomGaps gaps = someGaps(given);
       gaps.addBeforeTheTrace();
       assertSoundForEachBinding(given, gaps);
     }
   }
 
-  private static String leases(RandomCase given) {
-    long stayMs = Math.max(1, given.tickNs * given.random.nextInt(1, 12) / 1_000_000);
-    return """
-    event grant(a: key, b: key) event beat(a: key) event write(a: key, b: key)
-    rule leased per a, b {
-      state start { on grant -> held  on write fail "no lease" }
-      state held  { on beat -> held  %s  after %dms %s -> done }
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void alsoIfTheParentHasAnInstance(int seed) {
+    for (int variant = 0; variant < 2; variant++) {
+      String arrow = variant == 0 ? "held" : "up";
+      RandomCase given =
+          new RandomCase(
+              2 * seed + variant, EVENTS / 2, start -> BriefRules.leasesWithParent(start, arrow));
+      RandomGaps gaps = someGaps(given);
+      gaps.addBeforeTheTrace();
+      assertSoundForEachBinding(given, gaps);
     }
-    """
-        .formatted(
-            List.of("", "on write -> done", "on grant fail \"twice\"").get(given.random.nextInt(3)),
-            stayMs,
-            given.random.nextBoolean() ? "" : "fail \"ran out\"");
   }
 
   /** Here every binding is first seen after hidden events may have created its instance. */
