@@ -15,7 +15,7 @@ N was found while those were being fixed, and some of those came from a fix. Mos
 | A find's own script, on real processes | Passed for most, once each, on crowded cores. Not run or could not run: N3101, N2716, N2307, N3703, N3701 and the chart's `helm_chart.py` |
 | Its control | Passed for the engine's verdicts, renames, teams, OTLP and Kafka's backlogs. Not run for restores, stores, backtests, mutes, clients, or Kafka's formats |
 | The suite's test fails without the fix | Shown for the engine's verdicts, N2801, N3041 and N3401. Not shown for the rest |
-| Another tester tried to break it | Kafka's backlogs, the agent's links, restores, stores and the chart: nine finds. Mutes, backtests, renames and OTLP: three finds. Large posts, windows through an upgrade, and bridges: three finds, open as N3801. The fixes of those finds have met no tester |
+| Another tester tried to break it | Kafka's backlogs, the agent's links, restores, stores and the chart: nine finds. Mutes, backtests, renames and OTLP: three finds. Large posts, windows through an upgrade, and bridges: three finds (N3801). The fixes of those finds have met no tester |
 | The main job | Every verdict right in three runs of three, but [two were slow](../cost-of-the-fixes-of-0.3.0.md) |
 | `bench/targets pile-up`, `faultcheck/run all`, 10,000 new seeds | Not run |
 | The upgrade from 0.2.0 | Live verdicts were exact in four runs, on commits from before the engine's fixes. No fault was shown to fall inside the finalize |
@@ -29,10 +29,18 @@ N667, and the changes to `finds/kafka/debezium_recipe.py`, `finds/feeds/debezium
 **Not begun:** restoring the loosened checks ([S5](S5-loosened-oracles.md)), seeds that draw features against each
 other, most remainders under "Left" in older files, and the hangs under overload.
 
-**Untried leads:** `unmute` has no compare-and-set. A source that is kept out may leave its stand-in behind. A renamed
-optional field may read as absent. A drain hands nothing on while its node is briefly down. `can-stop` ignores a twin's
-lag. `PairSearch` asks for a pair as if the node that leaves still counted for its zone. 0.2.0 may refuse a backup that
-has `suspended`. Just after a restart, `events` calls the outage a hole for a while.
+**The fixes after 725afd6a** are less proved still. The main job, `bench/targets pile-up` and `faultcheck/run all` have
+not run on them. A tester tried those of bridges, posts and spools, and found N3904 and N3905
+([promises checked](../promises-checked-later.md)). Those of rule changes, teams, memory, the console and the engine have met no
+tester, and the new tests of rule changes were not run against the old code. All scripts of `finds/emitters` passed with
+their controls at 725afd6a. `finds/upgrade/rolling_upgrade.py` has not run to its end since the fix of N3961, and
+nobody else has read the new `ReleasedShapesTest`, or the proof for `unreached` in N2410.
+
+**Untried leads:** a drain hands nothing on while its node is briefly down. `can-stop` ignores a twin's lag.
+`PairSearch` asks for a pair as if the node that leaves still counted for its zone. 0.2.0 may refuse a backup that has
+`suspended`. Just after a restart, `events` calls the outage a hole for a while. `kafka` once exited on a 401 while its
+token was replaced. Nobody has tried merges of shards under faults, a cut inside `finalize`, Kafka through an upgrade,
+or a real OpenTelemetry Collector.
 
 ## All bugs
 
