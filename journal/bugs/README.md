@@ -36,6 +36,9 @@ tester, and the new tests of rule changes were not run against the old code. All
 their controls at 725afd6a. `finds/upgrade/rolling_upgrade.py` has not run to its end since the fix of N3961, and
 nobody else has read the new `ReleasedShapesTest`, or the proof for `unreached` in N2410.
 
+**A second reader did not approve** excusing seeds 91002578, 83003595 and 5181000182, which show needless doubt since the
+fix of N2945 changed their histories. They are open bugs. The cases that were removed from `IndirectDoubtTest` are not shown to be covered elsewhere.
+
 **Untried leads:** a drain hands nothing on while its node is briefly down. `can-stop` ignores a twin's lag.
 `PairSearch` asks for a pair as if the node that leaves still counted for its zone. 0.2.0 may refuse a backup that has
 `suspended`. Just after a restart, `events` calls the outage a hole for a while. `kafka` once exited on a 401 while its
@@ -75,7 +78,7 @@ or a real OpenTelemetry Collector.
 | [L27](L27-restored-founder.md) | fixed | the first node, restored from its founding, became a second cluster |
 | [L28](L28-exit-loses-events.md) | fixed | a clean exit of a busy Java service lost events and left sources open |
 | [L29](L29-spool-never-adopted.md) | fixed | a killed process's spool was never adopted |
-| [L30](L30-emitter-stops-for-good.md) | partly fixed | a Java emitter stopped for good while `emit` said `BUFFERED` |
+| [L30](L30-emitter-stops-for-good.md) | fixed | a Java emitter stopped for good while `emit` said `BUFFERED` |
 | [L31](L31-violations-notify-nobody.md) | fixed | violations notified nobody |
 | [L32](L32-nodes-that-cannot-start.md) | fixed | a node, or a whole cluster, could not start again |
 | [L33](L33-revoked-tokens-and-strangers.md) | fixed | revoked tokens on a full disk and in a long poll, and a stranger on a dead node's port |
@@ -117,9 +120,9 @@ or a real OpenTelemetry Collector.
 | [V36](V36-two-clusters-one-group.md) | fixed | two clusters on one topic each judged half of it |
 | [V37](V37-handing-keys-to-a-new-text.md) | partly fixed | an edit blamed a child, left hosts unwatched, or never reached a busy key |
 | [V38](V38-old-past-and-old-keys.md) | fixed | an old text blinded other rules, and a rule with a cycle never got over its past |
-| [V39](V39-reboot-withdraws.md) | partly fixed | a reboot with spools on disk withdrew true violations |
+| [V39](V39-reboot-withdraws.md) | fixed | a reboot with spools on disk withdrew true violations |
 | [V40](V40-gap-kept-after-new-type.md) | fixed | a source that returned kept its gap, and `--types` never narrowed one |
-| [V41](V41-flush-says-accepted.md) | partly fixed | `flush` and `close` said `ACCEPTED` of events that are gaps |
+| [V41](V41-flush-says-accepted.md) | fixed | `flush` and `close` said `ACCEPTED` of events that are gaps |
 | [V42](V42-upgrade-from-the-first-release.md) | fixed | after the upgrade from 0.1.0, a raised limit hid violations, twins differed, and the old `alerts` crashed |
 | [H1](H1-one-link.md) | fixed | one failed link stopped every alert |
 | [H2](H2-full-of-doubt.md) | fixed | once doubt had filled the memory, dismissing and removing did nothing |
@@ -175,6 +178,7 @@ or a real OpenTelemetry Collector.
 | [W27](W27-clocks-at-the-first-upgrade.md) | fixed | three corners of clocks and upgrades could still give a false violation |
 | [W28](W28-grouped-alert-fires-on.md) | fixed | Alertmanager's grouped alert fired on after all its violations were withdrawn |
 | [W29](W29-console-states-what-is-not-so.md) | fixed | the console stated what was not so |
+| [X14](X14-founded-with-fast-clocks.md) | open | after a founding with fast clocks, a missed date is only a suspect |
 | [N1](N1-leaders-clock-jumps-ahead.md) | fixed | a jump of the leader's monotonic clock became cluster time |
 | [N2](N2-followers-clock-jumps-ahead.md) | fixed | a jump of a follower's clock put its lane's frontier in the future |
 | [N3](N3-the-scouts-evidence.md) | fixed | the scout's violations had other evidence than the engine's |
@@ -349,7 +353,7 @@ or a real OpenTelemetry Collector.
 | [N341](N341-second-refusal-leaves-no-gap.md) | fixed | a numbered client's second refused post left no gap |
 | [N342](N342-kafka-restart-forgets-lost-leader.md) | fixed | a `kafka` command that started after a leader was lost did not wait for its producers |
 | [N344](N344-kafka-start-stuck-on-a-frozen-broker.md) | fixed | a `kafka` command that started just after a broker froze could relay nothing |
-| [N345](N345-paused-emit-late-under-a-new-agent.md) | partly fixed | an event whose `emit` was paused is late if the agent restarts before it is sent |
+| [N345](N345-paused-emit-late-under-a-new-agent.md) | fixed | an event whose `emit` was paused is late if the agent restarts before it is sent |
 | [N350](N350-restore-of-two-nodes.md) | fixed | restoring a backup of two nodes left no gap, and gave false violations |
 | [N351](N351-webhook-left-with-no-troubles.md) | fixed | after a voter's cut healed, a webhook was left with an empty list while a trouble lasted |
 | [N352](N352-restore-repeats-violations-as-suspects.md) | fixed | a restore reported stored violations again, as suspects |
@@ -378,7 +382,7 @@ or a real OpenTelemetry Collector.
 | [N422](N422-replaying-source-holds-rules.md) | fixed | a source in a crash loop held its rules for ever |
 | [N440](N440-agents-newcomer-dated-before-an-outage.md) | fixed | Python and Node events were still put before an outage that they followed |
 | [N490](N490-time-comes-back-10-ms-behind.md) | fixed | cluster time once came back 10 ms behind after an outage |
-| [N520](N520-scout-and-a-second-lost-host.md) | open | the scout reports a violation that the engine calls a suspect, under a silent gap |
+| [N520](N520-scout-and-a-second-lost-host.md) | fixed | the scout reports a violation that the engine calls a suspect, under a silent gap |
 | [N600](N600-a-review-fired-a-hidden-timer.md) | fixed | a case's review fired a hidden timer that an event could have overtaken |
 | [N620](N620-check-misplaces-a-suspended-drop.md) | fixed | the simulator's check misplaces an event that a suspended source lost |
 | [N640](N640-repeating-timer-after-an-edit.md) | fixed | after an edit, a timer that fails again and again is reported only once more |
@@ -406,35 +410,35 @@ or a real OpenTelemetry Collector.
 | [N744](N744-late-event-cancels-an-earlier-violation.md) | fixed | a late event cancels a held-back violation that was a second before it |
 | [N745](N745-a-stale-clock-refuses-a-tag.md) | fixed | a suspended source refuses a good tag, and its later drops are placed too early |
 | [N760](N760-replaced-versions-fill-the-heap.md) | fixed | edits still ran a node out of heap while replaced versions could not retire |
+| [N790](N790-a-slow-reading-of-the-uptime.md) | fixed | a slow reading of the uptime made a restart a needless gap |
+| [N791](N791-a-stop-during-a-reading.md) | fixed | a short stop during a reading of the clock gave false violations |
 | [N800](N800-backpressure-inherited-as-silence.md) | fixed | a restarted bridge inherited backpressure as silence |
 | [N810](N810-an-excused-seed-skips-its-checks.md) | fixed | a seed that was excused from one invariant was checked for no later one |
 | [N811](N811-violation-and-suspect-at-a-gaps-end.md) | fixed | a step at the very end of a `clock` gap is both a violation and a suspect |
 | [N825](N825-replaced-text-drops-held-back.md) | fixed | after a long outage, a replaced text stopped and dropped the violations that it held back |
-| [N790](N790-a-slow-reading-of-the-uptime.md) | fixed | a slow reading of the uptime made a restart a needless gap |
-| [N791](N791-a-stop-during-a-reading.md) | fixed | a short stop during a reading of the clock gave false violations |
 | [N835](N835-time-set-with-a-wide-error.md) | fixed | after an outage the cluster's time had an error of 5 s, and a healthy source got a `clock` gap |
 | [N855](N855-expired-mark-makes-a-mark.md) | fixed | an expired mark made a new one in some twins only |
 | [N856](N856-drop-that-must-overflow.md) | fixed | a dropped event that would have started an instance only by overflowing does not name its key |
 | [N900](N900-no-gap-for-a-newcomer-after-a-guess.md) | fixed | the oracle found no gap for a newcomer's dropped event, after a guess of the time |
 | [N951](N951-an-idle-nodes-failure-withdraws.md) | fixed | the failure or restart of a node that has had no post withdraws true violations |
-| [N1040](N1040-a-stalled-reading-counts-as-a-retry.md) | fixed | a reading that the same stall had held up counted as a retry |
-| [N1080](N1080-many-parents-stop-a-rule.md) | fixed | with events of over 64 parents in one pass, a rule could stay at its cut for ever |
-| [N1081](N1081-slow-commits-stop-the-frontier.md) | fixed | with commits over a second apart, a lane's frontier could stand still |
 | [N1020](N1020-a-push-of-3-ms-is-not-told.md) | fixed | a jump of 3 ms in the leader's every clock could go unreported |
 | [N1021](N1021-stated-error-on-a-slow-link.md) | fixed | on a slow link, an emitter stated an error of 4 ms while its events had bounds of hundreds |
+| [N1022](N1022-a-vote-with-a-negative-trip.md) | fixed | one voter's jump of 30 s gave the cluster's time an error of 15 s |
+| [N1040](N1040-a-stalled-reading-counts-as-a-retry.md) | fixed | a reading that the same stall had held up counted as a retry |
+| [N1060](N1060-alert-missing-after-a-kill.md) | open | one alert never came, in a run of the whole load with a node killed |
+| [N1080](N1080-many-parents-stop-a-rule.md) | fixed | with events of over 64 parents in one pass, a rule could stay at its cut for ever |
+| [N1081](N1081-slow-commits-stop-the-frontier.md) | fixed | with commits over a second apart, a lane's frontier could stand still |
+| [N1082](N1082-clock-gap-after-nodes-jump.md) | fixed | a source with a good clock gets a `clock` gap when nodes' clocks jump |
 | [N1160](N1160-late-event-lost-its-wide-bound.md) | fixed | a refused event lost its wide bound |
 | [N1200](N1200-stopped-text-is-not-withdrawn.md) | fixed | a replaced text's false violation was not withdrawn |
-| [N1230](N1230-a-drop-between-two-guesses.md) | fixed | the oracle looks for a drop's gap at the wrong time, after a guess of the time |
-| [N1022](N1022-a-vote-with-a-negative-trip.md) | fixed | one voter's jump of 30 s gave the cluster's time an error of 15 s |
-| [N1060](N1060-alert-missing-after-a-kill.md) | open | one alert never came, in a run of the whole load with a node killed |
-| [N1082](N1082-clock-gap-after-nodes-jump.md) | fixed | a source with a good clock gets a `clock` gap when nodes' clocks jump |
 | [N1202](N1202-backtest-misses-sampling.md) | fixed | a backtest missed a sampled feed's gap |
 | [N1203](N1203-held-request-is-late.md) | fixed | a numbered sender's first request can be late by the receiver's own delay |
-| [N1240](N1240-harmless-race-inside-a-harmless-gap.md) | partly fixed | a race that changes nothing, inside a gap that changes nothing, makes a suspect |
 | [N1204](N1204-full-node-forgets-a-new-source.md) | partly fixed | a source that started while its node was full was not waited for |
 | [N1205](N1205-newcomer-behind-standby-handshakes.md) | fixed | a new source waited behind standby connections, and its events were late |
 | [N1206](N1206-answer-without-a-count.md) | fixed | during a failover, a post's first answer was a 422 with no `accepted` |
-| [N1241](N1241-unready-posts-dated-by-the-wall-clock.md) | partly fixed | a wall clock that was set moved the gap for posts that an unready node had turned away |
+| [N1230](N1230-a-drop-between-two-guesses.md) | fixed | the oracle looks for a drop's gap at the wrong time, after a guess of the time |
+| [N1240](N1240-harmless-race-inside-a-harmless-gap.md) | fixed | a race that changes nothing, inside a gap that changes nothing, makes a suspect |
+| [N1241](N1241-unready-posts-dated-by-the-wall-clock.md) | fixed | a wall clock that was set moved the gap for posts that an unready node had turned away |
 | [N1242](N1242-old-disk-and-a-set-wall-clock.md) | fixed | an old disk made the cluster guess the time, after the wall clocks had been set |
 | [N1243](N1243-proof-through-an-exact-event.md) | fixed | a tag's proof did not pass through an exact event of the same instant |
 | [N1244](N1244-wide-bounds-before-a-long-outage.md) | open | events from just before a long outage get bounds of over 100 ms |
@@ -446,15 +450,14 @@ or a real OpenTelemetry Collector.
 | [N1325](N1325-oracle-and-a-miss-by-a-stopped-clock.md) | fixed | the oracle refused the report of a miss that a stopped clock had dated |
 | [N1326](N1326-oracle-and-a-zone-that-returns.md) | fixed | the simulator demanded two zones in the moment in which a second one returned |
 | [N1327](N1327-late-event-withdraws-an-earlier-violation.md) | fixed | a late event withdrew a violation of its key from up to 3 s before it |
-| [N1360](N1360-upgrade-makes-a-poster-late.md) | fixed | the upgrade made a poster's first events partly late |
-| [N1470](N1470-virtual-hook-is-late.md) | fixed | a shutdown hook on a virtual thread caused a false violation |
-| [N1328](N1328-a-childs-replay-doubts-more-than-its-parents.md) | open | one twin calls a step a violation and the other a suspect, after a parent's race with dropped events |
-| [X14](X14-founded-with-fast-clocks.md) | open | after a founding with fast clocks, a missed date is only a suspect |
+| [N1328](N1328-a-childs-replay-doubts-more-than-its-parents.md) | fixed | one twin calls a step a violation and the other a suspect, after a parent's race with dropped events |
 | [N1329](N1329-replaced-origin-with-an-unknown-key.md) | fixed | an origin with an unknown key left later matches open, though a sure one had replaced it |
-| [N1330](N1330-partly-late-event-races-only-in-a-replay.md) | open | a partly late event races with an earlier step only in a copy that replays |
-| [N1361](N1361-doubt-takes-no-turns.md) | open | work on bindings in doubt is not cut into turns |
-| [N1471](N1471-inspect-shows-the-old-deadline.md) | fixed | `inspect` showed the old deadline after a timer was lengthened |
-| [N1472](N1472-takeover-never-ends.md) | fixed | `kafka` never finished taking over partitions with full windows of IDs |
+| [N1330](N1330-partly-late-event-races-only-in-a-replay.md) | fixed | a partly late event races with an earlier step only in a copy that replays |
+| [N1360](N1360-upgrade-makes-a-poster-late.md) | fixed | the upgrade made a poster's first events partly late |
+| [N1361](N1361-doubt-takes-no-turns.md) | partly fixed | work on bindings in doubt is not cut into turns |
+| [N1470](N1470-virtual-hook-is-late.md) | fixed. It was in no release. | a shutdown hook on a virtual thread caused a false violation |
+| [N1471](N1471-inspect-shows-the-old-deadline.md) | fixed. It was in no release. | `inspect` showed the old deadline after a timer was lengthened |
+| [N1472](N1472-takeover-never-ends.md) | fixed. It was in no release. | `kafka` never finished taking over partitions with full windows of IDs |
 | [N1500](N1500-demo-ends-with-an-error.md) | fixed | the demo ended with an error message |
 | [N1520](N1520-leader-that-loses-packets.md) | open | alerts are late while the controller's leader loses packets |
 | [N1521](N1521-every-node-reports-to-each-lane.md) | open | under posts without times, every node reports to each lane that takes them |
@@ -492,13 +495,13 @@ or a real OpenTelemetry Collector.
 | [N2402](N2402-otlp-discards-overtaken-records.md) | fixed | `otlp` answered 200 for records that it discarded |
 | [N2403](N2403-dismissed-sampling.md) | fixed | dismissing the `sampled` gap by its ID gave false violations for ten minutes |
 | [N2406](N2406-otlp-repeats.md) | fixed | OTLP's repeats counted twice, and new records passed for repeats |
-| [N2407](N2407-first-batch-across-rule-change.md) | open | a new or changed rule gets no `past` gap for a sender's first batch |
+| [N2407](N2407-first-batch-across-rule-change.md) | fixed | a new or changed rule had no past for a sender's first batch |
 | [N2408](N2408-otlp-receiver-delays.md) | fixed | the OTLP receiver's own delays made records and alerts late |
-| [N2410](N2410-posts-without-times-during-fault.md) | open | posts without times are blamed for faults |
+| [N2410](N2410-posts-without-times-during-fault.md) | fixed | posts without times were blamed for a fault of a node without a lease |
 | [N2411](N2411-field-spelt-like-a-reserved-member.md) | fixed | a field that JSON spells `source`, `after` or `lost` also had its reserved meaning |
-| [N2412](N2412-announced-delay-in-failover.md) | open | an announced delay is lost in a failover |
+| [N2412](N2412-announced-delay-in-failover.md) | fixed | a delay that was announced during a failover was lost |
 | [N2413](N2413-damaged-tables.md) | fixed | `check` misread three kinds of table without a word |
-| [N2415](N2415-refused-posts-and-planned-restarts.md) | open | refused posts and planned restarts give needless or misnamed gaps |
+| [N2415](N2415-refused-posts-and-planned-restarts.md) | fixed | a wrong field was called late, a mended post stayed a gap, and a planned restart made one |
 | [N2501](N2501-restored-folders-make-no-gap.md) | fixed | folders that were put back by the manual gave false violations, and no gap |
 | [N2502](N2502-kafka-after-a-restore.md) | fixed | after a restore, a running `kafka` never relayed again |
 | [N2503](N2503-emitters-on-lanes-that-a-restore-lost.md) | fixed | after a restore, emitters on newer lanes were never heard |
@@ -514,7 +517,7 @@ or a real OpenTelemetry Collector.
 | [N2516](N2516-source-wait-and-drain-through-tunnel.md) | open | `--source-wait` cannot be raised, and a drain through a tunnel fails |
 | [N2601](N2601-kept-events-are-lost.md) | fixed | restarts, drains and a lower age deleted kept events |
 | [N2606](N2606-late-origin-withdraws-too-much.md) | fixed | a late event of a look-up withdrew violations from before it, or beyond its reach |
-| [N2701](N2701-one-rule-stops-all-checking.md) | partly fixed | one accepted rule stopped all checking for minutes |
+| [N2701](N2701-one-rule-stops-all-checking.md) | fixed | one accepted rule stopped all checking for minutes |
 | [N2702](N2702-old-change-recompiled.md) | partly fixed | an old change was compiled from a misprint, and every node stopped |
 | [N2703](N2703-renamed-event.md) | fixed | renaming an event as the manual says lost its events, or ended the wait for them |
 | [N2704](N2704-one-team-harms-another.md) | fixed | one team could make another's rule fail, or undo an operator's suspension |
@@ -522,8 +525,8 @@ or a real OpenTelemetry Collector.
 | [N2707](N2707-edit-of-a-suspended-rule.md) | fixed | an edit of a suspended rule was misreported, and with --fresh failed falsely |
 | [N2708](N2708-backlog-across-32-changes.md) | fixed | a backlog from before 32 changes was acknowledged and thrown away |
 | [N2709](N2709-dry-run-kills-nodes.md) | fixed | a dry run of 28 KB ran nodes out of heap |
-| [N2710](N2710-unsafe-edit-slips-past.md) | partly fixed | an unsafe edit slipped past the check for instances |
-| [N2711](N2711-one-team-blinds-another.md) | partly fixed | one team's file got another's posts refused |
+| [N2710](N2710-unsafe-edit-slips-past.md) | fixed | an unsafe edit slipped past the check for instances |
+| [N2711](N2711-one-team-blinds-another.md) | fixed | one team's file got another's posts refused |
 | [N2712](N2712-backtests-read-events-otherwise.md) | fixed | backtests took events that were not kept for absent, and kept ones for dropped |
 | [N2713](N2713-backtests-lack-the-clusters-doubts.md) | fixed | backtests gave violations that the cluster only suspected, or had withdrawn |
 | [N2718](N2718-events-prints-the-wrong-slice.md) | fixed | `events` printed another slice, and both it and backtests claimed time that they had not covered |
@@ -531,8 +534,8 @@ or a real OpenTelemetry Collector.
 | [N2720](N2720-history-forgets-early.md) | fixed | with many teams, history forgot far below its limits |
 | [N2722](N2722-mutes-leak.md) | fixed | muted verdicts were sent, and kept a withdrawn alert firing |
 | [N2724](N2724-requests-at-once-break-quotas.md) | fixed | requests at once lost a quota, passed one, or left files without a team |
-| [N2725](N2725-instances-quota-misses-windows.md) | open | the `instances` quota does not see windows |
-| [N2727](N2727-long-group-interval-in-alertmanager.md) | open | a violation that joins an Alertmanager group may page nobody |
+| [N2725](N2725-instances-quota-misses-windows.md) | fixed | the `instances` quota does not see windows |
+| [N2727](N2727-long-group-interval-in-alertmanager.md) | fixed | a violation that joins an Alertmanager group may page nobody |
 | [N2801](N2801-windows-fill-the-heap.md) | fixed | rules with windows or look-ups ran nodes out of heap, and again at each restart |
 | [N2803](N2803-look-up-rules-ignore-keyless-gaps.md) | fixed | a rule with a look-up never heard of an event that lacked a key |
 | [N2804](N2804-races-weighed-with-the-first-limits.md) | fixed | after an adjustment, races were weighed with the first text's limits |
@@ -542,30 +545,32 @@ or a real OpenTelemetry Collector.
 | [N2809](N2809-doubt-ends-during-a-gap.md) | fixed | doubt about a match or a window ran out during a gap that could have renewed it |
 | [N2810](N2810-window-doubt-reset-before-a-deadline.md) | fixed | a window's doubt was reset before a deadline in doubt was judged |
 | [N2811](N2811-check-since-zero.md) | fixed | `check --since 0` reported its gap, and ignored it |
-| [N2812](N2812-edit-forgets-a-full-window.md) | partly fixed | an edit forgot a full window, so a burst across it had no verdict |
+| [N2812](N2812-edit-forgets-a-full-window.md) | fixed | an edit forgot a full window, so a burst across it had no verdict |
 | [N2813](N2813-late-window-event-is-no-suspect.md) | fixed | a late event that only enters a window, or is looked up, was never a suspect |
 | [N2814](N2814-window-doubt-survives-dismissal.md) | fixed | the doubt of a window or a match could not be dismissed, and `inspect` did not show it |
-| [N2816](N2816-window-ignores-new-key.md) | partly fixed | a window ignored `new key` |
+| [N2816](N2816-window-ignores-new-key.md) | fixed | a window ignored `new key` |
 | [N2817](N2817-wrong-values-in-alerts.md) | fixed | alerts stated values that were not known |
-| [N2818](N2818-check-with-drop-and-long-timer.md) | open | one drop costs `check` a second for each day of a timer |
+| [N2818](N2818-check-with-drop-and-long-timer.md) | fixed | one drop costs `check` a second for each day of a timer |
 | [N2901](N2901-small-nodes-that-fall-behind.md) | partly fixed | small nodes that fell behind ran out of heap, and `pile-up` does not finish |
-| [N2911](N2911-another-match-overflows.md) | partly fixed | a violation of an instance that the true match had stopped by an overflow |
+| [N2911](N2911-another-match-overflows.md) | fixed | a violation of an instance that the true match had stopped by an overflow |
 | [N2912](N2912-suspect-with-another-failures-message.md) | fixed | a look-up's suspect had the message of another failure |
-| [N2921](N2921-suspended-rule-seems-judged.md) | open | `inspect` and the console call a suspended rule judged |
-| [N2922](N2922-mutes-do-not-show.md) | open | the console shows no mute |
-| [N2923](N2923-invalid-post-is-called-late.md) | open | an invalid post is called late |
-| [N2924](N2924-trends-count-withdrawn-violations.md) | open | trends count withdrawn violations |
-| [N2925](N2925-trends-miss-peak.md) | open | trends miss a peak of events |
-| [N2926](N2926-false-wait-for-source.md) | open | the console says that every rule waits for a source |
-| [N2927](N2927-example-hides-amount.md) | open | the example's alert lacks the amount that was held |
-| [N2928](N2928-axis-without-dates.md) | open | the axis of a day's trends has no dates |
-| [N2929](N2929-overprinted-text-on-phones.md) | open | a label overprints its value at phone width |
-| [N2930](N2930-lost-focus.md) | open | submitting a look-up drops the focus |
+| [N2921](N2921-suspended-rule-seems-judged.md) | fixed | `inspect` and the console call a suspended rule judged |
+| [N2922](N2922-mutes-do-not-show.md) | fixed | the console shows no mute |
+| [N2923](N2923-invalid-post-is-called-late.md) | fixed | an invalid post is called late |
+| [N2924](N2924-trends-count-withdrawn-violations.md) | fixed | trends count withdrawn violations |
+| [N2925](N2925-trends-miss-peak.md) | fixed | trends miss a peak of events |
+| [N2926](N2926-false-wait-for-source.md) | fixed | the console says that every rule waits for a source |
+| [N2927](N2927-example-hides-amount.md) | fixed | the example's alert lacks the amount that was held |
+| [N2928](N2928-axis-without-dates.md) | fixed | the axis of a day's trends has no dates |
+| [N2929](N2929-overprinted-text-on-phones.md) | fixed | a label overprints its value at phone width |
+| [N2930](N2930-lost-focus.md) | fixed | submitting a look-up drops the focus |
 | [N2943](N2943-exception-outside-a-rule.md) | fixed | an exception outside a rule's steps stopped both twins' nodes |
-| [N2944](N2944-abandonment-spreads.md) | partly fixed | a rule that one twin had given up stayed so, and spread to new copies |
-| [N2945](N2945-digests-omit-windows.md) | open | twins do not compare their windows, look-ups or races |
+| [N2944](N2944-abandonment-spreads.md) | fixed | a rule that one twin had given up stayed so, and spread to new copies |
+| [N2945](N2945-digests-omit-windows.md) | fixed | twins do not compare their windows, look-ups or races |
+| [N2946](N2946-checkpoints-are-not-read-back.md) | open | a checkpoint replaces the last one without having been read |
 | [N2948](N2948-queued-verdicts-in-no-checkpoint.md) | fixed | verdicts that waited in the engine could be lost |
-| [N2970](N2970-killed-workers-lose-unsent-events.md) | open | without an agent, workers that a pool kills lose their unsent events |
+| [N2952](N2952-dismissals-pile-up.md) | partly fixed | every dismissal stayed in every copy's heap and checkpoint |
+| [N2970](N2970-killed-workers-lose-unsent-events.md) | fixed | without an agent, workers that a pool kills lose their unsent events |
 | [N2972](N2972-team-posts-to-any-address.md) | fixed | a team could have nodes post to their own machines |
 | [N3040](N3040-dropped-sum-stamped-later.md) | fixed | a failure was a violation though a dropped sum may have come first |
 | [N3041](N3041-interrupted-rule-forgets-later-racers.md) | fixed | an interrupted rule forgot the later events whose matches were open |
@@ -576,12 +581,36 @@ or a real OpenTelemetry Collector.
 | [N3305](N3305-old-times-hold-rules.md) | partly fixed | old times in a topic held rules up without end |
 | [N3401](N3401-race-blamed-on-a-harmless-gap.md) | fixed | a race's suspect named a gap that made no difference |
 | [N3402](N3402-examples-test-fails-at-weekends.md) | fixed | a test of the examples failed on Saturdays and Sundays |
-| [N3403](N3403-a-tags-number-is-given-twice.md) | open | a Java tag's number can come to stand for another source's tag |
-| [N3404](N3404-racing-sums-at-the-least-total.md) | open | a certain failure is only a suspect where racing sums bring a total to its least value |
+| [N3403](N3403-a-tags-number-is-given-twice.md) | fixed | a Java tag's number can come to stand for another source's tag |
+| [N3404](N3404-racing-sums-at-the-least-total.md) | fixed | a certain failure is only a suspect where racing sums bring a total to its least value |
 | [N3501](N3501-date-in-a-variable.md) | fixed | a date in a variable was judged though the clocks were off |
 | [N3605](N3605-drain-after-stalled-disk.md) | fixed | a node whose disk had stalled could not be drained |
 | [N3606](N3606-backtest-after-upgrade.md) | open | a backtest after a rolling upgrade gives violations that the model lacks |
 | [N3690](N3690-unconfirmed-sightings.md) | open | sightings that were not repeated |
-| [N3701](N3701-mutes-run-nodes-out-of-heap.md) | partly fixed | mutes ran voters out of heap, and again at a restart |
+| [N3701](N3701-mutes-run-nodes-out-of-heap.md) | fixed | mutes ran voters out of heap, and again at a restart |
 | [N3703](N3703-otlp-record-from-future.md) | fixed | one OTLP record from the future hid its sender's later holes |
-| [N3801](N3801-bridges-of-any-type.md) | open | a bridge of any type loses alerts when killed, and drops events whose shape changes |
+| [N3801](N3801-bridges-of-any-type.md) | fixed | a bridge of any type loses alerts when killed, and drops events whose shape changes |
+| [N3901](N3901-jvm-slips-past-the-last-hook.md) | fixed | the JVM could halt before emitters had sent their last events |
+| [N3902](N3902-two-tests-failed-on-crowded-cores.md) | open | two tests failed once on crowded cores |
+| [N3904](N3904-slow-upload-blinds-another-team.md) | open | one slow upload puts another team's rules in doubt |
+| [N3905](N3905-killed-worker-that-is-a-zombie.md) | open | a killed worker that nobody waits for keeps its unsent events |
+| [N3930](N3930-renamed-optional-field.md) | fixed | a renamed optional field read as absent, and gave false violations |
+| [N3931](N3931-slow-unmute-lengthens-a-mute.md) | fixed | a slow `unmute` could lengthen a mute that had ended |
+| [N3940](N3940-window-sum-overflows-in-one-order.md) | open | a window's sum overflows in one order, and a certain failure is only a suspect |
+| [N3961](N3961-releases-could-not-read-each-others-probes.md) | fixed | a node of 0.2.0 never started while a node of 0.3.0 led |
+| [N3962](N3962-restore-forgets-what-senders-rely-on.md) | open | `restore` forgets what running senders rely on |
+| [N3963](N3963-twins-differ-after-finalize.md) | open | twins differ after all nodes are killed inside `upgrade finalize` |
+| [N3971](N3971-send-omits-debeziums-gap.md) | open | `send --debezium` leaves out the gap of a snapshot |
+| [N3972](N3972-wall-step-blames-otlp-records.md) | open | A step of the wall clocks blames relayed records |
+| [N3973](N3973-suspended-receiver-cuts-a-gap-short.md) | open | A suspended receiver cuts the gap of missing numbers short |
+| [N3974](N3974-second-receiver-discards-its-types.md) | open | A second numbered receiver answers 200 and discards its types |
+| [N3975](N3975-next-agent-forgets-a-suspension.md) | open | The next agent forgets a suspension |
+| [N3976](N3976-timeout-inside-emit-is-no-gap.md) | open | A `TimeoutError` inside Python's `emit` is a drop with no gap |
+| [N3977](N3977-bound-of-one-second-is-a-gap.md) | open | Every change of MariaDB is a `clock` gap |
+| [N3978](N3978-kafka-refused-once-blinds-rules.md) | open | One refused start of `kafka` leaves a gap open |
+| [N3979](N3979-kafka-alerts-refuses-a-read-token.md) | open | `kafka-alerts` refuses `read.credentials` |
+| [N3980](N3980-limited-tokens-hold-a-dead-spool.md) | open | Emitters lock a dead spool that their tokens may not send |
+| [N3981](N3981-wrapped-float-passes-for-a-key.md) | open | A float passes for a key in wrapped JSON |
+| [N3991](N3991-dismissed-mass-loss-reports-suspects.md) | open | dismissing the mass loss of a source that was cut off reports its suspects as violations |
+| [N3992](N3992-joined-gaps-stop-a-withdrawal.md) | open | after 33 gaps, a late event no longer withdraws a false violation |
+| [N3993](N3993-dismissing-a-race-forgets-a-drop.md) | open | dismissing a race's `unsure` gap also ends the doubt from drops that nobody dismissed |
