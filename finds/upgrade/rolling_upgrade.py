@@ -290,7 +290,13 @@ def test(lab):
     if not until(lambda: [w.get("rules") for w in lab.status()["waits"]] == [["cards.off"]], 30):
         wrong.append(f"status should list only the suspension: {lab.status()['waits']}")
     code, text = lab.cli("rules", "backtest", "--since", "1h", "--fresh", "--json", quiet=True)
-    replayed = violations(v for v in lines(text) if v["rule"] != "cards.off")
+    # After a hole a window's sum is shown as "?". That very step must then be a true violation.
+    true = {(v["rule"], key_of(v), v["time"]): v for v in stored if v["verdict"] == "violation"}
+    replayed = violations(
+        true.get((v["rule"], key_of(v), v["time"]), v) if code == 3 and v["message"] == "?" else v
+        for v in lines(text)
+        if v["rule"] != "cards.off" and v["verdict"] == "violation"
+    )
     say("the backtest exits with", code, "and finds", sum(replayed.values()))
     whole = CASE == "kept" or code != 3
     return wrong + differences("the backtest", replayed, expected if whole else expected & replayed)

@@ -52,6 +52,9 @@ final class BackupCommands {
       }
       Terminal.println(
           "Saved the settings and %d rule files.".formatted(backup.path("rule_files").size()));
+      if (backup.has("delays_unknown")) {
+        System.err.println("warning: no lane told senders' delays, so the backup lacks them");
+      }
       return 0;
     }
   }

@@ -46,6 +46,9 @@ final class FoundingOptions {
       description = "For a new cluster: how many shards to start with. Default: by its cores.")
   int shards;
 
+  static final String HOW_TO_CHANGE =
+      "For another source wait, found a new cluster with it, and restore a backup there";
+
   private static final int MAX_PARTS = 4096;
 
   NodeConfig.Founding founding(long clusterId, List<Member> members) {

@@ -66,13 +66,22 @@ final class MemberCommands {
               .sorted(Comparator.comparing(member -> !member.path("up").asBoolean(false)))
               .map(member -> member.path("endpoint").asString())
               .collect(Collectors.toCollection(ArrayList::new));
+      // Through a forwarded port, no member's own name can be reached.
+      List<String> given = cluster.endpoints().stream().filter(each -> !others.contains(each)).toList();
+      others.addAll(given);
       ClusterClient witness = new ClusterClient(others, cluster.credentials());
       Set<String> told = new HashSet<>();
       int pollsWithoutDrain = 0;
       while (true) {
         JsonNode status = witness.status();
         List<JsonNode> left = membersIn(status);
-        if (!isCurrent(status, before)) {
+        if (isOfNodeThatLeft(status, before)) {
+          if (left.isEmpty()) {
+            break;
+          }
+          others.removeAll(given);
+          witness = new ClusterClient(others, cluster.credentials());
+        } else if (!isCurrent(status, before)) {
           Collections.rotate(others, -1);
           witness = new ClusterClient(others, cluster.credentials());
         } else if (left.isEmpty()) {
@@ -103,6 +112,12 @@ final class MemberCommands {
       return status.path("cluster").equals(before.path("cluster"))
           && status.hasNonNull("leader")
           && status.hasNonNull("time");
+    }
+
+    private boolean isOfNodeThatLeft(JsonNode status, JsonNode before) {
+      return status.path("cluster").equals(before.path("cluster"))
+          && nodes.contains(status.path("node").asInt(-1))
+          && StatusText.isOfDrainedNode(status);
     }
 
     private List<JsonNode> membersIn(JsonNode status) {

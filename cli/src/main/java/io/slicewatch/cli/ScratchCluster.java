@@ -14,8 +14,8 @@ final class ScratchCluster implements AutoCloseable {
   private final LocalCluster cluster;
 
   /** Starts the nodes, and returns once they accept events. */
-  ScratchCluster(int nodes, int port) throws IOException {
-    cluster = new LocalCluster(new LocalCluster.Plan(folder, nodes, port, null, null, List.of()));
+  ScratchCluster(int nodes, int port, String... founding) throws IOException {
+    cluster = new LocalCluster(new LocalCluster.Plan(folder, nodes, port, null, null, List.of(founding)));
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     cluster.start();
   }

@@ -29,11 +29,12 @@ final class StatusText {
     this.maxRows = all ? Integer.MAX_VALUE : USUAL_ROWS;
   }
 
+  static boolean isOfDrainedNode(JsonNode status) {
+    return status.path("waits").findValuesAsString("reason").contains(OperatorReply.NodeView.DRAINED);
+  }
+
   String render() {
-    if (status
-        .path("waits")
-        .findValuesAsString("reason")
-        .contains(OperatorReply.NodeView.DRAINED)) {
+    if (isOfDrainedNode(status)) {
       return "Node %s has been drained from cluster %s, and no longer hears of it. Ask another node.%n"
           .formatted(text(status.path("node")), text(status.path("cluster")));
     }

@@ -2,6 +2,15 @@ package io.slicewatch.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.lane.Post;
+import io.slicewatch.cluster.lane.LaneMessage;
+import io.slicewatch.cluster.lane.HomeLanes;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import io.slicewatch.rules.program.FormerDeclarations;
 import io.slicewatch.cluster.control.OperatorReply;
 import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.kept.EventRetention;
@@ -44,6 +53,9 @@ final class BackupRoutes {
    *
    * @param values the settings' values, with the destinations' secrets
    * @param suspended by name, why each suspended rule is. Releases before 0.3.0 saved none
+   * @param formerDeclarations null if there are none, or from those releases
+   * @param delaysNs likewise. By event type, the delay that its senders have stated
+   * @param delaysUnknown true if no lane answered, and otherwise null
    */
   record Contents(
       int slicewatchBackup,
@@ -52,9 +64,12 @@ final class BackupRoutes {
       long verdictRetentionNs,
       @Nullable Map<String, String> ruleFiles,
       @Nullable Map<String, String> values,
-      @Nullable Map<String, String> suspended) {}
+      @Nullable Map<String, String> suspended,
+      @Nullable FormerDeclarations formerDeclarations,
+      @Nullable Map<String, Long> delaysNs, @Nullable Boolean delaysUnknown) {}
 
   private static final int FORMAT = 1;
+  private static final Duration LANE_PATIENCE = Duration.ofSeconds(5);
   private static final int MAX_BYTES = 2 * RuleFile.MAX_BYTES + (16 << 20);
 
   private final ClusterAccess cluster;
@@ -76,8 +91,12 @@ final class BackupRoutes {
 
   private Answer backUp() {
     cluster.control(new OperatorRequest.CatchUp(), OperatorReply.Done.class);
-    ClusterMap map = cluster.map();
-    Settings settings = map.settings();
+    OperatorReply.NodeView view = cluster.viewWithRules();
+    ClusterMap map = Objects.requireNonNull(view.map());
+    Settings settings = map.settings().withFormerDeclarations(FormerDeclarations.NONE);
+    FormerDeclarations former =
+        Objects.requireNonNull(view.services()).programs().latest(map).formerDeclarations();
+    Map<String, Long> delaysNs = delaysNs(map);
     return Answer.json(
         new Contents(
             FORMAT,
@@ -86,7 +105,37 @@ final class BackupRoutes {
             settings.verdictRetentionNs(),
             new TreeMap<>(map.inForce().ruleFiles()),
             settings.values(),
-            map.inForce().suspended().isEmpty() ? null : map.inForce().suspended()));
+            map.inForce().suspended().isEmpty() ? null : map.inForce().suspended(),
+            former.equals(FormerDeclarations.NONE) ? null : former,
+            delaysNs == null || delaysNs.isEmpty() ? null : delaysNs, delaysNs == null ? true : null));
+  }
+
+  /**
+   * Every lane that takes posts is told of each delay, so any of them will do. A cluster in which
+   * none answers is the one that most needs a backup, so this then gives null.
+   */
+  private @Nullable Map<String, Long> delaysNs(ClusterMap map) {
+    List<CompletableFuture<Message>> answers =
+        HomeLanes.all(map).stream()
+            .map(lane -> cluster.ask(lane.primary(), new LaneMessage.AskPast(), LANE_PATIENCE))
+            .toList();
+    Map<String, Long> longestNs = new TreeMap<>();
+    boolean isKnown = answers.isEmpty();
+    for (CompletableFuture<Message> answer : answers) {
+      if (ClusterAccess.await(answer) instanceof LaneMessage.Past past && past.delayNsByType() != null) {
+        isKnown = true;
+        past.delayNsByType().forEach((type, ns) -> longestNs.merge(type, ns, Math::max));
+      }
+    }
+    return isKnown ? longestNs : null;
+  }
+
+  private void announce(Map<String, Long> delaysNs) {
+    if (!delaysNs.isEmpty()) {
+      for (LogChain lane : HomeLanes.all(cluster.newestMap())) {
+        cluster.askPrimary(lane.id(), new Post.ExpectDelays(delaysNs), 0, Post.ExpectDelays.class);
+      }
+    }
   }
 
   /** It can be repeated, should it fail halfway. */
@@ -95,6 +144,12 @@ final class BackupRoutes {
     Map<String, String> files = new TreeMap<>(Call.required(backup.ruleFiles(), "rule_files"));
     files.forEach((name, text) -> Call.required(text, name));
     Map<String, String> suspended = Objects.requireNonNullElse(backup.suspended(), Map.of());
+    Map<String, Long> delaysNs = Objects.requireNonNullElse(backup.delaysNs(), Map.of());
+    delaysNs.forEach((type, ns) -> {
+      if (Call.required(ns, type) <= 0 || ns > MILLISECONDS.toNanos(Post.MAX_DELAY_MS)) {
+        throw HttpFailure.badRequest("the backup's delay of " + type + " is damaged");
+      }
+    });
     Set<String> unknown = new TreeSet<>(suspended.keySet());
     if (!files.isEmpty()) {
       cluster
@@ -107,12 +162,18 @@ final class BackupRoutes {
     }
     String name = UUID.nameUUIDFromBytes(backup.toString().getBytes(UTF_8)).toString();
     cluster.control(new OperatorRequest.Succeed(name, settings, files), OperatorReply.Done.class);
+    announce(delaysNs);
     if (!files.isEmpty()) {
       cluster.control(
           new OperatorRequest.ApplyRules(files, false, false), OperatorReply.Applied.class);
+      // Lanes keep the delays of only so many types that no file declares.
+      announce(delaysNs);
     }
     suspendAgain(suspended);
     String restored = "Restored the settings and " + files.size() + " rule files.";
+    if (Boolean.TRUE.equals(backup.delaysUnknown())) {
+      restored += " The backup lacks senders' delays, so announce each max_delay_ms again.";
+    }
     return Answer.json(Map.of("message", restored + " All time until now is a gap."));
   }
 
@@ -169,7 +230,7 @@ final class BackupRoutes {
             Call.required(Call.required(mute, "a mute").rule(), "a mute's rule");
             Call.required(mute.key(), "a mute's key");
           });
-      return Destination.withCursorsReset(settings);
+      return Destination.withCursorsReset(settings).withFormerDeclarations(Objects.requireNonNullElse(backup.formerDeclarations(), FormerDeclarations.NONE));
     } catch (JacksonException damaged) {
       throw HttpFailure.badRequest("the backup's destinations or mutes are damaged");
     }

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.control;
 
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.control.ControlMessage.Answer;
 import io.slicewatch.cluster.control.ControlMessage.Forward;
 import io.slicewatch.cluster.control.ControlMessage.Parcel;
@@ -335,15 +336,20 @@ final class Requests {
           "nothing was restored: a backup goes into a new cluster, which has had no rules");
     } else if (map.logs().isEmpty()) {
       return refuse("nothing was restored: the cluster needs a second node first");
+    } else if (map.level() < Release.SECOND_LEVEL
+        && earlier.values().containsKey(Settings.FORMER_DECLARATIONS)) {
+      return refuse("nothing was restored: this backup needs 'slicewatch upgrade finalize' first");
     }
     Map<String, String> values = new TreeMap<>(earlier.values());
     values.remove(EventRetention.CHANGED_KEY);
     values.putAll(own.values());
     values.put(Settings.RESTORED_FROM, request.backup());
+    boolean hasOwnWait = own.sourceWaitNs() != Settings.defaults(0).sourceWaitNs();
+    long waitNs = (hasOwnWait ? own : earlier).sourceWaitNs();
     draft.set(
         map.with(
             new Settings(
-                    own.clusterId(), earlier.sourceWaitNs(), earlier.verdictRetentionNs(), Map.of())
+                    own.clusterId(), waitNs, earlier.verdictRetentionNs(), Map.of())
                 .withValues(values)));
     return new OperatorReply.Done("the settings are restored");
   }

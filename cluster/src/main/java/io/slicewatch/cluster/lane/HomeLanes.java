@@ -8,10 +8,10 @@ import java.util.List;
  * Chooses a lane by a name's hash, for posts and bridges. The choice must never change, so it is
  * among the lanes that the cluster began with.
  */
-final class HomeLanes {
+public final class HomeLanes {
   private HomeLanes() {}
 
-  static List<LogChain> all(ClusterMap map) {
+  public static List<LogChain> all(ClusterMap map) {
     List<LogChain> lanes = map.lanes();
     return lanes.stream().filter(lane -> lane.fromNs() == lanes.getFirst().fromNs()).toList();
   }

@@ -92,6 +92,10 @@ public interface LaneMessage extends Message {
   /** Answered with {@link Past}. */
   record AskPast() implements LaneMessage {}
 
-  /** When a lane first logged each name of an event type. */
-  record Past(int lane, Map<String, Long> firstUseNs) implements LaneMessage {}
+  /**
+   * When a lane first logged each name of an event type.
+   *
+   * @param delayNsByType the delays that senders have stated. A lane of release 0.2.0 tells none
+   */
+  record Past(int lane, Map<String, Long> firstUseNs, @Nullable Map<String, Long> delayNsByType) implements LaneMessage {}
 }

@@ -113,6 +113,9 @@ public record Post(
     }
   }
 
+  /** The longest delay that a sender may state. */
+  public static final long MAX_DELAY_MS = 900_000;
+
   /**
    * What a sender says of the times that it gives without a promise. See {@link SenderDelays}.
    *

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.lane;
 
+import java.util.stream.Collectors;
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.map.PastTypes;
@@ -73,6 +74,13 @@ final class SenderDelays {
         stated(Map.of(event.name(), delayNs));
       }
     }
+  }
+
+  /** By type, the delays that hold the frontier back. */
+  Map<String, Long> inForce() {
+    return types.all().stream()
+        .filter(type -> types.delayNs(type) > 0)
+        .collect(Collectors.toMap(type -> type, types::delayNs));
   }
 
   private boolean hasRoomFor(String type) {

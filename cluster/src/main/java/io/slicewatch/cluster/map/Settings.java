@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.map;
 
+import tools.jackson.databind.json.JsonMapper;
+import io.slicewatch.rules.program.FormerDeclarations;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Map;
@@ -18,6 +20,9 @@ public record Settings(
 
   /** Among the values: a name for the backup from which this cluster was restored. */
   public static final String RESTORED_FROM = "restored-from";
+
+  /** Among the values: that backup's {@link FormerDeclarations}, as JSON. It never changes. */
+  public static final String FORMER_DECLARATIONS = "restored-declarations";
 
   /** Among the values: another {@link #crowd}, with which tests crowd a lane with few sources. */
   public static final String CROWD = "lane.crowd";
@@ -43,9 +48,25 @@ public record Settings(
     }
   }
 
-  /** The size of the values, with their keys. */
+  /** What was declared before this cluster was restored. It is set before any rules are. */
+  public FormerDeclarations formerDeclarations() {
+    String json = values.get(FORMER_DECLARATIONS);
+    return json == null ? FormerDeclarations.NONE : JsonMapper.shared().readValue(json, FormerDeclarations.class);
+  }
+
+  public Settings withFormerDeclarations(FormerDeclarations former) {
+    Map<String, String> all = new TreeMap<>(values);
+    all.remove(FORMER_DECLARATIONS);
+    if (!former.equals(FormerDeclarations.NONE)) {
+      all.put(FORMER_DECLARATIONS, JsonMapper.shared().writeValueAsString(former));
+    }
+    return withValues(all);
+  }
+
+  /** The size of the values that operators can change, with their keys. */
   public long valueChars() {
     return values.entrySet().stream()
+        .filter(each -> !each.getKey().equals(FORMER_DECLARATIONS))
         .mapToLong(each -> each.getKey().length() + each.getValue().length())
         .sum();
   }

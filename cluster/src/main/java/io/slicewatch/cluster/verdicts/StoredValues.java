@@ -10,6 +10,7 @@ import java.util.TreeMap;
 
 /** The small values that live in the verdict log, such as how far a webhook has been delivered. */
 final class StoredValues {
+  private static final String EXPIRED_KEY = "verdicts/expired-end";
   private static final byte FORMAT = 2;
   private static final int MAX_KEY_CHARS = 256;
   private static final int MAX_VALUE_BYTES = 64 << 10;
@@ -24,6 +25,16 @@ final class StoredValues {
   static byte[] entryFor(Put put) {
     byte[] encoded = Codec.encode(put);
     return ByteBuffer.allocate(1 + encoded.length).put(FORMAT).put(encoded).array();
+  }
+
+  /** The entry which says that the verdicts below an offset have expired, trimmed or not. */
+  static byte[] entryForExpiry(long end) {
+    return entryFor(new Put(EXPIRED_KEY, ByteBuffer.allocate(Long.BYTES).putLong(end).array()));
+  }
+
+  long expiredEnd() {
+    byte[] value = values.get(EXPIRED_KEY);
+    return value == null ? 0 : ByteBuffer.wrap(value).getLong();
   }
 
   /** Why a value cannot be stored, if it cannot. */

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.verdicts;
 
+import java.util.concurrent.TimeUnit;
 import io.slicewatch.cluster.log.Log;
 import io.slicewatch.cluster.log.Log.LogDisk;
 import io.slicewatch.cluster.services.DiskBudget;
@@ -14,6 +15,12 @@ final class Trimming {
   /** With less free than this, new verdicts wait for the trim, so that lanes never have to. */
   private static final long CROWDED_BYTES = 384L << 20;
 
+  /**
+   * A shard that restarts repeats the verdicts since its checkpoint, which may be 18 minutes old.
+   * So expired verdicts stay in the log until they are this old, unless their room is needed.
+   */
+  private static final long REPLAYED_NS = TimeUnit.MINUTES.toNanos(20);
+
   /** Entries that hold no verdict are trimmed once this many lead the log. */
   private static final long IDLE_ENTRIES = 1 << 16;
 
@@ -26,11 +33,12 @@ final class Trimming {
   /**
    * What should leave the log.
    *
+   * @param expiredEnd the offset before which readers should get nothing
    * @param forAge the offset before which nothing is wanted
    * @param forRoom the one before which all would have to go, for the rest to fit in the limit
    * @param oldestStoredNs what was stored before this time is too old
    */
-  record Cut(long forAge, long forRoom, long limitBytes, long oldestStoredNs) {}
+  record Cut(long expiredEnd, long forAge, long forRoom, long limitBytes, long oldestStoredNs) {}
 
   private final Log log;
   private final VerdictRuns runs;
@@ -103,13 +111,21 @@ final class Trimming {
     }
     bytesNotYetFreed -= bytesNotYetFreed / 4;
     isCutByDisk = false;
+    long limitBytes = Math.min(diskLimitBytes, retention.maxBytes());
     long bytes = runs.bytes();
     long oldestStoredNs = nowNs - retention.ageNs();
+    long expiredEnd =
+        runs.whole().stream()
+            .takeWhile(run -> run.storedNs() < oldestStoredNs || run.end() <= runs.expiredEnd())
+            .mapToLong(VerdictRun::end)
+            .max()
+            .orElse(0);
     long forAge = trimOffset;
     long forRoom = trimOffset;
     long firstWanted = Math.min(log.committedEnd(), runs.bundles().firstEntry());
     for (VerdictRun run : runs.whole()) {
-      boolean isOld = run.storedNs() < oldestStoredNs;
+      boolean isExpired = run.end() <= expiredEnd;
+      boolean isOld = isExpired && (run.storedNs() < nowNs - REPLAYED_NS || bytes > limitBytes);
       firstWanted = isOld ? firstWanted : Math.min(firstWanted, run.firstOffset());
       boolean isUnwanted = isOld || bytes > retention.maxBytes();
       if (!isUnwanted && bytes <= diskLimitBytes) {
@@ -123,8 +139,7 @@ final class Trimming {
     }
     ticksSinceCut = isCutByDisk ? 0 : Math.min(REMEMBERED_TICKS, ticksSinceCut + 1);
     forAge = firstWanted - forAge > IDLE_ENTRIES ? firstWanted : forAge;
-    long limitBytes = Math.min(diskLimitBytes, retention.maxBytes());
-    return new Cut(forAge, Math.max(forAge, forRoom), limitBytes, oldestStoredNs);
+    return new Cut(expiredEnd, forAge, Math.max(forAge, forRoom), limitBytes, oldestStoredNs);
   }
 
   /** Whether the last {@link #cut} dropped verdicts that the operator wants kept. */

@@ -108,7 +108,8 @@ final class VerdictRuns {
     expire(trimmedEnd);
   }
 
-  private void expire(long offset) {
+  /** Hides what lies below an offset from readers. Whole runs stay until they are trimmed. */
+  void expire(long offset) {
     expiredEnd = Math.max(expiredEnd, offset);
     bundles.expire(expiredEnd);
   }
@@ -141,6 +142,11 @@ final class VerdictRuns {
     return Stream.concat(bundled(), runs.stream()).toList();
   }
 
+  /** The runs that have not expired. */
+  Stream<VerdictRun> kept() {
+    return all().stream().filter(run -> run.end() > expiredEnd);
+  }
+
   /** Every run, with the offset of the entry in which it starts. */
   Stream<Bundles.Place> places() {
     return Stream.concat(
@@ -171,8 +177,13 @@ final class VerdictRuns {
     return wholeFrom;
   }
 
-  /** No verdict is kept from before this offset. */
+  /** No verdict is kept for readers from before this offset. */
   long firstKept() {
+    return Math.max(firstStored(), expiredEnd);
+  }
+
+  /** Nor is any from before this one kept to recognise its repeats. */
+  long firstStored() {
     return bundled().mapToLong(VerdictRun::firstOffset).findFirst().orElse(wholeFrom);
   }
 

@@ -92,6 +92,7 @@ public final class VerdictStore implements LogOwner {
   private long trimOffset;
   private @Nullable Term term;
   private long appliedEnd;
+  private long expiringEnd;
   private long cutByDiskNs;
 
   public VerdictStore(Context context, NodeServices services, ClusterMap map) {
@@ -125,6 +126,7 @@ public final class VerdictStore implements LogOwner {
     appliedEnd = offset + 1;
     if (StoredValues.isPut(entry)) {
       downtime.applyPut(entry);
+      runs.expire(values.expiredEnd());
     } else if (Bundle.isBundle(entry)) {
       long bytesBefore = runs.bytes();
       runs.add(offset, Bundle.of(entry));
@@ -225,7 +227,7 @@ public final class VerdictStore implements LogOwner {
 
   private Span span(FindSince find) {
     long first =
-        runs.all().stream()
+        runs.kept()
             .filter(run -> run.maxTimeNs() >= find.timeNs())
             .mapToLong(VerdictRun::firstOffset)
             .findFirst()
@@ -235,8 +237,8 @@ public final class VerdictStore implements LogOwner {
 
   private Summary summary() {
     return new Summary(
-        runs.verdicts(),
-        runs.bytes(),
+        runs.kept().mapToLong(VerdictRun::verdicts).sum(),
+        runs.kept().mapToLong(VerdictRun::bytes).sum(),
         term().trimming().diskLimitBytes(),
         cutByDiskNs,
         new TreeMap<>(values.all()));
@@ -256,7 +258,7 @@ public final class VerdictStore implements LogOwner {
     runs.trim(trimOffset);
     term().trimming().trimmed(bytesBefore - runs.bytes());
     runs.forgetLostBundles(term().log());
-    term().appender().trimmed(runs.firstKept());
+    term().appender().trimmed(runs.firstStored());
   }
 
   private void tick() {
@@ -268,8 +270,12 @@ public final class VerdictStore implements LogOwner {
     }
     long ageingNs = downtime.ageingNs(nowNs);
     runs.expireBundles(ageingNs - retention.ageNs());
-    long keptFrom =
-        term().compactor().aimAt(term().trimming().cut(trimOffset, retention, ageingNs));
+    Trimming.Cut cut = term().trimming().cut(trimOffset, retention, ageingNs);
+    if (cut.expiredEnd() > Math.max(cut.forAge(), Math.max(runs.expiredEnd(), expiringEnd))) {
+      expiringEnd = cut.expiredEnd();
+      term().log().append(StoredValues.entryForExpiry(expiringEnd));
+    }
+    long keptFrom = term().compactor().aimAt(cut);
     cutByDiskNs = term().trimming().isCutByDisk() ? nowNs : cutByDiskNs;
     if (keptFrom > trimOffset) {
       context.send(

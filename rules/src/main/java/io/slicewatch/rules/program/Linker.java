@@ -246,15 +246,28 @@ final class Linker {
     return types.getLast();
   }
 
-  private RoutedType typeFor(EventDeclaration event, Collection<VersionHistory> users) {
-    Set<String> dispensable = new TreeSet<>(addedFields.apply(event.name()));
-    dispensable.removeIf(field -> event.schema().indexOf(field) < 0);
+  /** For each event that has any, the fields of its last declaration that an earlier one lacked. */
+  Map<String, List<String>> addedFields() {
+    Map<String, List<String>> added = new TreeMap<>();
+    declared.forEach((name, event) -> added.put(name, List.copyOf(addedFieldsOf(event))));
+    added.values().removeIf(List::isEmpty);
+    return added;
+  }
+
+  private Set<String> addedFieldsOf(EventDeclaration event) {
+    Set<String> added = new TreeSet<>(addedFields.apply(event.name()));
+    added.removeIf(field -> event.schema().indexOf(field) < 0);
     for (EventSchema.Field field : event.schema().fields()) {
       if (!field.isPresence()
           && !Objects.requireNonNull(commonFields.get(event.name())).contains(field)) {
-        dispensable.add(field.name());
+        added.add(field.name());
       }
     }
+    return added;
+  }
+
+  private RoutedType typeFor(EventDeclaration event, Collection<VersionHistory> users) {
+    Set<String> dispensable = addedFieldsOf(event);
     if (!dispensable.isEmpty()) {
       users.forEach(
           version -> dispensable.removeAll(version.fieldsUsed(event.name(), isAtSecondLevel)));

@@ -33,13 +33,18 @@ public final class Program {
   private final Map<String, RoutedType> latestTypes;
   private final Map<String, List<RuleVersion>> rulesByName;
   private final Renames renames;
+  private final Function<String, Set<String>> formerlyAddedFields;
+  private final List<FormerDeclarations.Spelt> formerSpellings;
+  private final Map<String, List<String>> addedFields;
 
   private Program(
-      List<AppliedRules> history, long seed, Function<String, Set<String>> addedFields) {
+      List<AppliedRules> history, long seed, Function<String, Set<String>> formerlyAddedFields, List<FormerDeclarations.Spelt> formerSpellings) {
+    this.formerlyAddedFields = formerlyAddedFields;
+    this.formerSpellings = formerSpellings;
     this.seed = seed;
     this.hasher = Hashing.komihash5_0(seed);
     this.history = List.copyOf(history);
-    Linker linker = new Linker(addedFields);
+    Linker linker = new Linker(formerlyAddedFields);
     history.forEach(linker::apply);
     this.rules = linker.finish();
     this.stoppedEarly =
@@ -48,7 +53,8 @@ public final class Program {
     this.typesByName = linker.typesByName;
     this.latestTypes = linker.inForce;
     this.rulesByName = rules.stream().collect(Collectors.groupingBy(RuleVersion::name));
-    this.renames = new Renames(this.history, latest());
+    this.renames = new Renames(formerSpellings, this.history, latest());
+ this.addedFields = linker.addedFields();
   }
 
   /**
@@ -58,7 +64,12 @@ public final class Program {
    * @param seed the cluster's seed for positions
    */
   public static Program of(List<AppliedRules> history, long seed) {
-    return new Program(history, seed, _ -> Set.of());
+    return of(history, seed, FormerDeclarations.NONE);
+  }
+
+  /** The same, for a history that began with a restore. */
+  public static Program of(List<AppliedRules> history, long seed, FormerDeclarations former) {
+    return new Program(history, seed, event -> Set.copyOf(former.addedFields().getOrDefault(event, List.of())), former.spellings());
   }
 
   /**
@@ -68,7 +79,7 @@ public final class Program {
    */
   public static Program ofPastEvents(
       List<AppliedRules> history, Function<String, Set<String>> addedFields) {
-    return new Program(history, 0, addedFields);
+    return new Program(history, 0, addedFields, List.of());
   }
 
   /** The program for rules that have always been in force, with seed 0. */
@@ -92,7 +103,12 @@ public final class Program {
             true,
             true,
             !history.isEmpty() && history.getLast().isAtSecondLevel()));
-    return of(longer, seed);
+    return new Program(longer, seed, formerlyAddedFields, formerSpellings);
+  }
+
+  /** What a history that begins with the newest files needs, to take all that this one takes. */
+  public FormerDeclarations formerDeclarations() {
+    return new FormerDeclarations(addedFields, renames.former(history.size()));
   }
 
   public long seed() {

@@ -1,5 +1,6 @@
 package io.slicewatch.rules.program;
 
+import java.util.Comparator;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.EventDeclaration;
 import java.util.ArrayDeque;
@@ -22,7 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * That is so when an event is renamed and keeps its {@code from}, or is split with {@code if}.
  */
 public final class Renames {
-  public static final Renames NONE = new Renames(List.of(), RuleSet.EMPTY);
+  public static final Renames NONE = new Renames(List.of(), List.of(), RuleSet.EMPTY);
 
   /**
    * The changes for which a name had a spelling. Leaving the files does not end that, since a
@@ -34,9 +35,9 @@ public final class Renames {
     final int from;
     int until = Integer.MAX_VALUE;
 
-    Tenure(EventDeclaration event, int from) {
-      this.name = event.name();
-      this.spelling = event.spelling();
+    Tenure(String name, String spelling, int from) {
+      this.name = name;
+      this.spelling = spelling;
       this.from = from;
     }
 
@@ -51,8 +52,11 @@ public final class Renames {
   private final Map<String, Set<String>> heirsByName = new ConcurrentHashMap<>();
   private final boolean isEmpty;
 
-  Renames(List<AppliedRules> history, RuleSet latest) {
+  Renames(List<FormerDeclarations.Spelt> former, List<AppliedRules> history, RuleSet latest) {
     declared = latest.declarations();
+    for (FormerDeclarations.Spelt each : former) {
+      add(each.name(), each.spelling(), each.from()).until = each.until();
+    }
     for (int change = 0; change < history.size(); change++) {
       for (EventDeclaration event : history.get(change).rules().declarations().values()) {
         note(event, change);
@@ -70,8 +74,42 @@ public final class Renames {
       }
       own.getLast().until = change;
     }
-    own.add(new Tenure(event, change));
-    bySpelling.computeIfAbsent(event.spelling(), _ -> new ArrayList<>()).add(own.getLast());
+    add(event.name(), event.spelling(), change);
+  }
+
+  private Tenure add(String name, String spelling, int from) {
+    Tenure tenure = new Tenure(name, spelling, from);
+    byName.computeIfAbsent(name, _ -> new ArrayList<>()).add(tenure);
+    bySpelling.computeIfAbsent(spelling, _ -> new ArrayList<>()).add(tenure);
+    return tenure;
+  }
+
+  /** What the newest files do not show of a history of this many changes, oldest first. */
+  List<FormerDeclarations.Spelt> former(int changes) {
+    return byName.values().stream()
+        .flatMap(List::stream)
+        .filter(each -> !isShownByFiles(each))
+        .sorted(Comparator.<Tenure>comparingInt(each -> each.from).thenComparing(each -> each.name))
+        .map(each ->
+            new FormerDeclarations.Spelt(
+                each.name,
+                each.spelling,
+                each.from - changes,
+                each.until == Integer.MAX_VALUE ? each.until : each.until - changes))
+        .toList();
+  }
+
+  private boolean isShownByFiles(Tenure tenure) {
+    return bySpelling.getOrDefault(tenure.spelling, List.of()).stream()
+        .allMatch(each ->
+            each.from == tenure.from
+                && declared.containsKey(each.name)
+                && byName.getOrDefault(each.name, List.of()).size() == 1);
+  }
+
+  /** Whether any file has had an event of this name, if only before a restore. */
+  public boolean wasEverDeclared(String name) {
+    return byName.containsKey(name);
   }
 
   /** If this is true, no name has an heir. */

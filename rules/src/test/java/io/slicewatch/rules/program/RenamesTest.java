@@ -46,7 +46,24 @@ class RenamesTest {
     assertThat(of(A, respelt, respelt + B).heirsOf("a")).isEmpty();
   }
 
+  @Test
+  void formerNamesAndAddedFieldsOutliveAnyNumberOfRestores() {
+    String last = "event c from \"T\"(id: key, shop: text)";
+    Program program = after(FormerDeclarations.NONE, A, B, B.replace("S", "T"), "event c from \"T\"(id: key)", last);
+    for (int restores = 0; restores < 3; restores++) {
+      program = after(program.formerDeclarations(), "").followedBy(RuleSet.compile(last));
+
+      assertThat(program.renames().heirsOf("a")).containsExactly("c");
+      assertThat(program.latestType("c").dispensableFields()).containsExactly("shop");
+    }
+    assertThat(after(FormerDeclarations.NONE, "", A, A).formerDeclarations()).isEqualTo(FormerDeclarations.NONE);
+  }
+
   private static Renames of(String... texts) {
+    return after(FormerDeclarations.NONE, texts).renames();
+  }
+
+  private static Program after(FormerDeclarations former, String... texts) {
     return Program.of(
             IntStream.range(0, texts.length)
                 .mapToObj(i ->
@@ -55,7 +72,6 @@ class RenamesTest {
                         i,
                         Set.of()))
                 .toList(),
-            0)
-        .renames();
+0, former);
   }
 }

@@ -146,7 +146,7 @@ public final class ClusterAccess {
   }
 
   /** The view of a node that knows the rules. One that is starting would seem to have none. */
-  OperatorReply.NodeView viewWithRules() {
+  public OperatorReply.NodeView viewWithRules() {
     OperatorReply.NodeView view = view();
     if (view.services() == null) {
       throw HttpFailure.unavailable("this node does not know the rules yet: " + view.notReady());

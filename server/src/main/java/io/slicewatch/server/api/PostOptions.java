@@ -49,7 +49,6 @@ record PostOptions(
   private static final long MAX_ERROR_MS = 86_400_000;
 
   /** Rules wait for as long, and shards keep all their events meanwhile. */
-  private static final long MAX_DELAY_MS = 900_000;
 
   /** Leaves 40 bits, which tell bodies apart and are still a short sequence number. */
   private static final int BODY_HASH_SHIFT = 24;
@@ -106,7 +105,7 @@ record PostOptions(
         call.number("sequence", 0, Long.MAX_VALUE / 2),
         numbered ? null : key,
         ownTimes ? new Post.OwnTimes(errorNs, promiseNs, closes, listed, pauses) : null,
-        isBatched ? batching(call.number("max_delay_ms", 0, MAX_DELAY_MS), errorNs) : null,
+        isBatched ? batching(call.number("max_delay_ms", 0, Post.MAX_DELAY_MS), errorNs) : null,
         onArrival,
         listed);
   }
@@ -117,7 +116,7 @@ record PostOptions(
     boolean fits = source != null && source.getBytes(UTF_8).length <= Protocol.MAX_NAME_BYTES;
     boolean isTimed = call.parameter("max_delay_ms") != null || call.parameter("error_ms") != null;
     long errorMs = numberOr(call, "error_ms", DEFAULT_ERROR_MS, MAX_ERROR_MS);
-    long delayMs = numberOr(call, "max_delay_ms", 0, MAX_DELAY_MS);
+    long delayMs = numberOr(call, "max_delay_ms", 0, Post.MAX_DELAY_MS);
     Post.Batching batching = isTimed ? batching(delayMs, MILLISECONDS.toNanos(errorMs)) : null;
     return new PostOptions(fits ? source : null, null, 0, null, null, batching, false, null);
   }

@@ -131,8 +131,6 @@ final class Readings {
 
   /** What a source declares for a type that it names, or null if no file has ever had it. */
   @Nullable EventSchema schemaOf(String type) {
-    return program.typesNamed(type).isEmpty()
-        ? null
-        : present.getOrDefault(type, EventSchema.of(type));
+    return renames().wasEverDeclared(type) ? present.getOrDefault(type, EventSchema.of(type)) : null;
   }
 }

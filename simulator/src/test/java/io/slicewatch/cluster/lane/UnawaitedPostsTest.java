@@ -86,7 +86,7 @@ class UnawaitedPostsTest {
 
   private void otherLaneHasHad(Map<String, Long> firstUseNs) {
     assertThat(rig.toAgent).anyMatch(LaneMessage.AskPast.class::isInstance);
-    rig.tell(new LaneMessage.Past(OTHER_LANE, firstUseNs));
+    rig.tell(new LaneMessage.Past(OTHER_LANE, firstUseNs, Map.of()));
     rig.run(100);
   }
 }

@@ -397,7 +397,42 @@ class VerdictLogTest {
     assertThat(list()).hasSize(11);
     rig.run(30_000);
     assertThat(list()).containsExactly(10L);
+    rig.world.runFor(Duration.ofMinutes(20).minus(RETENTION));
     assertThat(rig.chain().trimOffset()).isPositive();
+  }
+
+  @Test
+  void aReplayStoresNoExpiredVerdictAgainAndAFailoverBringsNoneBack() {
+    publish(shard, "r", 0, 10);
+    rig.world.runFor(RETENTION.plusSeconds(30));
+    assertThat(list()).isEmpty();
+    failOver();
+
+    publish(twin, "r", 0, 11);
+    awaitPublished();
+
+    assertThat(list()).containsExactly(10L);
+    assertThat(ask(new Query(), Summary.class).verdicts()).isOne();
+  }
+
+  @Test
+  void expiredVerdictsMakeRoomBeforeAnyOthersAndWithoutAWarning() {
+    rig.world.hosts().forEach(host -> host.disk().setCapacity(560L << 20));
+    int count = 0;
+    for (; ask(new Query(), Summary.class).bytes() < 20 << 20; count += 100_000) {
+      publish(shard, "r", count, 100_000);
+      awaitPublished();
+    }
+    rig.world.runFor(RETENTION.plusSeconds(30));
+    for (int first = count; first < 2 * count; first += 100_000) {
+      publish(shard, "r", first, 100_000);
+      awaitPublished();
+    }
+    rig.run(15_000);
+
+    assertThat(rig.chain().trimOffset()).isPositive();
+    assertThat(list()).hasSize(count);
+    assertThat(ask(new Query(), Summary.class).cutByDiskNs()).isZero();
   }
 
   /** To the verdict log, a cluster whose time was put forward looks like one that was down. */
