@@ -94,7 +94,7 @@ class StopAndRestoreTest {
       for (String text : List.of(wider, renamed)) {
         run(old, "rules", "apply", Files.writeString(rules, text).toString()).outIfOk();
       }
-      assertThat(described(old).post("/v1/events?max_delay_ms=8000&types=pay", "").status()).isEqualTo(200);
+      assertThat(described(old).post("/v1/events?max_delay_ms=8000&error_ms=50&types=pay", "").status()).isEqualTo(200);
       run(old, "backup", backup).outIfOk();
     }
     try (ScratchCluster fresh = new ScratchCluster(2, LocalCluster.freePorts(2), "--source-wait=31s")) {
@@ -106,7 +106,7 @@ class StopAndRestoreTest {
       String bridge = "/v1/events?source=b&incarnation=1&sequence=0&types=alarm&promise=" + client.call("GET", "/v1/time", null).path("time_ns").asLong();
       assertThat(described(fresh).post(bridge, "").status()).isEqualTo(200);
       JsonNode next = eventually(() -> client.call("GET", "/v1/backup", null), saved -> !saved.has("delays_unknown"));
-      assertThat(next.at("/delays_ns/pay").asLong(0)).isEqualTo(8_000_000_000L);
+      assertThat(next.at("/delays_ns/pay").asLong(0)).isEqualTo(8_100_000_000L);
       assertThat(next.path("former_declarations").toString()).contains("shop", "alarm");
       assertThat(next.path("source_wait_ns").asLong()).isEqualTo(31_000_000_000L);
       run(fresh, "restore", backup).outIfOk();

@@ -3,6 +3,7 @@ package io.slicewatch.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import io.slicewatch.wire.Protocol;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.lane.Post;
@@ -146,7 +147,7 @@ final class BackupRoutes {
     Map<String, String> suspended = Objects.requireNonNullElse(backup.suspended(), Map.of());
     Map<String, Long> delaysNs = Objects.requireNonNullElse(backup.delaysNs(), Map.of());
     delaysNs.forEach((type, ns) -> {
-      if (Call.required(ns, type) <= 0 || ns > MILLISECONDS.toNanos(Post.MAX_DELAY_MS)) {
+      if (Call.required(ns, type) <= 0 || ns > MILLISECONDS.toNanos(Post.MAX_DELAY_MS) + 2L * Protocol.MAX_ERROR_NS) {
         throw HttpFailure.badRequest("the backup's delay of " + type + " is damaged");
       }
     });

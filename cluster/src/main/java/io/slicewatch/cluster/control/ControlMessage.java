@@ -70,6 +70,7 @@ public sealed interface ControlMessage extends Message {
    * @param isSlow whether most members that it has asked keep answering it late
    * @param isStopping whether its process has been told to end
    * @param holdsKeptEvents whether it has any that a drain must hand on first
+   * @param diskIsSlow whether its last small write took so long that a log would leave it
    */
   record Health(
       long roomBytes,
@@ -81,7 +82,7 @@ public sealed interface ControlMessage extends Message {
       List<Integer> foundLossy,
       boolean isSlow,
       boolean isStopping,
-      boolean holdsKeptEvents) {}
+      boolean holdsKeptEvents, boolean diskIsSlow) {}
 
   /** Between agents, to time a link. The receiver of one that doubts it times its own links too. */
   record Ping(long round, boolean doubts) implements ControlMessage {}

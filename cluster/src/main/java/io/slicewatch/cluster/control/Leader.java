@@ -184,6 +184,7 @@ final class Leader {
       heartbeat.lanes().forEach(history::record);
       heartbeat.lanes().forEach(lanes::record);
       history.recordRoom(member.id(), heartbeat.health().roomBytes());
+      history.recordDiskSpeed(member.id(), heartbeat.health().diskIsSlow());
     }
     long clusterNs = clock.isSet() ? clock.nowNs() : 0;
     context.send(

@@ -23,6 +23,7 @@ final class HealthCheck {
 
   private static final String PROBE = "probe";
   private static final int TICKS_BETWEEN_PROBES = 3;
+  private static final long SLOW_PROBE_NS = Duration.ofMillis(300).toNanos();
   private static final int DISK_TICKS = 8;
   private static final int LINK_TICKS = 3;
   private static final int MOST_SUSPECTS = 16;
@@ -39,6 +40,7 @@ final class HealthCheck {
   private final Map<Integer, Integer> found = new TreeMap<>();
 
   private boolean probing;
+  private boolean diskIsSlow;
   private int ticksSinceProbe;
   private int ticksWithoutRoom;
 
@@ -64,7 +66,11 @@ final class HealthCheck {
     if (++ticksSinceProbe >= TICKS_BETWEEN_PROBES && !probing) {
       ticksSinceProbe = 0;
       probing = true;
-      context.disk().replace(PROBE, new byte[1], () -> probing = false);
+      long startNs = context.monotonicNs();
+      context.disk().replace(PROBE, new byte[1], () -> {
+        probing = false;
+        diskIsSlow = context.monotonicNs() - startNs >= SLOW_PROBE_NS;
+      });
     }
     ticksWithoutRoom = budget.lacksRoom(context.disk().freeBytes()) ? ticksWithoutRoom + 1 : 0;
     knocks.keySet().removeIf(node -> map == null || !map.isUp(node));
@@ -102,6 +108,6 @@ final class HealthCheck {
         links.lossyNodes(),
         links.isSelfSlow(),
         isStopping,
-        keeping.holdsEvents());
+        keeping.holdsEvents(), diskIsSlow);
   }
 }

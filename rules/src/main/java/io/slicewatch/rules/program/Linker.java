@@ -1,5 +1,6 @@
 package io.slicewatch.rules.program;
 
+import java.util.stream.Collectors;
 import io.slicewatch.rules.Lengthening;
 import io.slicewatch.rules.RuleChange;
 import io.slicewatch.rules.RuleKey;
@@ -81,6 +82,9 @@ final class Linker {
       isPastFirstRelease = true;
       versions.forEach(version -> version.firstReleaseUntilNs = timeNs);
     }
+    if (isAtSecondLevel) {
+      inheritFields(change.rules().declarations().values());
+    }
     for (EventDeclaration event : change.rules().declarations().values()) {
       List<EventSchema.Field> fields = event.schema().fields();
       declared.put(event.name(), event);
@@ -107,6 +111,22 @@ final class Linker {
       place(versions.subList(firstNew, versions.size()));
     }
     connect(timeNs);
+  }
+
+  /** A new name for a known spelling gets the same records, with no more fields than they had. */
+  private void inheritFields(Collection<EventDeclaration> events) {
+    Map<String, List<EventDeclaration>> newBySpelling =
+        events.stream()
+            .filter(event -> !declared.containsKey(event.name()))
+            .collect(Collectors.groupingBy(EventDeclaration::spelling));
+    for (EventDeclaration former : declared.values()) {
+      for (EventDeclaration heir : newBySpelling.getOrDefault(former.spelling(), List.of())) {
+        List<String> sent = former.without(addedFieldsOf(former)).fieldSpellings();
+        commonFields
+            .computeIfAbsent(heir.name(), _ -> new HashSet<>(heir.schema().fields()))
+            .removeIf(field -> !sent.contains(heir.spelling(heir.schema().indexOf(field.name()))));
+      }
+    }
   }
 
   private void place(List<VersionHistory> started) {

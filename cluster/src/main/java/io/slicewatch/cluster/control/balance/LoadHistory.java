@@ -37,6 +37,7 @@ public final class LoadHistory {
   private final Map<Long, ShardLoad> reports = new HashMap<>();
   private final Map<Integer, LaneLoad> lanes = new TreeMap<>();
   private final Set<Integer> lowDisks = new TreeSet<>();
+  private final Set<Integer> slowDisks = new TreeSet<>();
   private final Demand demand = new Demand();
   private final Capacities capacities = new Capacities();
   private final MoveRateLimit rateLimit = new MoveRateLimit();
@@ -74,6 +75,23 @@ public final class LoadHistory {
     }
   }
 
+  public void recordDiskSpeed(int node, boolean isSlow) {
+    if (isSlow) {
+      slowDisks.add(node);
+    } else {
+      slowDisks.remove(node);
+    }
+  }
+
+  /** A slow disk counts only while two others are fast, since no log would leave it otherwise. */
+  private Set<Integer> latelySlow(ClusterMap map) {
+    Set<Integer> nodes = new TreeSet<>(capacities.latelySlow());
+    if (map.members().stream().filter(Member::up).count() - slowDisks.size() >= 2) {
+      nodes.addAll(slowDisks);
+    }
+    return nodes;
+  }
+
   /** The nodes whose logs are short of room. */
   public Set<Integer> lowDisks() {
     return Collections.unmodifiableSet(lowDisks);
@@ -94,6 +112,7 @@ public final class LoadHistory {
   public void advance(ClusterMap map) {
     reports.keySet().removeIf(id -> !isRunning(map, map.shard(id)));
     lowDisks.removeIf(node -> !map.isUp(node));
+    slowDisks.removeIf(node -> !map.isUp(node));
     List<Range> ranges = Range.of(map);
     boolean jumped = demand.forecast(ranges, map.members().size());
     ranges.forEach(this::measure);
@@ -283,7 +302,7 @@ public final class LoadHistory {
         cores,
         backlogged,
         saturated,
-        capacities.latelySlow(),
+        latelySlow(map),
         tooMuch || late,
         late,
         rateLimit.allowance(),

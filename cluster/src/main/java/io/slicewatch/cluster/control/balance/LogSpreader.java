@@ -41,6 +41,7 @@ final class LogSpreader {
         Member giver = plan.member(pair.get(role));
         int partner = pair.get(1 - role);
         plan.nodes.stream()
+            .filter(plan::isTrusted)
             .filter(node -> share(node, 1) < share(giver, 0))
             .filter(node ->
                 plan.canPair(node.id(), partner) || (role == PRIMARY && node.id() == partner))
