@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.node;
 
+import io.slicewatch.rules.ast.EventDeclaration;
+import io.slicewatch.wire.EventSchema;
 import io.slicewatch.rules.HandoverSteps;
 import io.slicewatch.rules.LostKeys;
 import io.slicewatch.rules.RepeatingTimers;
@@ -63,6 +65,45 @@ record ChangeHazard(List<String> rules, String harm, String remedy) {
         changedRules(present, before, after, HandoverSteps::keepsOldLimitForEver),
         "a total that is never reset would give suspects by its old limit for ever, after this edit of",
         FRESH_OR_ANEW + " To keep the old totals too, add the new text under another name.");
+  }
+
+  /** An old text would read another record or member than before, with no gap. */
+  static ChangeHazard ofReusedNames(Program present, Program next) {
+    RuleSet after = next.latest();
+    List<RuleChange> changes = present.changes(present.latest(), after);
+    List<String> rules = new ArrayList<>();
+    for (RuleChange change : changes.subList(0, after.rules().size())) {
+      if (present.rulesNamed(change.rule()).stream()
+          .filter(version -> change.kind() == RuleChange.Kind.CHANGED || version.drainFromNs() != Long.MAX_VALUE)
+          .flatMap(version -> version.arrivals().stream())
+          .filter(route -> route.appliesAt(Long.MAX_VALUE - 1))
+          .map(route -> route.type().declaration())
+          .anyMatch(old -> reusesName(old, next) && !reusesName(old, present))) {
+        rules.add(change.rule());
+      }
+    }
+    return new ChangeHazard(
+        rules,
+        "this renames an event or a field, and gives its old name to another. An old text goes by names, and would read the wrong one, in",
+        "Give the newcomer a name of its own. Or first apply the file without the rule: its instances are forgotten, and its past is a gap.");
+  }
+
+  /** Whether a declaration's name, or a field's, has left a spelling to another name. */
+  private static boolean reusesName(EventDeclaration old, Program program) {
+    RuleSet rules = program.latest();
+    EventDeclaration next = rules.declarations().get(old.name());
+    if (next == null || !next.respells(old)) {
+      return false;
+    }
+    for (EventSchema.Field field : old.schema().declaredFields()) {
+      String spelling = old.spelling(old.schema().indexOf(field.name()));
+      int now = next.schema().indexOf(field.name());
+      if (now >= 0 && !next.spelling(now).equals(spelling) && next.fieldSpellings().contains(spelling)) {
+        return true;
+      }
+    }
+    return !next.spelling().equals(old.spelling())
+        && program.renames().heirsOf(old.name()).stream().anyMatch(heir -> rules.declaration(heir).spelling().equals(old.spelling()));
   }
 
   /** Every version that still runs hands its keys to the new text, so each is tested with it. */

@@ -210,6 +210,7 @@ public final class RuleDesk implements Actor {
     if (!apply.request.prune()) {
       ChangeHazard.ofDisplacing(programs.latest(map), merge.displacedRules(before, after)).refuse();
     }
+    ChangeHazard.ofReusedNames(programs.latest(map), next).refuse();
     if (!apply.request.fresh()) {
       ChangeHazard.ofLosingKeys(programs.latest(map), before, after).refuse();
       ChangeHazard.ofRepeatingTimers(programs.latest(map), before, after).refuse();

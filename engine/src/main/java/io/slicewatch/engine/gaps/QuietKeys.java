@@ -99,6 +99,7 @@ final class QuietKeys {
   void refused(Occasion.Event event) {
     RuleShape shape = cases.shape();
     if (shape.quietNs != Timer.NEVER
+        && (shape.isFlat() || isAtSecondLevel(event.timeNs()))
         && !cases.presumption.isExact()
         && shape.isWriter(event.route().trigger())) {
       boolean ends =

@@ -1,5 +1,6 @@
 package io.slicewatch.rules.program;
 
+import java.util.NavigableMap;
 import java.util.stream.Collectors;
 import io.slicewatch.rules.Lengthening;
 import io.slicewatch.rules.RuleChange;
@@ -43,9 +44,10 @@ final class Linker {
   final List<RoutedType> types = new ArrayList<>();
   final Map<String, List<RoutedType>> typesByName = new HashMap<>();
 
-  /** By event, the type through which it reaches the latest rules that have no team. */
-  final Map<String, RoutedType> inForce = new HashMap<>();
+  /** By event, the type through which it reaches the rules that have no team, from each change on. */
+  final Map<String, NavigableMap<Integer, RoutedType>> inForce = new HashMap<>();
 
+  private int changes;
   private final List<VersionHistory> versions = new ArrayList<>();
   private final Map<String, List<VersionHistory>> versionsByName = new HashMap<>();
   private final Map<String, EventDeclaration> declared = new LinkedHashMap<>();
@@ -111,6 +113,7 @@ final class Linker {
       place(versions.subList(firstNew, versions.size()));
     }
     connect(timeNs);
+    changes++;
   }
 
   /** A new name for a known spelling gets the same records, with no more fields than they had. */
@@ -229,7 +232,11 @@ final class Linker {
                 Objects.requireNonNull(declared.get(some.event)),
                 users.getOrDefault(some, List.of()));
     for (String event : declared.keySet()) {
-      inForce.put(event, typeByUsers.computeIfAbsent(new Users(event, TeamNames.NONE), typeOf));
+      RoutedType type = typeByUsers.computeIfAbsent(new Users(event, TeamNames.NONE), typeOf);
+      NavigableMap<Integer, RoutedType> byChange = inForce.computeIfAbsent(event, _ -> new TreeMap<>());
+      if (byChange.isEmpty() || byChange.lastEntry().getValue().index() != type.index()) {
+        byChange.put(changes, type);
+      }
     }
     // The indexes of types must not depend on the order of a hash map.
     users.keySet().stream()

@@ -1,5 +1,6 @@
 package io.slicewatch.rules.program;
 
+import java.util.NavigableMap;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.rules.RuleChange;
@@ -30,7 +31,7 @@ public final class Program {
   private final List<RuleVersion> stoppedEarly;
   private final List<RoutedType> types;
   private final Map<String, List<RoutedType>> typesByName;
-  private final Map<String, RoutedType> latestTypes;
+  private final Map<String, NavigableMap<Integer, RoutedType>> typesInForce;
   private final Map<String, List<RuleVersion>> rulesByName;
   private final Renames renames;
   private final Function<String, Set<String>> formerlyAddedFields;
@@ -51,7 +52,7 @@ public final class Program {
         rules.stream().filter(rule -> rule.untilNs() < rule.verdictsUntilNs()).toList();
     this.types = List.copyOf(linker.types);
     this.typesByName = linker.typesByName;
-    this.latestTypes = linker.inForce;
+    this.typesInForce = linker.inForce;
     this.rulesByName = rules.stream().collect(Collectors.groupingBy(RuleVersion::name));
     this.renames = new Renames(formerSpellings, this.history, latest());
  this.addedFields = linker.addedFields();
@@ -186,7 +187,15 @@ public final class Program {
 
   /** The type through which an event that {@link #latest} declares reaches those rules. */
   public RoutedType latestType(String name) {
-    return Objects.requireNonNull(latestTypes.get(name), name);
+    return Objects.requireNonNull(typesInForce.get(name), name).lastEntry().getValue();
+  }
+
+  /** The fields that an event could lack under any change from one index and before another. */
+  public Set<String> dispensableFields(String event, int fromChange, int untilChange) {
+    NavigableMap<Integer, RoutedType> byChange = Objects.requireNonNull(typesInForce.get(event), event);
+    return byChange.subMap(byChange.floorKey(fromChange), untilChange).values().stream()
+        .flatMap(type -> type.dispensableFields().stream())
+        .collect(Collectors.toSet());
   }
 
   /** What the rule of this name said about itself at an effective time. */

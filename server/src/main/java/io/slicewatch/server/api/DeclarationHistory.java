@@ -42,6 +42,8 @@ final class DeclarationHistory {
   /** The time from one {@link SpellingFamily.Step} to the next. */
   private record Stretch(
       long fromNs,
+      int fromChange,
+      int untilChange,
       SequencedMap<String, EventDeclaration> declared,
       Set<String> listed,
       Predicate<Route> runs) {}
@@ -152,10 +154,8 @@ final class DeclarationHistory {
     for (int step = 0; step < steps.size(); step++) {
       int i = steps.get(step).change();
       AppliedRules change = history.get(i);
-      long untilNs =
-          step + 1 < steps.size()
-              ? history.get(steps.get(step + 1).change()).fromNs()
-              : Long.MAX_VALUE;
+      int next = step + 1 < steps.size() ? steps.get(step + 1).change() : history.size();
+      long untilNs = next < history.size() ? history.get(next).fromNs() : Long.MAX_VALUE;
       Predicate<Route> runs =
           route ->
               route.appliesAt(change.fromNs())
@@ -167,7 +167,7 @@ final class DeclarationHistory {
       long fromNs = change.fromNs() == AppliedRules.PENDING ? pendingNs : change.fromNs();
       fromNs = stretches.isEmpty() ? Long.MIN_VALUE : Math.max(fromNs, stretches.getLast().fromNs);
       stretches.add(
-          new Stretch(fromNs, steps.get(step).declared(), steps.get(step).listed(), runs));
+          new Stretch(fromNs, i, next, steps.get(step).declared(), steps.get(step).listed(), runs));
     }
   }
 
@@ -184,8 +184,9 @@ final class DeclarationHistory {
                 .map(spelt)
                 .distinct()
                 .toList();
+        EventDeclaration required = event.without(program.dispensableFields(event.name(), stretch.fromChange, stretch.untilChange));
         List<Try> tries =
-            tries(event, running).stream().map(type -> new Try(type, wantedBy)).toList();
+            tries(event, required, running).stream().map(type -> new Try(type, wantedBy)).toList();
         String spelling = tries.getFirst().type.spelling();
         List<Try> others = chosen.read.putIfAbsent(spelling, tries);
         if (others != null && hasCondition(others) && hasCondition(tries)) {
@@ -207,8 +208,7 @@ final class DeclarationHistory {
     return tries.getFirst().wantedBy.getFirst().condition() != null;
   }
 
-  private List<EventDeclaration> tries(EventDeclaration event, List<RoutedType> running) {
-    EventDeclaration required = required(event, running);
+  private List<EventDeclaration> tries(EventDeclaration event, EventDeclaration required, List<RoutedType> running) {
     List<EventDeclaration> wholes = running.stream().map(RoutedType::declaration).toList();
     List<EventDeclaration> needs = running.stream().map(DeclarationHistory::required).toList();
     List<EventDeclaration> tries =
@@ -217,7 +217,14 @@ final class DeclarationHistory {
                 together(event, wholes, true),
                 together(required, needs, true),
                 together(required, needs, false)));
-    // A source that no longer suits every version may still suit one.
+    // A field that is missing, or one that does not fit, is a gap only for those who need it.
+    EventDeclaration lenient = optionalBeyond(required, tries.getLast());
+    tries.add(optionalBeyond(required, tries.get(1)));
+    tries.add(lenient);
+    lenient.schema().declaredFields().stream()
+        .filter(field -> required.schema().indexOf(field.name()) < 0)
+        .forEach(field -> tries.add(lenient.without(Set.of(field.name()))));
+    // A source that suits them no better may still suit one.
     needs.stream()
         .map(need -> together(required, List.of(need), true))
         .filter(type -> !type.equals(required))
@@ -231,24 +238,49 @@ final class DeclarationHistory {
           .map(type -> required(type).withSpelling(event.spelling()))
           .forEach(tries::add);
     }
-    return tries.stream()
+    List<EventDeclaration> fitting = tries.stream()
         .map(type -> notingLeftOut(type, event))
+        .map(type -> wholes.stream().map(DeclarationHistory::optionalPart).reduce(type, DeclarationHistory::notingLeftOut))
         .filter(type -> type.schema().fields().size() <= Protocol.MAX_FIELDS)
         .map(type -> type.schema().fields().isEmpty() ? withMark(type) : type)
         .map(spelt)
         .distinct()
         .toList();
+    return fitting.isEmpty() ? tries(event, required, List.of()) : fitting;
+  }
+
+  private static EventDeclaration optionalPart(EventDeclaration event) {
+    EventSchema schema = event.schema();
+    return event.without(
+        schema.declaredFields().stream()
+            .map(EventSchema.Field::name)
+            .filter(name -> !schema.isOptional(schema.indexOf(name)))
+            .collect(Collectors.toSet()));
+  }
+
+  /** Makes each field optional that is not among the required ones. */
+  private static EventDeclaration optionalBeyond(EventDeclaration required, EventDeclaration type) {
+    return withPresences(type, type, name -> required.schema().indexOf(name) < 0);
   }
 
   /** Records whether a line has each field that is not read, so that none is taken for absent. */
   private static EventDeclaration notingLeftOut(EventDeclaration type, EventDeclaration whole) {
+    return withPresences(type, whole, name -> type.schema().indexOf(name) < 0);
+  }
+
+  /** Has a type record whether a line has some of a declaration's fields. */
+  private static EventDeclaration withPresences(EventDeclaration type, EventDeclaration whole, Predicate<String> isChosen) {
     List<EventSchema.Field> fields = new ArrayList<>(type.schema().fields());
     List<String> spellings = new ArrayList<>(type.fieldSpellings());
+    Set<String> sums = sumsOf(type);
     for (EventSchema.Field field : whole.schema().declaredFields()) {
       int index = whole.schema().indexOf(field.name());
-      if (type.schema().indexOf(field.name()) < 0 && !whole.isSum(index)) {
+      if (isChosen.test(field.name()) && !fields.contains(EventSchema.Field.presenceOf(field.name()))) {
         fields.add(EventSchema.Field.presenceOf(field.name()));
         spellings.add(whole.spelling(index));
+        if (whole.isSum(index)) {
+          sums.add(field.name());
+        }
       }
     }
     return new EventDeclaration(
@@ -256,7 +288,7 @@ final class DeclarationHistory {
         type.spelling(),
         spellings,
         type.newKeys(),
-        type.sums(),
+        sums,
         type.condition());
   }
 
@@ -269,21 +301,16 @@ final class DeclarationHistory {
         schema, event.spelling(), List.of("fields"), Set.of(), Set.of(), null);
   }
 
-  private static boolean isOpen(Route route) {
-    return route.appliesAt(TypeReading.NEWEST_NS);
+  /** Leaves out the names of fields that have been taken away. */
+  private static Set<String> sumsOf(EventDeclaration type) {
+    return type.schema().fields().stream()
+        .map(EventSchema.Field::declaredName)
+        .filter(type.sums()::contains)
+        .collect(Collectors.toCollection(HashSet::new));
   }
 
-  /** The fields that the files of the time do not let a source leave out. */
-  private EventDeclaration required(EventDeclaration event, List<RoutedType> running) {
-    RoutedType latest = program.latestType(event.name());
-    if (latest.declaration().equals(event)) {
-      return required(latest);
-    }
-    return running.stream()
-        .filter(type -> type.declaration().equals(event))
-        .map(DeclarationHistory::required)
-        .findFirst()
-        .orElse(event);
+  private static boolean isOpen(Route route) {
+    return route.appliesAt(TypeReading.NEWEST_NS);
   }
 
   private static EventDeclaration required(RoutedType type) {
@@ -299,7 +326,7 @@ final class DeclarationHistory {
       EventDeclaration event, List<EventDeclaration> others, boolean narrows) {
     List<EventSchema.Field> fields = new ArrayList<>(event.schema().fields());
     List<String> spellings = new ArrayList<>(event.fieldSpellings());
-    Set<String> sums = new HashSet<>(event.sums());
+    Set<String> sums = sumsOf(event);
     for (EventDeclaration other : others.reversed()) {
       for (int i = 0; i < other.schema().fields().size(); i++) {
         EventSchema.Field field = other.schema().fields().get(i);

@@ -3,6 +3,9 @@ package io.slicewatch.server.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.slicewatch.wire.EventSchema;
+import java.util.stream.IntStream;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.rules.RuleSet;
@@ -72,6 +75,64 @@ class ReadingsTest {
     assertThat(reads(rules, "Old", NOW_NS - 1)).isTrue();
     assertThat(reads(rules, "Old", NOW_NS)).isFalse();
     assertThat(reads(rules, "New", NOW_NS)).isTrue();
+  }
+
+  @Test
+  void aBacklogNeedsOnlyTheFieldsThatWereNeededAtItsTime() {
+    String wider = "event pay(id: key, fee: int)";
+    Program program = after("event pay(id: key)", wider, wider + reader("a", "fee > 0"));
+
+    assertThat(read(program, "", 1).name()).isEqualTo("pay");
+    assertThatThrownBy(() -> read(program, "", 2)).hasMessageContaining("fee");
+  }
+
+  @Test
+  void aRenamedEventNeedsNoMoreFieldsThanBefore() {
+    Program program = after("event pay(id: key)", "event pay(id: key, fee: int)", "event paid from \"pay\"(id: key, fee: int, tip: int)");
+
+    assertThat(program.latestType("paid").dispensableFields()).containsOnly("fee", "tip");
+    assertThat(read(program, "", 2).name()).isEqualTo("paid");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ",\"tip\":\"much\""})
+  void aFieldThatOneTextLacksCostsNoOtherTextItsOwn(String tip) {
+    String old = "event pay(id: key, fee: int, tax: int, tip: int, duty: int)" + reader("a", "fee > 0") + reader("b", "tax > 0") + reader("c", "tip > 0") + reader("d", "duty > 0");
+    Program program = after(old, old.replaceAll(", \\w+: int", "").replaceAll("\\w+ > 0", "false"));
+
+    assertThat(read(program, ",\"fee\":1,\"tax\":1" + tip, 1).fields())
+        .extracting(EventSchema.Field::name)
+        .contains("fee", "tax");
+  }
+
+  @Test
+  void anOptionalFieldThatAnOldTextCannotReadIsNotTakenForAbsent() {
+    Program program = after(
+            "event pay(id: key, fee: optional int)" + reader("a", "not has(fee)"),
+            "event pay(id: key, exact: decimal from \"fee\")" + reader("a", "exact < 0"));
+
+    assertThat(read(program, ",\"fee\":1.5", 1).fields()).contains(EventSchema.Field.presenceOf("fee"));
+  }
+
+  private static String reader(String name, String test) {
+    return " rule %s per id { state start { on pay -> open } state open { on pay if %s fail \"x\" } }".formatted(name, test);
+  }
+
+  /** Applies each text at the time of its index. */
+  private static Program after(String... texts) {
+    return Program.of(
+        IntStream.range(0, texts.length)
+            .mapToObj(i -> new AppliedRules(RuleSet.compile(texts[i]), i, Set.of()))
+            .toList(), 0);
+  }
+
+  /** The fields with which a line that has these further members is logged. */
+  private static EventSchema read(Program program, String members, long timeNs) {
+    int last = program.history().size() - 1;
+    Readings rules = new Readings(program, new Change(last, Map.of(), false, last, Set.of(), true), NOW_NS);
+    byte[] line = "{\"event\":\"pay\",\"id\":\"a\"%s}".formatted(members).getBytes(UTF_8);
+    var declared = rules.posted.untimedAt(timeNs);
+    return declared.schemas().get(TraceReader.decodeJson(line, declared, new Sources()).type(0));
   }
 
   private static boolean reads(Readings rules, String spelling, long arrivalNs) {
