@@ -2,9 +2,12 @@
 // docs/protocol.md describes the files, which the Python emitter shares.
 'use strict';
 
+const crypto = require('node:crypto');
 const fs = require('node:fs');
+const net = require('node:net');
 const path = require('node:path');
-const { attempt, hasEnded, pidNamespace } = require('./unheard');
+const { listen } = require('./spool');
+const { attempt, container, hasEnded } = require('./unheard');
 
 const NAME = /^copy(-\d+){3}$/;
 const LINE = /^(-?\d+) (-?\d+) (.*)$/s;
@@ -22,9 +25,44 @@ function pack(words) {
 }
 
 /** It has the thread's ID, since a worker can end before its process. */
-function ownName(incarnation) {
+function ownId() {
   const [pid, , thread] = attempt(() => fs.readlinkSync('/proc/thread-self').split('/')) ?? [];
-  return `copy-${incarnation}-${pidNamespace()}-${Number(pid) === process.pid ? thread : process.pid}`;
+  return `${container()}-${Number(pid) === process.pid ? thread : process.pid}`;
+}
+
+/** Calls with an address for a holder's socket that is short enough in any folder. */
+function withAddress(folder, holder, use) {
+  const descriptor = fs.openSync(folder, 'r');
+  try {
+    return use(`/proc/self/fd/${descriptor}/alive-${holder}`);
+  } finally {
+    fs.closeSync(descriptor);
+  }
+}
+
+/**
+ * Lets other containers see when this thread ends, and gives what stops that. If it fails, it gives
+ * null, and they leave the copy alone.
+ */
+function showLife(folder) {
+  const listenAt = (address) => {
+    // Until it listens it refuses, as a dead one does. And Node deletes this name at an exit.
+    const draft = `${address}.${crypto.randomBytes(8).toString('hex')}`;
+    const stop = listen(draft);
+    attempt(() => fs.renameSync(draft, address));
+    return stop;
+  };
+  return attempt(() => withAddress(folder, ownId(), listenAt));
+}
+
+function refuses(folder, holder) {
+  return new Promise((resolve, reject) => {
+    const probe = withAddress(folder, holder, net.connect);
+    probe.on('connect', () => probe.destroy()).on('error', reject).on('close', resolve);
+  }).then(
+    () => false,
+    (error) => error.code === 'ECONNREFUSED',
+  );
 }
 
 function segments(folder) {
@@ -59,11 +97,12 @@ class OwnCopy {
   segmentBytes = 0;
 
   constructor(parent, incarnation, source, types, suspendedNs) {
-    this.folder = path.join(parent, ownName(incarnation));
+    this.folder = path.join(parent, `copy-${incarnation}-${ownId()}`);
     try {
       fs.mkdirSync(this.folder, { mode: 0o700 });
       this.state = this.open('state');
       this.log = this.open('0.log');
+      this.stopListening = showLife(this.folder);
       this.put([0, 0, 0, 0, 0, 0, suspendedNs, 0, 0, 0], 0);
       fs.writeFileSync(path.join(this.folder, 'source.json'), JSON.stringify({ source, types }));
     } catch {
@@ -152,7 +191,7 @@ class LeftCopy {
 }
 
 async function takeOver(folder, incarnation, finish) {
-  const taken = path.join(path.dirname(folder), ownName(incarnation));
+  const taken = path.join(path.dirname(folder), `copy-${incarnation}-${ownId()}`);
   if (attempt(() => fs.renameSync(folder, taken)) === null) {
     return true;
   }
@@ -169,11 +208,15 @@ async function takeOver(folder, incarnation, finish) {
 
 /** Takes over each dead emitter's copy, by renaming it. Gives whether all were finished. */
 async function finishLeftOnes(parent, finish) {
+  const ownContainer = attempt(container);
   let isDone = true;
   for (const name of (attempt(() => fs.readdirSync(parent)) ?? []).filter((each) => NAME.test(each))) {
-    const [incarnation, namespace, thread] = name.split('-').slice(1).map(BigInt);
-    if (hasEnded(thread) && namespace === pidNamespace()) {
-      isDone = (await takeOver(path.join(parent, name), incarnation, finish)) && isDone;
+    const [incarnation, itsContainer, thread] = name.split('-').slice(1).map(BigInt);
+    const folder = path.join(parent, name);
+    if (itsContainer === ownContainer ? hasEnded(thread) : await refuses(folder, `${itsContainer}-${thread}`)) {
+      const stopListening = showLife(folder);
+      isDone = (await takeOver(folder, incarnation, finish)) && isDone;
+      stopListening?.();
     }
   }
   return isDone;

@@ -114,6 +114,9 @@ class DirectSpool {
     Atomics.store(this.words, WORDS.closed, 1n);
     Atomics.notify(this.words, WORDS.closed);
     const hasEnded = Atomics.wait(this.words, WORDS.ended, 0n, timeoutMs) !== 'timed-out';
+    if (hasEnded) {
+      this.copy?.stopListening?.();
+    }
     const problem = this.problem() || 'is still waiting for the cluster';
     return hasEnded ? '' : problem;
   }

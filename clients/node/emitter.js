@@ -177,6 +177,10 @@ class Emitter {
       this._folder.dropWithoutSpool(event);
       openEmitters.add(this);
       problem = `is dropping events, because it cannot make a spool: ${error.message}`;
+      if (this._spool && !this._tellOfDrops()) {
+        // The stack may have no room for that until it has unwound.
+        process.nextTick(() => this._tellOfDrops());
+      }
     }
     this._counts[problem ? 'dropped' : 'emitted']++;
     this._warn(problem);
@@ -186,6 +190,18 @@ class Emitter {
       this._waitIfUnwatched();
     }
     return !problem;
+  }
+
+  /** An error, such as a stack's overflow, may have left the spool whole. Gives whether it told. */
+  _tellOfDrops() {
+    try {
+      if (this._spool?.isIntact()) {
+        this._folder.tellOfDrops(this._spool);
+      }
+    } catch {
+      // The next emit tries again.
+    }
+    return !this._folder.untold;
   }
 
   /** A worker often ends with no exit listener, and perhaps with no emitter to tell of it. */
@@ -198,6 +214,7 @@ class Emitter {
   /** Returns what went wrong, if anything did. */
   _write(event, { body, isWhole }, cause) {
     this._ensureSpool();
+    this._folder.tellOfDrops(this._spool);
     const momentNs = process.hrtime.bigint();
     const nowNs = this._nowNs(momentNs);
     const isFuture = cause.timeNs > nowNs + MAX_AHEAD_NS;

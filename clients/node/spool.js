@@ -278,15 +278,19 @@ class SpoolFolder {
 
   open() {
     const spool = this.makeSpool(this);
+    this.tellOfDrops(spool);
+    return spool;
+  }
+
+  tellOfDrops(spool) {
     if (this.untold) {
       this.untold.types.forEach((event) => spool.drop(this.untold.firstNs, event));
       spool.drop(this.untold.lastNs);
       this.untold = null;
     }
-    return spool;
   }
 
-  /** The next spool tells of it. */
+  /** Keeps it until a spool can tell of it. */
   dropWithoutSpool(event) {
     const momentNs = process.hrtime.bigint();
     this.untold ??= { firstNs: momentNs, types: new Set() };
@@ -295,4 +299,4 @@ class SpoolFolder {
   }
 }
 
-module.exports = { SpoolFolder, clockShiftNs };
+module.exports = { SpoolFolder, clockShiftNs, listen };

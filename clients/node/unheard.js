@@ -12,6 +12,8 @@ const NAME = /^\d+(-\d+){4}$/;
 const COVERS_NS = 100000000n;
 // A longer time between two looks went by without the cluster, so no writer could be heard either.
 const LONGEST_LOOK_MS = 400;
+// Places in what `statusOf` gives.
+const [STATE, THREADS, START] = [0, 17, 19];
 
 const pidNamespace = () => fs.statSync('/proc/self/ns/pid', { bigint: true }).ino;
 
@@ -24,13 +26,26 @@ function attempt(call) {
   }
 }
 
+/** Gives the fields that follow a process's name, or none if /proc does not show it. */
+function statusOf(pid) {
+  const isOwnProc = attempt(() => fs.readlinkSync('/proc/self')) === String(process.pid);
+  const text = isOwnProc && attempt(() => fs.readFileSync(`/proc/${pid}/stat`, 'latin1'));
+  return text ? text.slice(text.lastIndexOf(')') + 2).split(' ') : [];
+}
+
 function hasEnded(pid) {
   try {
-    return !process.kill(Number(pid), 0);
+    process.kill(Number(pid), 0);
   } catch (error) {
     return error.code === 'ESRCH';
   }
+  // Nobody may have waited for it yet. Its first thread can also end before the others.
+  const status = statusOf(pid);
+  return status[STATE] === 'Z' && status[THREADS] === '1';
 }
+
+/** Tells this PID namespace from all others. The kernel uses a namespace's number again. */
+const container = () => (BigInt(statusOf(1)[START] ?? 0) << 32n) + pidNamespace();
 
 /** Emitters share a folder if they call the same cluster alike, and their moments compare. */
 function folderName(seeds, credentials) {
@@ -134,4 +149,4 @@ class OthersNotes {
   }
 }
 
-module.exports = { OthersNotes, OwnNote, attempt, folderName, hasEnded, pidNamespace };
+module.exports = { OthersNotes, OwnNote, attempt, container, folderName, hasEnded, pidNamespace };

@@ -1,6 +1,6 @@
 # N3976: A `TimeoutError` inside Python's `emit` is a drop with no gap
 
-State: open
+State: fixed
 
 **Found by** a tester, which is a model, with `finds/connectors/timeout_inside_emit_is_no_gap.py`. Its control passed.
 **A signal handler that raises within those microseconds.** It failed in 2 of 2.
@@ -8,6 +8,11 @@ State: open
 **Cause,** from reading the code. `TimeoutError` is an `OSError`. `emit` swallows it and calls `drop_without_spool`, and only a new spool tells of that. The old one is intact,
 so the violation stands while the process runs. A first draft, which called `close()` and exited, had it withdrawn.
 
-**Proposed fix, not tried.** Tell an intact spool of the drop, and let an exception through that has no `errno`. `_describe` swallows the application's exceptions too.
+**Fix.** Each `emit` ends by telling its spool, if that is intact, of drops that are still untold. The same mistake had two more forms: a handler's own `emit` that could make no spool,
+and a stack that overflows inside Node's `emit`. Go drops without a spool only when it has none, and Java's overflows were gaps already.
 
-**Test.** The script, which `finds/open.txt` lists.
+Letting the exception through was weighed. But `emit` promises never to raise, an application's mapping may raise `TimeoutError` too, and Python's own `os.path.exists` swallows it.
+
+**Test.** `ClientFilesTest`: `timeout_at_each_call` raises after each built-in call of an `emit` in turn. It, `handler_that_can_make_no_file` and Node's case failed before. The script and its control pass.
+
+**Cost.** None that shows.

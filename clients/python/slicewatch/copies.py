@@ -6,17 +6,20 @@ docs/protocol.md describes the files, which the Node emitter shares.
 from __future__ import annotations
 
 import contextlib
+import errno
 import json
 import os
 import re
+import secrets
 import shutil
+import socket
 import struct
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
 from .spool import File
-from .unheard import has_ended, pid_namespace
+from .unheard import container, has_ended
 
 _NAME = re.compile(r"copy-(\d+)-(\d+)-(\d+)")
 _SEGMENT_BYTES = 128 << 10
@@ -36,8 +39,37 @@ class Progress(NamedTuple):
     is_watched: int
 
 
-def _own_name(incarnation: int) -> str:
-    return f"copy-{incarnation}-{pid_namespace()}-{os.getpid()}"
+def _own_id() -> str:
+    return f"{container()}-{os.getpid()}"
+
+
+@contextlib.contextmanager
+def _socket_of(folder: Path, holder: str) -> Iterator[tuple[socket.socket, str]]:
+    """Gives a new socket, and an address for the holder's that is short enough in any folder."""
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        with socket.socket(socket.AF_UNIX) as new:
+            new.setblocking(False)
+            yield new, f"/proc/self/fd/{descriptor}/alive-{holder}"
+    finally:
+        os.close(descriptor)
+
+
+def _listen(folder: Path) -> File | None:
+    """Lets other containers see when this process ends. If it fails, they leave the copy alone."""
+    with contextlib.suppress(OSError), _socket_of(folder, _own_id()) as (alive, address):
+        # Until it listens it refuses, as a dead one does.
+        draft = f"{address}.{secrets.token_hex(8)}"
+        alive.bind(draft)
+        alive.listen()
+        os.rename(draft, address)
+        return File(alive.detach())
+    return None
+
+
+def _refuses(folder: Path, holder: str) -> bool:
+    with _socket_of(folder, holder) as (probe, address):
+        return probe.connect_ex(address) == errno.ECONNREFUSED
 
 
 def _segments(folder: Path) -> list[int]:
@@ -50,7 +82,7 @@ class OwnCopy:
     def __init__(
         self, parent: Path, incarnation: int, source: str, types: list[str], suspended_ns: int
     ):
-        self._folder = parent / _own_name(incarnation)
+        self._folder = parent / f"copy-{incarnation}-{_own_id()}"
         self._count = self._segment_bytes = 0
         self._is_whole = True
         self._folder.mkdir(mode=0o700)
@@ -58,6 +90,7 @@ class OwnCopy:
             undo.callback(self.remove)
             (self._folder / "state").write_bytes(_STATE.pack(*[0] * 6, suspended_ns, 0, 0, 0))
             self._state, self._log = self._open("state"), self._open("0.log")
+            self._alive = _listen(self._folder)
             header = {"source": source, "types": types}
             (self._folder / "source.json").write_text(json.dumps(header))
             undo.pop_all()
@@ -98,6 +131,9 @@ class OwnCopy:
 
     def save(self, progress: Progress, position: int) -> None:
         """If this fails, an earlier state stays, which only makes bounds wider."""
+        if self._alive and not self._alive.is_intact():
+            # A daemon has closed its descriptors, so other containers would take it for dead.
+            self.remove()
         with contextlib.suppress(OSError):
             with open(self._folder / "state", "r+b") as state:
                 state.write(struct.pack(">6q", *progress))
@@ -143,16 +179,19 @@ def finish_left_ones(parent: Path, finish: Callable[[LeftCopy], bool]) -> bool:
     """Takes over each dead emitter's copy, by renaming it. Gives whether all were finished."""
     is_done = True
     with contextlib.suppress(OSError):
+        own_container = container()
         for match in filter(None, map(_NAME.fullmatch, os.listdir(parent))):
-            incarnation, namespace, pid = map(int, match.groups())
-            if namespace == pid_namespace() and has_ended(pid):
-                with contextlib.suppress(OSError):
-                    is_done &= _take_over(parent / match[0], incarnation, finish)
+            incarnation, its_container, pid = map(int, match.groups())
+            folder, holder = parent / match[0], f"{its_container}-{pid}"
+            with contextlib.suppress(OSError):
+                if has_ended(pid) if its_container == own_container else _refuses(folder, holder):
+                    is_done &= _take_over(folder, incarnation, finish)
     return is_done
 
 
 def _take_over(folder: Path, incarnation: int, finish: Callable[[LeftCopy], bool]) -> bool:
-    taken, is_done = folder.rename(folder.with_name(_own_name(incarnation))), False
+    alive = _listen(folder)
+    taken, is_done = folder.rename(folder.with_name(f"copy-{incarnation}-{_own_id()}")), False
     try:
         is_done = finish(LeftCopy(taken, incarnation))
     except (FileNotFoundError, KeyError, ValueError, struct.error):
@@ -163,6 +202,8 @@ def _take_over(folder: Path, incarnation: int, finish: Callable[[LeftCopy], bool
             _remove(taken)
         else:
             taken.rename(folder)
+        if alive:
+            alive.close()
     return is_done
 
 

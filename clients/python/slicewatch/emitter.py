@@ -192,10 +192,17 @@ class Emitter:
             depth = self._depth
             try:
                 self._depth = depth + 1
-                problem = self._write(self._spool_at(depth), event, body, is_whole, cause)
-            except OSError as error:
-                self._folder.drop_without_spool(event)
-                problem = f"is dropping events, because it cannot make a spool: {error}"
+                try:
+                    problem = self._write(self._spool_at(depth), event, body, is_whole, cause)
+                except OSError as error:
+                    self._folder.drop_without_spool(event)
+                    problem = f"is dropping events, because it cannot make a spool: {error}"
+                    if isinstance(error, TimeoutError):
+                        problem = "dropped an event, because a TimeoutError was raised in emit"
+                # A signal's handler may have raised, or dropped an event, and left this one whole.
+                spool = self._spools.get(depth)
+                if self._folder.problem() and spool and spool.is_intact():
+                    self._folder.tell_of_drops(spool.drop)
             finally:
                 self._depth = depth
             self._emitted += not problem

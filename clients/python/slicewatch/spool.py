@@ -12,6 +12,7 @@ import socket
 import struct
 import time
 import weakref
+from collections.abc import Callable
 from pathlib import Path
 
 SEGMENT_BYTES = 1 << 20
@@ -74,11 +75,14 @@ class SpoolFolder:
             self._failure = f"cannot make a spool: {error}"
             raise
         self._failure = ""
-        for moment_ns, event in sorted((ns, e) for e, ends in self._untold.items() for ns in ends):
-            spool.drop(moment_ns, event)
-        self._untold = {}
+        self.tell_of_drops(spool.drop)
         self._parent = None
         return spool
+
+    def tell_of_drops(self, drop: Callable[[int, str], None]) -> None:
+        for moment_ns, event in sorted((ns, e) for e, ends in self._untold.items() for ns in ends):
+            drop(moment_ns, event)
+        self._untold = {}
 
     def forked_from(self, parent: Spool | None) -> None:
         """Keeps the parent's source open until the child has its own, to tell of drops there."""
@@ -115,8 +119,9 @@ class File:
     def is_intact(self) -> bool:
         try:
             now = os.fstat(self.descriptor)
-        except OSError:
-            return False
+        except OSError as error:
+            # One with no number is a signal handler's, such as a TimeoutError.
+            return error.errno is None and self.is_intact()
         return now.st_nlink > 0 and os.path.samestat(now, self._opened)
 
 
@@ -244,10 +249,10 @@ class Spool:
     def drop(self, moment_ns: int, event: str) -> None:
         """Records a drop in place, which needs no room."""
         self._mark_type(event)
-        first_ns = self._unwritten_drops[0] if self._unwritten_drops else moment_ns
-        self._unwritten_drops = (first_ns, moment_ns)
+        first_ns, last_ns = self._unwritten_drops or (moment_ns, moment_ns)
+        self._unwritten_drops = (min(first_ns, moment_ns), max(last_ns, moment_ns))
         if self._drops.is_intact():
-            os.pwrite(self._drops.descriptor, struct.pack(">qq", first_ns, moment_ns), 0)
+            os.pwrite(self._drops.descriptor, struct.pack(">qq", *self._unwritten_drops), 0)
 
     def mark_loss(self, moment_ns: int, event: str) -> bool:
         """Records a drop of another process, and returns whether it could."""

@@ -21,6 +21,8 @@ _NAME = re.compile(r"(\d+)-(\d+)-(\d+)-(\d+)-(\d+)")
 _COVERS_NS = 100_000_000
 # A longer time between two looks went by without the cluster, so no writer could be heard either.
 _LONGEST_LOOK_S = 0.4
+# Places in what `_status` gives.
+_STATE, _THREADS, _START = 0, 17, 19
 
 
 class Loss(NamedTuple):
@@ -138,4 +140,20 @@ def has_ended(pid: int) -> bool:
         os.kill(pid, 0)
     except OSError as error:
         return isinstance(error, ProcessLookupError)
-    return False
+    # Nobody may have waited for it yet. Its first thread can also end before the others.
+    status = _status(pid)
+    return bool(status) and status[_STATE] == b"Z" and status[_THREADS] == b"1"
+
+
+def container() -> int:
+    """Tells this PID namespace from all others. The kernel uses a namespace's number again."""
+    status = _status(1)
+    return (int(status[_START]) << 32 if status else 0) + pid_namespace()
+
+
+def _status(pid: int) -> list[bytes]:
+    """Gives the fields that follow a process's name, or none if /proc does not show it."""
+    with contextlib.suppress(OSError):
+        if os.readlink("/proc/self") == str(os.getpid()):
+            return Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()
+    return []

@@ -39,3 +39,12 @@ const odd = { ratio: NaN, big: 2 ** 60, nested: { when: new Date(NaN) }, absent:
 assert(emitter.emit('hold', { hold: 'odd', ...odd }));
 const expected = '"ratio":[null],"big":[null],"nested":{"when":[null]},"absent":null';
 assert(fs.readFileSync(path.join(clients, successor, '0.log'), 'utf8').includes(expected));
+
+// A stack may overflow at any call in `emit`.
+const { fstatSync } = fs;
+fs.fstatSync = () => {
+  fs.fstatSync = fstatSync;
+  throw new RangeError('Maximum call stack size exceeded');
+};
+assert(!emitter.emit('hold', { hold: 'too deep' }));
+assert(fs.readFileSync(path.join(clients, successor, 'drops')).some(Boolean));

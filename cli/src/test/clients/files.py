@@ -1,6 +1,8 @@
 """Checks what an emitter writes in awkward processes. Usage: files.py CASE FOLDER"""
 
+import contextlib
 import ctypes
+import itertools
 import json
 import os
 import resource
@@ -78,6 +80,43 @@ def signal_at_a_new_file():
         assert hold("last")
     assert os.path.getsize("own") == 0
     assert {name for spool in holds_by_spool() for name in spool} == {"filler", "handler", "last"}
+
+
+def timeout_at_each_call():
+    """A signal's handler may raise wherever a built-in function returns."""
+
+    def time_out(frame, event, _):
+        nonlocal calls_left
+        calls_left -= event == "c_return"
+        if calls_left == 0:
+            raise TimeoutError
+
+    for calls in itertools.count(1):
+        with Emitter("app", events=["hold"], spool_dir=str(calls)) as interrupted:
+            calls_left, is_kept = calls, None
+            with contextlib.suppress(TimeoutError):
+                sys.setprofile(time_out)
+                is_kept = interrupted.emit("hold", {})
+                sys.setprofile(None)
+            logs = "".join(log.read_text() for log in folder.glob(f"{calls}/*/*/0.log"))
+            drops = b"".join(each.read_bytes() for each in folder.glob(f"{calls}/*/*/drops"))
+            assert is_kept is None or "hold" in logs or any(drops), calls
+        if calls_left > 0:
+            break
+
+
+def handler_that_can_make_no_file():
+    def emit_within(frame, event, function):
+        if event == "c_call" and function is os.write:
+            limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+            resource.setrlimit(resource.RLIMIT_NOFILE, (0, limits[1]))
+            assert not hold("handler")
+            resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+
+    sys.setprofile(emit_within)
+    assert hold("outer")
+    sys.setprofile(None)
+    assert any(any(drops.read_bytes()) for drops in clients.glob("*/drops"))
 
 
 def fork_on_a_full_file_system():

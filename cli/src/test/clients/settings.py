@@ -8,6 +8,7 @@ import json
 import multiprocessing
 import os
 import shutil
+import signal
 import ssl
 import struct
 import subprocess
@@ -24,6 +25,7 @@ clients = root / "clients"
 SECOND = 10**9
 # Longer than a client goes without looking at its files.
 LOOK_S = 0.15
+CONTAINER = ("unshare", "--pid", "--fork", "--mount-proc")
 
 
 def start(*prefix, **variables):
@@ -225,9 +227,44 @@ def killed_worker():
 
 
 def killed_process():
-    """Its successor sends what it left, once each, and closes its source."""
+    def kill(child):
+        child.kill()
+        child.wait()
+
+    check_successor(kill)
+
+
+def killed_process_that_nobody_waits_for():
+    def kill(child):
+        child.kill()
+        os.waitid(os.P_PID, child.pid, os.WEXITED | os.WNOWAIT)
+
+    check_successor(kill)
+
+
+def killed_container():
+    def kill(child):
+        inner = Path(f"/proc/{child.pid}/task/{child.pid}/children").read_text()
+        os.kill(int(inner), signal.SIGKILL)
+        child.wait()
+
+    check_successor(kill, *CONTAINER)
+
+
+def live_container():
+    """Its neighbour leaves its source open."""
     cluster = serve()
-    ask = start(SCRIPTED_CLUSTER=cluster)
+    ask = start(*CONTAINER, SCRIPTED_CLUSTER=cluster)
+    ask("hold first")
+    assert start(*CONTAINER, SCRIPTED_CLUSTER=cluster)("close 100") == ["closed"]
+    assert len({each["log"]["incarnation"] for each in Node.headers_taken if each["closes"]}) == 1
+    assert ask("close 100") == ["closed"] and len(Node.spans) == 1
+
+
+def check_successor(kill, *prefix):
+    """It sends what a killed process left, once each, and closes its source."""
+    cluster = serve()
+    ask = start(*prefix, SCRIPTED_CLUSTER=cluster)
     for number in range(1000):
         if number == 500:
             await_that(lambda: len(Node.spans) == 500)
@@ -236,10 +273,9 @@ def killed_process():
         before_ns = time.monotonic_ns() + Node.offset_ns
         ask(f"hold {number:0400}")
     after_ns = time.monotonic_ns() + Node.offset_ns
-    ask.child.kill()
-    ask.child.wait()
+    kill(ask.child)
     Node.is_down = False
-    assert start(SCRIPTED_CLUSTER=cluster)("close 100") == ["closed"]
+    assert start(*prefix, SCRIPTED_CLUSTER=cluster)("close 100") == ["closed"]
     assert len(Node.spans) == 1000
     assert Node.spans[-1][0] <= after_ns and Node.spans[-1][1] >= before_ns
     assert len({each["log"]["incarnation"] for each in Node.headers_taken if each["closes"]}) == 2

@@ -53,6 +53,7 @@ class ClientSettingsTest {
         "suspension_while_cut_off",
         "second_close",
         "killed_process",
+        "killed_process_that_nobody_waits_for",
         "certificate_of_the_future",
         "preloaded_module"
       })
@@ -61,6 +62,13 @@ class ClientSettingsTest {
       check(List.of(), setting, "python");
     }
     check(List.of(), setting, "node");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"killed_container", "live_container"})
+  void inAContainerWithoutAnAgent(String setting) throws IOException, InterruptedException {
+    assumeTrue(new ProcessBuilder("unshare", "-pf", "--mount-proc", "true").start().waitFor() == 0);
+    withoutAnAgent(setting);
   }
 
   @Test
