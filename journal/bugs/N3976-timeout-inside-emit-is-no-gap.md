@@ -11,7 +11,8 @@ so the violation stands while the process runs. A first draft, which called `clo
 **Fix.** Each `emit` ends by telling its spool, if that is intact, of drops that are still untold. The same mistake had two more forms: a handler's own `emit` that could make no spool,
 and a stack that overflows inside Node's `emit`. Go drops without a spool only when it has none, and Java's overflows were gaps already.
 
-Letting the exception through was weighed. But `emit` promises never to raise, an application's mapping may raise `TimeoutError` too, and Python's own `os.path.exists` swallows it.
+With that alone the script passed, but each timeout was a suspect, and the application never saw its exception. So a handler's `TimeoutError` now leaves the writing of an event, as its other exceptions do.
+That cannot be the whole fix: a handler may raise another `OSError`, and while fields are read an exception may be the application's mapping's. Those are gaps.
 
 **Test.** `ClientFilesTest`: `timeout_at_each_call` raises after each built-in call of an `emit` in turn. It, `handler_that_can_make_no_file` and Node's case failed before. The script and its control pass.
 

@@ -21,7 +21,7 @@ from typing import TYPE_CHECKING, NamedTuple
 from uuid import UUID
 
 from . import tags
-from .spool import Spool, SpoolFolder
+from .spool import Spool, SpoolFolder, raise_if_handlers
 
 if TYPE_CHECKING:
     from .direct import DirectSpool
@@ -195,10 +195,9 @@ class Emitter:
                 try:
                     problem = self._write(self._spool_at(depth), event, body, is_whole, cause)
                 except OSError as error:
+                    raise_if_handlers(error)
                     self._folder.drop_without_spool(event)
                     problem = f"is dropping events, because it cannot make a spool: {error}"
-                    if isinstance(error, TimeoutError):
-                        problem = "dropped an event, because a TimeoutError was raised in emit"
                 # A signal's handler may have raised, or dropped an event, and left this one whole.
                 spool = self._spools.get(depth)
                 if self._folder.problem() and spool and spool.is_intact():

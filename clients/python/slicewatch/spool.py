@@ -34,6 +34,12 @@ def clock_shift_ns() -> int:
     return int(seconds) * 10**9 + int(nanos)
 
 
+def raise_if_handlers(error: OSError) -> None:
+    """Lets a signal handler's TimeoutError through, like any other exception of a handler."""
+    if isinstance(error, TimeoutError) and error.errno is None:
+        raise error
+
+
 class SpoolFolder:
     """Where one source's spools go, and what it has dropped for want of one."""
 
@@ -120,8 +126,8 @@ class File:
         try:
             now = os.fstat(self.descriptor)
         except OSError as error:
-            # One with no number is a signal handler's, such as a TimeoutError.
-            return error.errno is None and self.is_intact()
+            raise_if_handlers(error)
+            return False
         return now.st_nlink > 0 and os.path.samestat(now, self._opened)
 
 
@@ -242,8 +248,8 @@ class Spool:
                     return True
                 # Nothing may follow half a line.
                 self._segment_bytes = SEGMENT_BYTES
-        except OSError:
-            pass
+        except OSError as error:
+            raise_if_handlers(error)
         return False
 
     def drop(self, moment_ns: int, event: str) -> None:

@@ -83,18 +83,26 @@ def signal_at_a_new_file():
 
 
 def timeout_at_each_call():
+    interrupt_each_call(TimeoutError)
+
+
+def os_error_at_each_call():
+    interrupt_each_call(InterruptedError)
+
+
+def interrupt_each_call(exception):
     """A signal's handler may raise wherever a built-in function returns."""
 
     def time_out(frame, event, _):
         nonlocal calls_left
         calls_left -= event == "c_return"
         if calls_left == 0:
-            raise TimeoutError
+            raise exception
 
     for calls in itertools.count(1):
         with Emitter("app", events=["hold"], spool_dir=str(calls)) as interrupted:
             calls_left, is_kept = calls, None
-            with contextlib.suppress(TimeoutError):
+            with contextlib.suppress(exception):
                 sys.setprofile(time_out)
                 is_kept = interrupted.emit("hold", {})
                 sys.setprofile(None)

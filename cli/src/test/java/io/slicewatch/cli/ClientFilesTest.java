@@ -20,6 +20,7 @@ class ClientFilesTest {
         "daemon",
         "signal_at_a_new_file",
         "timeout_at_each_call",
+        "os_error_at_each_call",
         "handler_that_can_make_no_file",
         "fork_on_a_full_file_system",
         "fork_that_can_make_no_file",

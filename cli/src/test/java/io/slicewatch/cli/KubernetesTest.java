@@ -205,6 +205,29 @@ class KubernetesTest {
   }
 
   @Test
+  @Order(2)
+  void aPodThatOutlivesARebootHasLostItsSpool() throws IOException {
+    String boot = UUID.randomUUID().toString();
+    String another = "/boot/" + UUID.randomUUID();
+    addNode("rebooted", boot);
+    String pod = hostOf(addPod("kept", "rebooted"));
+    String sandbox = hostOf(addPod("sandbox", "rebooted"));
+    api.pods()
+        .withName("sandbox")
+        .editStatus(old -> new PodBuilder(old).editStatus().addNewContainerStatus().withName("app")
+            .withNewState().withNewRunning().endRunning().endState().endContainerStatus().endStatus().build());
+    Set<String> hosts = Set.of(pod, pod + "/boot/" + boot, pod + another, sandbox + another);
+    GoneHosts gone = new GoneHosts(KubernetesApi.of(kubernetes.kubeconfig()), "test");
+
+    for (int heartbeats = 0; heartbeats < 2; heartbeats++) {
+      assertThat(gone.among(hosts)).isEmpty();
+      heartbeat("rebooted");
+    }
+
+    assertThat(gone.among(hosts)).containsOnlyKeys(pod + another);
+  }
+
+  @Test
   @Order(3)
   void aLostPodIsRetiredThoughTheReaperTheServerAndANodeRestart() throws IOException {
     addNode("busy", UUID.randomUUID().toString());

@@ -84,6 +84,11 @@ final class FakeLane {
 
   volatile long errorNs;
 
+  /** If this is set, it runs at the next hello, whose connection is turned away for good. */
+  volatile @Nullable Runnable turningAway;
+
+  volatile boolean hasTurnedOneAwayTwice;
+
   int dataFrames;
   int acks;
   int timesTold;
@@ -109,6 +114,7 @@ final class FakeLane {
     private final Map<Integer, Source> handles = new HashMap<>();
     private final String node;
     private final int lane;
+    private boolean wasTurnedAway;
 
     Peer(String node, int lane) {
       this.node = node;
@@ -141,6 +147,16 @@ final class FakeLane {
 
     private Reply control(Request request, ClockReading reading) {
       if (request instanceof Request.Hello hello) {
+        if (wasTurnedAway) {
+          hasTurnedOneAwayTwice = true;
+        } else if (turningAway != null) {
+          turningAway.run();
+          turningAway = null;
+          wasTurnedAway = true;
+        }
+        if (wasTurnedAway) {
+          return new Reply.Rejected(hello.handle(), Reply.Rejection.BUSY, "another token's type");
+        }
         Source source =
             sources.computeIfAbsent(hello.source().incarnation(), id -> new Source(hello.source()));
         if (isBelowLevel2 && !hello.source().equals(source.info)) {

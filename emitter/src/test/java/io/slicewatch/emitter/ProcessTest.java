@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -252,6 +253,25 @@ class ProcessTest {
     node.lane.clusterId = owner;
     adoptOne();
     assertThat(node.lane.sources().get(0).ending).isNotNull();
+  }
+
+  @Test
+  void anAdopterThatIsTurnedAwayLetsGoAtOnce() throws Exception {
+    startAndAwait().destroyForcibly().waitFor();
+    CountDownLatch asked = new CountDownLatch(1);
+    synchronized (node.lane) {
+      SpoolAgent limited = agent();
+      node.lane.turningAway =
+          () -> {
+            limited.close();
+            asked.countDown();
+          };
+    }
+    asked.await();
+
+    adoptOne();
+
+    assertThat(node.lane.hasTurnedOneAwayTwice).isFalse();
   }
 
   private SpoolAgent agent() {

@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A process is dead when it is not seen to run <em>and</em> its lock is free. Neither is enough:
  * a process in another container cannot be seen, and one that opens and closes its own lock file,
  * as a backup tool in it might, silently loses the lock. The adopter then holds the lock, so that
- * there is only one. If the cluster does not answer it, it lets go again, since another process may
- * be able to get through.
+ * there is only one. If the cluster does not answer it, or turns it away, it lets go again, since
+ * another process may be able to get through.
  *
  * <p>Another cluster's spool is left alone, however old. Its age does not show that its cluster is
  * gone.
@@ -60,6 +60,9 @@ public final class Adopter {
 
   /** Folders that have nothing for the cluster with the given ID. */
   private final Map<Path, String> passedOver = new HashMap<>();
+
+  /** Folders for which the cluster turned it away, and the scan at which to try each again. */
+  private final Map<Path, Long> turnedAway = new HashMap<>();
 
   private Duration patience = FIRST_PATIENCE;
   private long standsBackUntilScan;
@@ -137,6 +140,8 @@ public final class Adopter {
     boolean lookAgain = ++scans % LOOK_AGAIN.dividedBy(interval) == 0;
     passedOver.keySet().retainAll(folders);
     folders.removeAll(HELD);
+    turnedAway.values().removeIf(retryAtScan -> scans >= retryAtScan);
+    folders.removeAll(turnedAway.keySet());
     if (lookAgain) {
       folders.stream().filter(passedOver::containsKey).findAny().ifPresent(Adopter::warnOfOrphan);
       passedOver.clear();
@@ -201,8 +206,19 @@ public final class Adopter {
       String closed = "closed \"" + spool.source().name() + "\" of process " + owner.pid();
       LaneSession session = sender.adopt(spool);
       closing.add(session.ended().thenRun(() -> report.accept(closed)));
-      letGoIfUnanswered(session, Objects.requireNonNull(file.getParent()), patience);
+      Path folder = Objects.requireNonNull(file.getParent());
+      letGoIfUnanswered(session, folder, patience);
+      CompletableFuture<?> unused =
+          session
+              .turnedAway()
+              .thenRunAsync(() -> leaveToOthers(session, folder), sender.platform()::execute);
     }
+  }
+
+  private void leaveToOthers(LaneSession session, Path folder) {
+    turnedAway.put(folder, scans + 1 + STAND_BACK.dividedBy(interval));
+    passedOver.remove(folder);
+    session.abandon();
   }
 
   private void letGoIfUnanswered(LaneSession session, Path folder, Duration limit) {

@@ -8,8 +8,8 @@ import java.nio.file.Path;
 /**
  * The host that a source tells the cluster of: what its spool would be lost with.
  *
- * <p>Names of pods and nodes are used again, so on Kubernetes it is {@code CLUSTER/NODE/pod/UID} or
- * {@code CLUSTER/NODE/boot/ID}, which the reaper can look up.
+ * <p>Names of pods and nodes are used again, so on Kubernetes it is {@code CLUSTER/NODE/boot/ID} or
+ * {@code CLUSTER/NODE/pod/UID/boot/ID}, which the reaper can look up.
  */
 public final class SourceHost {
   /** Holds {@code CLUSTER/NODE} if spools outlive the pod, and else {@code CLUSTER/NODE/UID}. */
@@ -33,10 +33,11 @@ public final class SourceHost {
 
   private static String find() {
     String place = System.getenv().getOrDefault(VARIABLE, "").strip();
+    String boot = "/boot/" + ProcessIdentity.SELF.boot();
     if (place.matches("[\\w.-]{1,63}/[\\w.-]{1,253}")) {
-      return place + "/boot/" + ProcessIdentity.SELF.boot();
+      return place + boot;
     } else if (place.matches("[\\w.-]{1,63}/[\\w.-]{1,253}/[0-9a-f-]{32,36}")) {
-      return new StringBuilder(place).insert(place.lastIndexOf('/'), "/pod").toString();
+      return new StringBuilder(place).insert(place.lastIndexOf('/'), "/pod") + boot;
     } else if (!place.isEmpty()) {
       WarningLog.warn(
           VARIABLE

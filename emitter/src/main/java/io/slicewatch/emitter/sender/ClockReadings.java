@@ -1,6 +1,8 @@
 package io.slicewatch.emitter.sender;
 
 import io.slicewatch.wire.Protocol;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 
 /**
@@ -24,10 +26,20 @@ public final class ClockReadings {
       return monotonicNs > earlier.monotonicNs
           && offset.earliestNs > earlier.offset.latestNs + driftNs;
     }
+
+    /** Gives the most that the offset has moved by since an earlier summary, if it must have. */
+    public Optional<ClockShift> shiftSince(Summary earlier) {
+      long roseNs = offset.latestNs - earlier.offset.earliestNs;
+      long fellNs = earlier.offset.latestNs - offset.earliestNs;
+      return roseNs >= 0 && fellNs >= 0
+          ? Optional.empty()
+          : Optional.of(new ClockShift(monotonicNs, Math.max(0, roseNs), Math.max(0, fellNs)));
+    }
   }
 
   private final ClockHistory history;
   private final ClockHistory.Interval interval = new ClockHistory.Interval();
+  private List<ClockShift> earlierShifts = List.of();
 
   /** Takes a clock that no time daemon speeds up or slows down, by which it notices slews. */
   public ClockReadings(LongSupplier unslewedNs) {
@@ -70,6 +82,11 @@ public final class ClockReadings {
     add(first);
   }
 
+  /** Takes the shifts that earlier processes saw, before any reading that this one has. */
+  public synchronized void allowFor(List<ClockShift> shifts) {
+    earlierShifts = List.copyOf(shifts);
+  }
+
   /** Returns whether a reading has come since a moment, so that {@link #find} can place it. */
   public synchronized boolean confirms(long monotonicNs) {
     return history.confirms(monotonicNs);
@@ -78,12 +95,25 @@ public final class ClockReadings {
   /** Returns when a confirmed moment truly was. */
   public synchronized Span find(long monotonicNs) {
     history.find(monotonicNs, interval);
-    return new Span(interval.earliestNs, interval.latestNs);
+    return widened(monotonicNs, interval.earliestNs, interval.latestNs);
   }
 
   /** Returns the earliest that any moment can have been. */
   public synchronized long earliestAt(long monotonicNs) {
-    return history.earliestAt(monotonicNs);
+    long earliestNs = history.earliestAt(monotonicNs);
+    return widened(monotonicNs, earliestNs, earliestNs).earliestNs;
+  }
+
+  private Span widened(long monotonicNs, long earliestNs, long latestNs) {
+    long roseNs = 0;
+    long fellNs = 0;
+    for (ClockShift shift : earlierShifts) {
+      if (monotonicNs < shift.byMonotonicNs()) {
+        roseNs += shift.roseNs();
+        fellNs += shift.fellNs();
+      }
+    }
+    return new Span(earliestNs - roseNs, latestNs + fellNs);
   }
 
   /** Sums up the readings, as of the last. */

@@ -1,6 +1,7 @@
 package io.slicewatch.emitter.sender;
 
 import io.slicewatch.wire.Reply;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,12 @@ abstract class HandleOwner {
   State state = State.APART;
   @Nullable LaneConnection connection;
   int handle;
+  private final CompletableFuture<@Nullable Void> turnedAway = new CompletableFuture<>();
+
+  /** Completes when it is first told to try again later, as when its token lacks a type. */
+  public CompletableFuture<@Nullable Void> turnedAway() {
+    return turnedAway;
+  }
 
   /** Sends what is due. On a tick that is at least a promise. */
   abstract void send(boolean tick);

@@ -570,6 +570,8 @@ public final class LaneSession extends HandleOwner {
       pausedUntilNs = sender.nowNs();
       rejectedBy = spool.lane();
       sender.pickAnotherLane(this);
+    } else {
+      turnedAway().complete(null);
     }
   }
 

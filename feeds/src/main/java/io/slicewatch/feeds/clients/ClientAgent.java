@@ -101,7 +101,7 @@ public final class ClientAgent {
   /** Runs until it is interrupted. */
   public void run() throws InterruptedException {
     scannedAfterNs = clock.lastKnownTimeNs();
-    ClusterTimes times = ClusterTimes.start(nodes, clock.lastReading());
+    ClusterTimes times = clock.resume(nodes);
     serve(times);
     LOG.info("serving the Python and Node emitters in {}", folder);
     while (true) {

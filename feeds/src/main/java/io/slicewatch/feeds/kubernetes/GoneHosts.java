@@ -1,5 +1,6 @@
 package io.slicewatch.feeds.kubernetes;
 
+import io.fabric8.kubernetes.api.model.ContainerStatus;
 import io.fabric8.kubernetes.api.model.Node;
 import io.fabric8.kubernetes.api.model.Pod;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which hosts of silent sources are proved gone. See {@code docs/kubernetes.md}.
@@ -23,9 +25,9 @@ import java.util.regex.Pattern;
  * corrects its status.
  */
 public final class GoneHosts {
-  /** As the emitter's {@code SourceHost} writes it. */
+  /** As the emitter's {@code SourceHost} writes it. Up to 0.2.0, a pod's had no boot ID. */
   private static final Pattern HOST =
-      Pattern.compile("([\\w.-]+)/([\\w.-]+)/(pod|boot)/([0-9a-f-]{32,36})");
+      Pattern.compile("([\\w.-]+)/([\\w.-]+)(?=/)(?:/pod/([0-9a-f-]{32,36}))?(?:/boot/(?:0|([0-9a-f-]{32,36})))?");
 
   private static final String OUT_OF_SERVICE = "node.kubernetes.io/out-of-service";
   private static final Set<String> FINAL_PHASES = Set.of("Succeeded", "Failed");
@@ -33,7 +35,12 @@ public final class GoneHosts {
   /** The one that was there already, and two new ones. */
   private static final int HEARTBEATS_TO_CONFIRM = 3;
 
-  private record Place(String host, boolean isPod, String id) {}
+  /** The pod's UID and the boot ID have no hyphens, and each is empty if the host lacks it. */
+  private record Place(String host, String pod, String boot) {
+    boolean isPod() {
+      return !pod.isEmpty();
+    }
+  }
 
   private final KubernetesApi api;
   private final String cluster;
@@ -63,7 +70,7 @@ public final class GoneHosts {
       if (parts.matches() && parts.group(1).equals(cluster) && !proofs.containsKey(host)) {
         byNode
             .computeIfAbsent(parts.group(2), _ -> new ArrayList<>())
-            .add(new Place(host, parts.group(3).equals("pod"), digits(parts.group(4))));
+            .add(new Place(host, digits(parts.group(3)), digits(parts.group(4))));
       }
     }
     for (Map.Entry<String, List<Place>> node : byNode.entrySet()) {
@@ -79,23 +86,26 @@ public final class GoneHosts {
       places.forEach(place -> proofs.put(place.host(), proof));
       return;
     }
-    Map<String, String> phases = new HashMap<>();
+    Map<String, Pod> pods = new HashMap<>();
     for (Pod pod : places.stream().anyMatch(Place::isPod) ? api.podsOn(name) : List.<Pod>of()) {
       // A static pod knows itself by this, and not by the UID of its mirror in the API.
       String uid =
           pod.getMetadata()
               .getAnnotations()
               .getOrDefault("kubernetes.io/config.mirror", pod.getMetadata().getUid());
-      phases.put(digits(uid), String.valueOf(pod.getStatus().getPhase()));
+      pods.put(digits(uid), pod);
     }
     String boot = bootOf(node.get());
-    List<Place> missing = new ArrayList<>();
+    Map<String, String> missing = new HashMap<>();
     for (Place place : places) {
-      String phase = phases.get(place.id());
-      if (phase != null && FINAL_PHASES.contains(phase)) {
+      Pod pod = pods.get(place.pod());
+      boolean isOtherBoot = !boot.isEmpty() && !place.boot().isEmpty() && !boot.equals(place.boot());
+      if (pod != null && FINAL_PHASES.contains(String.valueOf(pod.getStatus().getPhase()))) {
         proofs.put(place.host(), "its pod has ended");
-      } else if (place.isPod() ? phase == null : !boot.isEmpty() && !boot.equals(place.id())) {
-        missing.add(place);
+      } else if (place.isPod() && pod == null) {
+        missing.put(place.host(), "its pod was deleted");
+      } else if (isOtherBoot && (pod == null || mayHaveRebooted(pod))) {
+        missing.put(place.host(), "its node has rebooted");
       } else {
         heartbeatsSinceMissing.remove(place.host());
       }
@@ -105,14 +115,25 @@ public final class GoneHosts {
     }
   }
 
-  private void confirm(List<Place> missing, String heartbeat) {
-    for (Place place : missing) {
-      Set<String> seen = heartbeatsSinceMissing.computeIfAbsent(place.host(), _ -> new HashSet<>());
+  /** A sandbox's boot ID is not its node's. But no container's first run outlasts a reboot. */
+  private static boolean mayHaveRebooted(Pod pod) {
+    return pod.getStatus().getContainerStatuses().stream().noneMatch(GoneHosts::isFirstRun)
+        && pod.getStatus().getInitContainerStatuses().stream().noneMatch(GoneHosts::isFirstRun)
+        && pod.getSpec().getRuntimeClassName() == null;
+  }
+
+  private static boolean isFirstRun(ContainerStatus container) {
+    return container.getRestartCount() == 0 && container.getState().getRunning() != null;
+  }
+
+  private void confirm(Map<String, String> missing, String heartbeat) {
+    missing.forEach((host, proof) -> {
+      Set<String> seen = heartbeatsSinceMissing.computeIfAbsent(host, _ -> new HashSet<>());
       seen.add(heartbeat);
       if (seen.size() >= HEARTBEATS_TO_CONFIRM) {
-        proofs.put(place.host(), place.isPod() ? "its pod was deleted" : "its node has rebooted");
+        proofs.put(host, proof);
       }
-    }
+    });
   }
 
   private static boolean isOutOfService(Node node) {
@@ -129,7 +150,7 @@ public final class GoneHosts {
         .orElse("");
   }
 
-  private static String digits(String id) {
-    return id.replace("-", "");
+  private static String digits(@Nullable String id) {
+    return id == null ? "" : id.replace("-", "");
   }
 }

@@ -7,6 +7,7 @@ import io.slicewatch.feeds.ClusterTimes;
 import io.slicewatch.feeds.Nodes;
 import io.slicewatch.traces.relay.RelayBatch;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -31,17 +32,40 @@ class ClientTimesTest {
   void aNewAgentSeesThatTheHostWasSuspendedSinceTheLast(@TempDir Path folder)
       throws IOException, InterruptedException {
     ClockReadings.Span offset = new ClockReadings.Span(OFFSET - MS, OFFSET + MS);
-    new ClockFiles(folder.resolve("reading"), folder.resolve("clock"))
+    filesIn(folder)
         .publish(new ClockReadings.Summary(System.nanoTime(), offset));
     long momentNs = System.nanoTime();
 
-    ClockReadings.Summary saved =
-        new ClockFiles(folder.resolve("reading"), folder.resolve("clock")).lastReading();
     ClockReadings.Span span =
-        ClusterTimes.start(slowAtFirst(20 * SECOND), saved).readings().find(momentNs);
+        filesIn(folder).resume(slowAtFirst(20 * SECOND)).readings().find(momentNs);
 
     assertThat(span.earliestNs()).isLessThanOrEqualTo(momentNs + OFFSET);
     assertThat(span.latestNs()).isGreaterThanOrEqualTo(momentNs + OFFSET + 20 * SECOND);
+  }
+
+  @Test
+  void laterAgentsRememberEveryShift(@TempDir Path folder) throws IOException, InterruptedException {
+    for (long stepNs : new long[] {SECOND, -SECOND}) {
+      Files.deleteIfExists(folder.resolve("reading"));
+      long startNs = System.nanoTime() - 100 * SECOND;
+      for (int agent = 0; agent <= 50; agent++) {
+        long offsetNs = OFFSET + agent * stepNs;
+        ClockReadings.Span offset = new ClockReadings.Span(offsetNs - MS, offsetNs + MS);
+        filesIn(folder).publish(new ClockReadings.Summary(startNs + agent * SECOND, offset));
+      }
+
+      ClockReadings readings = filesIn(folder).resume(slowAtFirst(50 * stepNs)).readings();
+
+      ClockReadings.Span before = readings.find(startNs);
+      assertThat(startNs + OFFSET).isBetween(before.earliestNs(), before.latestNs());
+      assertThat(readings.earliestAt(startNs)).isLessThanOrEqualTo(startNs + OFFSET);
+      ClockReadings.Span after = readings.find(startNs + 51 * SECOND);
+      assertThat(after.latestNs() - after.earliestNs()).isLessThan(SECOND);
+    }
+  }
+
+  private static ClockFiles filesIn(Path folder) {
+    return new ClockFiles(folder.resolve("reading"), folder.resolve("clock"));
   }
 
   @Test
