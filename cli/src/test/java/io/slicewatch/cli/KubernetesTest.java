@@ -214,8 +214,18 @@ class KubernetesTest {
     String sandbox = hostOf(addPod("sandbox", "rebooted"));
     api.pods()
         .withName("sandbox")
-        .editStatus(old -> new PodBuilder(old).editStatus().addNewContainerStatus().withName("app")
-            .withNewState().withNewRunning().endRunning().endState().endContainerStatus().endStatus().build());
+        .editStatus(old ->
+            new PodBuilder(old)
+                .editStatus()
+                .addNewContainerStatus()
+                .withName("app")
+                .withNewState()
+                .withNewRunning()
+                .endRunning()
+                .endState()
+                .endContainerStatus()
+                .endStatus()
+                .build());
     Set<String> hosts = Set.of(pod, pod + "/boot/" + boot, pod + another, sandbox + another);
     GoneHosts gone = new GoneHosts(KubernetesApi.of(kubernetes.kubeconfig()), "test");
 

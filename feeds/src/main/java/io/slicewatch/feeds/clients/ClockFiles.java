@@ -62,12 +62,17 @@ final class ClockFiles {
         return;
       }
       long leadNs = words.length > 4 ? Long.parseLong(words[4]) - TimeNamespace.SHIFT_NS : 0;
-      lastReading = new ClockReadings.Summary(
-          Long.parseLong(words[1]) - leadNs,
-          new ClockReadings.Span(
-              Long.parseLong(words[2]) + leadNs, Long.parseLong(words[3]) + leadNs));
+      lastReading =
+          new ClockReadings.Summary(
+              Long.parseLong(words[1]) - leadNs,
+              new ClockReadings.Span(
+                  Long.parseLong(words[2]) + leadNs, Long.parseLong(words[3]) + leadNs));
       for (int i = READING_WORDS; i + 2 < words.length; i += 3) {
-        shifts.add(new ClockShift(Long.parseLong(words[i]) - leadNs, Long.parseLong(words[i + 1]), Long.parseLong(words[i + 2])));
+        shifts.add(
+            new ClockShift(
+                Long.parseLong(words[i]) - leadNs,
+                Long.parseLong(words[i + 1]),
+                Long.parseLong(words[i + 2])));
       }
     } catch (IOException | NumberFormatException none) {
       // This is the first agent.
@@ -119,7 +124,8 @@ final class ClockFiles {
     List<Object> words = new ArrayList<>();
     words.addAll(List.of(boot(), reading.monotonicNs(), offset.earliestNs(), offset.latestNs()));
     words.add(TimeNamespace.SHIFT_NS);
-    shifts.forEach(each -> words.addAll(List.of(each.byMonotonicNs(), each.roseNs(), each.fellNs())));
+    shifts.forEach(
+        each -> words.addAll(List.of(each.byMonotonicNs(), each.roseNs(), each.fellNs())));
     replace(readingFile, words.stream().map(String::valueOf).collect(Collectors.joining(" ")));
   }
 

@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 public final class GoneHosts {
   /** As the emitter's {@code SourceHost} writes it. Up to 0.2.0, a pod's had no boot ID. */
   private static final Pattern HOST =
-      Pattern.compile("([\\w.-]+)/([\\w.-]+)(?=/)(?:/pod/([0-9a-f-]{32,36}))?(?:/boot/(?:0|([0-9a-f-]{32,36})))?");
+      Pattern.compile(
+          "([\\w.-]+)/([\\w.-]+)(?=/)(?:/pod/([0-9a-f-]{32,36}))?(?:/boot/(?:0|([0-9a-f-]{32,36})))?");
 
   private static final String OUT_OF_SERVICE = "node.kubernetes.io/out-of-service";
   private static final Set<String> FINAL_PHASES = Set.of("Succeeded", "Failed");
@@ -99,7 +100,8 @@ public final class GoneHosts {
     Map<String, String> missing = new HashMap<>();
     for (Place place : places) {
       Pod pod = pods.get(place.pod());
-      boolean isOtherBoot = !boot.isEmpty() && !place.boot().isEmpty() && !boot.equals(place.boot());
+      boolean isOtherBoot =
+          !boot.isEmpty() && !place.boot().isEmpty() && !boot.equals(place.boot());
       if (pod != null && FINAL_PHASES.contains(String.valueOf(pod.getStatus().getPhase()))) {
         proofs.put(place.host(), "its pod has ended");
       } else if (place.isPod() && pod == null) {

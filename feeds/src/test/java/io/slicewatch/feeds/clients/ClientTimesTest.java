@@ -32,8 +32,7 @@ class ClientTimesTest {
   void aNewAgentSeesThatTheHostWasSuspendedSinceTheLast(@TempDir Path folder)
       throws IOException, InterruptedException {
     ClockReadings.Span offset = new ClockReadings.Span(OFFSET - MS, OFFSET + MS);
-    filesIn(folder)
-        .publish(new ClockReadings.Summary(System.nanoTime(), offset));
+    filesIn(folder).publish(new ClockReadings.Summary(System.nanoTime(), offset));
     long momentNs = System.nanoTime();
 
     ClockReadings.Span span =
@@ -44,7 +43,8 @@ class ClientTimesTest {
   }
 
   @Test
-  void laterAgentsRememberEveryShift(@TempDir Path folder) throws IOException, InterruptedException {
+  void laterAgentsRememberEveryShift(@TempDir Path folder)
+      throws IOException, InterruptedException {
     for (long stepNs : new long[] {SECOND, -SECOND}) {
       Files.deleteIfExists(folder.resolve("reading"));
       long startNs = System.nanoTime() - 100 * SECOND;
