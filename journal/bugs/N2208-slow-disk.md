@@ -1,8 +1,8 @@
 # N2208: logs keep returning to a slow disk
 
-State: open
+State: fixed
 
-**Found by** a tester, which is a model, at commit c0e276ff, with `finds/durability/logs_keep_returning_to_a_slow_disk.py`. This is its account. No fix has been merged.
+**Found by** a tester, which is a model, at commit c0e276ff, with `finds/durability/logs_keep_returning_to_a_slow_disk.py`.
 
 `logs_keep_returning_to_a_slow_disk.py`. **Late alerts. One ordinary fault.**
 
@@ -13,4 +13,11 @@ and 2.5 to 2.7 s at p99. In the two runs that watched `status`, it held a log 97
 that is fed over HTTP. The move does not test the disk, and `FailoverBackoff.patienceWithDisks` then keeps the log there for up to 9.6 s. With syncs of 2 s the moves fail, but are tried every
 two seconds for ever. Each move of the verdict log adds a segment to the map for 30 days, and two open files (N2205).
 
-**Fix.** Report a slow disk in the heartbeat, and treat it like `latelySlow`. `LogSpreader` should also ask `isTrusted`, as the other spreaders do.
+**Fix.** A node times the small write with which it already probes its disk, and its heartbeat says if that took 0.3 s. While two other disks are fast, the balancer does not trust that node. `LogSpreader` now asks that too.
+It gets no minutes of doubt, as a slow node does, since a probe shows a slow disk even when it is idle.
+
+**Test.** `SlowAnswersTest.logsStayOffASlowDiskUntilItHasRecovered` failed before.
+
+**Cost.** The balancer avoids such a node for shards too.
+
+**Left.** A disk that is slow only under a log's load passes the probe.

@@ -2,6 +2,7 @@ package io.slicewatch.simulator.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.testing.KnownBug;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.LogCommand;
 import io.slicewatch.cluster.map.Settings;
@@ -413,6 +414,25 @@ class VerdictLogTest {
 
     assertThat(list()).containsExactly(10L);
     assertThat(ask(new Query(), Summary.class).verdicts()).isOne();
+  }
+
+  @Test
+  @KnownBug("N3105")
+  void aReplayStoresNoVerdictAgainThatGaveWayToOthers() {
+    rig.world.hosts().forEach(host -> host.disk().setCapacity(560L << 20));
+    publish(shard, "r", 0, 1);
+    for (int first = 1; rig.chain().trimOffset() == 0; first += 100_000) {
+      publish(shard, "r", first, 100_000);
+      awaitPublished();
+      rig.run(3_000);
+    }
+    failOver();
+    long end = ask(new FindEnd(), End.class).end();
+
+    publish(twin, "r", 0, 1);
+    awaitPublished();
+
+    assertThat(ask(Read.inOrder(end, 1 << 20, 0), Page.class).batches()).isEmpty();
   }
 
   @Test
