@@ -1,0 +1,14 @@
+# N4103: a backlog is refused for a field that no rule read at its time
+
+State: open
+
+**Found by** a tester, which is a model, with `finds/edits/unread_field_refuses_a_backlog.py`.
+
+**How it showed.** A field is added to an event, and another edit follows. A bridge's post from between the two lacks the field, and gets 400, with its other events.
+That takes an event that no running rule uses, or a second edit that starts to read the field.
+
+**Cause.** `DeclarationHistory.required` goes by the latest type. If neither that nor a running one has the declaration, it requires every field.
+
+**Fix.** Not tried. Go by the fields that were dispensable at that time.
+
+**Test.** The script, in `finds/open.txt`.

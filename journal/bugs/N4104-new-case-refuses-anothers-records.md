@@ -1,0 +1,14 @@
+# N4104: a new case of a record gets the posts for another team's rule refused
+
+State: open
+
+**Found by** a tester, which is a model, with `finds/edits/new_case_refuses_anothers_records.py`.
+
+**How it showed.** The owner of a spelling adds a second event with `if`, which has a field that nobody sends yet. No rule uses it, and `apply` says nothing.
+Each such record then gets 400, so another team's rule on the first event gives only suspects. It is a variant of [N2711](N2711-one-team-blinds-another.md).
+
+**Cause.** Every field of a new event is required, and a line must fit each event of its spelling. `TeamBounds.checkOthersEvents` compares only the events that others' rules name.
+
+**Fix.** Not tried. Treat a field that the spelling's earlier events lacked as an added one, or refuse a team's edit.
+
+**Test.** The script, in `finds/open.txt`.
