@@ -21,7 +21,7 @@ from typing import TYPE_CHECKING, NamedTuple
 from uuid import UUID
 
 from . import tags
-from .spool import Spool, SpoolFolder
+from .spool import Spool, SpoolFolder, raise_if_handlers
 
 if TYPE_CHECKING:
     from .direct import DirectSpool
@@ -192,10 +192,16 @@ class Emitter:
             depth = self._depth
             try:
                 self._depth = depth + 1
-                problem = self._write(self._spool_at(depth), event, body, is_whole, cause)
-            except OSError as error:
-                self._folder.drop_without_spool(event)
-                problem = f"is dropping events, because it cannot make a spool: {error}"
+                try:
+                    problem = self._write(self._spool_at(depth), event, body, is_whole, cause)
+                except OSError as error:
+                    raise_if_handlers(error)
+                    self._folder.drop_without_spool(event)
+                    problem = f"is dropping events, because it cannot make a spool: {error}"
+                # A signal's handler may have raised, or dropped an event, and left this one whole.
+                spool = self._spools.get(depth)
+                if self._folder.problem() and spool and spool.is_intact():
+                    self._folder.tell_of_drops(spool.drop)
             finally:
                 self._depth = depth
             self._emitted += not problem
