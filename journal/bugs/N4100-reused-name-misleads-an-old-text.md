@@ -1,6 +1,6 @@
 # N4100: a rename that frees a name for another spelling gives the old text false violations
 
-State: open
+State: fixed
 
 **Found by** a tester, which is a model, with `finds/edits/reused_name_misleads_old_text.py`.
 
@@ -9,6 +9,9 @@ The same happens with a field: the old text reads the other member.
 
 **Cause.** Old texts get events and fields by name. `DeclarationHistory.choose` and `together` give each name only its newest spelling.
 
-**Fix.** Not tried. Refuse such an edit while an old text can use the name, or make those events a gap for it.
+**Fix.** `apply` refuses an edit that hands a name's spelling to another name and keeps the name, while an old text would get that event (`ChangeHazard.ofReusedNames`). It also does so if that takes two edits, and with `--fresh`.
+Reading each line once for each text would not help emitters, which go by names.
 
-**Test.** The script, in `finds/open.txt`.
+**Test.** `TeamRulesTest.aNameThatAnOldTextUsesIsNotGivenToSomethingElse` failed before. Both cases of the script pass by the refusal, and their controls pass.
+
+**Cost.** The refusal does not ask whether the old text reads the field.

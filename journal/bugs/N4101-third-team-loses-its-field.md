@@ -1,6 +1,6 @@
 # N4101: a field that one team lacks costs other teams the fields that were sent
 
-State: open
+State: fixed
 
 **Found by** a tester, which is a model, with `finds/edits/third_team_loses_its_field.py`.
 
@@ -8,6 +8,8 @@ State: open
 
 **Cause.** `DeclarationHistory.tries` reads a line with all the needed fields together, or with those of one type alone.
 
-**Fix.** Not tried. Read each such field by itself.
+**Fix.** Between those two, it tries all such fields as optional ones, and then all but each one. So any number may be missing, and one may have a wrong value, at no cost to the texts that do not need them. Trying every subset would take too many readings.
 
-**Test.** The script, in `finds/open.txt`.
+**Test.** `ReadingsTest.aFieldThatOneTextLacksCostsNoOtherTextItsOwn` failed before. The script and its control pass.
+
+**Left.** A line with two wrong values is still read for one text alone, and is a gap for the others.

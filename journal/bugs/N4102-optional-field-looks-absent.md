@@ -1,6 +1,6 @@
 # N4102: an optional field that was sent reads as absent
 
-State: open
+State: fixed
 
 **Found by** a tester, which is a model, with `finds/edits/old_text_takes_a_field_for_absent.py`.
 
@@ -9,6 +9,8 @@ Or it takes a team's new optional `from sum` field, and a value that does not fi
 
 **Cause.** A line that fits no fuller reading is logged without the field. `DeclarationHistory.notingLeftOut` records its presence only if the newest declaration has it, and it is no sum.
 
-**Fix.** Not tried. Record the presence of every optional field that a running text reads.
+**Fix.** Each reading records the presence of every optional field that a running text has and that it leaves out, sums too. A field that was sent and not logged is then a gap.
 
-**Test.** The script, in `finds/open.txt`.
+**Test.** `ReadingsTest.anOptionalFieldThatAnOldTextCannotReadIsNotTakenForAbsent` failed before. The script's three cases and their controls pass.
+
+**Left.** If the declarations together have more fields than an event may, those of old texts are not recorded.

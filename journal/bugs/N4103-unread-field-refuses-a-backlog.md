@@ -1,6 +1,6 @@
 # N4103: a backlog is refused for a field that no rule read at its time
 
-State: open
+State: fixed
 
 **Found by** a tester, which is a model, with `finds/edits/unread_field_refuses_a_backlog.py`.
 
@@ -9,6 +9,6 @@ That takes an event that no running rule uses, or a second edit that starts to r
 
 **Cause.** `DeclarationHistory.required` goes by the latest type. If neither that nor a running one has the declaration, it requires every field.
 
-**Fix.** Not tried. Go by the fields that were dispensable at that time.
+**Fix.** The program remembers which type was in force under each change, and each stretch goes by its own. That replaces both guesses.
 
-**Test.** The script, in `finds/open.txt`.
+**Test.** `ReadingsTest.aBacklogNeedsOnlyTheFieldsThatWereNeededAtItsTime` failed before.

@@ -1,6 +1,6 @@
 # N4104: a new case of a record gets the posts for another team's rule refused
 
-State: open
+State: fixed
 
 **Found by** a tester, which is a model, with `finds/edits/new_case_refuses_anothers_records.py`.
 
@@ -9,6 +9,6 @@ Each such record then gets 400, so another team's rule on the first event gives 
 
 **Cause.** Every field of a new event is required, and a line must fit each event of its spelling. `TeamBounds.checkOthersEvents` compares only the events that others' rules name.
 
-**Fix.** Not tried. Treat a field that the spelling's earlier events lacked as an added one, or refuse a team's edit.
+**Fix.** That of [N4060](N4060-rename-requires-an-added-field.md): from level 2, a field that the spelling's earlier events lacked counts as an added one.
 
-**Test.** The script, in `finds/open.txt`.
+**Test.** `ReadingsTest.aRenamedEventNeedsNoMoreFieldsThanBefore`. The script and its control pass.
