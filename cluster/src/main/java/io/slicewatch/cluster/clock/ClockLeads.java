@@ -11,22 +11,16 @@ import org.jspecify.annotations.Nullable;
  * @param slackNs how long it took to read them
  */
 record ClockLeads(long monotonicNs, long wallNs, long uptimeNs, long slackNs) {
-  private static final long PROMPT_NS = 500_000;
-  private static final int MOST_TRIES = 5;
-
-  /** Returns null if there is no uptime. Reads again if the thread was held up. */
+  /** Returns null if there is no uptime. */
   static @Nullable ClockLeads read(
       LongSupplier monotonic, LongSupplier wall, Supplier<@Nullable Uptime> machine) {
-    for (int tries = 1; ; tries++) {
+    return AtOneMoment.<@Nullable ClockLeads>read(monotonic, () -> {
       long startNs = monotonic.getAsLong();
       Uptime uptime = machine.get();
       long wallNs = wall.getAsLong();
       long nowNs = monotonic.getAsLong();
-      if (uptime == null) {
-        return null;
-      } else if (nowNs - startNs <= PROMPT_NS || tries == MOST_TRIES) {
-        return new ClockLeads(nowNs, wallNs - nowNs, uptime.elapsedNs() - nowNs, nowNs - startNs);
-      }
-    }
+      return uptime == null ? null
+          : new ClockLeads(nowNs, wallNs - nowNs, uptime.elapsedNs() - nowNs, nowNs - startNs);
+    });
   }
 }

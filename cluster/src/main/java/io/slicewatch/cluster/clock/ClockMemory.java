@@ -124,11 +124,7 @@ public final class ClockMemory {
         || !remembers
         || nowNs - saved.clusterNs >= SAVE_AFTER_NS
         || Math.abs(aheadOfWallNs - saved.aheadOfWallNs) > ERROR_NS) {
-      Uptime uptime = context.uptime();
-      long savedNs = clock.nowNs();
-      saved =
-          new Saved(
-              savedNs, savedNs - context.wallNs(), uptime, context.monotonicNs(), clock.guess());
+      saved = AtOneMoment.read(context::monotonicNs, this::readClocks);
       saving = true;
       context
           .disk()
@@ -143,6 +139,14 @@ public final class ClockMemory {
     }
   }
 
+  private Saved readClocks() {
+    Uptime uptime = context.uptime();
+    long monotonicNs = context.monotonicNs();
+    long wallNs = context.wallNs();
+    long clusterNs = monotonicNs + clock.offsetNs();
+    return new Saved(clusterNs, clusterNs - wallNs, uptime, monotonicNs, clock.guess());
+  }
+
   /** A vote, and when the cluster last set the witness that it rests on, or 0 if it has none. */
   public record DatedVote(ClockVote vote, long witnessSetNs) {}
 
@@ -151,6 +155,10 @@ public final class ClockMemory {
   }
 
   public DatedVote datedVote() {
+    return AtOneMoment.read(context::monotonicNs, this::castVote);
+  }
+
+  private DatedVote castVote() {
     if (clock.isSet()) {
       long nowNs = clock.nowNs();
       long sinceNs = context.monotonicNs() - witnessedAtNs;
@@ -185,7 +193,11 @@ public final class ClockMemory {
 
   /** What this process knows of the time now, for a later one to date its monotonic times by. */
   public ClockSnapshot snapshot() {
-    ClockVote vote = clock.isSet() ? vote() : voteFromMemory().vote();
+    return AtOneMoment.read(context::monotonicNs, this::readSnapshot);
+  }
+
+  private ClockSnapshot readSnapshot() {
+    ClockVote vote = (clock.isSet() ? castVote() : voteFromMemory()).vote();
     long aheadOfWallNs = vote.nowNs() - vote.wallNs();
     return new ClockSnapshot(
         new Saved(

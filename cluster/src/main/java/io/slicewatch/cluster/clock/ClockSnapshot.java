@@ -25,6 +25,10 @@ public record ClockSnapshot(
    * clock may have been set, so with no other count the moment may lie anywhere since the floor.
    */
   public Dating date(long monotonicNs, Context context, ClusterClock clock) {
+    return AtOneMoment.read(context::monotonicNs, () -> count(monotonicNs, context, clock));
+  }
+
+  private Dating count(long monotonicNs, Context context, ClusterClock clock) {
     long nowNs = clock.nowNs();
     long votedNs = clocks.clusterNs() + monotonicNs - clocks.monotonicNs();
     Optional<Witness> uptime = clocks.byUptime(context);

@@ -8,6 +8,12 @@ public interface ClusterClock {
   long nowNs();
 
   /**
+   * How far cluster time is ahead of this node's monotonic clock. Subtracting one reading from
+   * another would be wrong by any pause between them.
+   */
+  long offsetNs();
+
+  /**
    * The time, less any leap ahead that no other node's clock has borne out yet. A pause and a jump
    * of every clock of the machine look alike, and what has been judged cannot be taken back.
    */

@@ -112,6 +112,11 @@ public final class SlewedClock implements ClusterClock {
   }
 
   @Override
+  public synchronized long offsetNs() {
+    return offsetAt(look());
+  }
+
+  @Override
   public synchronized long confirmedNs() {
     long atNs = look();
     return atNs + Math.min(offsetAt(atNs), targetOffsetNs - leapNs);

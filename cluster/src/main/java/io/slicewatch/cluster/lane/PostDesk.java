@@ -261,7 +261,7 @@ public final class PostDesk implements Actor {
     KeptOut posts = swept == null ? newer.ever() : newer.lately();
     swept = newer;
     if (posts != null) {
-      long untilNs = clock.nowNs() - (context.monotonicNs() - posts.untilNs());
+      long untilNs = posts.untilNs() + clock.offsetNs();
       long fromNs = Math.max(earliestAt(posts.fromNs()) - clock.errorNs(), clock.countsBackToNs());
       unlogged.add(new KeptOut(fromNs, Math.max(fromNs, untilNs)));
     }
@@ -293,7 +293,7 @@ public final class PostDesk implements Actor {
   }
 
   private void submit(Address caller, Submit submit) {
-    long offsetNs = clock.nowNs() - context.monotonicNs();
+    long offsetNs = clock.offsetNs();
     Post.Arrival arrival =
         new Post.Arrival(
             earliestAt(submit.earliestNs()), submit.readNs() + offsetNs, clock.errorNs());
@@ -513,7 +513,7 @@ public final class PostDesk implements Actor {
 
   /** Returns how early a past moment may have been, apart from the clock's present error. */
   private long earliestAt(long monotonicNs) {
-    long timeNs = clock.nowNs() - (context.monotonicNs() - monotonicNs);
+    long timeNs = monotonicNs + clock.offsetNs();
     return timeNs - clock.steppedSinceNs(monotonicNs) - clock.unconfirmedAtNs(monotonicNs);
   }
 
