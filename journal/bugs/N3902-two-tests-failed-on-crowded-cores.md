@@ -1,11 +1,18 @@
-# N3902: two tests failed once on crowded cores
+# N3902: two tests counted on a quick machine
 
-State: open
+State: fixed
 
-**Found by** a run of the `cli` tests at commit 28aa2bbc, at a load of about 100 on 32 cores. Neither has been traced,
-and neither test was changed.
+**Found by** a run of the `cli` tests at commit 28aa2bbc, at a load of about 100 on 32 cores. Each failed once. Both
+causes come from reading the code beside the output, and neither failure was reproduced.
 
-| Test | What showed | Suspected cause |
-|---|---|---|
-| `FeedNamesTest` | A post without times, the first of its types, got a `late` gap, so its violation was a suspect | Rules passed its time while it was on its way. That is either the limit for a newcomer, or comes from dating a post by its first byte (N2410) |
-| `EmitterCasesTest.aTagADayAheadIsDoubtAboutOneHoldAndHurtsNoOther` | `verdictsUpTo` gave none of its three verdicts. All three reached the next case, which failed too | Either the test's wait is too weak, or the cluster called a time complete before its verdicts could be read |
+**`FeedNamesTest`.** A post without times got a `late` gap, so its violation was a suspect. It was the first post of its
+types. Lanes wait only for types that have been posted, so rules passed its time while it was on its way. That is what
+the product must say of a source that it could not know of, and `PostIntake` keeps the doubt to the post's own keys. The
+test now announces the types first, with an empty post. Its assertions are the same.
+
+**`EmitterCasesTest`.** `verdictsUpTo` gave none of three verdicts, and all three reached the next case. It slept for 1
+s, broke the rule for one more key, and read up to that verdict. But shards do not wait for each other, so that verdict
+can overtake those of a shard that is over 1 s behind. Nothing promises otherwise. It now first waits until `status`
+shows the rule judged past its call in every shard. The assertions are the same.
+
+**Cost.** None. The product is unchanged.

@@ -56,6 +56,8 @@ class FeedNamesTest {
       Processes.Ended checked =
           slicewatch("check", rules, "--events=" + table, "--event-column=Step", "--json");
       slicewatch("send", table.toString(), "--live", "--event-column=Step", cluster).outIfOk();
+      // Rules cannot wait for a post of types that have never been posted.
+      client.call("POST", "/v1/events?max_delay_ms=0&types=open,pay", List.of());
       client.call(
           "POST",
           "/v1/events",
