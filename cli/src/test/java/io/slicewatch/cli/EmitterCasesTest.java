@@ -247,13 +247,20 @@ class EmitterCasesTest {
   /** One shard's verdict says nothing of how far another has got. */
   private void awaitEveryShard() {
     long startNs = System.nanoTime();
-    var _ = eventually(() -> {
-      long waitedMs = (System.nanoTime() - startNs) / 1_000_000;
-      return client.call("GET", "/v1/status", null).path("rules").valueStream()
-          .anyMatch(rule -> rule.path("name").asString().equals("settled")
-              && !rule.path("partial").asBoolean(false)
-              && rule.path("lag_ms").asLong(Long.MAX_VALUE) < waitedMs);
-    }, isJudged -> isJudged);
+    var _ =
+        eventually(
+            () -> {
+              long waitedMs = (System.nanoTime() - startNs) / 1_000_000;
+              return client
+                  .call("GET", "/v1/status", null)
+                  .path("rules")
+                  .valueStream()
+                  .anyMatch(rule ->
+                      rule.path("name").asString().equals("settled")
+                          && !rule.path("partial").asBoolean(false)
+                          && rule.path("lag_ms").asLong(Long.MAX_VALUE) < waitedMs);
+            },
+            isJudged -> isJudged);
   }
 
   private List<JsonNode> nextPage() throws InterruptedException {

@@ -14,13 +14,16 @@ record ClockLeads(long monotonicNs, long wallNs, long uptimeNs, long slackNs) {
   /** Returns null if there is no uptime. */
   static @Nullable ClockLeads read(
       LongSupplier monotonic, LongSupplier wall, Supplier<@Nullable Uptime> machine) {
-    return AtOneMoment.<@Nullable ClockLeads>read(monotonic, () -> {
-      long startNs = monotonic.getAsLong();
-      Uptime uptime = machine.get();
-      long wallNs = wall.getAsLong();
-      long nowNs = monotonic.getAsLong();
-      return uptime == null ? null
-          : new ClockLeads(nowNs, wallNs - nowNs, uptime.elapsedNs() - nowNs, nowNs - startNs);
-    });
+    return AtOneMoment.<@Nullable ClockLeads>read(
+        monotonic,
+        () -> {
+          long startNs = monotonic.getAsLong();
+          Uptime uptime = machine.get();
+          long wallNs = wall.getAsLong();
+          long nowNs = monotonic.getAsLong();
+          return uptime == null
+              ? null
+              : new ClockLeads(nowNs, wallNs - nowNs, uptime.elapsedNs() - nowNs, nowNs - startNs);
+        });
   }
 }
