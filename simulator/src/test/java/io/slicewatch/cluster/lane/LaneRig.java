@@ -2,6 +2,7 @@ package io.slicewatch.cluster.lane;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.simulator.TrueClock;
 import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.entries.LaneRecords;
 import io.slicewatch.cluster.entries.LaneSource;
@@ -211,7 +212,7 @@ final class LaneRig implements Log {
   }
 
   private Lane newLane() {
-    NodeServices own = new NodeServices(1, world::trueTimeNs, 1, 1L << 30, new Programs());
+    NodeServices own = new NodeServices(1, new TrueClock(world::trueTimeNs), 1, 1L << 30, new Programs());
     NodeServices services =
         new NodeServices(
             own.bootId(),

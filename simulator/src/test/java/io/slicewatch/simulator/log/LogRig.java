@@ -1,5 +1,6 @@
 package io.slicewatch.simulator.log;
 
+import io.slicewatch.simulator.TrueClock;
 import io.slicewatch.cluster.log.LogActor;
 import io.slicewatch.cluster.log.LogMessage;
 import io.slicewatch.cluster.log.LogOwner;
@@ -183,7 +184,7 @@ final class LogRig {
       if (wanted && running) {
         context.send(actor, update);
       } else if (wanted) {
-        NodeServices services = new NodeServices(0, world::trueTimeNs, 1, 1L << 30, new Programs());
+        NodeServices services = new NodeServices(0, new TrueClock(world::trueTimeNs), 1, 1L << 30, new Programs());
         context.spawn(
             actor,
             own ->
