@@ -2,7 +2,6 @@ package io.slicewatch.cluster.lane;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.simulator.TrueClock;
 import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.entries.LaneRecords;
 import io.slicewatch.cluster.entries.LaneSource;
@@ -24,6 +23,7 @@ import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.cluster.services.Programs;
 import io.slicewatch.cluster.services.Reconnections;
 import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.simulator.TrueClock;
 import io.slicewatch.simulator.world.FakeConnection;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.SimulatedWorld;
@@ -212,7 +212,8 @@ final class LaneRig implements Log {
   }
 
   private Lane newLane() {
-    NodeServices own = new NodeServices(1, new TrueClock(world::trueTimeNs), 1, 1L << 30, new Programs());
+    NodeServices own =
+        new NodeServices(1, new TrueClock(world::trueTimeNs), 1, 1L << 30, new Programs());
     NodeServices services =
         new NodeServices(
             own.bootId(),

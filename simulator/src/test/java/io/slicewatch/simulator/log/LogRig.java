@@ -1,6 +1,5 @@
 package io.slicewatch.simulator.log;
 
-import io.slicewatch.simulator.TrueClock;
 import io.slicewatch.cluster.log.LogActor;
 import io.slicewatch.cluster.log.LogMessage;
 import io.slicewatch.cluster.log.LogOwner;
@@ -19,6 +18,7 @@ import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.cluster.services.Programs;
+import io.slicewatch.simulator.TrueClock;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.SimulatedWorld;
 import java.time.Duration;
@@ -184,7 +184,8 @@ final class LogRig {
       if (wanted && running) {
         context.send(actor, update);
       } else if (wanted) {
-        NodeServices services = new NodeServices(0, new TrueClock(world::trueTimeNs), 1, 1L << 30, new Programs());
+        NodeServices services =
+            new NodeServices(0, new TrueClock(world::trueTimeNs), 1, 1L << 30, new Programs());
         context.spawn(
             actor,
             own ->
