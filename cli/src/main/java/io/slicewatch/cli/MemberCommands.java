@@ -67,7 +67,8 @@ final class MemberCommands {
               .map(member -> member.path("endpoint").asString())
               .collect(Collectors.toCollection(ArrayList::new));
       // Through a forwarded port, no member's own name can be reached.
-      List<String> given = cluster.endpoints().stream().filter(each -> !others.contains(each)).toList();
+      List<String> given =
+          cluster.endpoints().stream().filter(each -> !others.contains(each)).toList();
       others.addAll(given);
       ClusterClient witness = new ClusterClient(others, cluster.credentials());
       Set<String> told = new HashSet<>();

@@ -171,7 +171,11 @@ final class NodeCommand implements Callable<Integer> {
           init = isEmpty && Bootstrap.shouldFound(ClusterOption.parse(bootstrap), settings, key);
           join = init ? null : bootstrap;
           if (!isEmpty && !foundingOptions.arguments().isEmpty()) {
-            System.err.println("note: the cluster keeps what it was founded with, whatever " + String.join(" ", foundingOptions.arguments()) + " says. " + FoundingOptions.HOW_TO_CHANGE);
+            System.err.println(
+                "note: the cluster keeps what it was founded with, whatever "
+                    + String.join(" ", foundingOptions.arguments())
+                    + " says. "
+                    + FoundingOptions.HOW_TO_CHANGE);
           }
         }
         node = new Node(folder, settings, key);
@@ -212,7 +216,8 @@ final class NodeCommand implements Callable<Integer> {
     }
     if (!foundingOptions.arguments().isEmpty() && !init && bootstrap == null) {
       throw CommandFailure.badInput(
-          "--source-wait, --keep-verdicts, --lanes and --shards go with --init. " + FoundingOptions.HOW_TO_CHANGE);
+          "--source-wait, --keep-verdicts, --lanes and --shards go with --init. "
+              + FoundingOptions.HOW_TO_CHANGE);
     }
     if (port != null && (port < 1 || port > 65_535)) {
       throw CommandFailure.badInput("--port must be from 1 to 65535");

@@ -15,7 +15,8 @@ final class ScratchCluster implements AutoCloseable {
 
   /** Starts the nodes, and returns once they accept events. */
   ScratchCluster(int nodes, int port, String... founding) throws IOException {
-    cluster = new LocalCluster(new LocalCluster.Plan(folder, nodes, port, null, null, List.of(founding)));
+    cluster =
+        new LocalCluster(new LocalCluster.Plan(folder, nodes, port, null, null, List.of(founding)));
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     cluster.start();
   }

@@ -30,7 +30,10 @@ final class StatusText {
   }
 
   static boolean isOfDrainedNode(JsonNode status) {
-    return status.path("waits").findValuesAsString("reason").contains(OperatorReply.NodeView.DRAINED);
+    return status
+        .path("waits")
+        .findValuesAsString("reason")
+        .contains(OperatorReply.NodeView.DRAINED);
   }
 
   String render() {

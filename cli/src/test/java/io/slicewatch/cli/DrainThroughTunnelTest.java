@@ -3,9 +3,9 @@ package io.slicewatch.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.cluster.control.OperatorReply;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.slicewatch.cluster.control.OperatorReply;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -39,7 +39,10 @@ class DrainThroughTunnelTest {
     isDrained |= exchange.getRequestURI().getPath().endsWith("drain");
     String members =
         isDrained ? member(0, deafPort) : member(0, deafPort) + "," + member(1, deafPort);
-    String more = isDrained && node == 1 ? ",\"waits\":[{\"reason\":\"%s\"}]".formatted(OperatorReply.NodeView.DRAINED) : ",\"leader\":0";
+    String more =
+        isDrained && node == 1
+            ? ",\"waits\":[{\"reason\":\"%s\"}]".formatted(OperatorReply.NodeView.DRAINED)
+            : ",\"leader\":0";
     String status =
         "{\"cluster\":\"c\",\"node\":%d,\"time\":\"t\",\"nodes\":[%s]%s}"
             .formatted(node, members, more);

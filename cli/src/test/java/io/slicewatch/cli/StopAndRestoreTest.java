@@ -90,22 +90,33 @@ class StopAndRestoreTest {
     try (ScratchCluster old = new ScratchCluster(2, LocalCluster.freePorts(2))) {
       run(old, "rules", "apply", rules.toString()).outIfOk();
       String wider = RULES.replace("alarm(order: key)", "alarm(order: key, shop: text)");
-      String renamed = wider.replace("alarm(", "bell from \"alarm\"(").replace("on alarm", "on bell");
+      String renamed =
+          wider.replace("alarm(", "bell from \"alarm\"(").replace("on alarm", "on bell");
       for (String text : List.of(wider, renamed)) {
         run(old, "rules", "apply", Files.writeString(rules, text).toString()).outIfOk();
       }
-      assertThat(described(old).post("/v1/events?max_delay_ms=8000&error_ms=50&types=pay", "").status()).isEqualTo(200);
+      assertThat(
+              described(old)
+                  .post("/v1/events?max_delay_ms=8000&error_ms=50&types=pay", "")
+                  .status())
+          .isEqualTo(200);
       run(old, "backup", backup).outIfOk();
     }
-    try (ScratchCluster fresh = new ScratchCluster(2, LocalCluster.freePorts(2), "--source-wait=31s")) {
+    try (ScratchCluster fresh =
+        new ScratchCluster(2, LocalCluster.freePorts(2), "--source-wait=31s")) {
       run(fresh, "restore", backup).outIfOk();
 
       post(fresh, "alarm", "has-no-shop");
-      assertThat(eventually(() -> verdicts(fresh, "has-no-shop"), found -> !found.isEmpty())).hasSize(1);
+      assertThat(eventually(() -> verdicts(fresh, "has-no-shop"), found -> !found.isEmpty()))
+          .hasSize(1);
       ClusterClient client = new ClusterClient(fresh.cluster().endpoints(), null);
-      String bridge = "/v1/events?source=b&incarnation=1&sequence=0&types=alarm&promise=" + client.call("GET", "/v1/time", null).path("time_ns").asLong();
+      String bridge =
+          "/v1/events?source=b&incarnation=1&sequence=0&types=alarm&promise="
+              + client.call("GET", "/v1/time", null).path("time_ns").asLong();
       assertThat(described(fresh).post(bridge, "").status()).isEqualTo(200);
-      JsonNode next = eventually(() -> client.call("GET", "/v1/backup", null), saved -> !saved.has("delays_unknown"));
+      JsonNode next =
+          eventually(
+              () -> client.call("GET", "/v1/backup", null), saved -> !saved.has("delays_unknown"));
       assertThat(next.at("/delays_ns/pay").asLong(0)).isEqualTo(8_100_000_000L);
       assertThat(next.path("former_declarations").toString()).contains("shop", "alarm");
       assertThat(next.path("source_wait_ns").asLong()).isEqualTo(31_000_000_000L);

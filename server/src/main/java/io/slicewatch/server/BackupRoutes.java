@@ -1,25 +1,22 @@
 package io.slicewatch.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import io.slicewatch.wire.Protocol;
-import io.slicewatch.cluster.runtime.Message;
-import io.slicewatch.cluster.map.LogChain;
-import io.slicewatch.cluster.lane.Post;
-import io.slicewatch.cluster.lane.LaneMessage;
-import io.slicewatch.cluster.lane.HomeLanes;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import io.slicewatch.rules.program.FormerDeclarations;
+
 import io.slicewatch.cluster.control.OperatorReply;
 import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.kept.EventRetention;
+import io.slicewatch.cluster.lane.HomeLanes;
+import io.slicewatch.cluster.lane.LaneMessage;
+import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.cluster.map.Author;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.Settings;
+import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.cluster.verdicts.Retention;
+import io.slicewatch.rules.program.FormerDeclarations;
 import io.slicewatch.rules.syntax.RuleFile;
 import io.slicewatch.rules.syntax.TeamNames;
 import io.slicewatch.server.api.ClusterAccess;
@@ -30,6 +27,8 @@ import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.HttpFailure;
 import io.slicewatch.server.http.HttpRoute;
 import io.slicewatch.server.security.Role;
+import io.slicewatch.wire.Protocol;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +37,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -67,7 +67,8 @@ final class BackupRoutes {
       @Nullable Map<String, String> values,
       @Nullable Map<String, String> suspended,
       @Nullable FormerDeclarations formerDeclarations,
-      @Nullable Map<String, Long> delaysNs, @Nullable Boolean delaysUnknown) {}
+      @Nullable Map<String, Long> delaysNs,
+      @Nullable Boolean delaysUnknown) {}
 
   private static final int FORMAT = 1;
   private static final Duration LANE_PATIENCE = Duration.ofSeconds(5);
@@ -108,7 +109,8 @@ final class BackupRoutes {
             settings.values(),
             map.inForce().suspended().isEmpty() ? null : map.inForce().suspended(),
             former.equals(FormerDeclarations.NONE) ? null : former,
-            delaysNs == null || delaysNs.isEmpty() ? null : delaysNs, delaysNs == null ? true : null));
+            delaysNs == null || delaysNs.isEmpty() ? null : delaysNs,
+            delaysNs == null ? true : null));
   }
 
   /**
@@ -123,7 +125,8 @@ final class BackupRoutes {
     Map<String, Long> longestNs = new TreeMap<>();
     boolean isKnown = answers.isEmpty();
     for (CompletableFuture<Message> answer : answers) {
-      if (ClusterAccess.await(answer) instanceof LaneMessage.Past past && past.delayNsByType() != null) {
+      if (ClusterAccess.await(answer) instanceof LaneMessage.Past past
+          && past.delayNsByType() != null) {
         isKnown = true;
         past.delayNsByType().forEach((type, ns) -> longestNs.merge(type, ns, Math::max));
       }
@@ -147,7 +150,8 @@ final class BackupRoutes {
     Map<String, String> suspended = Objects.requireNonNullElse(backup.suspended(), Map.of());
     Map<String, Long> delaysNs = Objects.requireNonNullElse(backup.delaysNs(), Map.of());
     delaysNs.forEach((type, ns) -> {
-      if (Call.required(ns, type) <= 0 || ns > MILLISECONDS.toNanos(Post.MAX_DELAY_MS) + 2L * Protocol.MAX_ERROR_NS) {
+      if (Call.required(ns, type) <= 0
+          || ns > MILLISECONDS.toNanos(Post.MAX_DELAY_MS) + 2L * Protocol.MAX_ERROR_NS) {
         throw HttpFailure.badRequest("the backup's delay of " + type + " is damaged");
       }
     });
@@ -231,7 +235,9 @@ final class BackupRoutes {
             Call.required(Call.required(mute, "a mute").rule(), "a mute's rule");
             Call.required(mute.key(), "a mute's key");
           });
-      return Destination.withCursorsReset(settings).withFormerDeclarations(Objects.requireNonNullElse(backup.formerDeclarations(), FormerDeclarations.NONE));
+      return Destination.withCursorsReset(settings)
+          .withFormerDeclarations(
+              Objects.requireNonNullElse(backup.formerDeclarations(), FormerDeclarations.NONE));
     } catch (JacksonException damaged) {
       throw HttpFailure.badRequest("the backup's destinations or mutes are damaged");
     }

@@ -82,7 +82,8 @@ public sealed interface ControlMessage extends Message {
       List<Integer> foundLossy,
       boolean isSlow,
       boolean isStopping,
-      boolean holdsKeptEvents, boolean diskIsSlow) {}
+      boolean holdsKeptEvents,
+      boolean diskIsSlow) {}
 
   /** Between agents, to time a link. The receiver of one that doubts it times its own links too. */
   record Ping(long round, boolean doubts) implements ControlMessage {}

@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.control;
 
-import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.control.ControlMessage.Answer;
 import io.slicewatch.cluster.control.ControlMessage.Forward;
 import io.slicewatch.cluster.control.ControlMessage.Parcel;
@@ -16,6 +15,7 @@ import io.slicewatch.cluster.map.LaneLoad;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.LogCommand;
 import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.map.Revision;
 import io.slicewatch.cluster.map.Settings;
 import io.slicewatch.cluster.map.ShardCopy;
@@ -348,8 +348,7 @@ final class Requests {
     long waitNs = (hasOwnWait ? own : earlier).sourceWaitNs();
     draft.set(
         map.with(
-            new Settings(
-                    own.clusterId(), waitNs, earlier.verdictRetentionNs(), Map.of())
+            new Settings(own.clusterId(), waitNs, earlier.verdictRetentionNs(), Map.of())
                 .withValues(values)));
     return new OperatorReply.Done("the settings are restored");
   }

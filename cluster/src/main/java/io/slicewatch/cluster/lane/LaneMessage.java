@@ -97,5 +97,6 @@ public interface LaneMessage extends Message {
    *
    * @param delayNsByType the delays that senders have stated. A lane of release 0.2.0 tells none
    */
-  record Past(int lane, Map<String, Long> firstUseNs, @Nullable Map<String, Long> delayNsByType) implements LaneMessage {}
+  record Past(int lane, Map<String, Long> firstUseNs, @Nullable Map<String, Long> delayNsByType)
+      implements LaneMessage {}
 }

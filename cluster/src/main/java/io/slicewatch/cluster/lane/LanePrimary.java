@@ -232,7 +232,10 @@ final class LanePrimary implements ClientListener {
       case Detours.TurnedAway _ -> watch.sourceWasKeptOut();
       case KeptOutSource kept -> registry.standIns().keptOut(kept);
       case LaneMessage.AskPast _ ->
-          context.send(from, new LaneMessage.Past(lane, Map.copyOf(draft.state().firstUseNs()), senderDelays.inForce()));
+          context.send(
+              from,
+              new LaneMessage.Past(
+                  lane, Map.copyOf(draft.state().firstUseNs()), senderDelays.inForce()));
       case LaneMessage.AskGaps ask -> tellOpenGaps(from, ask.fromOffset());
       case LaneMessage.Shed shed -> shedder.plan(shed);
       case PostDesk.Forward forward ->

@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.lane;
 
-import java.util.stream.Collectors;
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.map.PastTypes;
@@ -11,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Keeps the frontier behind the events that senders may still be holding.

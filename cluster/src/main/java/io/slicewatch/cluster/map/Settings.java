@@ -1,11 +1,11 @@
 package io.slicewatch.cluster.map;
 
-import tools.jackson.databind.json.JsonMapper;
 import io.slicewatch.rules.program.FormerDeclarations;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * What holds for the whole cluster.
@@ -51,7 +51,9 @@ public record Settings(
   /** What was declared before this cluster was restored. It is set before any rules are. */
   public FormerDeclarations formerDeclarations() {
     String json = values.get(FORMER_DECLARATIONS);
-    return json == null ? FormerDeclarations.NONE : JsonMapper.shared().readValue(json, FormerDeclarations.class);
+    return json == null
+        ? FormerDeclarations.NONE
+        : JsonMapper.shared().readValue(json, FormerDeclarations.class);
   }
 
   public Settings withFormerDeclarations(FormerDeclarations former) {

@@ -1,15 +1,15 @@
 package io.slicewatch.cluster.node;
 
-import io.slicewatch.rules.ast.EventDeclaration;
-import io.slicewatch.wire.EventSchema;
 import io.slicewatch.rules.HandoverSteps;
 import io.slicewatch.rules.LostKeys;
 import io.slicewatch.rules.RepeatingTimers;
 import io.slicewatch.rules.RuleChange;
 import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.RuleVersion;
+import io.slicewatch.wire.EventSchema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -74,7 +74,8 @@ record ChangeHazard(List<String> rules, String harm, String remedy) {
     List<String> rules = new ArrayList<>();
     for (RuleChange change : changes.subList(0, after.rules().size())) {
       if (present.rulesNamed(change.rule()).stream()
-          .filter(version -> change.kind() == RuleChange.Kind.CHANGED || version.drainFromNs() != Long.MAX_VALUE)
+          .filter(version ->
+              change.kind() == RuleChange.Kind.CHANGED || version.drainFromNs() != Long.MAX_VALUE)
           .flatMap(version -> version.arrivals().stream())
           .filter(route -> route.appliesAt(Long.MAX_VALUE - 1))
           .map(route -> route.type().declaration())
@@ -98,12 +99,15 @@ record ChangeHazard(List<String> rules, String harm, String remedy) {
     for (EventSchema.Field field : old.schema().declaredFields()) {
       String spelling = old.spelling(old.schema().indexOf(field.name()));
       int now = next.schema().indexOf(field.name());
-      if (now >= 0 && !next.spelling(now).equals(spelling) && next.fieldSpellings().contains(spelling)) {
+      if (now >= 0
+          && !next.spelling(now).equals(spelling)
+          && next.fieldSpellings().contains(spelling)) {
         return true;
       }
     }
     return !next.spelling().equals(old.spelling())
-        && program.renames().heirsOf(old.name()).stream().anyMatch(heir -> rules.declaration(heir).spelling().equals(old.spelling()));
+        && program.renames().heirsOf(old.name()).stream()
+            .anyMatch(heir -> rules.declaration(heir).spelling().equals(old.spelling()));
   }
 
   /** Every version that still runs hands its keys to the new text, so each is tested with it. */

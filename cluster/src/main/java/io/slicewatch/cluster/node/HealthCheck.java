@@ -67,10 +67,15 @@ final class HealthCheck {
       ticksSinceProbe = 0;
       probing = true;
       long startNs = context.monotonicNs();
-      context.disk().replace(PROBE, new byte[1], () -> {
-        probing = false;
-        diskIsSlow = context.monotonicNs() - startNs >= SLOW_PROBE_NS;
-      });
+      context
+          .disk()
+          .replace(
+              PROBE,
+              new byte[1],
+              () -> {
+                probing = false;
+                diskIsSlow = context.monotonicNs() - startNs >= SLOW_PROBE_NS;
+              });
     }
     ticksWithoutRoom = budget.lacksRoom(context.disk().freeBytes()) ? ticksWithoutRoom + 1 : 0;
     knocks.keySet().removeIf(node -> map == null || !map.isUp(node));
@@ -108,6 +113,7 @@ final class HealthCheck {
         links.lossyNodes(),
         links.isSelfSlow(),
         isStopping,
-        keeping.holdsEvents(), diskIsSlow);
+        keeping.holdsEvents(),
+        diskIsSlow);
   }
 }

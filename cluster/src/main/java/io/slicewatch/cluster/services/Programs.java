@@ -90,7 +90,9 @@ public final class Programs {
         }
         history.add(applied(change, rules));
       }
-      program = Program.of(history.reversed(), map.settings().clusterId(), map.settings().formerDeclarations());
+      program =
+          Program.of(
+              history.reversed(), map.settings().clusterId(), map.settings().formerDeclarations());
       // Each has every version of every rule. An actor that is further behind keeps its own.
       int newest = programs.keySet().stream().mapToInt(Key::change).reduce(key.change, Math::max);
       boolean isInForce = key.fromNs != AppliedRules.PENDING;

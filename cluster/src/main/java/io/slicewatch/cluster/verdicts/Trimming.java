@@ -1,10 +1,10 @@
 package io.slicewatch.cluster.verdicts;
 
-import java.util.concurrent.TimeUnit;
 import io.slicewatch.cluster.log.Log;
 import io.slicewatch.cluster.log.Log.LogDisk;
 import io.slicewatch.cluster.services.DiskBudget;
 import java.util.Iterator;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Decides how much of the verdict log to keep. Beyond the operator's {@link Retention}, verdicts

@@ -29,7 +29,19 @@ class FirstLevelDigestTest extends Scenarios {
               state due     { after 2s fail "late" -> done }
             }
             """);
-    AppliedRules applied = new AppliedRules(rules, Long.MIN_VALUE, Set.of(), Set.of(), Map.of(), Map.of(), null, true, false, false, /* isAtSecondLevel= */ false);
+    AppliedRules applied =
+        new AppliedRules(
+            rules,
+            Long.MIN_VALUE,
+            Set.of(),
+            Set.of(),
+            Map.of(),
+            Map.of(),
+            null,
+            true,
+            false,
+            false,
+            /* isAtSecondLevel= */ false);
     retire(1, 5, "seen", "paid");
     trace.event(10, "seen", Map.of("account", "a")).lost();
     Fleet fleet = Fleet.plain(Program.of(List.of(applied), 0));

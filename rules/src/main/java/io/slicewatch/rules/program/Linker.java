@@ -1,7 +1,5 @@
 package io.slicewatch.rules.program;
 
-import java.util.NavigableMap;
-import java.util.stream.Collectors;
 import io.slicewatch.rules.Lengthening;
 import io.slicewatch.rules.RuleChange;
 import io.slicewatch.rules.RuleKey;
@@ -17,11 +15,13 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -44,7 +44,9 @@ final class Linker {
   final List<RoutedType> types = new ArrayList<>();
   final Map<String, List<RoutedType>> typesByName = new HashMap<>();
 
-  /** By event, the type through which it reaches the rules that have no team, from each change on. */
+  /**
+   * By event, the type through which it reaches the rules that have no team, from each change on.
+   */
   final Map<String, NavigableMap<Integer, RoutedType>> inForce = new HashMap<>();
 
   private int changes;
@@ -233,7 +235,8 @@ final class Linker {
                 users.getOrDefault(some, List.of()));
     for (String event : declared.keySet()) {
       RoutedType type = typeByUsers.computeIfAbsent(new Users(event, TeamNames.NONE), typeOf);
-      NavigableMap<Integer, RoutedType> byChange = inForce.computeIfAbsent(event, _ -> new TreeMap<>());
+      NavigableMap<Integer, RoutedType> byChange =
+          inForce.computeIfAbsent(event, _ -> new TreeMap<>());
       if (byChange.isEmpty() || byChange.lastEntry().getValue().index() != type.index()) {
         byChange.put(changes, type);
       }

@@ -1,6 +1,5 @@
 package io.slicewatch.rules.program;
 
-import java.util.NavigableMap;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.rules.RuleChange;
@@ -10,6 +9,7 @@ import io.slicewatch.rules.ast.RuleInfo;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
@@ -39,7 +39,10 @@ public final class Program {
   private final Map<String, List<String>> addedFields;
 
   private Program(
-      List<AppliedRules> history, long seed, Function<String, Set<String>> formerlyAddedFields, List<FormerDeclarations.Spelt> formerSpellings) {
+      List<AppliedRules> history,
+      long seed,
+      Function<String, Set<String>> formerlyAddedFields,
+      List<FormerDeclarations.Spelt> formerSpellings) {
     this.formerlyAddedFields = formerlyAddedFields;
     this.formerSpellings = formerSpellings;
     this.seed = seed;
@@ -55,7 +58,7 @@ public final class Program {
     this.typesInForce = linker.inForce;
     this.rulesByName = rules.stream().collect(Collectors.groupingBy(RuleVersion::name));
     this.renames = new Renames(formerSpellings, this.history, latest());
- this.addedFields = linker.addedFields();
+    this.addedFields = linker.addedFields();
   }
 
   /**
@@ -70,7 +73,11 @@ public final class Program {
 
   /** The same, for a history that began with a restore. */
   public static Program of(List<AppliedRules> history, long seed, FormerDeclarations former) {
-    return new Program(history, seed, event -> Set.copyOf(former.addedFields().getOrDefault(event, List.of())), former.spellings());
+    return new Program(
+        history,
+        seed,
+        event -> Set.copyOf(former.addedFields().getOrDefault(event, List.of())),
+        former.spellings());
   }
 
   /**
@@ -192,7 +199,8 @@ public final class Program {
 
   /** The fields that an event could lack under any change from one index and before another. */
   public Set<String> dispensableFields(String event, int fromChange, int untilChange) {
-    NavigableMap<Integer, RoutedType> byChange = Objects.requireNonNull(typesInForce.get(event), event);
+    NavigableMap<Integer, RoutedType> byChange =
+        Objects.requireNonNull(typesInForce.get(event), event);
     return byChange.subMap(byChange.floorKey(fromChange), untilChange).values().stream()
         .flatMap(type -> type.dispensableFields().stream())
         .collect(Collectors.toSet());

@@ -1,11 +1,11 @@
 package io.slicewatch.rules.program;
 
-import java.util.Comparator;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.EventDeclaration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -49,14 +49,22 @@ class RenamesTest {
   @Test
   void formerNamesAndAddedFieldsOutliveAnyNumberOfRestores() {
     String last = "event c from \"T\"(id: key, shop: text)";
-    Program program = after(FormerDeclarations.NONE, A, B, B.replace("S", "T"), "event c from \"T\"(id: key)", last);
+    Program program =
+        after(
+            FormerDeclarations.NONE,
+            A,
+            B,
+            B.replace("S", "T"),
+            "event c from \"T\"(id: key)",
+            last);
     for (int restores = 0; restores < 3; restores++) {
       program = after(program.formerDeclarations(), "").followedBy(RuleSet.compile(last));
 
       assertThat(program.renames().heirsOf("a")).containsExactly("c");
       assertThat(program.latestType("c").dispensableFields()).containsExactly("shop");
     }
-    assertThat(after(FormerDeclarations.NONE, "", A, A).formerDeclarations()).isEqualTo(FormerDeclarations.NONE);
+    assertThat(after(FormerDeclarations.NONE, "", A, A).formerDeclarations())
+        .isEqualTo(FormerDeclarations.NONE);
   }
 
   private static Renames of(String... texts) {
@@ -65,13 +73,12 @@ class RenamesTest {
 
   private static Program after(FormerDeclarations former, String... texts) {
     return Program.of(
-            IntStream.range(0, texts.length)
-                .mapToObj(i ->
-                    new AppliedRules(
-                        texts[i].isEmpty() ? RuleSet.EMPTY : RuleSet.compile(texts[i]),
-                        i,
-                        Set.of()))
-                .toList(),
-0, former);
+        IntStream.range(0, texts.length)
+            .mapToObj(i ->
+                new AppliedRules(
+                    texts[i].isEmpty() ? RuleSet.EMPTY : RuleSet.compile(texts[i]), i, Set.of()))
+            .toList(),
+        0,
+        former);
   }
 }

@@ -184,7 +184,9 @@ final class DeclarationHistory {
                 .map(spelt)
                 .distinct()
                 .toList();
-        EventDeclaration required = event.without(program.dispensableFields(event.name(), stretch.fromChange, stretch.untilChange));
+        EventDeclaration required =
+            event.without(
+                program.dispensableFields(event.name(), stretch.fromChange, stretch.untilChange));
         List<Try> tries =
             tries(event, required, running).stream().map(type -> new Try(type, wantedBy)).toList();
         String spelling = tries.getFirst().type.spelling();
@@ -208,7 +210,8 @@ final class DeclarationHistory {
     return tries.getFirst().wantedBy.getFirst().condition() != null;
   }
 
-  private List<EventDeclaration> tries(EventDeclaration event, EventDeclaration required, List<RoutedType> running) {
+  private List<EventDeclaration> tries(
+      EventDeclaration event, EventDeclaration required, List<RoutedType> running) {
     List<EventDeclaration> wholes = running.stream().map(RoutedType::declaration).toList();
     List<EventDeclaration> needs = running.stream().map(DeclarationHistory::required).toList();
     List<EventDeclaration> tries =
@@ -238,14 +241,18 @@ final class DeclarationHistory {
           .map(type -> required(type).withSpelling(event.spelling()))
           .forEach(tries::add);
     }
-    List<EventDeclaration> fitting = tries.stream()
-        .map(type -> notingLeftOut(type, event))
-        .map(type -> wholes.stream().map(DeclarationHistory::optionalPart).reduce(type, DeclarationHistory::notingLeftOut))
-        .filter(type -> type.schema().fields().size() <= Protocol.MAX_FIELDS)
-        .map(type -> type.schema().fields().isEmpty() ? withMark(type) : type)
-        .map(spelt)
-        .distinct()
-        .toList();
+    List<EventDeclaration> fitting =
+        tries.stream()
+            .map(type -> notingLeftOut(type, event))
+            .map(type ->
+                wholes.stream()
+                    .map(DeclarationHistory::optionalPart)
+                    .reduce(type, DeclarationHistory::notingLeftOut))
+            .filter(type -> type.schema().fields().size() <= Protocol.MAX_FIELDS)
+            .map(type -> type.schema().fields().isEmpty() ? withMark(type) : type)
+            .map(spelt)
+            .distinct()
+            .toList();
     return fitting.isEmpty() ? tries(event, required, List.of()) : fitting;
   }
 
@@ -269,13 +276,15 @@ final class DeclarationHistory {
   }
 
   /** Has a type record whether a line has some of a declaration's fields. */
-  private static EventDeclaration withPresences(EventDeclaration type, EventDeclaration whole, Predicate<String> isChosen) {
+  private static EventDeclaration withPresences(
+      EventDeclaration type, EventDeclaration whole, Predicate<String> isChosen) {
     List<EventSchema.Field> fields = new ArrayList<>(type.schema().fields());
     List<String> spellings = new ArrayList<>(type.fieldSpellings());
     Set<String> sums = sumsOf(type);
     for (EventSchema.Field field : whole.schema().declaredFields()) {
       int index = whole.schema().indexOf(field.name());
-      if (isChosen.test(field.name()) && !fields.contains(EventSchema.Field.presenceOf(field.name()))) {
+      if (isChosen.test(field.name())
+          && !fields.contains(EventSchema.Field.presenceOf(field.name()))) {
         fields.add(EventSchema.Field.presenceOf(field.name()));
         spellings.add(whole.spelling(index));
         if (whole.isSum(index)) {

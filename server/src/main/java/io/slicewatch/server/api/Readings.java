@@ -131,6 +131,8 @@ final class Readings {
 
   /** What a source declares for a type that it names, or null if no file has ever had it. */
   @Nullable EventSchema schemaOf(String type) {
-    return renames().wasEverDeclared(type) ? present.getOrDefault(type, EventSchema.of(type)) : null;
+    return renames().wasEverDeclared(type)
+        ? present.getOrDefault(type, EventSchema.of(type))
+        : null;
   }
 }

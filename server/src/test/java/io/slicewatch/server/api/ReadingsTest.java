@@ -2,10 +2,8 @@ package io.slicewatch.server.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.slicewatch.wire.EventSchema;
-import java.util.stream.IntStream;
+
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.rules.RuleSet;
@@ -13,10 +11,12 @@ import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.traces.Events;
 import io.slicewatch.traces.TraceReader;
+import io.slicewatch.wire.EventSchema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -88,7 +88,11 @@ class ReadingsTest {
 
   @Test
   void aRenamedEventNeedsNoMoreFieldsThanBefore() {
-    Program program = after("event pay(id: key)", "event pay(id: key, fee: int)", "event paid from \"pay\"(id: key, fee: int, tip: int)");
+    Program program =
+        after(
+            "event pay(id: key)",
+            "event pay(id: key, fee: int)",
+            "event paid from \"pay\"(id: key, fee: int, tip: int)");
 
     assertThat(program.latestType("paid").dispensableFields()).containsOnly("fee", "tip");
     assertThat(read(program, "", 2).name()).isEqualTo("paid");
@@ -97,7 +101,12 @@ class ReadingsTest {
   @ParameterizedTest
   @ValueSource(strings = {"", ",\"tip\":\"much\""})
   void aFieldThatOneTextLacksCostsNoOtherTextItsOwn(String tip) {
-    String old = "event pay(id: key, fee: int, tax: int, tip: int, duty: int)" + reader("a", "fee > 0") + reader("b", "tax > 0") + reader("c", "tip > 0") + reader("d", "duty > 0");
+    String old =
+        "event pay(id: key, fee: int, tax: int, tip: int, duty: int)"
+            + reader("a", "fee > 0")
+            + reader("b", "tax > 0")
+            + reader("c", "tip > 0")
+            + reader("d", "duty > 0");
     Program program = after(old, old.replaceAll(", \\w+: int", "").replaceAll("\\w+ > 0", "false"));
 
     assertThat(read(program, ",\"fee\":1,\"tax\":1" + tip, 1).fields())
@@ -107,15 +116,18 @@ class ReadingsTest {
 
   @Test
   void anOptionalFieldThatAnOldTextCannotReadIsNotTakenForAbsent() {
-    Program program = after(
+    Program program =
+        after(
             "event pay(id: key, fee: optional int)" + reader("a", "not has(fee)"),
             "event pay(id: key, exact: decimal from \"fee\")" + reader("a", "exact < 0"));
 
-    assertThat(read(program, ",\"fee\":1.5", 1).fields()).contains(EventSchema.Field.presenceOf("fee"));
+    assertThat(read(program, ",\"fee\":1.5", 1).fields())
+        .contains(EventSchema.Field.presenceOf("fee"));
   }
 
   private static String reader(String name, String test) {
-    return " rule %s per id { state start { on pay -> open } state open { on pay if %s fail \"x\" } }".formatted(name, test);
+    return " rule %s per id { state start { on pay -> open } state open { on pay if %s fail \"x\" } }"
+        .formatted(name, test);
   }
 
   /** Applies each text at the time of its index. */
@@ -123,13 +135,15 @@ class ReadingsTest {
     return Program.of(
         IntStream.range(0, texts.length)
             .mapToObj(i -> new AppliedRules(RuleSet.compile(texts[i]), i, Set.of()))
-            .toList(), 0);
+            .toList(),
+        0);
   }
 
   /** The fields with which a line that has these further members is logged. */
   private static EventSchema read(Program program, String members, long timeNs) {
     int last = program.history().size() - 1;
-    Readings rules = new Readings(program, new Change(last, Map.of(), false, last, Set.of(), true), NOW_NS);
+    Readings rules =
+        new Readings(program, new Change(last, Map.of(), false, last, Set.of(), true), NOW_NS);
     byte[] line = "{\"event\":\"pay\",\"id\":\"a\"%s}".formatted(members).getBytes(UTF_8);
     var declared = rules.posted.untimedAt(timeNs);
     return declared.schemas().get(TraceReader.decodeJson(line, declared, new Sources()).type(0));

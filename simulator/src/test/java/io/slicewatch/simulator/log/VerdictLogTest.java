@@ -2,7 +2,6 @@ package io.slicewatch.simulator.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.testing.KnownBug;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.LogCommand;
 import io.slicewatch.cluster.map.Settings;
@@ -26,6 +25,7 @@ import io.slicewatch.cluster.verdicts.VerdictStore;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictId;
 import io.slicewatch.simulator.world.Host;
+import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

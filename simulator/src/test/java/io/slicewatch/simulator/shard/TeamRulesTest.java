@@ -325,13 +325,16 @@ class TeamRulesTest {
 
   @Test
   void aNameThatAnOldTextUsesIsNotGivenToSomethingElse() {
-    String rule = " rule r per id { state start { on %1$s -> open } state open { on %1$s if %2$s < 1 fail \"x\" -> done after 1h -> done } }";
+    String rule =
+        " rule r per id { state start { on %1$s -> open } state open { on %1$s if %2$s < 1 fail \"x\" -> done after 1h -> done } }";
     applied("cards", "event pay(id: key, n: int from \"gross\")" + rule.formatted("pay", "n"));
     String fields = "event pay(id: key, gross: int, %s: int from \"net\")";
     String events = "event card from \"pay\"(id: key, gross: int) event pay from \"bank\"(id: key)";
 
-    assertThat(refusal("cards", events + rule.formatted("card", "gross"))).contains("goes by names");
-    assertThat(refusal("cards", fields.formatted("n") + rule.formatted("pay", "gross"))).contains("goes by names");
+    assertThat(refusal("cards", events + rule.formatted("card", "gross")))
+        .contains("goes by names");
+    assertThat(refusal("cards", fields.formatted("n") + rule.formatted("pay", "gross")))
+        .contains("goes by names");
     applied("cards", fields.formatted("net") + rule.formatted("pay", "gross"));
   }
 

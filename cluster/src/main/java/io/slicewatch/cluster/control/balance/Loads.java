@@ -16,7 +16,8 @@ import java.util.Set;
  * @param capacities by node, its cores, where they are not what it says that it has
  * @param backlogged the copies that have lag to work off
  * @param saturated the nodes that keep a copy short of CPU, and so have none to spare
- * @param latelySlow the nodes that were called slow in the last minutes, and may be again if loaded, or whose disks are slow
+ * @param latelySlow the nodes that were called slow in the last minutes, and may be again if
+ *     loaded, or whose disks are slow
  * @param behind whether the load is more than the cluster has been checking
  * @param late whether some range has no copy that is up to date
  * @param allowance how many steps may be taken now that would only even the nodes out
