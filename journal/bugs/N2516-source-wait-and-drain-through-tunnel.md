@@ -14,6 +14,6 @@ Each case showed in 2 runs of 2. The causes were only read. The script's case `a
 **Fix.** `node drain` also asks the addresses of `--cluster`, and takes the word of a drained node that it has left. A restore keeps the source wait of a new cluster that was founded with one.
 A node that is restarted with the option says that this is the way to change it, whether it refuses to start or, with `--bootstrap`, goes on.
 
-**Test.** `DrainThroughTunnelTest`, with a mock node, and `StopAndRestoreTest.aRestoredClusterTakesWhatSendersSentBeforeAndPassesThatOn`. They were not run without the fix.
+**Test.** `DrainThroughTunnelTest`, with a mock node, and `StopAndRestoreTest.aRestoredClusterTakesWhatSendersSentBeforeAndPassesThatOn`. They were not run without the fix. Both cases of the script and their controls pass.
 
 **Left.** No command changes a running cluster's source wait. A new cluster's 30 s counts as not given, so to go back to that, edit `source_wait_ns` in the backup.

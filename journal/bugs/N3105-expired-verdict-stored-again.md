@@ -17,7 +17,7 @@ A reader with a cursor got 1 of 20 verdicts twice, with the same ID. **Cause.** 
 | IDs in the log's head | A storm has millions |
 
 **Test.** `VerdictLogTest.aReplayStoresNoExpiredVerdictAgainAndAFailoverBringsNoneBack` failed before. `expiredVerdictsMakeRoomBeforeAnyOthersAndWithoutAWarning` guards the room.
-`verdictsExpireAfterTheRetentionAndNotBefore` demands the expiry as early as before, and the trim 18 minutes later.
+`verdictsExpireAfterTheRetentionAndNotBefore` demands the expiry as early as before, and the trim 18 minutes later. The script and its control pass.
 
 **Cost.** A retention of under 20 minutes frees the disk no sooner than that.
 

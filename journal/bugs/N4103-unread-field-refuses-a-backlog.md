@@ -11,4 +11,4 @@ That takes an event that no running rule uses, or a second edit that starts to r
 
 **Fix.** The program remembers which type was in force under each change, and each stretch goes by its own. That replaces both guesses.
 
-**Test.** `ReadingsTest.aBacklogNeedsOnlyTheFieldsThatWereNeededAtItsTime` failed before.
+**Test.** `ReadingsTest.aBacklogNeedsOnlyTheFieldsThatWereNeededAtItsTime` failed before. The script's three cases and their controls pass.

@@ -113,7 +113,7 @@ public record Post(
     }
   }
 
-  /** The longest delay that a sender may state. */
+  /** Rules wait for as long, and shards keep all their events meanwhile. */
   public static final long MAX_DELAY_MS = 900_000;
 
   /**
