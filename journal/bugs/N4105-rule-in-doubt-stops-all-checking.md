@@ -5,7 +5,7 @@ State: open
 **Found by** a tester, which is a model, with `finds/edits/rule_in_doubt_stops_all_checking.py`.
 
 **How it showed.** A team applies a rule of 1,000 states whose timers lead to each other. It is within the budget of [N2701](N2701-one-rule-stops-all-checking.md), and its past is a gap.
-After 100 keys had each failed once, another rule's alert took 15 s on crowded cores, and 1 s with `--fresh`. The script has 600.
+After 100 keys had each failed once, another rule's alert took 15 s on crowded cores, and 1 s with `--fresh`. With the script's 600 keys it took 23 s.
 
 **Cause.** By stack samples: for each failure, `Cases.presume` replays the key, and `Drift.explore` follows the timers from every state. Other rules get no turn meanwhile.
 

@@ -1,0 +1,13 @@
+# N4106: `inspect` calls the time of a suspension judged, once the rule is resumed
+
+State: open
+
+**Found by** a tester, which is a model, with `finds/edits/resumed_rule_calls_its_gap_judged.py`.
+
+**How it showed.** A hold is open, and its rule is suspended and resumed. A bridge's last promise lies in between. `GET /v1/instances` then gives no instance and no doubt, as of a time in the suspension. It is a variant of N2921.
+
+**Cause.** `InstanceRoutes` asks only whether the rule is suspended now. The new version's `past` gap shows only once checking has reached its start.
+
+**Fix.** Not tried. Answer that the key is in doubt while no version runs at `as_of`.
+
+**Test.** The script, in `finds/open.txt`.
