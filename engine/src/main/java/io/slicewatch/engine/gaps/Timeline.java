@@ -283,9 +283,14 @@ final class Timeline {
 
   /**
    * Whether a closed gap of this very source could have held every event that a cause describes.
+   *
+   * @param trustsJoined whether a joined gap counts though the given one is no part of it. The time
+   *     between its parts was judged as exact
    */
-  boolean closedCovers(String source, Cause cause) {
+  boolean closedCovers(Gap gap, Cause cause, boolean trustsJoined) {
+    String source = gap.source();
     return closed.stream()
+        .filter(entry -> trustsJoined || entry.stretch.parts().isEmpty() || Joined.has(entry.stretch, gap.id()))
         .anyMatch(
             entry -> entry.stretch.gap().source().equals(source) && entry.reach.covers(cause));
   }

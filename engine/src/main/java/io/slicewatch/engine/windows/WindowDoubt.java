@@ -91,8 +91,7 @@ final class WindowDoubt {
     }
     long throughNs = gaps.dismissedThroughNs(timeNs);
 
-    drops =
-        gaps.undismissed(drops, timeNs).stream().filter(drop -> drop.atNs() > throughNs).toList();
+    drops = gaps.undismissed(drops, timeNs);
     for (WindowLog log : logs) {
       log.lastDropNs = drops.isEmpty() ? NO_TIME : log.lastDropNs;
     }

@@ -20,6 +20,23 @@ class TimelineTest {
     }
   }
 
+  @Test
+  void theTimeBetweenJoinedGapsWasNotJudgedUnderAGap() {
+    Timeline timeline = new Timeline();
+    for (long id = 1; id <= 40; id++) {
+      timeline.add(overflow(id, id * 100), 1);
+    }
+
+    assertThat(timeline.closedCovers(overflow(99, 150).gap(), new Cause(1, 150, 160), false)).isFalse();
+    assertThat(timeline.closedCovers(overflow(99, 4000).gap(), new Cause(1, 4000, 4010), false)).isTrue();
+    assertThat(timeline.closedCovers(overflow(1, 100).gap(), new Cause(1, 100, 110), false)).isTrue();
+  }
+
+  private static Stretch overflow(long id, long fromNs) {
+    Gap gap = new Gap(id, "pay", List.of("ship"), fromNs, Gap.Reason.OVERFLOW);
+    return new Stretch(fromNs, gap, fromNs + 10);
+  }
+
   private static List<Stretch> blamed(Timeline timeline) {
     return timeline.blamedFor(new Cause(1, 10, 20), Integer.MAX_VALUE);
   }

@@ -193,6 +193,18 @@ final class IndirectDoubtTest extends StampedScenarios {
   }
 
   @Test
+  void aDropOutlastsTheDismissalOfUnsure() {
+    emit(1000, 0, "x", "a");
+    lost();
+    notice(new GapNotice.Dismissed(at(3000), RuleGaps.unsureId(upgradedAt(500, LIMIT).rule(0))));
+    emit(4000, 0, "x", "a", 500);
+    notice(new GapNotice.Dismissed(at(5000), Gap.ALL));
+    emit(6000, 0, "x", "a", 500);
+
+    assertThat(failures(upgradedAt(500, LIMIT))).containsExactly("suspect 4000", "violation 6000");
+  }
+
+  @Test
   void theIdThatEndsTheDoubtAboutAMatchIsAmongItsVerdictsGaps() {
     emit(1000, 50, "x", "a");
     emit(1001, 50, "y", "asks");
