@@ -492,7 +492,7 @@ final class Judge implements Case.TimerListener {
   }
 
   /** Dismissing such a gap says that it is over, not that nothing happened in it. */
-  private static boolean heldEvents(Stretch stretch) {
+  static boolean heldEvents(Stretch stretch) {
     return switch (stretch.gap().reason()) {
       case PAST, FORGOTTEN, OVERFLOW, SAMPLED -> true;
       default -> stretch.isMassLoss();

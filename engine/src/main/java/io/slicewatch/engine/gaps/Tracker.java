@@ -423,6 +423,9 @@ final class Tracker {
     if (isTooLate) {
       judge.heldBack.alsoHoldFor(judged);
     }
+    if (Judge.heldEvents(stretch) && cases.shape().version.isAtSecondLevel(atNs)) {
+      judge.heldBack.forgetUnder(new Cause(types, fromNs, stretch.untilNs()));
+    }
     if (isTooLate || isDelay) {
       Cause cause = isTooLate ? judged : new Cause(types, fromNs, stretch.untilNs());
       cases.sweep(atNs, judge, doubt -> cases.shape().anything.blur(doubt, cause));
