@@ -1,6 +1,6 @@
 # N3993: dismissing a race's `unsure` gap also ends the doubt from drops that nobody dismissed
 
-State: open
+State: partly fixed
 
 **Found by** a tester, which is a model, with `finds/dismissals/dismissing_a_race_forgets_a_drop.py`. One card's payments race,
 and another card's refund is dropped. After `unsure` alone is dismissed, the second card, which has spent 20, gets the violation
@@ -9,9 +9,12 @@ and another card's refund is dropped. After `unsure` alone is dismissed, the sec
 **Cause.** `RuleGaps.dismissedThroughNs` counts a dismissal of `unsureId`, and `WindowDoubt.review` removes every drop up to that
 time, in all the rule's bindings.
 
-**Fix.** Not tried. Apply that time only to drops that have `unsureId` themselves.
+**Fix.** `review` no longer applies that time to drops. `undismissed` already ends each by its own ID, or when all gaps are dismissed.
 
-**Test.** The script, in `finds/open.txt`.
+**Test.** `IndirectDoubtTest.aDropOutlastsTheDismissalOfUnsure` failed before the fix.
+The script and its control pass.
 
-**Left.** All of it. Also, not shown: a look-up reports the doubt from a dropped origin under `unsure`, so there a race cannot be
+**Cost.** None known.
+
+**Left.** From reading, with no test and no fix tried: a look-up reports the doubt from a dropped origin under `unsure`, so there a race cannot be
 dismissed without the drops.
