@@ -13,7 +13,8 @@ known then. The mass loss keeps the violation in `HeldBack`, and `release` repor
 (`HeldBack.forgetUnder`). Their suspects stay.
 
 **Test.** `IndirectDoubtTest.aSilenceThatEndsInMassLossReleasesNothingWhenDismissed` failed before the fix.
-The script and its control pass.
+The script and its control pass with a Java emitter. Its `http` case gave no result in two runs: the script stops when a rule's
+status has no `lag_ms`. That was not traced, nor tried without the fix.
 
 **Cost.** A suspect that was a true failure stays a suspect after the dismissal.
 
