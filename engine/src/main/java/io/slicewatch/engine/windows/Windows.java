@@ -6,10 +6,11 @@ import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.IndirectDoubt;
 import io.slicewatch.engine.PositionRange;
+import io.slicewatch.engine.StepDigests;
 import io.slicewatch.engine.Verdict;
-import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.gaps.Doubts;
 import io.slicewatch.engine.gaps.Room;
+import io.slicewatch.engine.gaps.RuleShape;
 import io.slicewatch.engine.gaps.SavedEntries;
 import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.Program;
@@ -38,14 +39,14 @@ import org.jspecify.annotations.Nullable;
 public final class Windows {
   private final EngineCore engine;
   private final Supplier<Doubts> gaps;
-  private final VerdictSink sink;
+  private final StepDigests sink;
   private final Room room = new Room();
   private final Map<Integer, RuleWindows> byRule = new TreeMap<>();
   private final BitSet windowed = new BitSet();
   private int rulesSeen;
   private @Nullable Frame frame;
 
-  public Windows(EngineCore engine, Supplier<Doubts> gaps, VerdictSink sink) {
+  public Windows(EngineCore engine, Supplier<Doubts> gaps, StepDigests sink) {
     this.gaps = gaps;
     this.sink = sink;
     this.engine = engine;
@@ -89,6 +90,18 @@ public final class Windows {
   public void apply(Route route, EventBlock block, int event) {
     if (route.appliesAt(block.timeNs(event))) {
       of(route.rule().index()).apply(route, block, event);
+    }
+  }
+
+  /** Hears of an event that binds only some parameters, and so enters no window. */
+  public void applyParents(Route route, EventBlock block, int event) {
+    long timeNs = block.timeNs(event);
+    // A reader reaches only one of the engines that have its children.
+    if (RuleShape.mintedMask(route) != 0
+        && !route.isReader()
+        && block.flags(event) == 0
+        && route.rule().isAtSecondLevel(timeNs)) {
+      of(route.rule().index()).mintParent(route, block, event);
     }
   }
 

@@ -55,6 +55,27 @@ final class GapsInRacesTest extends StampedScenarios {
   }
 
   @Test
+  void evenIfBothWouldChangeAStateThatTheInstanceMayComeTo() {
+    emit(0, 1, "guard", "seal");
+    gap("knock", 1000, 9000);
+    emit(4999, 5, "guard", "seal");
+    emit(5000, 5, "visitor", "open");
+
+    assertThat(
+            failures(
+                """
+                event seal(k: key) event knock(k: key) event open(k: key) event lift(k: key)
+                rule r per k {
+                  var v: int = 0
+                  state start  { on seal -> sealed  on knock set v = 1  on open -> done }
+                  state sealed { on open fail "x"  on lift -> free  after 300ms -> sealed }
+                  state free   { on open -> free }
+                }
+                """))
+        .containsExactly("violation 5000");
+  }
+
+  @Test
   void aGapThatStartsWithinAFailingEventsBoundMayHaveSparedIt() {
     emit(0, 1, "guard", "lock");
     emit(5000, 400, "visitor", "open");
@@ -121,8 +142,17 @@ final class GapsInRacesTest extends StampedScenarios {
   }
 
   @Test
+  void norInARuleThatStoresTheTime() {
+    assertOpeningFails("");
+  }
+
+  @Test
   @KnownBug("N137")
-  void norInARuleThatReadsTheTime() {
+  void norInOneThatTestsIt() {
+    assertOpeningFails("if time > since");
+  }
+
+  private void assertOpeningFails(String guard) {
     emit(500, 1, "guard", "lock");
     gap("unlock", 1000, 2000);
     emit(2500, 1, "guard", "lock");
@@ -136,9 +166,10 @@ final class GapsInRacesTest extends StampedScenarios {
                 rule r per k {
                   var since: int = 0
                   state start  { on lock set since = time -> locked }
-                  state locked { on open fail "open"  on unlock -> done }
+                  state locked { on open %s fail "open"  on unlock -> done }
                 }
-                """))
+                """
+                    .formatted(guard)))
         .containsExactly("violation 5000");
   }
 
