@@ -125,7 +125,14 @@ final class HeldBack {
   /** Drops the violations that the events which a gap is known to hide may have prevented. */
   void forgetUnder(Cause gap) {
     applyLateEvents();
-    edit(gap.fromNs(), Long.MIN_VALUE, held -> gap.overlaps(held.cause) && !cases.timeline.spares(held.timeNs, held.cause, cases.shape()) ? null : held.cause);
+    edit(
+        gap.fromNs(),
+        Long.MIN_VALUE,
+        held ->
+            gap.overlaps(held.cause)
+                    && !cases.timeline.spares(held.timeNs, held.cause, cases.shape())
+                ? null
+                : held.cause);
   }
 
   private void applyLateEvents() {

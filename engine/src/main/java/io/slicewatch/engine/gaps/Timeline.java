@@ -290,7 +290,8 @@ final class Timeline {
   boolean closedCovers(Gap gap, Cause cause, boolean trustsJoined) {
     String source = gap.source();
     return closed.stream()
-        .filter(entry -> trustsJoined || entry.stretch.parts().isEmpty() || Joined.has(entry.stretch, gap.id()))
+        .filter(entry ->
+            trustsJoined || entry.stretch.parts().isEmpty() || Joined.has(entry.stretch, gap.id()))
         .anyMatch(
             entry -> entry.stretch.gap().source().equals(source) && entry.reach.covers(cause));
   }

@@ -395,7 +395,8 @@ final class Tracker {
     return judged.types() != 0
         && judged.fromNs() <= judged.untilNs()
         && !presumption.allowsFor(judged)
-        && !timeline.closedCovers(gap, judged, !cases.shape().version.isAtSecondLevel(stretch.atNs()))
+        && !timeline.closedCovers(
+            gap, judged, !cases.shape().version.isAtSecondLevel(stretch.atNs()))
         && !timeline.isInSilenceOfItsSource(stretch);
   }
 

@@ -27,9 +27,12 @@ class TimelineTest {
       timeline.add(overflow(id, id * 100), 1);
     }
 
-    assertThat(timeline.closedCovers(overflow(99, 150).gap(), new Cause(1, 150, 160), false)).isFalse();
-    assertThat(timeline.closedCovers(overflow(99, 4000).gap(), new Cause(1, 4000, 4010), false)).isTrue();
-    assertThat(timeline.closedCovers(overflow(1, 100).gap(), new Cause(1, 100, 110), false)).isTrue();
+    assertThat(timeline.closedCovers(overflow(99, 150).gap(), new Cause(1, 150, 160), false))
+        .isFalse();
+    assertThat(timeline.closedCovers(overflow(99, 4000).gap(), new Cause(1, 4000, 4010), false))
+        .isTrue();
+    assertThat(timeline.closedCovers(overflow(1, 100).gap(), new Cause(1, 100, 110), false))
+        .isTrue();
   }
 
   private static Stretch overflow(long id, long fromNs) {

@@ -185,14 +185,17 @@ final class IndirectDoubtTest extends StampedScenarios {
   @CsvSource({"100000, false", "0, true"})
   void aSilenceThatEndsInMassLossReleasesNothingWhenDismissed(long lostEvents, boolean isReleased) {
     emit(1000, 0, "x", "a");
-    notice(new GapNotice.Opened(at(1500), new Gap(1, "y", List.of("b"), at(1500), Gap.Reason.SILENT)));
+    notice(
+        new GapNotice.Opened(at(1500), new Gap(1, "y", List.of("b"), at(1500), Gap.Reason.SILENT)));
     Gap late = new Gap(3, "y", List.of("b"), at(1500), Gap.Reason.LATE);
     notice(new GapNotice.Stretch(at(3000), late, at(2500), lostEvents));
     notice(new GapNotice.Ended(at(3500), 1, at(3500), true));
     notice(new GapNotice.Dismissed(at(4000), 3));
     emit(5000, 0, "x", "a", Map.of("k", "two", "j", "two", "n", 0L));
 
-    List<String> failures = failures(rule("state s { on a -> t } state t { on b -> done after 1s fail \"x\" -> done }"));
+    List<String> failures =
+        failures(
+            rule("state s { on a -> t } state t { on b -> done after 1s fail \"x\" -> done }"));
     assertThat(failures).contains("suspect 2000", "violation 6000");
     assertThat(failures.contains("violation 2000")).as("%s", failures).isEqualTo(isReleased);
   }
