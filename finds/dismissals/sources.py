@@ -56,7 +56,8 @@ def catch_up(cluster):
     def has_passed():
         waited_ms = (time.monotonic() - since) * 1000
         status = cluster.must("GET", "/v1/status")
-        return all(rule["lag_ms"] + 1000 < waited_ms for rule in status["rules"])
+        # A rule has no lag while its shards are too busy to answer.
+        return all(rule.get("lag_ms", waited_ms) + 1000 < waited_ms for rule in status["rules"])
 
     wait_for(has_passed, 60, "the rules to catch up")
     time.sleep(1)

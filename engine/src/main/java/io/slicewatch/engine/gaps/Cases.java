@@ -30,7 +30,7 @@ final class Cases {
   private static final int MOST_STEPS_WITH_LOST_TOTAL = 1000;
   private static final int MOST_STEPS_WHILE_SAMPLING = 16;
 
-  final Timeline timeline = new Timeline();
+  final Timeline timeline = new Timeline(timeNs -> shape().version.isAtSecondLevel(timeNs));
   final LossTally lossTally = new LossTally(timeline, new TreeMap<>());
   final Presumption presumption;
   final SpillingMap table;

@@ -63,6 +63,10 @@ public record Gap(long id, String source, List<String> types, long fromNs, Reaso
       this.phrase = phrase;
     }
 
+    boolean isKnownLoss() {
+      return this == PAST || this == FORGOTTEN || this == OVERFLOW || this == SAMPLED;
+    }
+
     /** Completes a sentence whose subject is the source. */
     public String phrase() {
       return phrase;

@@ -106,6 +106,11 @@ public sealed interface GapNotice {
       return isOfLane || gap.reason() == Gap.Reason.FORGOTTEN ? untilNs : atNs;
     }
 
+    /** Dismissing such a gap says that it is over, not that nothing happened in it. */
+    boolean isKnownLoss() {
+      return gap.reason().isKnownLoss() || isMassLoss();
+    }
+
     public boolean isMassLoss() {
       return lostEvents > 0;
     }

@@ -10,6 +10,7 @@ import io.slicewatch.engine.Positions;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictSink;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -122,14 +123,14 @@ final class HeldBack {
     }
   }
 
-  /** Drops the violations that the events which a gap is known to hide may have prevented. */
-  void forgetUnder(Cause gap) {
+  /** Drops the violations that the events which some gaps are known to hide may have prevented. */
+  void forgetUnder(List<Cause> gaps) {
     applyLateEvents();
     edit(
-        gap.fromNs(),
+        gaps.stream().mapToLong(Cause::fromNs).min().orElse(Long.MAX_VALUE),
         Long.MIN_VALUE,
         held ->
-            gap.overlaps(held.cause)
+            gaps.stream().anyMatch(held.cause::overlaps)
                     && !cases.timeline.spares(held.timeNs, held.cause, cases.shape())
                 ? null
                 : held.cause);

@@ -33,7 +33,7 @@ final class Joined {
     return parts.size() <= limit ? List.copyOf(parts) : List.of(first.gapId(), second.gapId());
   }
 
-  private static List<Long> partsOf(Stretch gap) {
+  static List<Long> partsOf(Stretch gap) {
     return gap.parts().isEmpty() ? List.of(gap.gapId()) : gap.parts();
   }
 

@@ -445,7 +445,7 @@ final class Judge implements Case.TimerListener {
       sink.accept(violation.doubted(id, reason, Explanations.describe(gaps), decision.isSuspect()));
       if (isHeld
           && cause != null
-          && gaps.stream().noneMatch(Judge::heldEvents)
+          && gaps.stream().noneMatch(Stretch::isKnownLoss)
           && !rows.others().raceBearsOnLastSuspect(id)) {
         heldBack.hold(binding, violation, cause, step, edges.failedByNs(binding, step));
       }
@@ -489,14 +489,6 @@ final class Judge implements Case.TimerListener {
     return !cases.timeline.allows(hidden)
         || cases.timeline.spares(stepNs, hidden, cases.shape())
         || cases.canOnlyHaveHastened(hidden, stepNs);
-  }
-
-  /** Dismissing such a gap says that it is over, not that nothing happened in it. */
-  static boolean heldEvents(Stretch stretch) {
-    return switch (stretch.gap().reason()) {
-      case PAST, FORGOTTEN, OVERFLOW, SAMPLED -> true;
-      default -> stretch.isMassLoss();
-    };
   }
 
   private boolean owns(Binding binding) {

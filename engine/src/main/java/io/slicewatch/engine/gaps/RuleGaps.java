@@ -26,7 +26,7 @@ public final class RuleGaps {
     this.ledger = ledger;
   }
 
-  /** Dismissing this ID ends all doubt so far about a rule's matches and windows' values. */
+  /** Dismissing this ID ends all doubt so far that races have left in matches and windows. */
   public static long unsureId(RuleVersion rule) {
     return Positions.eventHash(rule.key(), rule.fromNs()) | 1;
   }
@@ -37,11 +37,19 @@ public final class RuleGaps {
         Gap.formatId(unsureId(rule)), Gap.SEVERAL_SOURCES, timeNs, timeNs, "unsure");
   }
 
-  /** Stands for the drops up to a time whose IDs were not kept, as they are not below level 2. */
-  public Stretch unnamedDrop(long timeNs) {
+  /** Dismissing this ID ends all doubt so far from a rule's {@link #unnamedDrop}s. */
+  public static long unnamedDropsId(RuleVersion rule) {
+    return Positions.eventHash(unsureId(rule), 1) | 1;
+  }
+
+  /**
+   * Stands for the drops up to a time whose IDs were not kept. Look-ups keep none, and nor do
+   * windows below level 2.
+   */
+  public static Stretch unnamedDrop(RuleVersion rule, long timeNs) {
     return new Stretch(
         timeNs,
-        new Gap(unsureId(rule), Gap.SEVERAL_SOURCES, rule.eventNames(), timeNs, Gap.Reason.DROPPED),
+        new Gap(unnamedDropsId(rule), Gap.SEVERAL_SOURCES, rule.eventNames(), timeNs, Gap.Reason.DROPPED),
         timeNs);
   }
 

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,8 +50,14 @@ final class Timeline {
   private final List<Entry> closed;
   private final long marginNs;
   private final List<Cause> windows;
+  private final LongPredicate isAtSecondLevel;
 
   Timeline() {
+    this(_ -> true);
+  }
+
+  Timeline(LongPredicate isAtSecondLevel) {
+    this.isAtSecondLevel = isAtSecondLevel;
     this.open = new HashMap<>();
     this.openByTypes = new TreeMap<>();
     this.closed = new ArrayList<>();
@@ -59,6 +66,7 @@ final class Timeline {
   }
 
   private Timeline(Timeline exact, long marginNs) {
+    this.isAtSecondLevel = exact.isAtSecondLevel;
     this.open = exact.open;
     this.openByTypes = exact.openByTypes;
     this.closed = exact.closed;
@@ -92,15 +100,19 @@ final class Timeline {
   }
 
   /**
-   * Mass loss is merged only with mass loss, since the suspects of other gaps are all listed. A
-   * forgotten state keeps apart too, since dismissing it releases nothing.
+   * Mass loss is merged only with mass loss, since the suspects of other gaps are all listed. Each
+   * other kind of known loss keeps apart too, since dismissing it releases nothing.
    */
   private void mergeOldest() {
-    Map<List<Boolean>, Entry> oldestByKind = new HashMap<>();
+    boolean keepsLossesApart =
+        closed.stream().anyMatch(entry -> isAtSecondLevel.test(entry.stretch.atNs()));
+    Map<List<?>, Entry> oldestByKind = new HashMap<>();
     for (int i = 0; ; i++) {
       Entry entry = closed.get(i);
       Gap.Reason reason = entry.stretch.gap().reason();
-      List<Boolean> kind = List.of(entry.stretch.isMassLoss(), reason == Gap.Reason.FORGOTTEN);
+      boolean isMassLoss = entry.stretch.isMassLoss();
+      boolean isApart = keepsLossesApart ? reason.isKnownLoss() : reason == Gap.Reason.FORGOTTEN;
+      List<?> kind = isApart ? List.of(isMassLoss, reason) : List.of(isMassLoss);
       Entry older =
           i == 0 && reason == Gap.Reason.PAST ? null : oldestByKind.putIfAbsent(kind, entry);
       if (older != null) {
@@ -162,18 +174,32 @@ final class Timeline {
   }
 
   /**
+   * Returns the reach of each gap that is known to have held events, and that a dismissal will end.
+   * Any gap that was joined below level 2 may have such a part.
+   */
+  List<Cause> knownLossesEndedBy(Predicate<Stretch> dismissed) {
+    return Stream.concat(closed.stream(), open.values().stream())
+        .filter(entry ->
+            entry.stretch.isKnownLoss()
+                || !(entry.stretch.parts().isEmpty() || isAtSecondLevel.test(entry.stretch.atNs())))
+        .filter(entry -> Joined.without(entry.stretch, dismissed) == null)
+        .map(Entry::reach)
+        .toList();
+  }
+
+  /**
    * Before an overflow is dismissed, adds it to each gap that may have met an instance which began
    * in it. That instance may have been accepted, and have left no mark because the overflow stood
    * for it: see {@link Marker}.
    */
-  void bequeath(Predicate<Stretch> dismissed, RuleShape shape) {
+  void bequeath(Predicate<Stretch> dismissed, RuleShape shape, long atNs) {
     Predicate<Stretch> covered = gap -> Joined.without(gap, dismissed) == null;
     for (Entry leaving : closed.stream().filter(entry -> covered.test(entry.stretch)).toList()) {
-      bequeath(leaving, covered, shape);
+      bequeath(leaving, covered, shape, atNs);
     }
   }
 
-  private void bequeath(Entry leaving, Predicate<Stretch> covered, RuleShape shape) {
+  private void bequeath(Entry leaving, Predicate<Stretch> covered, RuleShape shape, long atNs) {
     if (leaving.stretch.gap().reason() != Gap.Reason.OVERFLOW
         || shape.longestStayNs() == 0
         || !shape.mayCreate(leaving.reach.types())) {
@@ -183,7 +209,7 @@ final class Timeline {
     Cause lives = new Cause(Cause.ALL_TYPES, leaving.reach.fromNs(), untilNs);
     closed.replaceAll(heir ->
         !covered.test(heir.stretch) && heir.reach.overlaps(lives)
-            ? merge(leaving, heir, heir.id(), heir.stretch.parts())
+            ? merge(leaving, heir, heir.id(), isAtSecondLevel.test(atNs) ? Joined.partsOf(heir.stretch) : heir.stretch.parts())
             : heir);
     closed.sort(Entry.BY_END);
   }
@@ -283,11 +309,12 @@ final class Timeline {
 
   /**
    * Whether a closed gap of this very source could have held every event that a cause describes.
-   *
-   * @param trustsJoined whether a joined gap counts though the given one is no part of it. The time
-   *     between its parts was judged as exact
+   * One that has been joined or widened counts only for its own parts, since the time between them
+   * was judged as exact.
    */
-  boolean closedCovers(Gap gap, Cause cause, boolean trustsJoined) {
+  boolean closedCovers(Stretch news, Cause cause) {
+    Gap gap = news.gap();
+    boolean trustsJoined = !isAtSecondLevel.test(news.atNs());
     String source = gap.source();
     return closed.stream()
         .filter(entry ->

@@ -395,8 +395,7 @@ final class Tracker {
     return judged.types() != 0
         && judged.fromNs() <= judged.untilNs()
         && !presumption.allowsFor(judged)
-        && !timeline.closedCovers(
-            gap, judged, !cases.shape().version.isAtSecondLevel(stretch.atNs()))
+        && !timeline.closedCovers(stretch, judged)
         && !timeline.isInSilenceOfItsSource(stretch);
   }
 
@@ -423,9 +422,6 @@ final class Tracker {
     pastDoubts.doubted(fromNs, atNs);
     if (isTooLate) {
       judge.heldBack.alsoHoldFor(judged);
-    }
-    if (Judge.heldEvents(stretch) && cases.shape().version.isAtSecondLevel(atNs)) {
-      judge.heldBack.forgetUnder(new Cause(types, fromNs, stretch.untilNs()));
     }
     if (isTooLate || isDelay) {
       Cause cause = isTooLate ? judged : new Cause(types, fromNs, stretch.untilNs());
@@ -476,7 +472,10 @@ final class Tracker {
   void dismiss(Predicate<Stretch> covered, long atNs) {
     reachNotice(atNs);
     List<Cause> before = timeline.coverage();
-    timeline.bequeath(covered, cases.shape());
+    if (cases.shape().version.isAtSecondLevel(atNs)) {
+      judge.heldBack.forgetUnder(timeline.knownLossesEndedBy(covered));
+    }
+    timeline.bequeath(covered, cases.shape(), atNs);
     judge.forgetWordings();
     timeline.dismiss(covered, atNs);
     cases.abandoned.dismiss(covered);

@@ -42,6 +42,9 @@ final class JoinedEvent {
   /** No event before this time, of those that a gap may hide, can bear on its cells. */
   long sinceNs = Long.MAX_VALUE;
 
+  /** Whether a dropped event may be among its possible matches, or among theirs. */
+  boolean mayRestOnDrop;
+
   /** The size of the largest of its own numbers that the rule uses. */
   double largest;
 

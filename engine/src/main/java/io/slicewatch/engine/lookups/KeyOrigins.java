@@ -145,13 +145,14 @@ final class KeyOrigins implements OpenEntries.Opened {
    * @param missing the cells to list if it may have had none
    * @param mostEarlyNs no origin in the block happened longer than this before its time
    */
-  long addPossibleMatches(EventTime asked, byte[][] missing, long mostEarlyNs, List<byte[][]> all) {
+  long addPossibleMatches(JoinedEvent event, byte[][] missing, long mostEarlyNs, List<byte[][]> all) {
+    EventTime asked = event.time;
     long sinceNs = Long.MAX_VALUE;
     Origin lastSure = null;
     for (int i = past.size() - 1; i >= 0; i--) {
       Origin origin = past.get(i);
       if (mayBeInReach(origin, asked.earliestNs()) && !isReplacedBefore(i, asked)) {
-        origin.addPossibleCells(all);
+        offer(origin, event, all);
         sinceNs = Math.min(sinceNs, origin.sinceNs());
       }
       lastSure = lastSure == null && isSurelyBefore(origin, asked) ? origin : lastSure;
@@ -161,7 +162,7 @@ final class KeyOrigins implements OpenEntries.Opened {
       if (later.time().stampNs() - mostEarlyNs >= asked.latestNs()) {
         break;
       } else if (!asked.precedes(later.time())) {
-        later.addPossibleCells(all);
+        offer(later, event, all);
         sinceNs = Math.min(sinceNs, later.sinceNs());
       }
     }
@@ -182,14 +183,19 @@ final class KeyOrigins implements OpenEntries.Opened {
   }
 
   /** Lists the cells of every origin that may have come from a time on, and before an event. */
-  void addThoseSince(long sinceNs, EventTime asked, List<byte[][]> all) {
+  void addThoseSince(long sinceNs, JoinedEvent event, List<byte[][]> all) {
     Stream.concat(
             past.stream().filter(origin -> origin.time().latestNs() >= sinceNs),
             coming.stream()
                 .skip(passed)
                 .map(Coming::origin)
-                .filter(later -> !asked.precedes(later.time())))
-        .forEach(origin -> origin.addPossibleCells(all));
+                .filter(later -> !event.time.precedes(later.time())))
+        .forEach(origin -> offer(origin, event, all));
+  }
+
+  private static void offer(Origin match, JoinedEvent event, List<byte[][]> all) {
+    match.addPossibleCells(all);
+    event.mayRestOnDrop |= match.mayRestOnDrop();
   }
 
   private boolean isReplacedBefore(int index, EventTime asked) {

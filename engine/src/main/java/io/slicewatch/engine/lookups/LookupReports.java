@@ -10,7 +10,6 @@ import io.slicewatch.engine.Times;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.Verdicts;
-import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.engine.gaps.LateSuspects;
 import io.slicewatch.engine.gaps.RuleGaps;
@@ -33,11 +32,6 @@ final class LookupReports {
   /** One report stands for a look-up's misses of so long. */
   private static final long MISSES_NS = 3_600 * SECOND_NS;
 
-  /** Dismissing the gap with this ID ends the doubt from all open matches so far. */
-  final long doubtId;
-
-  final String unsureReason;
-
   private final EngineCore engine;
   private final int rule;
   private final VerdictSink sink;
@@ -49,19 +43,27 @@ final class LookupReports {
   private final long[] quietUntilNs;
 
   LookupReports(EngineCore engine, int rule, List<LookupTable> tables, VerdictSink sink) {
-    RuleVersion version = engine.program().rule(rule);
     this.engine = engine;
     this.rule = rule;
     this.tables = tables;
     this.sink = sink;
-    this.doubtId = RuleGaps.unsureId(version);
-    this.unsureReason =
-        Lookups.UNSURE
-            + "a race, a dropped event or the start of a gap leaves open which event was matched. The doubt ends once its effect has timed out, or with `slicewatch gaps dismiss "
-            + Gap.formatId(doubtId)
-            + "`.";
     this.quietUntilNs = new long[tables.size() + 1];
     Arrays.fill(quietUntilNs, Long.MIN_VALUE);
+  }
+
+  /** The gap that stands for the matches that were left open up to a time, as a step names it. */
+  Verdict.Gap openMatches(boolean byDrop, long timeNs, long stepNs) {
+    RuleVersion version = engine.program().rule(rule);
+    return byDrop && version.isAtSecondLevel(stepNs)
+        ? RuleGaps.describe(List.of(RuleGaps.unnamedDrop(version, timeNs))).getFirst()
+        : RuleGaps.unsure(version, timeNs);
+  }
+
+  static String reason(Verdict.Gap openMatches) {
+    return Lookups.UNSURE
+        + "a race, a dropped event or the start of a gap leaves open which event was matched. The doubt ends once its effect has timed out, or with `slicewatch gaps dismiss "
+        + openMatches.id()
+        + "`.";
   }
 
   /** Takes each event whose steps need a match, in the trace's order. */
@@ -69,11 +71,15 @@ final class LookupReports {
     if (event.isUnsure()) {
       String message = "the match of a " + event.layout.type.name() + " is not certain";
       long number = Positions.eventHash(engine.sources().fingerprint(event.source), event.sequence);
+      Verdict.Gap gap = openMatches(event.mayRestOnDrop, event.placeNs, event.placeNs);
+      String reason = reason(gap);
+      List<Verdict.Gap> gaps =
+          engine.program().rule(rule).isAtSecondLevel(event.placeNs) ? List.of(gap) : List.of();
       event.possibleBindings(_ -> true).stream()
           .filter(binding -> binding.mask() != 0)
-          .forEach(binding -> report(event, binding, number, message, unsureReason));
+          .forEach(binding -> report(event, binding, number, message, reason, gaps));
       if (isDue(tables.size(), event, SECOND_NS)) {
-        report(event, Binding.EMPTY, number, message, unsureReason);
+        report(event, Binding.EMPTY, number, message, reason, gaps);
       }
     } else if (event.fields == null) {
       tellMiss(event);
@@ -90,7 +96,7 @@ final class LookupReports {
     String failure = LateSuspects.anyFailure(version.rule(), timeNs);
     if (failure != null && timeNs >= version.fromNs() && version.isAtSecondLevel(timeNs)) {
       long number = Positions.eventHash(engine.sources().fingerprint(event.source), event.sequence);
-      Verdict draft = draft(event, Binding.EMPTY, timeNs, ~number, failure, "");
+      Verdict draft = draft(event, Binding.EMPTY, timeNs, ~number, failure, "", List.of());
       List<Stretch> gaps = List.of(gap);
       sink.accept(
           draft
@@ -110,11 +116,11 @@ final class LookupReports {
       report(
           event,
           Binding.EMPTY,
-          doubtId + index,
+          RuleGaps.unsureId(engine.program().rule(rule)) + index,
           "a %s found nothing to look up in a %s".formatted(lookup.event(), lookup.origin()),
           Lookups.NO_MATCH
               + "`%s` gave this event no value, so the rule did not see it. This stands for all such events of the next hour."
-                  .formatted(RuleText.lookup(lookup)));
+                  .formatted(RuleText.lookup(lookup)), List.of());
     }
   }
 
@@ -127,12 +133,12 @@ final class LookupReports {
   }
 
   private void report(
-      JoinedEvent event, Binding binding, long number, String message, String reason) {
-    sink.accept(draft(event, binding, event.placeNs, number, message, reason));
+      JoinedEvent event, Binding binding, long number, String message, String reason, List<Verdict.Gap> gaps) {
+    sink.accept(draft(event, binding, event.placeNs, number, message, reason, gaps));
   }
 
   private Verdict draft(
-      JoinedEvent event, Binding binding, long timeNs, long number, String message, String reason) {
+      JoinedEvent event, Binding binding, long timeNs, long number, String message, String reason, List<Verdict.Gap> gaps) {
     RuleVersion version = engine.program().rule(rule);
     EventSchema own = event.layout.type.schema();
     Map<String, String> keys = new LinkedHashMap<>();
@@ -158,9 +164,7 @@ final class LookupReports {
         message,
         List.of(shown),
         reason,
-        reason.equals(unsureReason) && version.isAtSecondLevel(timeNs)
-            ? List.of(RuleGaps.unsure(version, timeNs))
-            : List.of());
+        gaps);
   }
 
   void write(ByteWriter out) {

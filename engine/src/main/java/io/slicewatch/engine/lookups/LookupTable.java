@@ -128,12 +128,14 @@ final class LookupTable {
     mostEarlyNs = Math.max(mostEarlyNs, event.placeNs - event.time.earliestNs());
     Binding stampedKey = Cells.keys(index, event.cells, originKeys);
     byte[][] stamped = Cells.pick(event.cells, taken);
+    boolean hasNoDrop =
+        !event.isDropped && (event.others.isEmpty() || !event.mayRestOnDrop) && event.input.rule().isAtSecondLevel(event.placeNs);
     if (event.others.isEmpty() && !event.isDropped) {
       if (stampedKey != null) {
         open.add(stampedKey)
             .expect(
                 event.index,
-                new Origin(event.time, true, stamped, event.placeNs, List.of(), event.sinceNs));
+                new Origin(event.time, true, stamped, event.placeNs, List.of(), event.sinceNs, hasNoDrop));
       }
       return;
     }
@@ -154,7 +156,7 @@ final class LookupTable {
       open.add(key)
           .expect(
               event.index,
-              new Origin(event.time, isSure, own, event.placeNs, possible, event.sinceNs));
+              new Origin(event.time, isSure, own, event.placeNs, possible, event.sinceNs, hasNoDrop));
     });
   }
 
@@ -199,10 +201,10 @@ final class LookupTable {
     }
 
     origins.passTo(event);
-    long sinceNs = origins.addPossibleMatches(event.time, missing, mostEarlyNs, matches);
+    long sinceNs = origins.addPossibleMatches(event, missing, mostEarlyNs, matches);
     if (keysReachNs > 0) {
       open.get(anyKey).passTo(event);
-      open.get(anyKey).addThoseSince(origins.earliestMatchNs(event.time), event.time, matches);
+      open.get(anyKey).addThoseSince(origins.earliestMatchNs(event.time), event, matches);
     }
     if (event.isLate && (keysReachNs > 0 || !origins.stillHasMatchOf(event.time))) {
       matches.add(unknown);

@@ -49,27 +49,34 @@ final class MatchDoubts {
   /**
    * Why a binding is in doubt.
    *
-   * @param unsureNs the last time at which a race or a drop left a match open, if one did
+   * @param unsureNs the last time at which a race left a match open, if one did. Below level 2 it
+   *     may have been a drop
+   * @param droppedNs the same for a drop
    * @param sinceNs a gap from this time up to {@code lastNs} could have changed a match
    * @param untilNs the last time at which any of that can matter, unless timers are lengthened
    * @param events how many the binding may have had since a match was left open
    * @param largest the size of their largest number
    */
   private record Mark(
-      long unsureNs, long sinceNs, long lastNs, long untilNs, long events, double largest) {
-    static final Mark NONE = new Mark(NO_TIME, Long.MAX_VALUE, NO_TIME, NO_TIME);
+      long unsureNs, long droppedNs, long sinceNs, long lastNs, long untilNs, long events, double largest) {
+    static final Mark NONE = new Mark(NO_TIME, NO_TIME, Long.MAX_VALUE, NO_TIME, NO_TIME);
 
-    Mark(long unsureNs, long sinceNs, long lastNs, long untilNs) {
-      this(unsureNs, sinceNs, lastNs, untilNs, 0, 0);
+    Mark(long unsureNs, long droppedNs, long sinceNs, long lastNs, long untilNs) {
+      this(unsureNs, droppedNs, sinceNs, lastNs, untilNs, 0, 0);
     }
 
     Mark after(long count, double size) {
-      return new Mark(unsureNs, sinceNs, lastNs, untilNs, count, size);
+      return new Mark(unsureNs, droppedNs, sinceNs, lastNs, untilNs, count, size);
+    }
+
+    Mark asDrop() {
+      return new Mark(NO_TIME, Math.max(unsureNs, droppedNs), sinceNs, lastNs, untilNs, events, largest);
     }
 
     Mark join(Mark other) {
       return new Mark(
           Math.max(unsureNs, other.unsureNs),
+ Math.max(droppedNs, other.droppedNs),
           Math.min(sinceNs, other.sinceNs),
           Math.max(lastNs, other.lastNs),
           Math.max(untilNs, other.untilNs),
@@ -80,19 +87,26 @@ final class MatchDoubts {
     byte[] toBytes() {
       ByteWriter out = new ByteWriter(4 * Long.BYTES);
       LongStream.of(unsureNs, sinceNs, lastNs, untilNs).forEach(out::writeLong);
-      if (events > 0) {
+      if (events > 0 || droppedNs != NO_TIME) {
         out.writeLong(events);
         out.writeLong(Double.doubleToLongBits(largest));
+      }
+      if (droppedNs != NO_TIME) {
+        out.writeLong(droppedNs);
       }
       return out.toArray();
     }
 
     static Mark of(byte[] bytes) {
       ByteReader in = new ByteReader(bytes, 0, bytes.length);
-      Mark mark = new Mark(in.readLong(), in.readLong(), in.readLong(), in.readLong());
-      return in.hasMore()
-          ? mark.after(in.readLong(), Double.longBitsToDouble(in.readLong()))
-          : mark;
+      long unsureNs = in.readLong();
+      long sinceNs = in.readLong();
+      long lastNs = in.readLong();
+      long untilNs = in.readLong();
+      long events = in.hasMore() ? in.readLong() : 0;
+      double largest = in.hasMore() ? Double.longBitsToDouble(in.readLong()) : 0;
+      long droppedNs = in.hasMore() ? in.readLong() : NO_TIME;
+      return new Mark(unsureNs, droppedNs, sinceNs, lastNs, untilNs, events, largest);
     }
   }
 
@@ -123,6 +137,7 @@ final class MatchDoubts {
   private boolean isAnyUnsure;
   private long lastAskedNs = NO_TIME;
   private long dismissedNs = NO_TIME;
+  private long dropsDismissedNs = NO_TIME;
 
   /** From when the rule has had numbers with which a wrong match may hide an overflow. */
   private long riskyFromNs = Timer.NEVER;
@@ -207,13 +222,23 @@ final class MatchDoubts {
   }
 
   private boolean watchesSizes(long timeNs) {
-    return riskyFromNs == Timer.NEVER && engine.program().rule(rule).isAtSecondLevel(timeNs);
+    return riskyFromNs == Timer.NEVER && isAtSecondLevel(timeNs);
+  }
+
+  private boolean isAtSecondLevel(long timeNs) {
+    return engine.program().rule(rule).isAtSecondLevel(timeNs);
+  }
+
+  /** Whether a race or a drop that nobody has dismissed left a match open. */
+  private boolean isOpen(Mark mark) {
+    return mark.droppedNs > dropsDismissedNs
+        || mark.unsureNs > (isAtSecondLevel(mark.unsureNs) ? dismissedNs : dropsDismissedNs);
   }
 
   /** No row shows what a marked binding's events have added up to after another match. */
   private void count(Binding binding, JoinedEvent event) {
     Mark own = stored(binding, event.placeNs);
-    if (own != null && own.unsureNs > dismissedNs) {
+    if (own != null && isOpen(own)) {
       Mark all = Objects.requireNonNull(markOf(binding, event.placeNs));
       Mark more =
           own.after(Times.plus(all.events, 1), Math.max(all.largest, event.largestWithMatches()));
@@ -246,9 +271,11 @@ final class MatchDoubts {
   /** Says why an event's own match may be wrong, or returns null if it cannot be. */
   private @Nullable Mark markOf(JoinedEvent event) {
     boolean isHidden = mayHaveHiddenMatch(event);
+    boolean isDrop = event.mayRestOnDrop && isAtSecondLevel(event.placeNs);
     return isHidden || event.isUnsure()
         ? new Mark(
-            event.isUnsure() ? event.placeNs : NO_TIME,
+            event.isUnsure() && !isDrop ? event.placeNs : NO_TIME,
+            event.isUnsure() && isDrop ? event.placeNs : NO_TIME,
             isHidden ? event.sinceNs : Long.MAX_VALUE,
             isHidden ? event.time.latestNs() : NO_TIME,
             NO_TIME)
@@ -309,7 +336,7 @@ final class MatchDoubts {
     if (why != null && (effectNs > 0 || mayHideOverflow(why, timeNs))) {
       long untilNs = effectNs == Timer.NEVER ? Timer.NEVER : Times.plus(timeNs, effectNs);
       Mark mark =
-          new Mark(why.unsureNs, why.sinceNs, why.lastNs, untilNs)
+          new Mark(why.unsureNs, why.droppedNs, why.sinceNs, why.lastNs, untilNs)
               .join(Objects.requireNonNullElse(stored(binding, timeNs), Mark.NONE));
       markedMasks.add(binding.mask());
       marks.put(binding, mark.toBytes(), mark.untilNs);
@@ -334,8 +361,7 @@ final class MatchDoubts {
 
   /** A gap is taken to hold nothing that overflows, so only an open choice of matches counts. */
   private boolean mayHideOverflow(Mark mark, long untilNs) {
-    return mark.unsureNs > dismissedNs
-        && (untilNs >= riskyFromNs || risk.isInEvents(mark.events, mark.largest));
+    return isOpen(mark) && (untilNs >= riskyFromNs || risk.isInEvents(mark.events, mark.largest));
   }
 
   /** Joins the marks of a binding and of its parts. */
@@ -357,11 +383,13 @@ final class MatchDoubts {
     Mark mark = bytes == null ? null : Mark.of(bytes);
     if (mark == null || endNs(mark, timeNs) < timeNs) {
       return null;
-    } else if (lastGapNs(mark.sinceNs, mark.lastNs, timeNs) != NO_TIME) {
+    }
+    mark = isAtSecondLevel(timeNs) && !isAtSecondLevel(mark.unsureNs) ? mark.asDrop() : mark;
+    if (lastGapNs(mark.sinceNs, mark.lastNs, timeNs) != NO_TIME) {
       return mark;
-    } else if (mark.unsureNs > dismissedNs) {
+    } else if (isOpen(mark)) {
       return new Mark(
-          mark.unsureNs, Long.MAX_VALUE, NO_TIME, mark.untilNs, mark.events, mark.largest);
+          mark.unsureNs, mark.droppedNs, Long.MAX_VALUE, NO_TIME, mark.untilNs, mark.events, mark.largest);
     }
     marks.remove(binding);
     return null;
@@ -391,16 +419,21 @@ final class MatchDoubts {
     }
     long gapNs = lastGapNs(mark.sinceNs, mark.lastNs, timeNs);
     // A gap can hold a violation back only once it has been placed.
-    String reason = mark.unsureNs > dismissedNs || gapNs > timeNs ? reports.unsureReason : null;
-    List<Verdict.Gap> named = reason == null ? List.of() : List.of(unsure(mark, timeNs));
+    List<Verdict.Gap> named = isOpen(mark) || gapNs > timeNs ? named(mark, timeNs) : List.of();
+    String reason = named.isEmpty() ? null : LookupReports.reason(named.getFirst());
     return gapNs == NO_TIME
         ? new IndirectDoubt(reason, List.of(), Long.MAX_VALUE, named, List.of())
         : new IndirectDoubt(reason, origins, mark.sinceNs, named, List.of());
   }
 
-  private Verdict.Gap unsure(Mark mark, long nowNs) {
-    return RuleGaps.unsure(
-        engine.program().rule(rule), mark.unsureNs > dismissedNs ? mark.unsureNs : nowNs);
+  private List<Verdict.Gap> named(Mark mark, long nowNs) {
+    boolean hasRace = mark.unsureNs > dismissedNs;
+    Verdict.Gap race = reports.openMatches(false, hasRace ? mark.unsureNs : nowNs, nowNs);
+    if (mark.droppedNs <= dropsDismissedNs) {
+      return List.of(race);
+    }
+    Verdict.Gap drop = reports.openMatches(true, mark.droppedNs, nowNs);
+    return hasRace ? List.of(drop, race) : List.of(drop);
   }
 
   /** See {@link Lookups#gapsDoubting}. */
@@ -410,8 +443,7 @@ final class MatchDoubts {
     if (mark == null) {
       return List.of();
     }
-    return mark.unsureNs > dismissedNs
-        ? List.of(unsure(mark, cutNs))
+    return isOpen(mark) ? named(mark, cutNs)
         : RuleGaps.describe(gapDoubts.of(rule).hiding(origins, mark.sinceNs, mark.lastNs));
   }
 
@@ -429,10 +461,23 @@ final class MatchDoubts {
     switch (notice) {
       case GapNotice.Opened opened -> markIfToldLate(opened.gap(), atNs);
       case Stretch stretch -> markIfToldLate(stretch.gap(), atNs);
-      case GapNotice.Dismissed word when word.gapId() == reports.doubtId -> dismissedNs = atNs;
-      case GapNotice.Dismissed word when word.gapId() == Gap.ALL ->
-          dismissedNs = Math.max(dismissedNs, Math.min(atNs, word.throughNs(text.eventNames())));
-      case GapNotice.Dismissed _, GapNotice.Ended _ -> {}
+      case GapNotice.Dismissed word -> dismiss(word);
+      case GapNotice.Ended _ -> {}
+    }
+  }
+
+  private void dismiss(GapNotice.Dismissed word) {
+    RuleVersion version = engine.program().rule(rule);
+    long atNs = word.atNs();
+    if (word.gapId() == Gap.ALL) {
+      long throughNs = Math.min(atNs, word.throughNs(text.eventNames()));
+      dismissedNs = Math.max(dismissedNs, throughNs);
+      dropsDismissedNs = Math.max(dropsDismissedNs, throughNs);
+    } else if (word.gapId() == RuleGaps.unsureId(version)) {
+      dismissedNs = atNs;
+      dropsDismissedNs = isAtSecondLevel(atNs) ? dropsDismissedNs : atNs;
+    } else if (word.gapId() == RuleGaps.unnamedDropsId(version)) {
+      dropsDismissedNs = atNs;
     }
   }
 
@@ -441,7 +486,7 @@ final class MatchDoubts {
     if (gap.fromNs() < atNs
         && gap.fromNs() <= lastAskedNs
         && Lookups.couldChangeMatch(text, gap.seenBy(engine.program().rule(rule), atNs))) {
-      mark(Binding.EMPTY, new Mark(NO_TIME, gap.fromNs(), atNs, NO_TIME), atNs);
+      mark(Binding.EMPTY, new Mark(NO_TIME, NO_TIME, gap.fromNs(), atNs, NO_TIME), atNs);
     }
   }
 
@@ -472,8 +517,9 @@ final class MatchDoubts {
     out.writeLong(lastAskedNs);
     out.writeLong(dismissedNs);
     out.writeAll(markedMasks, (mask, to) -> to.writeVarint(mask));
-    if (riskyFromNs != Timer.NEVER) {
+    if (riskyFromNs != Timer.NEVER || dropsDismissedNs != dismissedNs) {
       out.writeLong(riskyFromNs);
+      out.writeLong(dropsDismissedNs);
     }
   }
 
@@ -482,5 +528,6 @@ final class MatchDoubts {
     dismissedNs = in.readLong();
     markedMasks.addAll(in.readAll(ByteReader::readCount));
     riskyFromNs = in.hasMore() ? in.readLong() : Timer.NEVER;
+    dropsDismissedNs = in.hasMore() ? in.readLong() : dismissedNs;
   }
 }

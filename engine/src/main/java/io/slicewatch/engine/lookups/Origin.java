@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param stampedNs the time of the event that gives those
  * @param others the other cells that it may truly give
  * @param sinceNs see {@link JoinedEvent#sinceNs}
+ * @param hasNoDrop whether no dropped event is among those, or gave them cells. Below level 2 it is
+ *     always false
  */
 @SuppressWarnings("ArrayRecordComponent")
 record Origin(
@@ -23,10 +25,16 @@ record Origin(
     byte @Nullable [][] stamped,
     long stampedNs,
     List<byte[][]> others,
-    long sinceNs) {
+    long sinceNs,
+    boolean hasNoDrop) {
   private static final int SURE = 1;
   private static final int STAMPED = 2;
   private static final int LOOKED_UP = 4;
+  private static final int NO_DROP = 8;
+
+  boolean mayRestOnDrop() {
+    return !hasNoDrop && !others.isEmpty();
+  }
 
   void addPossibleCells(List<byte[][]> all) {
     if (stamped != null) {
@@ -53,13 +61,15 @@ record Origin(
         last.stamped,
         last.stampedNs,
         List.<byte[][]>of(Cells.common(possible)),
-        Math.min(sinceNs, later.sinceNs));
+        Math.min(sinceNs, later.sinceNs),
+ later.hasNoDrop && !mayRestOnDrop());
   }
 
   void write(ByteWriter out) {
     time.write(out);
     out.writeByte(
         (isSure ? SURE : 0)
+ | (hasNoDrop ? NO_DROP : 0)
             | (stamped != null ? STAMPED : 0)
             | (sinceNs != Long.MAX_VALUE ? LOOKED_UP : 0));
     if (stamped != null) {
@@ -86,6 +96,6 @@ record Origin(
       others.add(Cells.read(in, cells));
     }
     long sinceNs = (flags & LOOKED_UP) != 0 ? in.readLong() : Long.MAX_VALUE;
-    return new Origin(time, (flags & SURE) != 0, stamped, stampedNs, others, sinceNs);
+    return new Origin(time, (flags & SURE) != 0, stamped, stampedNs, others, sinceNs, (flags & NO_DROP) != 0);
   }
 }

@@ -75,15 +75,18 @@ final class WindowDoubt {
       return;
     }
     long dropNs = NO_TIME;
+    boolean isRunInDoubt = run.isInDoubt && timeNs <= run.endNs(plan, gaps, timeNs);
     for (WindowLog log : logs) {
+      // Below level 2, a run kept no record of the drops that put it in doubt.
+      boolean mayBeInRun = isRunInDoubt && log.lastDropNs != NO_TIME && !plan.version.isAtSecondLevel(log.lastDropNs);
       dropNs =
-          timeNs < Times.plus(log.lastDropNs, log.keptNs())
+          (mayBeInRun ? run.fromNs : timeNs) < Times.plus(log.lastDropNs, log.keptNs())
               ? Math.max(dropNs, log.lastDropNs)
               : dropNs;
     }
     if (dropNs != NO_TIME && drops.isEmpty()) {
-      drops = List.of(gaps.unnamedDrop(dropNs));
-    } else if (dropNs == NO_TIME && !(run.isInDoubt && timeNs <= run.endNs(plan, gaps, timeNs))) {
+      drops = List.of(RuleGaps.unnamedDrop(plan.version, dropNs));
+    } else if (dropNs == NO_TIME && !isRunInDoubt) {
       drops = List.of();
       if (frozenNs == NO_TIME) {
         return;

@@ -344,11 +344,34 @@ final class IndirectDoubtTest extends StampedScenarios {
     String laterId = gapsDoubting(LIMIT, Map.of("k", "k1")).getLast().id();
     notice(new GapNotice.Dismissed(at(4000), Gap.parseId(laterId)));
     emit(5000, 0, "x", "a", 500);
-    notice(new GapNotice.Dismissed(at(6000), RuleGaps.unsureId(upgradedAt(2000, LIMIT).rule(0))));
+    notice(new GapNotice.Dismissed(at(6000), RuleGaps.unnamedDropsId(upgradedAt(2000, LIMIT).rule(0))));
     emit(7000, 0, "x", "a", 500);
 
     assertThat(failures(upgradedAt(2000, LIMIT)))
         .containsExactly("suspect 3500", "suspect 5000", "violation 7000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "state s { on asks",
+        "window w = count(a) in any 1s state s { on b if w > 0",
+        "window w = count(a) in any 1h state s { on b if w > 0"
+      })
+  void aDropFromBeforeLevelTwoOutlastsTheDismissalOfUnsure(String start) {
+    String rules = rule(start + " -> t on d fail \"x\" } state t { after 1h -> done }");
+    emit(1000, 0, "x", "a");
+    lost();
+    emit(1500, 0, "x", "asks");
+    emit(1500, 0, "x", "b");
+    notice(new GapNotice.Dismissed(at(11_000), RuleGaps.unsureId(upgradedAt(10_000, rules).rule(0))));
+    emit(12_000, 0, "x", "d");
+    notice(new GapNotice.Dismissed(at(13_000), Gap.ALL));
+    emit(14_000, 0, "x", "d");
+
+    assertThat(failures(upgradedAt(10_000, rules)))
+        .containsExactly("suspect 12000", "violation 14000");
+    assertTwinsAgree(upgradedAt(10_000, rules));
   }
 
   private static Program upgradedAt(long ms, String text) {
