@@ -16,4 +16,4 @@ judged as exact. `Tracker.isSurprisedBy` takes `closedCovers` as proof that this
 **Test.** `TimelineTest.theTimeBetweenJoinedGapsWasNotJudgedUnderAGap` and `DismissalsReachTest.aLateEventBetweenADismissedOverflowAndALaterGapWithdraws` failed before their fixes.
 The script and its control pass.
 
-**Cost.** A late event inside one of the parts now counts as news too, and may withdraw a true violation. So may one inside a gap from below level 2, which has no record of being widened.
+**Cost.** A late event inside one of the parts now counts as news too, and may withdraw a true violation.
