@@ -12,6 +12,7 @@ import socket
 import struct
 import time
 import weakref
+from collections.abc import Callable
 from pathlib import Path
 
 SEGMENT_BYTES = 1 << 20
@@ -31,6 +32,12 @@ def clock_shift_ns() -> int:
     except FileNotFoundError:
         return 0
     return int(seconds) * 10**9 + int(nanos)
+
+
+def raise_if_handlers(error: OSError) -> None:
+    """Lets a signal handler's TimeoutError through, like any other exception of a handler."""
+    if isinstance(error, TimeoutError) and error.errno is None:
+        raise error
 
 
 class SpoolFolder:
@@ -74,11 +81,14 @@ class SpoolFolder:
             self._failure = f"cannot make a spool: {error}"
             raise
         self._failure = ""
-        for moment_ns, event in sorted((ns, e) for e, ends in self._untold.items() for ns in ends):
-            spool.drop(moment_ns, event)
-        self._untold = {}
+        self.tell_of_drops(spool.drop)
         self._parent = None
         return spool
+
+    def tell_of_drops(self, drop: Callable[[int, str], None]) -> None:
+        for moment_ns, event in sorted((ns, e) for e, ends in self._untold.items() for ns in ends):
+            drop(moment_ns, event)
+        self._untold = {}
 
     def forked_from(self, parent: Spool | None) -> None:
         """Keeps the parent's source open until the child has its own, to tell of drops there."""
@@ -115,7 +125,8 @@ class File:
     def is_intact(self) -> bool:
         try:
             now = os.fstat(self.descriptor)
-        except OSError:
+        except OSError as error:
+            raise_if_handlers(error)
             return False
         return now.st_nlink > 0 and os.path.samestat(now, self._opened)
 
@@ -237,17 +248,17 @@ class Spool:
                     return True
                 # Nothing may follow half a line.
                 self._segment_bytes = SEGMENT_BYTES
-        except OSError:
-            pass
+        except OSError as error:
+            raise_if_handlers(error)
         return False
 
     def drop(self, moment_ns: int, event: str) -> None:
         """Records a drop in place, which needs no room."""
         self._mark_type(event)
-        first_ns = self._unwritten_drops[0] if self._unwritten_drops else moment_ns
-        self._unwritten_drops = (first_ns, moment_ns)
+        first_ns, last_ns = self._unwritten_drops or (moment_ns, moment_ns)
+        self._unwritten_drops = (min(first_ns, moment_ns), max(last_ns, moment_ns))
         if self._drops.is_intact():
-            os.pwrite(self._drops.descriptor, struct.pack(">qq", first_ns, moment_ns), 0)
+            os.pwrite(self._drops.descriptor, struct.pack(">qq", *self._unwritten_drops), 0)
 
     def mark_loss(self, moment_ns: int, event: str) -> bool:
         """Records a drop of another process, and returns whether it could."""
