@@ -49,7 +49,12 @@ public final class RuleGaps {
   public static Stretch unnamedDrop(RuleVersion rule, long timeNs) {
     return new Stretch(
         timeNs,
-        new Gap(unnamedDropsId(rule), Gap.SEVERAL_SOURCES, rule.eventNames(), timeNs, Gap.Reason.DROPPED),
+        new Gap(
+            unnamedDropsId(rule),
+            Gap.SEVERAL_SOURCES,
+            rule.eventNames(),
+            timeNs,
+            Gap.Reason.DROPPED),
         timeNs);
   }
 

@@ -209,7 +209,11 @@ final class Timeline {
     Cause lives = new Cause(Cause.ALL_TYPES, leaving.reach.fromNs(), untilNs);
     closed.replaceAll(heir ->
         !covered.test(heir.stretch) && heir.reach.overlaps(lives)
-            ? merge(leaving, heir, heir.id(), isAtSecondLevel.test(atNs) ? Joined.partsOf(heir.stretch) : heir.stretch.parts())
+            ? merge(
+                leaving,
+                heir,
+                heir.id(),
+                isAtSecondLevel.test(atNs) ? Joined.partsOf(heir.stretch) : heir.stretch.parts())
             : heir);
     closed.sort(Entry.BY_END);
   }

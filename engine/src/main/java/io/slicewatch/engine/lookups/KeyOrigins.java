@@ -145,7 +145,8 @@ final class KeyOrigins implements OpenEntries.Opened {
    * @param missing the cells to list if it may have had none
    * @param mostEarlyNs no origin in the block happened longer than this before its time
    */
-  long addPossibleMatches(JoinedEvent event, byte[][] missing, long mostEarlyNs, List<byte[][]> all) {
+  long addPossibleMatches(
+      JoinedEvent event, byte[][] missing, long mostEarlyNs, List<byte[][]> all) {
     EventTime asked = event.time;
     long sinceNs = Long.MAX_VALUE;
     Origin lastSure = null;

@@ -120,7 +120,8 @@ final class LookupReports {
           "a %s found nothing to look up in a %s".formatted(lookup.event(), lookup.origin()),
           Lookups.NO_MATCH
               + "`%s` gave this event no value, so the rule did not see it. This stands for all such events of the next hour."
-                  .formatted(RuleText.lookup(lookup)), List.of());
+                  .formatted(RuleText.lookup(lookup)),
+          List.of());
     }
   }
 
@@ -133,12 +134,23 @@ final class LookupReports {
   }
 
   private void report(
-      JoinedEvent event, Binding binding, long number, String message, String reason, List<Verdict.Gap> gaps) {
+      JoinedEvent event,
+      Binding binding,
+      long number,
+      String message,
+      String reason,
+      List<Verdict.Gap> gaps) {
     sink.accept(draft(event, binding, event.placeNs, number, message, reason, gaps));
   }
 
   private Verdict draft(
-      JoinedEvent event, Binding binding, long timeNs, long number, String message, String reason, List<Verdict.Gap> gaps) {
+      JoinedEvent event,
+      Binding binding,
+      long timeNs,
+      long number,
+      String message,
+      String reason,
+      List<Verdict.Gap> gaps) {
     RuleVersion version = engine.program().rule(rule);
     EventSchema own = event.layout.type.schema();
     Map<String, String> keys = new LinkedHashMap<>();

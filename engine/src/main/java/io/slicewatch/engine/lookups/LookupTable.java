@@ -129,13 +129,16 @@ final class LookupTable {
     Binding stampedKey = Cells.keys(index, event.cells, originKeys);
     byte[][] stamped = Cells.pick(event.cells, taken);
     boolean hasNoDrop =
-        !event.isDropped && (event.others.isEmpty() || !event.mayRestOnDrop) && event.input.rule().isAtSecondLevel(event.placeNs);
+        !event.isDropped
+            && (event.others.isEmpty() || !event.mayRestOnDrop)
+            && event.input.rule().isAtSecondLevel(event.placeNs);
     if (event.others.isEmpty() && !event.isDropped) {
       if (stampedKey != null) {
         open.add(stampedKey)
             .expect(
                 event.index,
-                new Origin(event.time, true, stamped, event.placeNs, List.of(), event.sinceNs, hasNoDrop));
+                new Origin(
+                    event.time, true, stamped, event.placeNs, List.of(), event.sinceNs, hasNoDrop));
       }
       return;
     }
@@ -156,7 +159,8 @@ final class LookupTable {
       open.add(key)
           .expect(
               event.index,
-              new Origin(event.time, isSure, own, event.placeNs, possible, event.sinceNs, hasNoDrop));
+              new Origin(
+                  event.time, isSure, own, event.placeNs, possible, event.sinceNs, hasNoDrop));
     });
   }
 

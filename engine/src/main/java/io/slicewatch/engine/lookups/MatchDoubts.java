@@ -58,7 +58,13 @@ final class MatchDoubts {
    * @param largest the size of their largest number
    */
   private record Mark(
-      long unsureNs, long droppedNs, long sinceNs, long lastNs, long untilNs, long events, double largest) {
+      long unsureNs,
+      long droppedNs,
+      long sinceNs,
+      long lastNs,
+      long untilNs,
+      long events,
+      double largest) {
     static final Mark NONE = new Mark(NO_TIME, NO_TIME, Long.MAX_VALUE, NO_TIME, NO_TIME);
 
     Mark(long unsureNs, long droppedNs, long sinceNs, long lastNs, long untilNs) {
@@ -70,13 +76,14 @@ final class MatchDoubts {
     }
 
     Mark asDrop() {
-      return new Mark(NO_TIME, Math.max(unsureNs, droppedNs), sinceNs, lastNs, untilNs, events, largest);
+      return new Mark(
+          NO_TIME, Math.max(unsureNs, droppedNs), sinceNs, lastNs, untilNs, events, largest);
     }
 
     Mark join(Mark other) {
       return new Mark(
           Math.max(unsureNs, other.unsureNs),
- Math.max(droppedNs, other.droppedNs),
+          Math.max(droppedNs, other.droppedNs),
           Math.min(sinceNs, other.sinceNs),
           Math.max(lastNs, other.lastNs),
           Math.max(untilNs, other.untilNs),
@@ -389,7 +396,13 @@ final class MatchDoubts {
       return mark;
     } else if (isOpen(mark)) {
       return new Mark(
-          mark.unsureNs, mark.droppedNs, Long.MAX_VALUE, NO_TIME, mark.untilNs, mark.events, mark.largest);
+          mark.unsureNs,
+          mark.droppedNs,
+          Long.MAX_VALUE,
+          NO_TIME,
+          mark.untilNs,
+          mark.events,
+          mark.largest);
     }
     marks.remove(binding);
     return null;
@@ -443,7 +456,8 @@ final class MatchDoubts {
     if (mark == null) {
       return List.of();
     }
-    return isOpen(mark) ? named(mark, cutNs)
+    return isOpen(mark)
+        ? named(mark, cutNs)
         : RuleGaps.describe(gapDoubts.of(rule).hiding(origins, mark.sinceNs, mark.lastNs));
   }
 

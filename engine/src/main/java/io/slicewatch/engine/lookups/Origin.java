@@ -62,14 +62,14 @@ record Origin(
         last.stampedNs,
         List.<byte[][]>of(Cells.common(possible)),
         Math.min(sinceNs, later.sinceNs),
- later.hasNoDrop && !mayRestOnDrop());
+        later.hasNoDrop && !mayRestOnDrop());
   }
 
   void write(ByteWriter out) {
     time.write(out);
     out.writeByte(
         (isSure ? SURE : 0)
- | (hasNoDrop ? NO_DROP : 0)
+            | (hasNoDrop ? NO_DROP : 0)
             | (stamped != null ? STAMPED : 0)
             | (sinceNs != Long.MAX_VALUE ? LOOKED_UP : 0));
     if (stamped != null) {
@@ -96,6 +96,7 @@ record Origin(
       others.add(Cells.read(in, cells));
     }
     long sinceNs = (flags & LOOKED_UP) != 0 ? in.readLong() : Long.MAX_VALUE;
-    return new Origin(time, (flags & SURE) != 0, stamped, stampedNs, others, sinceNs, (flags & NO_DROP) != 0);
+    return new Origin(
+        time, (flags & SURE) != 0, stamped, stampedNs, others, sinceNs, (flags & NO_DROP) != 0);
   }
 }

@@ -78,7 +78,10 @@ final class WindowDoubt {
     boolean isRunInDoubt = run.isInDoubt && timeNs <= run.endNs(plan, gaps, timeNs);
     for (WindowLog log : logs) {
       // Below level 2, a run kept no record of the drops that put it in doubt.
-      boolean mayBeInRun = isRunInDoubt && log.lastDropNs != NO_TIME && !plan.version.isAtSecondLevel(log.lastDropNs);
+      boolean mayBeInRun =
+          isRunInDoubt
+              && log.lastDropNs != NO_TIME
+              && !plan.version.isAtSecondLevel(log.lastDropNs);
       dropNs =
           (mayBeInRun ? run.fromNs : timeNs) < Times.plus(log.lastDropNs, log.keptNs())
               ? Math.max(dropNs, log.lastDropNs)

@@ -344,7 +344,9 @@ final class IndirectDoubtTest extends StampedScenarios {
     String laterId = gapsDoubting(LIMIT, Map.of("k", "k1")).getLast().id();
     notice(new GapNotice.Dismissed(at(4000), Gap.parseId(laterId)));
     emit(5000, 0, "x", "a", 500);
-    notice(new GapNotice.Dismissed(at(6000), RuleGaps.unnamedDropsId(upgradedAt(2000, LIMIT).rule(0))));
+    notice(
+        new GapNotice.Dismissed(
+            at(6000), RuleGaps.unnamedDropsId(upgradedAt(2000, LIMIT).rule(0))));
     emit(7000, 0, "x", "a", 500);
 
     assertThat(failures(upgradedAt(2000, LIMIT)))
@@ -364,7 +366,8 @@ final class IndirectDoubtTest extends StampedScenarios {
     lost();
     emit(1500, 0, "x", "asks");
     emit(1500, 0, "x", "b");
-    notice(new GapNotice.Dismissed(at(11_000), RuleGaps.unsureId(upgradedAt(10_000, rules).rule(0))));
+    notice(
+        new GapNotice.Dismissed(at(11_000), RuleGaps.unsureId(upgradedAt(10_000, rules).rule(0))));
     emit(12_000, 0, "x", "d");
     notice(new GapNotice.Dismissed(at(13_000), Gap.ALL));
     emit(14_000, 0, "x", "d");
