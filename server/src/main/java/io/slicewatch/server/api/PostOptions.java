@@ -48,7 +48,6 @@ record PostOptions(
   private static final long DEFAULT_ERROR_MS = Protocol.DEFAULT_OWN_ERROR_NS / 1_000_000;
   private static final long MAX_ERROR_MS = 86_400_000;
 
-
   /** Leaves 40 bits, which tell bodies apart and are still a short sequence number. */
   private static final int BODY_HASH_SHIFT = 24;
 
