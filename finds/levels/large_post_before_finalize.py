@@ -51,4 +51,4 @@ def steps(cluster):
         f"can-stop gave {can_stop}, and status listed {waits}")
 
 
-run(steps, prepare, options=["--shards", "24", "--source-wait", "5s"])
+run(steps, prepare, options=["--shards", "18", "--source-wait", "5s"])
