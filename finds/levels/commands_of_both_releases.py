@@ -12,10 +12,10 @@ from lab import NEW, OLD, need, run, say  # noqa: E402
 RULES = """event hold(h: key, amount: int)
 rule big per h { state start { on hold if amount > %d fail "big" } }"""
 COMMANDS = """status; sources; gaps list; gaps dismiss --all; alerts; alerts --rule big; teams list
-teams set cards; retention; retention --keep-events 2h; rules list; rules show; rules history
+teams set cards; retention; retention --keep-events 2h; rules list; rules show big; rules history
 rules unmute big; rules mute big --for 1h; rules suspend big; rules resume big; inspect big h=h1
 destinations remove pager; destinations add pager --webhook http://127.0.0.1:7400/healthz
-destinations list; events --since 1h; rules backtest --since 1h"""
+destinations list; events big h=h1 --since 1h; rules backtest --since 1h"""
 
 
 def test(lab):
@@ -34,7 +34,7 @@ def test(lab):
                 wrong.append(f"{line} of {build.name} at node {node} gave {code}")
 
     def settings():
-        return [lab.must(*line.split()) for line in ("rules show", "teams list")]
+        return [lab.must(*line.split()) for line in ("rules show big", "teams list")]
 
     wrong, limits = [], iter(range(2, 99))
     lab.found([OLD] * 3)
@@ -59,7 +59,7 @@ def test(lab):
         shutil.rmtree(lab.folder / str(node))
     lab.found([NEW] * 3)
     lab.must("restore", lab.folder / "backup")
-    if settings() != before or "muted" not in lab.must("rules", "list"):
+    if settings() != before or "with mutes" not in lab.must("rules", "list"):
         wrong.append(f"the restore gave {settings()} for {before}")
     return wrong + ["the pager is gone"] * ("pager" not in lab.must("destinations", "list"))
 

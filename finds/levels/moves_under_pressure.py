@@ -16,6 +16,7 @@ import os
 import pathlib
 import re
 import subprocess
+import threading
 import time
 
 import examples_through_an_upgrade as upgrade
@@ -62,7 +63,13 @@ def steps(cluster):
     def moves():
         return collections.Counter(logged(r"\b(split|cut|merge) shards? "))
 
+    def watch():
+        while not time.sleep(15):
+            code, status = cluster.call("GET", "/v1/status", node=0)
+            load.say(f"  {code == 200 and [wait['reason'] for wait in status['waits']]}")
+
     load.say(folder)
+    threading.Thread(target=watch, daemon=True).start()
     cluster.apply(RULES, fresh=True)
     set_rate(load.RATE)
     jars = ":".join(map(str, pathlib.Path(setting("RELEASED")).glob(".build/*/lib/slicewatch-*")))
@@ -118,4 +125,4 @@ def steps(cluster):
     return not wrong, f"{wrong}; {ends}, {true.total()} true violations, {dict(moves())}"
 
 
-load.run(steps, prepare, options=["--shards", setting("SHARDS", "3"), "--source-wait", "120s"])
+load.run(steps, prepare, options=["--shards", setting("SHARDS")] if setting("SHARDS") else [])
