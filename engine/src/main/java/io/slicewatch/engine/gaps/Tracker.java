@@ -395,7 +395,7 @@ final class Tracker {
     return judged.types() != 0
         && judged.fromNs() <= judged.untilNs()
         && !presumption.allowsFor(judged)
-        && !timeline.closedCovers(gap.source(), judged)
+        && !timeline.closedCovers(stretch, judged)
         && !timeline.isInSilenceOfItsSource(stretch);
   }
 
@@ -472,7 +472,10 @@ final class Tracker {
   void dismiss(Predicate<Stretch> covered, long atNs) {
     reachNotice(atNs);
     List<Cause> before = timeline.coverage();
-    timeline.bequeath(covered, cases.shape());
+    if (cases.shape().version.isAtSecondLevel(atNs)) {
+      judge.heldBack.forgetUnder(timeline.knownLossesEndedBy(covered));
+    }
+    timeline.bequeath(covered, cases.shape(), atNs);
     judge.forgetWordings();
     timeline.dismiss(covered, atNs);
     cases.abandoned.dismiss(covered);
