@@ -3,7 +3,7 @@
 Each entry records one design decision: the problem, the options, their figures, and what failed. Entries are history,
 so a later one may overrule an earlier, and [classes have been renamed](names-and-layers.md) since some were written.
 [The manual](../docs/README.md) describes the product as it is. Bugs have [their own list](bugs/README.md), and so do the
-[promises that testers have checked](promises-checked.md).
+[promises that testers have checked](promises-checked.md), also [through an upgrade](upgrade-checked.md).
 
 ## Emitters and other feeds
 

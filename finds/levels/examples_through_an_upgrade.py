@@ -20,7 +20,6 @@ import time
 import types
 
 sys.argv[3:] = "0", *(sys.argv[3:] or ["600"])
-sys.path.insert(0, "finds/clocks")
 text = pathlib.Path("finds/clocks/examples_under_faults.py").read_text().rpartition("\nrun(")[0]
 load = types.ModuleType("load")
 exec(text.replace("error_ms=0", "error_ms=" + os.environ.get("ERROR_MS", "0")), vars(load))

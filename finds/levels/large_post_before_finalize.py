@@ -5,11 +5,9 @@ Alerts must go on, or else `status` must say that checking waits for `upgrade fi
 """
 
 import os
-import sys
 import time
 
-sys.path.insert(0, "finds/clocks")
-from rig import CONTROL, run, wait_for  # noqa: E402
+from rig import CONTROL, run, wait_for
 
 RULES = """event hold(account: key, hold: key) event close(account: key) event ping(id: key)
 event release(hold: key, reason: text) if reason != ""

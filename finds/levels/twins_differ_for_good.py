@@ -4,11 +4,9 @@ The cluster starts on $RELEASED, and is upgraded and finalized. `control` drops 
 """
 
 import os
-import sys
 import time
 
-sys.path.insert(0, "finds/clocks")
-from rig import CONTROL, run, wait_for  # noqa: E402
+from rig import CONTROL, run, wait_for
 
 RULES = """event watched(customer: key) event moved(customer: key, transfer: key)
 rule reported per customer, transfer {

@@ -3,7 +3,7 @@
 State: open
 
 **Found by** a tester, which is a model, at commit 83d57ff5, with `finds/levels/large_post_before_finalize.py`. This is its
-account. It showed in two runs of two, with 24 and 18 shards, and the control passed with 18. No fix has been tried.
+account. It showed in three runs of three, with 24 or 18 shards, the last at 8cc4bb32. The control passed with 18. No fix has been tried.
 
 Three nodes with `--memory 1g` run this release at level 1. One post of 4 MB has events that go to every shard. Alerts
 then stop, and posts get 429. The changelog admits that wait, but not the rest:
@@ -12,7 +12,7 @@ then stop, and posts get 429. The changelog admits that wait, but not the rest:
 - `status` says only that shards are behind and that checking is not gaining, as under overload (P62).
 - `node can-stop` says no, so a restart by the documented steps waits, also one to go back.
 
-`upgrade finalize` ended the wait in both runs, and the alert came. That command is refused while an old node remains.
+`upgrade finalize` ended the wait in each run, and the alert came. That command is refused while an old node remains.
 That case was not run.
 
 **Cause.** Below level 2, `Feed.route` holds back an entry whose batches take over a sixteenth of the memory, which is
