@@ -11,8 +11,10 @@ import io.slicewatch.simulator.world.Host;
 import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The leader's clock runs fast for a while, and an order is settled just in time. */
 class LeadersDriftTest extends ClusterScenario {
@@ -25,11 +27,39 @@ class LeadersDriftTest extends ClusterScenario {
         """);
   }
 
-  @ParameterizedTest
-  @CsvSource({"500, 59000, 500", "5000, 2000, 3000"})
+  @Test
   @KnownBug("N105")
-  void whatItGainsUntilThatIsProvedShortensNoTimer(int ppm, int forMs, int earlyUs) {
+  void whatItGainsUntilThatIsProvedShortensNoTimer() {
+    settleEarly(0, 500, 59_000, 500);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5000, 2000, 3000", "2000, 30000, 1000"})
+  void aSlewOfManySmallPushesShortensNoTimer(int ppm, int forMs, int earlyUs) {
+    settleEarly(0, ppm, forMs, earlyUs);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5000, 83_333})
+  void norOneThatBeganAfterTheSlewDid(int ppm) {
+    settleEarly(ppm, ppm, 59_000, 1000);
+  }
+
+  @Test
+  void aFollowersSlewPutsNoViolationInDoubt() {
     Application shop = connect("shop", "order", "settle");
+    run(3000);
+    shop.emit("order", Map.of("id", "k"));
+    Host leader = leader();
+    cluster.hosts().stream().filter(host -> !host.equals(leader)).findFirst().orElseThrow().setDrift(-5000);
+    run(65_000);
+
+    assertThat(subscriber.violations()).hasSize(1);
+  }
+
+  private void settleEarly(int usualPpm, int ppm, int forMs, int earlyUs) {
+    Application shop = connect("shop", "order", "settle");
+    leader().setDrift(usualPpm);
     run(3000);
     shop.emit("order", Map.of("id", "k"));
     long dueNs = world.trueTimeNs() + Duration.ofMinutes(1).toNanos();
@@ -37,7 +67,7 @@ class LeadersDriftTest extends ClusterScenario {
     Host leader = leader();
     leader.setDrift(ppm);
     run(forMs);
-    leader.setDrift(0);
+    leader.setDrift(usualPpm);
     world.runFor(Duration.ofNanos(dueNs - earlyUs * 1000L - world.trueTimeNs()));
     shop.emit("settle", Map.of("id", "k"));
     run(5000);

@@ -37,7 +37,7 @@ public final class ClockFollower {
         nowNs,
         clock.isSet() ? nowNs + clock.lowOffsetNs() : 0,
         clock.leapNs(),
-        nowNs - pushedAtNs < PUSH_TOLD_NS ? pushedNs : 0,
+        latelyPushedNs(nowNs) > ClockElection.NEGLIGIBLE_NS ? pushedNs : 0,
         clock.isSet() ? null : vote.get());
   }
 
@@ -66,14 +66,17 @@ public final class ClockFollower {
       } else if (clock.isSet() && lowNs - ownHighNs > Math.max(0, 2 * clock.wallGainNs())) {
         // Timers lose all that the clock moves by, which is more than the intervals are apart.
         long movedNs = aimOf(lowNs, highNs, tripNs / 2) - clock.targetOffsetNs();
-        if (movedNs > ClockElection.NEGLIGIBLE_NS) {
-          pushedNs = movedNs;
-          pushedAtNs = nowNs;
-        }
+        pushedNs = latelyPushedNs(nowNs) + movedNs;
+        pushedAtNs = nowNs;
       }
     }
     steer(lowNs, highNs, tripNs / 2);
     clock.bound(lowNs, highNs, reading.sentNs());
+  }
+
+  /** Pushes in a row add up, since a leader whose clock is slewed gives many small ones. */
+  private long latelyPushedNs(long nowNs) {
+    return nowNs - pushedAtNs < PUSH_TOLD_NS ? pushedNs : 0;
   }
 
   private boolean keepsDisputing(long behindNs, long nowNs) {

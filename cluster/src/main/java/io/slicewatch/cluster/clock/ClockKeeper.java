@@ -45,6 +45,8 @@ public final class ClockKeeper {
   /** One round of probes takes a push to the others, and the next brings word of it. */
   private static final long PUSH_HEARD_WITHIN_NS = Duration.ofMillis(500).toNanos();
 
+  private static final long GUESSES_APART_NS = Duration.ofSeconds(1).toNanos();
+
   /** The uptime is too coarse to be sure to show a stop that is no longer than this. */
   private static final long SHORT_STOP_NS = 3 * Uptime.GRAIN_NS;
 
@@ -66,6 +68,8 @@ public final class ClockKeeper {
   private final UnconfirmedClock lone;
   private final Objections pushed = new Objections();
   private final Objections heldBack = new Objections();
+  private long heededPushNs;
+  private long heededAtNs;
   private int upsets;
   private long upsetAtNs;
 
@@ -202,8 +206,18 @@ public final class ClockKeeper {
     // A longer jump would have been a leap, so one node that was pushed further has stopped.
     boolean counts =
         pushed.areMost() || (pushed.areAll() && probe.pushedNs() <= SlewedClock.SHORTEST_LEAP_NS);
-    if (objects && counts && pushed.heed()) {
-      clock.noteGuess(clock.guess().next(clock.nowNs() - PUSH_HEARD_WITHIN_NS));
+    if (!objects || !counts) {
+      return;
+    }
+    boolean isNew = pushed.heed();
+    long pushNs = pushed.figures().getFirst();
+    // A slew goes on pushing, and so also shortens timers that began after the last guess.
+    boolean goesOn =
+        pushNs - heededPushNs > ClockElection.NEGLIGIBLE_NS && nowNs - heededAtNs > GUESSES_APART_NS;
+    if (isNew || goesOn) {
+      heededPushNs = pushNs;
+      heededAtNs = nowNs;
+      clock.noteGuess(clock.guess().next(clock.nowNs() - (isNew ? PUSH_HEARD_WITHIN_NS : 0)));
     }
   }
 
