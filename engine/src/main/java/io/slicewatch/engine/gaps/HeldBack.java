@@ -10,6 +10,7 @@ import io.slicewatch.engine.Positions;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictSink;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -120,6 +121,19 @@ final class HeldBack {
     if (pile.bundleCount() <= 1 || lateEvents - appliedLateEvents >= MOST_GATHERED) {
       applyLateEvents();
     }
+  }
+
+  /** Drops the violations that the events which some gaps are known to hide may have prevented. */
+  void forgetUnder(List<Cause> gaps) {
+    applyLateEvents();
+    edit(
+        gaps.stream().mapToLong(Cause::fromNs).min().orElse(Long.MAX_VALUE),
+        Long.MIN_VALUE,
+        held ->
+            gaps.stream().anyMatch(held.cause::overlaps)
+                    && !cases.timeline.spares(held.timeNs, held.cause, cases.shape())
+                ? null
+                : held.cause);
   }
 
   private void applyLateEvents() {
