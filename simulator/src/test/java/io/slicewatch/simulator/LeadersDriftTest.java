@@ -51,7 +51,11 @@ class LeadersDriftTest extends ClusterScenario {
     run(3000);
     shop.emit("order", Map.of("id", "k"));
     Host leader = leader();
-    cluster.hosts().stream().filter(host -> !host.equals(leader)).findFirst().orElseThrow().setDrift(-5000);
+    cluster.hosts().stream()
+        .filter(host -> !host.equals(leader))
+        .findFirst()
+        .orElseThrow()
+        .setDrift(-5000);
     run(65_000);
 
     assertThat(subscriber.violations()).hasSize(1);

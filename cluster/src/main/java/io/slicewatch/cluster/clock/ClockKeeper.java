@@ -213,7 +213,8 @@ public final class ClockKeeper {
     long pushNs = pushed.figures().getFirst();
     // A slew goes on pushing, and so also shortens timers that began after the last guess.
     boolean goesOn =
-        pushNs - heededPushNs > ClockElection.NEGLIGIBLE_NS && nowNs - heededAtNs > GUESSES_APART_NS;
+        pushNs - heededPushNs > ClockElection.NEGLIGIBLE_NS
+            && nowNs - heededAtNs > GUESSES_APART_NS;
     if (isNew || goesOn) {
       heededPushNs = pushNs;
       heededAtNs = nowNs;
