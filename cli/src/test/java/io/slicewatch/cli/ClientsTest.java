@@ -122,8 +122,13 @@ class ClientsTest {
     ClusterOption option = new ClusterOption();
     option.cluster = cluster.endpoints().getFirst();
     Nodes nodes = RelayCalls.of(option);
+    RelayBatch asking = ringing(-1, nodes.time().timeNs() + 900_000_000, "asks");
+    assertThat(nodes.relay(asking).position()).isEqualTo(-1);
+    // Rules wait for a log only once it is open, so its events' time is read after that.
+    RelayBatch.Header opening =
+        new RelayBatch.Header(asking.header().log(), 6, 7, 0, 0, 0, List.of(), false);
+    assertThat(nodes.relay(new RelayBatch(opening, List.of())).position()).isEqualTo(7);
     long soonNs = nodes.time().timeNs() + 900_000_000;
-    assertThat(nodes.relay(ringing(-1, soonNs, "asks")).position()).isEqualTo(-1);
     assertThat(nodes.relay(ringing(7, soonNs, "first")).position()).isEqualTo(8);
     assertThat(nodes.relay(ringing(7, soonNs, "again")).position()).isEqualTo(8);
     assertThat(nodes.relay(ringing(9, soonNs, "skips")).position()).isEqualTo(8);

@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.feed;
 
+import static java.util.Objects.requireNonNull;
+
 import io.slicewatch.cluster.entries.LaneEntries;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.cluster.feed.FeedMessage.Share;
@@ -64,6 +66,9 @@ public final class Feed {
 
   /** Below the second level entries go whole, if their batches fit this part of the memory. */
   private static final int WHOLE_ENTRY_PARTS = 16;
+
+  /** The ranges that did not fit wait this long, while the others' batches are worked off. */
+  private static final long TURN_NS = TimeUnit.SECONDS.toNanos(1);
 
   private static final int READ_BYTES = 2 << 20;
   private static final long MAX_RECENT_BYTES = 12 << 20;
@@ -347,21 +352,40 @@ public final class Feed {
             .add(subscriber);
       }
     }
-    byChange.forEach((change, byRange) -> {
-      EntryRouter router = router(change, byRange);
-      Span span = route(router, from, available.subList(0, (int) limit));
-      if (span.to().isInsideEntry() && !maySendPieces(from)) {
-        routersByChange.remove(change);
-        awaitSecondLevel(group);
+    byChange.forEach((change, byRange) -> queue(change, byRange, from, available.subList(0, (int) limit)));
+    send(group);
+  }
+
+  /** Below the second level, an entry that is too large for all ranges goes to a few at a time. */
+  private void queue(
+      int change, Map<PositionRange, List<Subscriber>> byRange, LanePlace from, List<byte[]> available) {
+    List<PositionRange> ranges = List.copyOf(byRange.keySet());
+    EntryRouter router = router(change, byRange);
+    Span span = route(router, from, available);
+    int served = ranges.size();
+    for (int fewer = served; span.to().isInsideEntry() && !maySendPieces(from); fewer /= 2) {
+      routersByChange.remove(change);
+      if (fewer == 0) {
+        awaitSecondLevel(byRange.values().stream().flatMap(List::stream).toList());
         return;
       }
-      byRange.forEach((range, twins) -> {
-        byte[] batch = router.take(range, twins.stream().map(twin -> twin.told).toList());
-        twins.forEach(twin -> twin.queue(span, batch));
-      });
-      router.clear();
-    });
-    send(group);
+      served = fewer;
+      router = new EntryRouter(services.programs().of(map, change), shared);
+      router.setRanges(ranges.subList(0, served));
+      span = route(router, from, available);
+    }
+    for (int i = 0; i < ranges.size(); i++) {
+      List<Subscriber> twins = requireNonNull(byRange.get(ranges.get(i)));
+      if (i >= served) {
+        twins.forEach(twin -> twin.retryNs = context.monotonicNs() + TURN_NS);
+        continue;
+      }
+      byte[] batch = router.take(ranges.get(i), twins.stream().map(twin -> twin.told).toList());
+      for (Subscriber twin : twins) {
+        twin.queue(span, batch);
+      }
+    }
+    router.clear();
   }
 
   /** A copy that has had a piece shows that the level has been raised, whatever this map says. */
@@ -369,11 +393,11 @@ public final class Feed {
     return map.level() >= Release.SECOND_LEVEL || from.isInsideEntry();
   }
 
-  /** Holds back an entry that would stop this node if it were sent whole. */
+  /** Holds back an entry that would stop this node if it were sent whole to one range. */
   private void awaitSecondLevel(List<Subscriber> group) {
     group.forEach(each -> each.retryNs = context.monotonicNs() + EXPIRY_NS);
     LOG.warn(
-        "Lane {} has an entry that is too large to send to all shards at once. Checking waits until you run 'slicewatch upgrade finalize'.",
+        "Lane {} has an entry that is too large to send whole. Checking waits until you run 'slicewatch upgrade finalize'.",
         lane);
   }
 

@@ -32,7 +32,7 @@ class EntryPiecesTest {
 
   @Test
   void anEntryThatFitsGoesWhole() {
-    sendToEveryRange(100);
+    sendToEveryRange(100, 1);
 
     assertThat(sent(Piece.class)).isEmpty();
     assertThat(sent(Delivery.class))
@@ -40,20 +40,39 @@ class EntryPiecesTest {
   }
 
   @Test
-  void oneThatDoesNotWaitsForTheLevel() {
-    sendToEveryRange(1500);
-    assertThat(sent(Piece.class)).isEmpty();
-    assertThat(sent(Delivery.class))
-        .noneMatch(each -> each.toOffset() == each.endOffset() && each.toOffset() > touchOffset);
+  void oneThatDoesNotGoesToAFewRangesAtATime() {
+    sendToEveryRange(1500, 1);
+    subscribeFor(10);
 
-    rig.decide(change(2, Release.SECOND_LEVEL));
+    assertThat(sent(Piece.class)).isEmpty();
+    List<Long> served =
+        sent(Delivery.class)
+            .map(each -> each.shares().stream().filter(EntryPiecesTest::hasTheEntry).count())
+            .toList();
+    assertThat(served).allMatch(ranges -> ranges <= RANGES / 2);
+    assertThat(
+            sent(Delivery.class)
+                .flatMap(each -> each.shares().stream())
+                .filter(EntryPiecesTest::hasTheEntry)
+                .map(FeedMessage.Share::copy)
+                .distinct())
+        .hasSize(RANGES);
+  }
+
+  private static boolean hasTheEntry(FeedMessage.Share share) {
+    return share.batch() != null && share.batch().length > 1500 * 100;
+  }
+
+  @Test
+  void atTheSecondLevelItGoesInPieces() {
+    sendToEveryRange(1500, Release.SECOND_LEVEL);
     subscribeFor(10);
 
     assertThat(sent(Piece.class)).anyMatch(each -> each.fromRecord() > 0 && each.toRecord() == 0);
   }
 
-  private void sendToEveryRange(int events) {
-    rig.decide(change(1, 1));
+  private void sendToEveryRange(int events, int level) {
+    rig.decide(change(1, level));
     LaneRig.Sender sender = rig.sender("till", "touch");
     subscribeFor(1);
     touchOffset = rig.committedEnd();
