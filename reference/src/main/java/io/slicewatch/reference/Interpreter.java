@@ -81,7 +81,8 @@ public final class Interpreter {
     return findings;
   }
 
-  static boolean failsItsCondition(RuleSet rules, TraceEvent event) {
+  /** Whether its declaration's {@code if} is false for an event, so that no rule sees it. */
+  public static boolean failsItsCondition(RuleSet rules, TraceEvent event) {
     EventDeclaration declared = rules.declarations().get(event.type());
     Expr condition = declared == null ? null : declared.condition();
     try {

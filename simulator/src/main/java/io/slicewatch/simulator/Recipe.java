@@ -1,5 +1,6 @@
 package io.slicewatch.simulator;
 
+import io.slicewatch.simulator.invariants.Excuse;
 import io.slicewatch.simulator.faults.Fault;
 import io.slicewatch.simulator.invariants.Invariant;
 import java.util.Collection;
@@ -14,14 +15,19 @@ import java.util.stream.Stream;
  * @param faults those that it may draw from
  * @param nodes the cluster's size, or 0 to let the seed choose a small one
  * @param excused the invariants whose breach does not stop the run
+ * @param excusedMessage narrows that to breaches in whose message this regular expression is found
  * @param isCrowded whether each lane treats its sources as it would hundreds, whatever the seed
  */
 public record Recipe(
-    long seed, Set<Fault> faults, int nodes, Set<Invariant> excused, boolean isCrowded) {
+    long seed, Set<Fault> faults, int nodes, Set<Invariant> excused, String excusedMessage, boolean isCrowded) {
   static final String COMMAND = "simulator/run --seed ";
 
   public Recipe(long seed, Set<Fault> faults, int nodes) {
-    this(seed, faults, nodes, Set.of(), false);
+    this(seed, faults, nodes, Set.of(), "", false);
+  }
+
+  Excuse newExcuse() {
+    return new Excuse(excused, excusedMessage);
   }
 
   /** The command that replays the run. */
@@ -31,7 +37,8 @@ public record Recipe(
         + faultOption()
         + (nodes == 0 ? "" : " --nodes " + nodes)
         + (isCrowded ? " --crowded" : "")
-        + (excused.isEmpty() ? "" : " --excuse " + names(excused));
+        + (excused.isEmpty() ? "" : " --excuse " + names(excused))
+        + (excusedMessage.isEmpty() ? "" : " --only '" + excusedMessage + "'");
   }
 
   private String faultOption() {

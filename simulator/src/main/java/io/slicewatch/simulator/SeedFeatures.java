@@ -1,6 +1,11 @@
 package io.slicewatch.simulator;
 
+import io.slicewatch.simulator.faults.Fault;
 import io.slicewatch.simulator.load.TenantRules.Language;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 
 /**
  * What a seed's number decides. A new feature gets a new range of seeds, so that the others keep
@@ -8,18 +13,33 @@ import io.slicewatch.simulator.load.TenantRules.Language;
  *
  * @param hasZones whether the cluster has three zones, unless its nodes share machines
  * @param isCrowded whether each lane treats its sources as it would hundreds
+ * @param keepsEvents whether events are kept, and the run ends with a backtest
  */
-record SeedFeatures(Language language, boolean hasZones, boolean isCrowded) {
+record SeedFeatures(Language language, boolean hasZones, boolean isCrowded, boolean keepsEvents) {
   private static final long RANGE = 1_000_000_000;
+  private static final Set<Fault> OF_MIXED_SEEDS = Set.of(Fault.RULE_SUSPENSION, Fault.RULE_ROLLBACK);
 
   static SeedFeatures of(long seed) {
-    return switch (Math.clamp(seed / RANGE, 0, 6)) {
-      case 0 -> new SeedFeatures(Language.CORE, false, false);
-      case 2 -> new SeedFeatures(Language.WITH_LOOKUPS, false, false);
-      case 1, 3 -> new SeedFeatures(Language.WITH_WINDOWS, false, false);
-      case 4 -> new SeedFeatures(Language.WITH_LONGER_TIMERS, false, false);
-      case 5 -> new SeedFeatures(Language.WITH_WINDOWS, true, false);
-      default -> new SeedFeatures(of(seed % 3 * RANGE).language, seed % 2 == 0, seed / 3 % 3 == 0);
+    return switch (Math.clamp(seed / RANGE, 0, 8)) {
+      case 0 -> new SeedFeatures(Language.CORE, false, false, false);
+      case 2 -> new SeedFeatures(Language.WITH_LOOKUPS, false, false, false);
+      case 1, 3 -> new SeedFeatures(Language.WITH_WINDOWS, false, false, false);
+      case 4 -> new SeedFeatures(Language.WITH_LONGER_TIMERS, false, false, false);
+      case 5 -> new SeedFeatures(Language.WITH_WINDOWS, true, false, false);
+      case 6, 7 -> new SeedFeatures(of(seed % 3 * RANGE).language, seed % 2 == 0, seed / 3 % 3 == 0, false);
+      default -> mixed(new SplittableRandom(~seed));
     };
+  }
+
+  private static SeedFeatures mixed(RandomGenerator random) {
+    return new SeedFeatures(
+        Language.MIXED, random.nextBoolean(), random.nextInt(3) == 0, random.nextBoolean());
+  }
+
+  /** Those of some faults that this seed may draw. */
+  Set<Fault> among(Set<Fault> faults) {
+    return faults.stream()
+        .filter(fault -> language == Language.MIXED || !OF_MIXED_SEEDS.contains(fault))
+        .collect(Collectors.toUnmodifiableSet());
   }
 }

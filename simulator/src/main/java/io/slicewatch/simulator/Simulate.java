@@ -1,5 +1,6 @@
 package io.slicewatch.simulator;
 
+import java.util.regex.Pattern;
 import io.slicewatch.simulator.faults.Fault;
 import io.slicewatch.simulator.invariants.Invariant;
 import io.slicewatch.simulator.oracle.OracleTally;
@@ -20,7 +21,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -33,6 +33,7 @@ import picocli.CommandLine.Option;
     description = "Runs whole clusters under faults, one for each seed. Exits 1 if any seed fails.")
 public final class Simulate implements Callable<Integer> {
   private static final int DETAIL_CHARS = 5_000;
+  private static final Pattern WORD = Pattern.compile("'[^']*'|\\S+");
   private static final Duration SLOW = Duration.ofSeconds(10);
 
   @Option(names = "--seed", description = "Replay this seed, and print what happens in it.")
@@ -78,6 +79,11 @@ public final class Simulate implements Callable<Integer> {
       description = "Go on with the other checks if these invariants break.")
   private Set<Invariant> excused = EnumSet.noneOf(Invariant.class);
 
+  @Option(
+      names = "--only",
+      description = "Excuse only breaches in whose message this regular expression is found.")
+  private String excusedMessage = "";
+
   @Option(names = "--crowded", description = "Treat each lane as if it had hundreds of sources.")
   private boolean isCrowded;
 
@@ -97,7 +103,7 @@ public final class Simulate implements Callable<Integer> {
 
   /** The inverse of {@link Recipe#command}. */
   static Recipe recipeOf(String command) {
-    String[] options = Stream.of(command.split(" +", -1)).skip(1).toArray(String[]::new);
+    String[] options = WORD.matcher(command).results().skip(1).map(word -> word.group().replace("'", "")).toArray(String[]::new);
     Simulate parsed = CommandLine.populateCommand(new Simulate(), options);
     return parsed.recipe(Long.parseLong(options[1]));
   }
@@ -105,7 +111,7 @@ public final class Simulate implements Callable<Integer> {
   private Recipe recipe(long number) {
     Set<Fault> allowed = EnumSet.copyOf(faults);
     allowed.removeIf(fault -> noFaults || left.contains(fault));
-    return new Recipe(number, allowed, nodes, excused, isCrowded);
+    return new Recipe(number, allowed, nodes, excused, excusedMessage, isCrowded);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.slicewatch.simulator;
 
+import io.slicewatch.simulator.oracle.BacktestJudge;
+import java.util.Set;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.engine.Verdict;
@@ -74,6 +76,7 @@ public final class Simulation {
   private final Dismissals dismissals;
   private final SameVerdictEverywhere sameVerdicts;
   private final ClockLimits limits;
+  private final @Nullable BacktestJudge backtests;
   private Duration greatestLag = Duration.ZERO;
   private @Nullable List<FaultStep> savedSteps;
   private long fingerprint;
@@ -89,9 +92,10 @@ public final class Simulation {
     this.history =
         line ->
             history.accept(String.format(Locale.ROOT, "%8.3f %s", world.elapsedNs() / 1e9, line));
-    int overloadOneIn = Math.min(OVERLOAD_ONE_IN, recipe.faults().size());
-    this.overloads = recipe.faults().contains(Fault.OVERLOAD) && random.nextInt(overloadOneIn) == 0;
     SeedFeatures features = SeedFeatures.of(recipe.seed());
+    Set<Fault> faults = features.among(recipe.faults());
+    int overloadOneIn = Math.min(OVERLOAD_ONE_IN, faults.size());
+    this.overloads = faults.contains(Fault.OVERLOAD) && random.nextInt(overloadOneIn) == 0;
     this.tenants =
         Stream.of(Tenant.Fate.values())
             .map(fate -> new Tenant(fate, world.newRandom(), !overloads, features.language()))
@@ -106,7 +110,8 @@ public final class Simulation {
     this.sameVerdicts = new SameVerdictEverywhere(cluster);
     this.limits = new ClockLimits(world::trueTimeNs);
     this.nemesis =
-        new Nemesis(cluster, operator, dismissals, tenants, limits, recipe.faults(), this.history);
+        new Nemesis(cluster, operator, dismissals, tenants, limits, faults, this.history);
+    this.backtests = features.keepsEvents() ? new BacktestJudge(cluster, operator, limits) : null;
     this.recovery = new RecoveryCheck(cluster, operator);
     Stream.<Network.Observer>of(
             new SyncedOnTwoDisks(cluster, nemesis::hasBadDisk),
@@ -150,7 +155,7 @@ public final class Simulation {
    * was broken.
    */
   public Outcome run() {
-    Excuse excuse = new Excuse(recipe.excused());
+    Excuse excuse = recipe.newExcuse();
     try {
       excuse.during(this::strike);
       excuse.during(this::recover);
@@ -174,6 +179,9 @@ public final class Simulation {
     history.accept(cluster.shape().toString());
     Invariant.PROGRESS.require(
         world.runUntil(cluster::isReady, READY_WITHIN), () -> "not ready: " + cluster.map().logs());
+    if (backtests != null) {
+      backtests.startKeeping();
+    }
     tenants.forEach(tenant -> tenant.start(cluster, nemesis.habits()));
     if (overloads) {
       greatestLag = new Overload(world, tenants, subscriber, limits, history).run();
@@ -208,6 +216,10 @@ public final class Simulation {
     TrueTime.check(cluster, verdicts);
     for (Tenant tenant : tenants) {
       tally = tally.plus(Oracle.judge(tenant, cluster, limits, verdicts, untilNs));
+    }
+    if (backtests != null) {
+      history.accept("the backtests begin");
+      backtests.judge(tenants, nemesis.struck().keySet(), verdicts, untilNs);
     }
 
     await(Invariant.SYNCED_ON_TWO_DISKS, recovery::damage);

@@ -9,7 +9,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class ExcuseTest {
-  private final Excuse excuse = new Excuse(Set.of(Invariant.SCOUT_AGREES));
+  private final Excuse excuse = new Excuse(Set.of(Invariant.SCOUT_AGREES), "first|second|later");
 
   @Test
   void anExcusedBreachIsKeptAndHidesNoLaterOne() {
@@ -22,6 +22,24 @@ class ExcuseTest {
 
     assertThatThrownBy(() -> excuse.during(checks)).hasMessage("another invariant");
     assertThat(excuse.firstBreach()).hasMessage("first");
+  }
+
+  @Test
+  void anotherMessageOfThatInvariantIsNotExcused() {
+    Runnable checks =
+        () -> {
+          Invariant.SCOUT_AGREES.require(false, () -> "first");
+          Invariant.SCOUT_AGREES.require(false, () -> "another bug");
+        };
+
+    assertThatThrownBy(() -> excuse.during(checks)).hasMessage("another bug");
+  }
+
+  @Test
+  void aSavedRunKeepsItsExcuse() {
+    Recipe recipe = new Recipe(1, Set.of(), 0, Set.of(Invariant.SCOUT_AGREES), "a .* b", false);
+
+    assertThat(SavedRun.parse(recipe.command()).recipe()).isEqualTo(recipe);
   }
 
   @Test

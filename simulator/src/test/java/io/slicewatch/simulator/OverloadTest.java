@@ -26,7 +26,7 @@ class OverloadTest {
   @Test
   void soDoesOneWithCrowdedLanes() {
     Outcome outcome =
-        new Simulation(new Recipe(2, Set.of(Fault.OVERLOAD), 0, Set.of(), true), _ -> {}).run();
+        new Simulation(new Recipe(2, Set.of(Fault.OVERLOAD), 0, Set.of(), "", true), _ -> {}).run();
     assertThat(outcome.passed()).as(outcome::report).isTrue();
   }
 }

@@ -8,7 +8,7 @@ import io.slicewatch.simulator.invariants.Invariant;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -25,7 +25,7 @@ class SeedsTest {
   @CsvSource({"0, false", "1, false", "2, false", "2, true"})
   void withoutFaultsEveryVerdictIsExact(long seed, boolean isCrowded) {
     Outcome outcome =
-        new Simulation(new Recipe(seed, Set.of(), 0, Set.of(), isCrowded), _ -> {}).run();
+        new Simulation(new Recipe(seed, Set.of(), 0, Set.of(), "", isCrowded), _ -> {}).run();
     assertThat(outcome.passed()).as(outcome::report).isTrue();
     assertThat(outcome.tally().demanded()).isPositive();
   }
@@ -48,15 +48,12 @@ class SeedsTest {
   private static void check(long seed, String without, ArgumentsAccessor row, boolean isCrowded) {
     Set<Fault> faults = EnumSet.allOf(Fault.class);
     faults.removeIf(fault -> List.of(without.split(" ", -1)).contains(fault.name()));
-    Set<Invariant> excused = EnumSet.noneOf(Invariant.class);
-    if (row.size() > 2) {
-      Stream.of(String.valueOf(row.getString(2)).split(" ", -1))
-          .map(Invariant::valueOf)
-          .forEach(excused::add);
-    }
-    Outcome outcome =
-        new Simulation(new Recipe(seed, faults, 0, excused, isCrowded), _ -> {}).run();
-    if (excused.contains(outcome.broken())) {
+    boolean isExcused = row.size() > 2;
+    Set<Invariant> excused = isExcused ? Set.of(row.get(2, Invariant.class)) : Set.of();
+    String message = isExcused ? Objects.requireNonNull(row.getString(4)) : "";
+    Recipe recipe = new Recipe(seed, faults, 0, excused, message, isCrowded);
+    Outcome outcome = new Simulation(recipe, _ -> {}).run();
+    if (recipe.newExcuse().covers(outcome.broken(), outcome.detail())) {
       abort("known bug " + row.getString(3) + ": " + outcome.report());
     }
     assertThat(outcome.passed()).as(outcome::report).isTrue();

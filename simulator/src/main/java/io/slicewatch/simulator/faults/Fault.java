@@ -76,6 +76,10 @@ public enum Fault {
   DISMISSAL,
   /** A node is told to stop, and is killed once it has handed its logs over, or sooner. */
   STOP_WITH_NOTICE,
+  /** An operator suspends a rule, and resumes it later. */
+  RULE_SUSPENSION,
+  /** The rules of an earlier change are applied again. */
+  RULE_ROLLBACK,
   /** Before any other fault, CPU and network get a cost, and the load is far above capacity. */
   OVERLOAD,
   /** All through the run, one source's event is followed within microseconds by another's. */

@@ -1,5 +1,6 @@
 package io.slicewatch.simulator.faults;
 
+import io.slicewatch.simulator.load.TenantRules;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.slicewatch.cluster.control.ControllerStatus;
@@ -37,6 +38,7 @@ public final class Nemesis {
   private static final int MOST_JOINS = 2;
   private static final long MOVE_LASTS_NS = MILLISECONDS.toNanos(300);
 
+  private static final Duration LONGEST_SUSPENSION = Duration.ofSeconds(6);
   private static final Duration LONGEST_NOTICE = Duration.ofSeconds(1);
 
   private final SimulatedCluster cluster;
@@ -238,7 +240,9 @@ public final class Nemesis {
               new OperatorRequest.Shuffle(
                   OperatorRequest.Shuffle.Move.valueOf(fault.name()), random.nextLong()));
       case MOVE_SOURCES -> moveSources();
-      case RULE_CHANGE -> changeRules();
+      case RULE_CHANGE -> changeRules(fault, TenantRules::edit);
+      case RULE_ROLLBACK -> changeRules(fault, TenantRules::rollBack);
+      case RULE_SUSPENSION -> suspendRule();
       case PARTITION_WITH_CLIENTS -> {
         List<Client> clients = sources.exposedClients();
         List<Runnable> ends = clients.stream().map(Client::beginSilence).toList();
@@ -355,13 +359,23 @@ public final class Nemesis {
     return !lostNode && !drained && cluster.shape().machines() >= 3;
   }
 
-  private void changeRules() {
-    tenants.stream()
-        .filter(tenant -> tenant.fate() == Tenant.Fate.EDITED)
-        .forEach(tenant -> tenant.rules().edit());
+  private TenantRules editedRules() {
+    return tenants.stream().filter(tenant -> tenant.fate() == Tenant.Fate.EDITED).findAny().orElseThrow().rules();
+  }
+
+  private void suspendRule() {
+    List<String> rules = List.of(schedule.pick(editedRules().names()));
+    String what = "RULE_SUSPENSION of " + rules;
+    request(what, new OperatorRequest.SuspendRules(rules, false));
+    schedule.undoWithin(
+        LONGEST_SUSPENSION, what, () -> request("resuming " + rules, new OperatorRequest.SuspendRules(rules, true)));
+  }
+
+  private void changeRules(Fault fault, Consumer<TenantRules> change) {
+    change.accept(editedRules());
     boolean fresh = random.nextInt(3) > 0;
     request(
-        "RULE_CHANGE" + (fresh ? ", fresh" : ""),
+        fault + (fresh ? ", fresh" : ""),
         new OperatorRequest.ApplyRules(ruleFiles(tenants), fresh, false));
   }
 

@@ -36,6 +36,8 @@ public enum Invariant {
   KEEPS_TRUE_TIME,
   /** Once the faults are over, every event is accepted and all has two copies again. */
   PROGRESS,
+  /** Kept events are whole unless disks failed, and a backtest satisfies the oracle too. */
+  BACKTEST_AGREES,
   /** No actor throws. */
   NO_CRASH,
   /** No copy calls inconclusive a step that a scout has called a violation. */

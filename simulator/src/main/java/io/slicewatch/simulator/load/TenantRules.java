@@ -1,5 +1,7 @@
 package io.slicewatch.simulator.load;
 
+import java.util.stream.Stream;
+import java.util.ArrayList;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.joining;
 
@@ -22,7 +24,10 @@ public final class TenantRules {
     WITH_LOOKUPS,
 
     /** The core, where most edits lengthen timers. */
-    WITH_LONGER_TIMERS
+    WITH_LONGER_TIMERS,
+
+    /** Each tenant draws windows, look-ups, events' conditions and longer timers independently. */
+    MIXED
   }
 
   /** The field that numbers a tenant's events. */
@@ -103,6 +108,9 @@ public final class TenantRules {
           }
           """);
 
+  private record Edition(Map<String, String> rules, int limit) {}
+
+  private final List<Edition> earlier = new ArrayList<>();
   private final String tenant;
   private final RandomGenerator random;
   private final @Nullable RandomRules generator;
@@ -114,7 +122,7 @@ public final class TenantRules {
   TenantRules(String tenant, RandomGenerator random, boolean mayBeRandom, Language language) {
     this.tenant = tenant;
     this.random = random;
-    this.lengthens = language == Language.WITH_LONGER_TIMERS;
+    this.lengthens = language == Language.WITH_LONGER_TIMERS || (language == Language.MIXED && random.nextInt(4) == 0);
     this.generator =
         (random.nextBoolean() || (language != Language.CORE && !lengthens)) && mayBeRandom
             ? new RandomRules(random, TICK_NS)
@@ -123,17 +131,31 @@ public final class TenantRules {
       (random.nextBoolean() ? generator : generator.withWholeLanguage().withoutConditions())
           .withLookups();
     } else if (generator != null && language == Language.WITH_WINDOWS) {
-      // The witness must see every event.
       (random.nextBoolean() ? generator.withManyWindows() : generator.withWholeLanguage())
           .withoutConditions();
+    } else if (generator != null && language == Language.MIXED) {
+      mix(generator, random);
     }
     for (int i = generator == null ? PAYMENT_RULES.size() : random.nextInt(1, 4); i > 0; i--) {
       write(newName());
     }
   }
 
-  public String text() {
+  private static void mix(RandomRules generator, RandomGenerator random) {
+    switch (random.nextInt(4)) {
+      case 0 -> generator.withRounding();
+      case 1 -> generator.withManyWindows();
+      default -> generator.withWholeLanguage();
+    }
+    if (random.nextInt(3) == 0) {
+      generator.withoutConditions();
+    }
+    if (random.nextInt(3) == 0) {
+      generator.withLookups();
+    }
+  }
 
+  public String text() {
     String text =
         COUNTING
             + SUMMING.replace("~", Integer.toString(limit))
@@ -170,6 +192,7 @@ public final class TenantRules {
    * Adds a rule, rewrites or removes one, changes only messages and limits, or lengthens timers.
    */
   public void edit() {
+    earlier.add(new Edition(Map.copyOf(rules), limit));
     if (lengthens && random.nextInt(4) > 0) {
       rules.replaceAll((_, text) ->
           RandomLengthening.of(
@@ -187,6 +210,21 @@ public final class TenantRules {
     } else {
       write(name);
     }
+  }
+
+  /** Goes back to the rules as they were before one of the edits, if there was any. */
+  public void rollBack() {
+    if (!earlier.isEmpty()) {
+      Edition edition = earlier.get(random.nextInt(earlier.size()));
+      rules.clear();
+      rules.putAll(edition.rules);
+      limit = edition.limit;
+    }
+  }
+
+  /** The names of all the rules but the witness. */
+  public List<String> names() {
+    return Stream.concat(rules.keySet().stream(), Stream.of(tenant + "_counts", tenant + "_sums")).toList();
   }
 
   private String newName() {

@@ -33,10 +33,11 @@ public final class Oracle {
     TrueTrace trace = new TrueTrace(tenant, byRule.getOrDefault(witness, List.of()), limits);
     for (TrueEvent event : trace.events()) {
       Invariant.EXACTLY_ONCE.require(
-          event.isAccepted()
-              || trace.mayBeTooUncertain(event)
-              || tenant.history().mayBeLost(event.emission()),
+          event.isAccepted() || trace.mayBeLost(event),
           () -> "no fault of its source excuses the loss of " + event);
+      Invariant.NO_FALSE_VIOLATION.require(
+          !event.isAccepted() || !trace.isIgnored(event),
+          () -> "the witness saw an event whose condition does not hold: " + event);
     }
     OracleTally tally = OracleTally.NONE;
     for (Map.Entry<String, RuleHistory> rule : RuleHistory.of(tenant.name(), cluster).entrySet()) {

@@ -79,6 +79,7 @@ final class RuleHistory {
   private record Successor(long fromNs, Rule rule, boolean hasPast) {}
 
   private final List<Version> versions = new ArrayList<>();
+  private final List<Long> suspensionsNs = new ArrayList<>();
 
   /** The histories of the rules in one file, by their names. */
   static Map<String, RuleHistory> of(String file, SimulatedCluster cluster) {
@@ -88,8 +89,13 @@ final class RuleHistory {
         RuleSet rules =
             RuleSet.compile(Objects.requireNonNull(cluster.ruleFilesOf(change).get(file)));
         rules.rules().forEach(rule -> histories.putIfAbsent(rule.name(), new RuleHistory()));
-        histories.forEach(
-            (name, history) -> history.follow(change, rules, rules.rule(name).orElse(null)));
+        histories.forEach((name, history) -> {
+          boolean isSuspended = change.suspended().containsKey(name);
+          if (isSuspended && history.versions.getLast().removedNs == Long.MAX_VALUE) {
+            history.suspensionsNs.add(change.effectiveNs());
+          }
+          history.follow(change, rules, isSuspended ? null : rules.rule(name).orElse(null));
+        });
       }
     }
     return histories;
@@ -103,6 +109,11 @@ final class RuleHistory {
                 || version.rule.hasWindowsOrLookups()
                 || version.rule.states().stream()
                     .anyMatch(state -> state.deadline() instanceof Deadline.At));
+  }
+
+  /** When it was suspended, which is a removal that must be reported as a gap. */
+  List<Long> suspensionsNs() {
+    return suspensionsNs;
   }
 
   List<Version> versions() {
@@ -124,7 +135,7 @@ final class RuleHistory {
               .filter(event ->
                   event.timeNs() >= version.fromNs || (withThePast && !version.knowsItsPast))
               .toList();
-      LookupValues.addTo(seen, version.file).forEach(interpreter::apply);
+      LookupValues.addTo(seen, version.file).stream().filter(event -> !Interpreter.failsItsCondition(version.file, event)).forEach(interpreter::apply);
       interpreter.advance(untilNs);
       interpreter.findings().stream()
           .filter(finding -> finding.timeNs() < version.removedNs && finding.timeNs() <= untilNs)

@@ -1,5 +1,6 @@
 package io.slicewatch.simulator.oracle;
 
+import java.util.function.Supplier;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.groupingBy;
 
@@ -46,6 +47,7 @@ final class RuleJudge {
   private final RuleHistory history;
   private final List<Verdict> verdicts;
   private final List<Verdict> gapReports;
+  private final List<Verdict> suspensions;
   private final long untilNs;
   private final TimeScale scale;
   private final List<Lookup> lookups;
@@ -71,7 +73,8 @@ final class RuleJudge {
             .filter(verdict -> !tellsOfOpenMatch(verdict) && !tellsOfMiss(verdict))
             .toList();
     this.verdicts = rest.stream().filter(verdict -> !verdict.isAboutWholeRule()).toList();
-    this.gapReports = rest.stream().filter(Verdict::isAboutWholeRule).toList();
+    this.suspensions = rest.stream().filter(RuleJudge::tellsOfSuspension).toList();
+    this.gapReports = rest.stream().filter(verdict -> verdict.isAboutWholeRule() && !tellsOfSuspension(verdict)).toList();
     this.lookups =
         history.versions().stream().flatMap(version -> version.rule.lookups().stream()).toList();
     this.untilNs = untilNs;
@@ -117,7 +120,20 @@ final class RuleJudge {
     return verdict.reason().startsWith(Lookups.NO_MATCH);
   }
 
+  private static boolean tellsOfSuspension(Verdict verdict) {
+    return verdict.isAboutWholeRule() && verdict.gaps().stream().anyMatch(gap -> gap.cause().equals("suspended"));
+  }
+
+  /** Each suspension is reported as a gap from its time on, and nothing else is called one. */
+  private void checkSuspensions() {
+    List<Long> toldNs = suspensions.stream().map(Verdict::timeNs).toList();
+    Supplier<String> both = () -> "%s was suspended at %s, and said so at %s".formatted(history.versions().getFirst().rule.name(), history.suspensionsNs(), toldNs);
+    Invariant.NO_SILENT_MISS.require(history.suspensionsNs().stream().allMatch(atNs -> atNs > untilNs || toldNs.contains(atNs)), both);
+    Invariant.NO_NEEDLESS_DOUBT.require(history.suspensionsNs().containsAll(toldNs), both);
+  }
+
   OracleTally judge() {
+    checkSuspensions();
     BindingJudge.Gaps gaps = gaps();
     checkGapReports(gaps);
     List<TrueEvent> accepted = accepted(_ -> false);
@@ -300,6 +316,7 @@ final class RuleJudge {
       long toNs = scale.toClusterTime(event, event.latestNs()) + COVER_NS;
       Invariant.NO_SILENT_MISS.require(
           history.versions().stream().noneMatch(version -> reads(version, event))
+              || trace.isIgnored(event)
               || reported.stream().anyMatch(gap -> gap.fromNs() <= toNs && gap.untilNs() >= fromNs)
               || reported.stream().anyMatch(gap -> holdsByGuess(gap, event.emission())),
           () ->

@@ -1,5 +1,7 @@
 package io.slicewatch.simulator.oracle;
 
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.reference.Interpreter;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.simulator.invariants.Invariant;
 import io.slicewatch.simulator.load.Emission;
@@ -37,6 +39,7 @@ final class TrueTrace {
   private final long[] liftedToNs;
 
   private final BitSet tooUncertain = new BitSet();
+  private final BitSet ignored = new BitSet();
   private final List<TrueEvent> bySerial = new ArrayList<>();
   private final List<TrueEvent> events;
 
@@ -59,11 +62,16 @@ final class TrueTrace {
       }
     }
     keepLostEventsInTheirSourcesOrder();
+    RuleSet file = RuleSet.compile(tenant.rules().text());
+    bySerial.stream()
+        .filter(event -> Interpreter.failsItsCondition(file, event.at(0)))
+        .forEach(event -> ignored.set(event.emission().serial()));
     Comparator<TrueEvent> byTime = Comparator.comparingLong(TrueEvent::timeNs);
     // A post that the cluster never took, and that its client gave up on, counts as never sent.
     this.events =
         bySerial.stream()
             .filter(event -> event.isAccepted() || !history.wasGivenUp(event.emission()))
+            .filter(event -> event.isAccepted() || !isIgnored(event) || mayBeLost(event))
             .sorted(
                 tenant.isJudgedInTrueTime()
                     ? byTime
@@ -82,6 +90,19 @@ final class TrueTrace {
   /** Whether a tag from the future may have widened the event's bound so far that it is a gap. */
   boolean mayBeTooUncertain(TrueEvent event) {
     return tooUncertain.get(event.emission().serial());
+  }
+
+  /** Whether a fault excuses the cluster for never accepting an event. */
+  boolean mayBeLost(TrueEvent event) {
+    return mayBeTooUncertain(event) || history.mayBeLost(event.emission());
+  }
+
+  /**
+   * Whether its declaration's {@code if} does not hold, so that not even the witness may see it. It
+   * stays in the trace only if it may have been lost, since the cluster then cannot test that.
+   */
+  boolean isIgnored(TrueEvent event) {
+    return ignored.get(event.emission().serial());
   }
 
   private void takeStamp(Verdict seen) {
