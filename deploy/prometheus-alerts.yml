@@ -43,7 +43,7 @@ groups:
         annotations:
           summary: "Rule {{ $labels.rule }} is {{ $value | humanizeDuration }} behind."
       - alert: SlicewatchRuleSuspended
-        expr: max by (job, rule) (slicewatch_rule_suspended) > 0
+        expr: max by (cluster, namespace, job, rule) (slicewatch_rule_suspended) > 0
         labels: {severity: page}
         annotations:
           summary: "Rule {{ $labels.rule }} is suspended, and checks nothing."

@@ -55,7 +55,7 @@ def main():
             )
             time.sleep(1)
             count = len(c.ok("GET", "/v1/destinations")["destinations"])
-            return count <= 10, f"the team has {count} destinations, and a quota of 10"
+            return 0 < count <= 10, f"the team has {count} destinations, and a quota of 10"
         orphans = 0
         for n in range(5):
             c.ok("POST", "/v1/teams/set", {"name": "cards"})

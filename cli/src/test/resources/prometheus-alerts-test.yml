@@ -25,3 +25,10 @@ tests:
     promql_expr_test:
       - {expr: &lost 'count by (namespace) (ALERTS{alertname="SlicewatchUnreachable", alertstate="firing"})', eval_time: 5m, exp_samples: []}
       - {expr: *lost, eval_time: 20m, exp_samples: [{labels: '{namespace="lost"}', value: 1}]}
+  # Two clusters share a job and a rule's name, and one suspends it.
+  - interval: 1m
+    input_series:
+      - {series: 'slicewatch_rule_suspended{job="s", namespace="ill", rule="r"}', values: "1x9"}
+      - {series: 'slicewatch_rule_suspended{job="s", namespace="well", rule="r"}', values: "0x9"}
+    promql_expr_test:
+      - {expr: 'count by (namespace) (ALERTS{alertname="SlicewatchRuleSuspended"})', eval_time: 5m, exp_samples: [{labels: '{namespace="ill"}', value: 1}]}

@@ -87,7 +87,7 @@ spec:
             httpGet: {path: /readyz, port: https, scheme: HTTPS}
             periodSeconds: 5
             timeoutSeconds: 5
-          # /healthz fails while a node waits for the others, and a restart would not help.
+          # /healthz has no 200 while a node waits to join, or once it is drained. A restart helps neither.
           livenessProbe:
             tcpSocket: {port: https}
             periodSeconds: 10

@@ -159,7 +159,7 @@ final class MemberCommands {
       name = "vouch",
       description = {
         "Declare that a restarted node's disk is not an old copy.",
-        "The logs that wait for its missing partner then go on. If the disk is an old copy after all, accepted events are lost with no gap."
+        "The logs that wait for its missing partner then go on. If the disk is an old copy after all, accepted events are lost, perhaps with no gap."
       })
   static final class Vouch implements Runnable {
     @Mixin ClusterOption cluster;

@@ -1,5 +1,7 @@
 package io.slicewatch.simulator;
 
+import io.slicewatch.cluster.control.OperatorRequest;
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.simulator.oracle.BacktestJudge;
 import java.util.Set;
 import io.slicewatch.cluster.runtime.Address;
@@ -52,6 +54,7 @@ public final class Simulation {
   private static final Duration READY_WITHIN = Duration.ofSeconds(5);
   private static final Duration RECOVERY_WITHIN = Duration.ofMinutes(3);
   private static final Duration DELIVERY_WITHIN = Duration.ofSeconds(2);
+  private static final Duration UPGRADE_WITHIN = Duration.ofSeconds(8);
   private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
 
   /** Most deadlines of the last events fall within this. */
@@ -71,6 +74,7 @@ public final class Simulation {
   private final List<Tenant> tenants;
   private final SimulatedCluster cluster;
   private final SimulatedSubscriber subscriber;
+  private final Operator operator;
   private final Nemesis nemesis;
   private final RecoveryCheck recovery;
   private final Dismissals dismissals;
@@ -103,9 +107,10 @@ public final class Simulation {
     Shape shape =
         Shape.random(random, recipe.nodes()).crowdedIf(recipe.isCrowded() || features.isCrowded());
     int zones = features.hasZones() && shape.machines() == shape.nodes() ? 3 : 0;
-    this.cluster = new SimulatedCluster(world, shape, Nemesis.ruleFiles(tenants), zones);
+    int level = features.isUpgraded() ? Release.lowestLevel() : Release.highestLevel();
+    this.cluster = new SimulatedCluster(world, shape, Nemesis.ruleFiles(tenants), zones, level);
     this.subscriber = new SimulatedSubscriber(cluster);
-    Operator operator = new Operator(cluster);
+    this.operator = new Operator(cluster);
     this.dismissals = new Dismissals(cluster, operator, subscriber);
     this.sameVerdicts = new SameVerdictEverywhere(cluster);
     this.limits = new ClockLimits(world::trueTimeNs);
@@ -187,6 +192,9 @@ public final class Simulation {
       greatestLag = new Overload(world, tenants, subscriber, limits, history).run();
     }
     world.runFor(Duration.ofMillis(random.nextInt(2_000)));
+    if (cluster.map().level() < Release.highestLevel()) {
+      world.schedule(random.nextLong(UPGRADE_WITHIN.toNanos()), this::finalizeUpgrade);
+    }
     if (savedSteps == null) {
       nemesis.start();
     } else {
@@ -195,6 +203,14 @@ public final class Simulation {
     world.runFor(Duration.ofSeconds(random.nextInt(8) == 0 ? 45 : random.nextInt(5, 20)));
     history.accept("the faults stop");
     nemesis.stop();
+  }
+
+  /** It is refused while a node is down, so the operator keeps asking. */
+  private void finalizeUpgrade() {
+    if (cluster.map().level() < Release.highestLevel()) {
+      operator.request(new OperatorRequest.FinalizeUpgrade(), reply -> history.accept("finalize: " + reply));
+      world.schedule(LOOK_EVERY.toNanos(), this::finalizeUpgrade);
+    }
   }
 
   private void recover() {

@@ -61,6 +61,18 @@ class LaggingBridgeTest extends ClusterScenario {
   @ValueSource(ints = {0, 300, 1000, 3000})
   void noViolationStands(int pauseMs) {
     relayOne(pauseMs);
+    assertEveryViolationIsWithdrawn();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 300, 1000, 3000})
+  void norIfAnotherRuleUsesOnlyTheUndeclaredType(int pauseMs) {
+    addARuleOfCapturesAlone();
+    relayOne(pauseMs);
+    assertEveryViolationIsWithdrawn();
+  }
+
+  private void assertEveryViolationIsWithdrawn() {
     List<Verdict> all = subscriber.verdicts();
     assertThat(all).isNotEmpty();
     assertThat(subscriber.violations())
@@ -153,6 +165,12 @@ class LaggingBridgeTest extends ClusterScenario {
   @ValueSource(ints = {0, 300, 1000, 3000})
   void aBridgeThatMayRelayAnyTypeIsWaitedForOnAll(int pauseMs) {
     builder.mayRelayAnyType();
+    addARuleOfCapturesAlone();
+    relayOne(pauseMs);
+    assertThat(subscriber.verdicts()).isEmpty();
+  }
+
+  private void addARuleOfCapturesAlone() {
     run(5000);
     String more = RULES + "rule once per id { expect capture at most once in any 3s }";
     assertThat(
@@ -161,7 +179,5 @@ class LaggingBridgeTest extends ClusterScenario {
         .get()
         .isInstanceOf(OperatorReply.Applied.class);
     run(3000);
-    relayOne(pauseMs);
-    assertThat(subscriber.verdicts()).isEmpty();
   }
 }

@@ -110,6 +110,22 @@ class PostLeasesTest extends LeaseScenario {
   /** Its client reached no part of the cluster, so only the node's return can tell of the post. */
   @Test
   void orOneThatHadLongBeenDownWhenThePostCame() {
+    loseANodeThatWasLongCutOffAndKeptACaptureOut();
+    cluster.boot(world.host(troubled));
+    world.network().healAll();
+
+    assertOnlyAPlantedViolationStands();
+  }
+
+  @Test
+  @KnownBug("N4081")
+  void alsoIfItNeverReturns() {
+    loseANodeThatWasLongCutOffAndKeptACaptureOut();
+
+    assertThat(standing()).isEmpty();
+  }
+
+  private void loseANodeThatWasLongCutOffAndKeptACaptureOut() {
     cluster.openPorts();
     world.network().isolate(troubled);
     run(60_000);
@@ -119,10 +135,6 @@ class PostLeasesTest extends LeaseScenario {
     run(1000);
     world.host(troubled).losePower();
     run(60_000);
-    cluster.boot(world.host(troubled));
-    world.network().healAll();
-
-    assertOnlyAPlantedViolationStands();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.node;
 
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.control.Voters;
 import io.slicewatch.cluster.control.balance.Sizing;
 import io.slicewatch.cluster.map.Change;
@@ -41,13 +42,20 @@ public record NodeConfig(
    * @param ruleFiles the first rules by file name, already known to compile; usually none
    * @param lanes how many lanes to start with, or 0 to go by the members' cores
    * @param shards how many ranges of positions to start with, or 0 to go by the members' cores
+   * @param level see {@link Release}. The simulator starts at a lower one, to test an upgrade
    */
   public record Founding(
       Settings settings,
       List<Member> members,
       Map<String, String> ruleFiles,
       int lanes,
-      int shards) {
+      int shards,
+      int level) {
+
+    /** A cluster at this release's highest level. */
+    public Founding(Settings settings, List<Member> members, Map<String, String> ruleFiles, int lanes, int shards) {
+      this(settings, members, ruleFiles, lanes, shards, Release.highestLevel());
+    }
 
     /** The cluster's first map, or null for a node that is not among its first voters. */
     @Nullable ClusterMap firstMapFor(int node) {
@@ -67,7 +75,7 @@ public record NodeConfig(
       for (Member member : sorted) {
         map = map.with(member);
       }
-      return Sizing.layOut(map.with(new Change(0, ruleFiles, true, 0, Set.of(), true)));
+      return Sizing.layOut(map.with(new Change(0, ruleFiles, null, Set.of(), Map.of(), Map.of(), true, 0, Set.of(), true, true, true, null, level)));
     }
   }
 }

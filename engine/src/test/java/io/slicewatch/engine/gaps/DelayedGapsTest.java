@@ -1,5 +1,6 @@
 package io.slicewatch.engine.gaps;
 
+import io.slicewatch.testing.KnownBug;
 import static io.slicewatch.engine.Tallyfin.at;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,18 +21,41 @@ import org.junit.jupiter.params.provider.MethodSource;
 class DelayedGapsTest extends Scenarios {
   static Stream<Arguments> repeats() {
     return Stream.of(
-        Arguments.of("at most once", List.of(21, 30)),
-        Arguments.of("at most once", List.of(19, 30)),
-        Arguments.of("at most once", List.of(21, 50)),
-        Arguments.of("at most once in any 30s", List.of(21, 30)),
-        Arguments.of("at most once in any 30s", List.of(10, 30)),
-        Arguments.of("at most 2 times in any 2m", List.of(21, 25, 30)),
-        Arguments.of("at most 2 times in any 2m", List.of(21, 30, 100)));
+        Arguments.of("at most once", List.of(21, 30), 70),
+        Arguments.of("at most once", List.of(19, 30), 70),
+        Arguments.of("at most once", List.of(21, 50), 70),
+        Arguments.of("at most once in any 30s", List.of(21, 30), 70),
+        Arguments.of("at most once in any 30s", List.of(10, 30), 70),
+        Arguments.of("at most once in any 1h", List.of(21, 30), 70),
+        Arguments.of("at most once in any 1h", List.of(10, 30), 70),
+        Arguments.of("at most 2 times in any 2m", List.of(21, 25, 30), 500),
+        Arguments.of("at most 2 times in any 2m", List.of(21, 30, 100), 500));
+  }
+
+  static Stream<List<Integer>> threeCharges() {
+    return Stream.of(List.of(21, 25, 30), List.of(21, 30, 100));
   }
 
   @ParameterizedTest
   @MethodSource("repeats")
-  void aPossibleRepeatMakesNoViolation(String limit, List<Integer> seconds) {
+  void aPossibleRepeatMakesNoViolation(String limit, List<Integer> seconds, int plantedAt) {
+    assertThat(violatedAfterRetries(limit, seconds, plantedAt)).containsOnly("planted");
+  }
+
+  @ParameterizedTest
+  @MethodSource("threeCharges")
+  void norInACountThatIsNeverReset(List<Integer> seconds) {
+    assertThat(violatedAfterRetries("at most 2 times", seconds, 70)).doesNotContain("retried");
+  }
+
+  @ParameterizedTest
+  @MethodSource("threeCharges")
+  @KnownBug("N4080")
+  void butThreeChargesAfterTheGapBreakThatCount(List<Integer> seconds) {
+    assertThat(violatedAfterRetries("at most 2 times", seconds, 70)).containsOnly("planted");
+  }
+
+  private List<String> violatedAfterRetries(String limit, List<Integer> seconds, int plantedAt) {
     String rule = "event charge(id: key) rule few per id { expect charge %s }".formatted(limit);
     program = Program.of(RuleSet.compile(rule));
     for (int from : List.of(20, 40)) {
@@ -39,14 +63,11 @@ class DelayedGapsTest extends Scenarios {
       trace.notice(new Stretch(at(from), piece, at(from + 21)));
     }
     seconds.forEach(second -> trace.event(second, "charge", Map.of("id", "retried")));
-    List.of(500, 501, 502)
+    List.of(plantedAt, plantedAt + 1, plantedAt + 2)
         .forEach(second -> trace.event(second, "charge", Map.of("id", "planted")));
 
     assertThat(verdicts("few")).contains("retried " + seconds.getLast() + " inconclusive");
-    assertThat(run())
-        .filteredOn(Verdict::isViolation)
-        .extracting(violation -> violation.binding().get("id"))
-        .containsOnly("planted");
+    return run().stream().filter(Verdict::isViolation).flatMap(violation -> violation.binding().values().stream()).toList();
   }
 
   @Test

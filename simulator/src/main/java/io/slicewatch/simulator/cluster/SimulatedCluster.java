@@ -1,5 +1,6 @@
 package io.slicewatch.simulator.cluster;
 
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.MapUpdate;
@@ -43,6 +44,12 @@ public final class SimulatedCluster {
   /** Founds a cluster whose nodes are dealt round so many zones, or name none. */
   public SimulatedCluster(
       SimulatedWorld world, Shape shape, Map<String, String> ruleFiles, int zones) {
+    this(world, shape, ruleFiles, zones, Release.highestLevel());
+  }
+
+  /** Founds such a cluster at some level, as an earlier release would have. */
+  public SimulatedCluster(
+      SimulatedWorld world, Shape shape, Map<String, String> ruleFiles, int zones, int level) {
     this.zones = zones;
     this.world = world;
     this.shape = shape;
@@ -61,7 +68,7 @@ public final class SimulatedCluster {
     }
     NodeConfig.Founding founding =
         new NodeConfig.Founding(
-            settings, List.copyOf(members.values()), ruleFiles, shape.lanes(), shape.shards());
+            settings, List.copyOf(members.values()), ruleFiles, shape.lanes(), shape.shards(), level);
     members.keySet().forEach(node -> startAgent(node, founding));
   }
 

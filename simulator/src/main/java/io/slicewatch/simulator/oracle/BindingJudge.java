@@ -86,28 +86,28 @@ final class BindingJudge {
    * @param turned the same failures if each post that was given up came after its client's later
    *     ones of the same stamp
    */
-  void checkAgainstAccepted(List<Finding> expected, List<Finding> turned) {
+  void checkAgainstAccepted(List<Finding> expected, List<Finding> turned, List<Finding> truth) {
     try {
-      checkAgainstAccepted(expected);
+      checkAgainstAccepted(expected, truth);
     } catch (Invariant.Broken broken) {
       if (turned.equals(expected)) {
         throw broken;
       }
-      checkAgainstAccepted(turned);
+      checkAgainstAccepted(turned, truth);
     }
   }
 
-  private void checkAgainstAccepted(List<Finding> expected) {
+  private void checkAgainstAccepted(List<Finding> expected, List<Finding> truth) {
     long completeUntilNs = lossNs == Long.MAX_VALUE ? lossNs : around(lossNs).fromNs();
     long sameWordsUntilNs = slice.firstStampAfterLossNs();
     List<Verdict> left = new ArrayList<>(verdicts);
     for (Finding finding : expected) {
       boolean touched = finding.timeNs() >= touchedFromNs;
-      // After a loss the step must still be reported, but its true message may be another.
+      // After a loss the step must still be reported, with its message or with a true one.
       boolean found =
           remove(left, verdict -> reports(verdict, finding))
               || (finding.timeNs() >= sameWordsUntilNs
-                  && remove(left, verdict -> reportsStep(verdict, finding)));
+                  && remove(left, verdict -> reportsStep(verdict, finding) && truth.stream().anyMatch(real -> agrees(verdict.message(), real.message()))));
       (touched ? Invariant.NO_SILENT_MISS : Invariant.TRACE_ORDER)
           .require(
               found || finding.timeNs() >= completeUntilNs,

@@ -166,7 +166,7 @@ final class RuleJudge {
       List<Verdict> own = reported.getOrDefault(binding, List.of());
       BindingJudge judge = new BindingJudge(binding, slice, scale, gaps, own);
       judge.checkAgainstAccepted(
-          stamped.getOrDefault(binding, List.of()), turned.getOrDefault(binding, List.of()));
+          stamped.getOrDefault(binding, List.of()), turned.getOrDefault(binding, List.of()), truth.getOrDefault(binding, List.of()));
       judge.checkViolationsAreTrue(
           truth.getOrDefault(binding, List.of()), overflows(truth, binding));
       judge.checkWithdrawals(firstChangeNs(partlyLate(slice, gapReports)));
@@ -233,17 +233,13 @@ final class RuleJudge {
             .mapToLong(version -> version.fromNs)
             .min()
             .orElse(Long.MAX_VALUE);
-    long massLossNs = massLossNs();
-    if (!lookups.isEmpty()) {
-      // A late event that a look-up needs is a gap with unknown keys, and a plain suspect is
-      // enough.
-      long firstNs = Math.min(Math.min(massLossNs, firstLossOfLookupsNs()), firstGapNs(_ -> true));
-      return new BindingJudge.Gaps(Math.min(pastNs, firstNs), firstNs, firstNs);
-    }
+    // A late event that a look-up needs is a gap with unknown keys.
+    long lookupLossNs = firstLossOfLookupsNs();
+    long keysLostNs = Math.min(massLossNs(), lookupLossNs);
     return new BindingJudge.Gaps(
-        Math.min(Math.min(pastNs, massLossNs), firstGapNs(_ -> true)),
-        Math.min(massLossNs, firstGapNs(gap -> gap.cause() == Cause.LOSS)),
-        firstGapNs(gap -> gap.cause() != Cause.SILENCE));
+        Math.min(Math.min(pastNs, keysLostNs), firstGapNs(_ -> true)),
+        Math.min(keysLostNs, firstGapNs(gap -> gap.cause() == Cause.LOSS)),
+        Math.min(lookupLossNs, firstGapNs(gap -> gap.cause() != Cause.SILENCE)));
   }
 
   /** The whole second of a late event counts as its gap. */
@@ -312,24 +308,24 @@ final class RuleJudge {
     List<Verdict.Gap> reported =
         gapReports.stream().flatMap(verdict -> verdict.gaps().stream()).distinct().toList();
     for (TrueEvent event : lost) {
-      long fromNs = scale.toClusterTime(event, event.earliestNs()) - COVER_NS;
-      long toNs = scale.toClusterTime(event, event.latestNs()) + COVER_NS;
       Invariant.NO_SILENT_MISS.require(
           history.versions().stream().noneMatch(version -> reads(version, event))
               || trace.isIgnored(event)
-              || reported.stream().anyMatch(gap -> gap.fromNs() <= toNs && gap.untilNs() >= fromNs)
-              || reported.stream().anyMatch(gap -> holdsByGuess(gap, event.emission())),
+              || reported.stream().anyMatch(gap -> holds(gap, event)),
           () ->
               "%s reported no gap for %s, only %s"
                   .formatted(history.versions().getFirst().rule.name(), event, reported));
     }
   }
 
-  /** The scale knows nothing of times in an outage that ended with a guess. */
-  private boolean holdsByGuess(Verdict.Gap gap, Emission emission) {
-    Long datedNs = tenant.history().timeByGuessNs(emission);
-    return datedNs != null
-        && gap.source().equals(emission.client())
+  /** An event that was dated by a guess of the time must be in a gap at that date. */
+  private boolean holds(Verdict.Gap gap, TrueEvent lost) {
+    Long datedNs = tenant.history().timeByGuessNs(lost.emission());
+    if (datedNs == null) {
+      return gap.fromNs() <= scale.toClusterTime(lost, lost.latestNs()) + COVER_NS
+          && gap.untilNs() >= scale.toClusterTime(lost, lost.earliestNs()) - COVER_NS;
+    }
+    return gap.source().equals(lost.emission().client())
         && gap.fromNs() <= datedNs + COVER_NS
         && gap.untilNs() >= datedNs - COVER_NS;
   }

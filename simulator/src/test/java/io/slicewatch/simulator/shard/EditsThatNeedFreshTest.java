@@ -1,5 +1,7 @@
 package io.slicewatch.simulator.shard;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.OperatorReply;
@@ -92,6 +94,21 @@ class EditsThatNeedFreshTest {
               OperatorReply.Refused.class,
               refused -> assertThat(refused.message()).contains("edit of uses", "--fresh"));
       assertThat(edit(rig, limited, true)).isInstanceOf(OperatorReply.Applied.class);
+    }
+  }
+
+  /** Were one applied, a key could break both texts across the edit and have no verdict. */
+  @ParameterizedTest
+  @ValueSource(strings = {
+    "window w = count(a) in any 1m state s { on a if w > 1 -> t } state t { after 1s fail \"x\" -> done }",
+    "var most: int = 9 window w = count(a) in any 1m state s { on b set most = n -> t } state t { on a if w > most fail \"x\" after 1s -> done }"})
+  void andOfOneThatOnlyStartsAnInstanceOrMeetsALaterVariable(String body) {
+    String rules = "event a(k: key) event b(k: key, n: int) rule r per k { " + body + " }";
+    try (ShardRig rig = new ShardRig(rules)) {
+      assertThat(edit(rig, rules, false))
+          .isInstanceOfSatisfying(
+              OperatorReply.Refused.class,
+              refused -> assertThat(refused.message()).contains("edit of r", "--fresh"));
     }
   }
 
