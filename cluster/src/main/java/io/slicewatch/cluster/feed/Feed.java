@@ -387,7 +387,7 @@ public final class Feed {
     long pieceBytes =
         Math.clamp(shareOf(HeapShare.FEED_QUEUES) / 2, MIN_PIECE_BYTES, MAX_PIECE_BYTES);
     long mostBatchBytes =
-        maySendPieces(from) ? pieceBytes : services.memoryBytes() / WHOLE_ENTRY_PARTS;
+        Math.max(pieceBytes, maySendPieces(from) ? 0 : services.memoryBytes() / WHOLE_ENTRY_PARTS);
     LanePlace to = from;
     long entryBytes = 0;
     for (byte[] entry : available) {
@@ -402,7 +402,7 @@ public final class Feed {
               ? new LanePlace(to.offset(), router.endOfPiece())
               : LanePlace.before(to.offset() + 1);
       entryBytes += to.isInsideEntry() ? 0 : entry.length;
-      if (entryBytes >= mostEntryBytes || router.batchBytes() >= pieceBytes / 2) {
+      if (to.isInsideEntry() || entryBytes >= mostEntryBytes || router.batchBytes() >= pieceBytes / 2) {
         break;
       }
     }

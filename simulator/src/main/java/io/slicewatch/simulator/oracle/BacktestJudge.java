@@ -69,9 +69,9 @@ public final class BacktestJudge {
    */
   public void judge(List<Tenant> tenants, Set<Fault> struck, List<Verdict> stored, long untilNs) {
     KeptCatalog catalog = catalog();
-    List<Playback.Stretch> kept = playback(catalog).play(0, untilNs, false, List.of());
+    List<Playback.Stretch> kept = playback(catalog).play(0, catalog.nowNs(), false, List.of());
     boolean isWhole =
-        kept.size() == 1 && kept.getFirst().fromNs() <= keptFromNs && kept.getFirst().untilNs() == untilNs;
+        kept.size() == 1 && kept.getFirst().fromNs() <= keptFromNs && kept.getFirst().untilNs() >= untilNs;
     Invariant.BACKTEST_AGREES.require(
         isWhole || !Collections.disjoint(struck, MAY_MAKE_HOLES),
         () -> "no disk failed, but of %d to %d only %s is kept".formatted(keptFromNs, untilNs, kept));
@@ -79,7 +79,7 @@ public final class BacktestJudge {
       if (tenant.fate() != Tenant.Fate.EDITED) {
         List<Verdict> found = new ArrayList<>();
         Backtest backtest = new Backtest(RuleSet.compile(tenant.rules().text()), found::add);
-        playback(catalog).play(0, untilNs, isWhole, List.of(backtest));
+        playback(catalog).play(0, catalog.nowNs(), isWhole, List.of(backtest));
         if (!isWhole) {
           // The oracle learns from the witness which events were accepted.
           String witness = tenant.rules().witness();
@@ -94,7 +94,7 @@ public final class BacktestJudge {
   private void judge(Tenant tenant, List<Verdict> found, boolean isWhole, long untilNs) {
     try {
       new Excuse(isWhole ? Set.of() : BROKEN_BY_HOLES, "")
-          .during(() -> Oracle.judge(tenant, cluster, limits, found, untilNs));
+          .during(() -> Oracle.judge(tenant, RuleHistory.of(tenant.name(), cluster, !isWhole), limits, found, untilNs));
     } catch (Invariant.Broken broken) {
       Invariant.BACKTEST_AGREES.require(
           false,

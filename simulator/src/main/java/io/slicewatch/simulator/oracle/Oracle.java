@@ -27,6 +27,10 @@ public final class Oracle {
       ClockLimits limits,
       List<Verdict> verdicts,
       long untilNs) {
+    return judge(tenant, RuleHistory.of(tenant.name(), cluster, false), limits, verdicts, untilNs);
+  }
+
+  static OracleTally judge(Tenant tenant, Map<String, RuleHistory> rules, ClockLimits limits, List<Verdict> verdicts, long untilNs) {
     Map<String, List<Verdict>> byRule =
         verdicts.stream().collect(groupingBy(verdict -> verdict.rule().name()));
     String witness = tenant.rules().witness();
@@ -40,7 +44,7 @@ public final class Oracle {
           () -> "the witness saw an event whose condition does not hold: " + event);
     }
     OracleTally tally = OracleTally.NONE;
-    for (Map.Entry<String, RuleHistory> rule : RuleHistory.of(tenant.name(), cluster).entrySet()) {
+    for (Map.Entry<String, RuleHistory> rule : rules.entrySet()) {
       if (!rule.getKey().equals(witness)) {
         List<Verdict> own = byRule.getOrDefault(rule.getKey(), List.of());
         tally = tally.plus(new RuleJudge(tenant, trace, rule.getValue(), own, untilNs).judge());

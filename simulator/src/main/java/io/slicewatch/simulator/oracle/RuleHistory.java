@@ -79,16 +79,25 @@ final class RuleHistory {
   private record Successor(long fromNs, Rule rule, boolean hasPast) {}
 
   private final List<Version> versions = new ArrayList<>();
+  private final boolean hasHoles;
   private final List<Long> suspensionsNs = new ArrayList<>();
 
-  /** The histories of the rules in one file, by their names. */
-  static Map<String, RuleHistory> of(String file, SimulatedCluster cluster) {
+  private RuleHistory(boolean hasHoles) {
+    this.hasHoles = hasHoles;
+  }
+
+  /**
+   * The histories of the rules in one file, by their names.
+   *
+   * @param hasHoles whether they were run on only some of the time, so that no text knows its past
+   */
+  static Map<String, RuleHistory> of(String file, SimulatedCluster cluster, boolean hasHoles) {
     Map<String, RuleHistory> histories = new TreeMap<>();
     for (Change change : cluster.map().changes()) {
       if (change.inForce()) {
         RuleSet rules =
             RuleSet.compile(Objects.requireNonNull(cluster.ruleFilesOf(change).get(file)));
-        rules.rules().forEach(rule -> histories.putIfAbsent(rule.name(), new RuleHistory()));
+        rules.rules().forEach(rule -> histories.putIfAbsent(rule.name(), new RuleHistory(hasHoles)));
         histories.forEach((name, history) -> {
           boolean isSuspended = change.suspended().containsKey(name);
           if (isSuspended && history.versions.getLast().removedNs == Long.MAX_VALUE) {
@@ -167,7 +176,7 @@ final class RuleHistory {
       version.removedNs = Math.min(version.removedNs, rule == null ? fromNs : Long.MAX_VALUE);
     }
     if (rule != null) {
-      versions.add(new Version(rule, file, fromNs, change.number() == 0 || change.fresh()));
+      versions.add(new Version(rule, file, fromNs, !hasHoles && (change.number() == 0 || change.fresh())));
     }
   }
 }
