@@ -158,6 +158,9 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 ## Tests and the code
 
 - [simulator](simulator.md): The simulator, and whether it has teeth
+- [mixed-seeds](mixed-seeds.md): Seeds that draw features against each other
+- [checks-restored](checks-restored.md): Checks that had been loosened, and pages that disagreed
+- [second-reading](second-reading.md): A second reading of the tests that changed for 0.3.0
 - [fault-check](fault-check.md): Judging a cluster from outside
 - [every-history](every-history.md): One oracle for gaps and races
 - [test-drivers](test-drivers.md): Test drivers, saved runs, and a review of changed checks

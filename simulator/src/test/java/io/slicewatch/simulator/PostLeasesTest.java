@@ -196,6 +196,23 @@ class PostLeasesTest extends LeaseScenario {
 
   @Test
   void norDoesItOnANodeThatNeverHadTheTime() {
+    turnAPostAwayOnAnEmptyDiskAndReboot();
+    plant();
+
+    assertThat(standing()).containsExactly("planted");
+  }
+
+  @Test
+  @KnownBug("N4082")
+  void butItLeavesAViolationFromBeforeItsDiskWasEmptied() {
+    plant();
+    turnAPostAwayOnAnEmptyDiskAndReboot();
+    run(45_000);
+
+    assertThat(standing()).containsExactly("planted");
+  }
+
+  private void turnAPostAwayOnAnEmptyDiskAndReboot() {
     cluster.openPorts();
     world.network().isolate(troubled);
     world.host(troubled).losePower();
@@ -209,9 +226,6 @@ class PostLeasesTest extends LeaseScenario {
     run(10_000);
     restartTroubled(true, 0);
     world.network().healAll();
-    plant();
-
-    assertThat(standing()).containsExactly("planted");
   }
 
   /** One node turns a post away 30 s into an outage, of which the cluster's guess loses most. */
