@@ -14,4 +14,4 @@ Seed 6000020156 is of the same kind. A source is suspended for 280 ms during an 
 
 **Not done.** Either change to the oracle would pass the seed, but would loosen it. Narrowing the bound takes a way to rule out a stop of the emitter's clock without a later reading.
 
-**Test.** The seed is in `crowded-seeds.csv`, where it is expected to break `NO_NEEDLESS_DOUBT`.
+**Test.** `UnsentAtAnOutageTest.andIfTheyHadNot` is expected to fail. Both seeds now have other histories, and must pass.

@@ -2,7 +2,7 @@
 
 State: fixed. It was in no release, and needs less memory than a real node may have.
 
-**Found by** the first simulated clusters that began at level 1. Of about 330 seeds, 15 lost accepted events, gave one ID two meanings or stood still, and all 15 passed with this fix.
+**Found by** the first simulated clusters that began at level 1. Of about 330 seeds, 15 lost accepted events, gave one ID two meanings or stood still, and all 15 passed with this fix. They were not traced one by one.
 
 **Cause.** Below level 2, `Feed.route` cut an entry at a sixteenth of the node's memory, but left its loop only at half a piece, which is 1 MiB or more. With under 16 MiB of memory it went on to the next entry after the cut. A real node has at least 256 MiB, so only those two constants kept events from being lost.
 
