@@ -170,6 +170,37 @@ final class IndirectDoubtTest extends StampedScenarios {
   }
 
   @Test
+  void aDropOutlastsTheDismissalOfUnsure() {
+    emit(1000, 0, "x", "a");
+    lost();
+    notice(new GapNotice.Dismissed(at(3000), RuleGaps.unsureId(upgradedAt(500, LIMIT).rule(0))));
+    emit(4000, 0, "x", "a", 500);
+    notice(new GapNotice.Dismissed(at(5000), Gap.ALL));
+    emit(6000, 0, "x", "a", 500);
+
+    assertThat(failures(upgradedAt(500, LIMIT))).containsExactly("suspect 4000", "violation 6000");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100000, false", "0, true"})
+  void aSilenceThatEndsInMassLossReleasesNothingWhenDismissed(long lostEvents, boolean isReleased) {
+    emit(1000, 0, "x", "a");
+    notice(
+        new GapNotice.Opened(at(1500), new Gap(1, "y", List.of("b"), at(1500), Gap.Reason.SILENT)));
+    Gap late = new Gap(3, "y", List.of("b"), at(1500), Gap.Reason.LATE);
+    notice(new GapNotice.Stretch(at(3000), late, at(2500), lostEvents));
+    notice(new GapNotice.Ended(at(3500), 1, at(3500), true));
+    notice(new GapNotice.Dismissed(at(4000), 3));
+    emit(5000, 0, "x", "a", Map.of("k", "two", "j", "two", "n", 0L));
+
+    List<String> failures =
+        failures(
+            rule("state s { on a -> t } state t { on b -> done after 1s fail \"x\" -> done }"));
+    assertThat(failures).contains("suspect 2000", "violation 6000");
+    assertThat(failures.contains("violation 2000")).as("%s", failures).isEqualTo(isReleased);
+  }
+
+  @Test
   void theIdThatEndsTheDoubtAboutAMatchIsAmongItsVerdictsGaps() {
     emit(1000, 50, "x", "a");
     emit(1001, 50, "y", "asks");
@@ -313,11 +344,37 @@ final class IndirectDoubtTest extends StampedScenarios {
     String laterId = gapsDoubting(LIMIT, Map.of("k", "k1")).getLast().id();
     notice(new GapNotice.Dismissed(at(4000), Gap.parseId(laterId)));
     emit(5000, 0, "x", "a", 500);
-    notice(new GapNotice.Dismissed(at(6000), RuleGaps.unsureId(upgradedAt(2000, LIMIT).rule(0))));
+    notice(
+        new GapNotice.Dismissed(
+            at(6000), RuleGaps.unnamedDropsId(upgradedAt(2000, LIMIT).rule(0))));
     emit(7000, 0, "x", "a", 500);
 
     assertThat(failures(upgradedAt(2000, LIMIT)))
         .containsExactly("suspect 3500", "suspect 5000", "violation 7000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "state s { on asks",
+        "window w = count(a) in any 1s state s { on b if w > 0",
+        "window w = count(a) in any 1h state s { on b if w > 0"
+      })
+  void aDropFromBeforeLevelTwoOutlastsTheDismissalOfUnsure(String start) {
+    String rules = rule(start + " -> t on d fail \"x\" } state t { after 1h -> done }");
+    emit(1000, 0, "x", "a");
+    lost();
+    emit(1500, 0, "x", "asks");
+    emit(1500, 0, "x", "b");
+    notice(
+        new GapNotice.Dismissed(at(11_000), RuleGaps.unsureId(upgradedAt(10_000, rules).rule(0))));
+    emit(12_000, 0, "x", "d");
+    notice(new GapNotice.Dismissed(at(13_000), Gap.ALL));
+    emit(14_000, 0, "x", "d");
+
+    assertThat(failures(upgradedAt(10_000, rules)))
+        .containsExactly("suspect 12000", "violation 14000");
+    assertTwinsAgree(upgradedAt(10_000, rules));
   }
 
   private static Program upgradedAt(long ms, String text) {
