@@ -66,6 +66,10 @@ public final class Simulation {
   /** An overload takes many events, so few runs have one, unless there are few other faults. */
   private static final int OVERLOAD_ONE_IN = 40;
 
+  /** Each of these may cost kept events a copy that is not made again. */
+  private static final Set<Fault> MAY_MAKE_HOLES =
+      Set.of(Fault.FULL_DISK, Fault.OLD_DISK, Fault.EMPTY_DISK, Fault.FLIPPED_BITS, Fault.NODE_LOSS);
+
   private final Recipe recipe;
   private final SimulatedWorld world;
   private final RandomGenerator random;
@@ -235,7 +239,8 @@ public final class Simulation {
     }
     if (backtests != null) {
       history.accept("the backtests begin");
-      backtests.judge(tenants, nemesis.struck().keySet(), verdicts, untilNs);
+      boolean mayHaveHoles = MAY_MAKE_HOLES.stream().anyMatch(nemesis.struck()::containsKey);
+      backtests.judge(tenants, mayHaveHoles, verdicts, untilNs);
     }
 
     await(Invariant.SYNCED_ON_TWO_DISKS, recovery::damage);

@@ -13,13 +13,11 @@ import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
-import io.slicewatch.simulator.faults.Fault;
 import io.slicewatch.simulator.invariants.Excuse;
 import io.slicewatch.simulator.invariants.Invariant;
 import io.slicewatch.simulator.load.Tenant;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,10 +28,6 @@ import io.slicewatch.rules.RuleSet;
 public final class BacktestJudge {
   private static final Duration KEPT_FOR = Duration.ofMinutes(20);
   private static final Duration PATIENCE = Duration.ofSeconds(4);
-
-  /** Each of these may cost kept events a copy that is not made again. */
-  private static final Set<Fault> MAY_MAKE_HOLES =
-      Set.of(Fault.FULL_DISK, Fault.OLD_DISK, Fault.EMPTY_DISK, Fault.FLIPPED_BITS, Fault.NODE_LOSS);
 
   /** A backtest with holes misses failures, and doubts more. It must still report nothing false. */
   private static final Set<Invariant> BROKEN_BY_HOLES =
@@ -67,13 +61,13 @@ public final class BacktestJudge {
    *
    * @param stored the cluster's own verdicts up to {@code untilNs}
    */
-  public void judge(List<Tenant> tenants, Set<Fault> struck, List<Verdict> stored, long untilNs) {
+  public void judge(List<Tenant> tenants, boolean mayHaveHoles, List<Verdict> stored, long untilNs) {
     KeptCatalog catalog = catalog();
     List<Playback.Stretch> kept = playback(catalog).play(0, catalog.nowNs(), false, List.of());
     boolean isWhole =
         kept.size() == 1 && kept.getFirst().fromNs() <= keptFromNs && kept.getFirst().untilNs() >= untilNs;
     Invariant.BACKTEST_AGREES.require(
-        isWhole || !Collections.disjoint(struck, MAY_MAKE_HOLES),
+        isWhole || mayHaveHoles,
         () -> "no disk failed, but of %d to %d only %s is kept".formatted(keptFromNs, untilNs, kept));
     for (Tenant tenant : tenants) {
       if (tenant.fate() != Tenant.Fate.EDITED) {
