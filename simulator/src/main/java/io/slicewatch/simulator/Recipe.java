@@ -1,7 +1,7 @@
 package io.slicewatch.simulator;
 
-import io.slicewatch.simulator.invariants.Excuse;
 import io.slicewatch.simulator.faults.Fault;
+import io.slicewatch.simulator.invariants.Excuse;
 import io.slicewatch.simulator.invariants.Invariant;
 import java.util.Collection;
 import java.util.List;
@@ -19,7 +19,12 @@ import java.util.stream.Stream;
  * @param isCrowded whether each lane treats its sources as it would hundreds, whatever the seed
  */
 public record Recipe(
-    long seed, Set<Fault> faults, int nodes, Set<Invariant> excused, String excusedMessage, boolean isCrowded) {
+    long seed,
+    Set<Fault> faults,
+    int nodes,
+    Set<Invariant> excused,
+    String excusedMessage,
+    boolean isCrowded) {
   static final String COMMAND = "simulator/run --seed ";
 
   public Recipe(long seed, Set<Fault> faults, int nodes) {

@@ -16,9 +16,15 @@ import java.util.stream.Collectors;
  * @param keepsEvents whether events are kept, and the run ends with a backtest
  * @param isUpgraded whether the cluster starts at the lowest level, and is raised amid the faults
  */
-record SeedFeatures(Language language, boolean hasZones, boolean isCrowded, boolean keepsEvents, boolean isUpgraded) {
+record SeedFeatures(
+    Language language,
+    boolean hasZones,
+    boolean isCrowded,
+    boolean keepsEvents,
+    boolean isUpgraded) {
   private static final long RANGE = 1_000_000_000;
-  private static final Set<Fault> OF_MIXED_SEEDS = Set.of(Fault.RULE_SUSPENSION, Fault.RULE_ROLLBACK);
+  private static final Set<Fault> OF_MIXED_SEEDS =
+      Set.of(Fault.RULE_SUSPENSION, Fault.RULE_ROLLBACK);
 
   private SeedFeatures(Language language, boolean hasZones, boolean isCrowded) {
     this(language, hasZones, isCrowded, false, false);
@@ -31,14 +37,19 @@ record SeedFeatures(Language language, boolean hasZones, boolean isCrowded, bool
       case 1, 3 -> new SeedFeatures(Language.WITH_WINDOWS, false, false);
       case 4 -> new SeedFeatures(Language.WITH_LONGER_TIMERS, false, false);
       case 5 -> new SeedFeatures(Language.WITH_WINDOWS, true, false);
-      case 6, 7 -> new SeedFeatures(of(seed % 3 * RANGE).language, seed % 2 == 0, seed / 3 % 3 == 0);
+      case 6, 7 ->
+          new SeedFeatures(of(seed % 3 * RANGE).language, seed % 2 == 0, seed / 3 % 3 == 0);
       default -> mixed(new SplittableRandom(~seed));
     };
   }
 
   private static SeedFeatures mixed(RandomGenerator random) {
     return new SeedFeatures(
-        Language.MIXED, random.nextBoolean(), random.nextInt(3) == 0, random.nextBoolean(), random.nextInt(4) == 0);
+        Language.MIXED,
+        random.nextBoolean(),
+        random.nextInt(3) == 0,
+        random.nextBoolean(),
+        random.nextInt(4) == 0);
   }
 
   /** Those of some faults that this seed may draw. */

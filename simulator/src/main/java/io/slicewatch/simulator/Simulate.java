@@ -1,6 +1,5 @@
 package io.slicewatch.simulator;
 
-import java.util.regex.Pattern;
 import io.slicewatch.simulator.faults.Fault;
 import io.slicewatch.simulator.invariants.Invariant;
 import io.slicewatch.simulator.oracle.OracleTally;
@@ -20,6 +19,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -103,7 +103,12 @@ public final class Simulate implements Callable<Integer> {
 
   /** The inverse of {@link Recipe#command}. */
   static Recipe recipeOf(String command) {
-    String[] options = WORD.matcher(command).results().skip(1).map(word -> word.group().replace("'", "")).toArray(String[]::new);
+    String[] options =
+        WORD.matcher(command)
+            .results()
+            .skip(1)
+            .map(word -> word.group().replace("'", ""))
+            .toArray(String[]::new);
     Simulate parsed = CommandLine.populateCommand(new Simulate(), options);
     return parsed.recipe(Long.parseLong(options[1]));
   }

@@ -2,8 +2,6 @@ package io.slicewatch.simulator;
 
 import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.map.Release;
-import io.slicewatch.simulator.oracle.BacktestJudge;
-import java.util.Set;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.engine.Verdict;
@@ -26,6 +24,7 @@ import io.slicewatch.simulator.invariants.TrimmedBelowCheckpoints;
 import io.slicewatch.simulator.invariants.TrueTime;
 import io.slicewatch.simulator.load.Client;
 import io.slicewatch.simulator.load.Tenant;
+import io.slicewatch.simulator.oracle.BacktestJudge;
 import io.slicewatch.simulator.oracle.ClockLimits;
 import io.slicewatch.simulator.oracle.Oracle;
 import io.slicewatch.simulator.oracle.OracleTally;
@@ -37,6 +36,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -68,7 +68,8 @@ public final class Simulation {
 
   /** Each of these may cost kept events a copy that is not made again. */
   private static final Set<Fault> MAY_MAKE_HOLES =
-      Set.of(Fault.FULL_DISK, Fault.OLD_DISK, Fault.EMPTY_DISK, Fault.FLIPPED_BITS, Fault.NODE_LOSS);
+      Set.of(
+          Fault.FULL_DISK, Fault.OLD_DISK, Fault.EMPTY_DISK, Fault.FLIPPED_BITS, Fault.NODE_LOSS);
 
   private final Recipe recipe;
   private final SimulatedWorld world;
@@ -212,7 +213,8 @@ public final class Simulation {
   /** It is refused while a node is down, so the operator keeps asking. */
   private void finalizeUpgrade() {
     if (cluster.map().level() < Release.highestLevel()) {
-      operator.request(new OperatorRequest.FinalizeUpgrade(), reply -> history.accept("finalize: " + reply));
+      operator.request(
+          new OperatorRequest.FinalizeUpgrade(), reply -> history.accept("finalize: " + reply));
       world.schedule(LOOK_EVERY.toNanos(), this::finalizeUpgrade);
     }
   }

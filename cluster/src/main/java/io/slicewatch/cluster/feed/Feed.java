@@ -402,7 +402,9 @@ public final class Feed {
               ? new LanePlace(to.offset(), router.endOfPiece())
               : LanePlace.before(to.offset() + 1);
       entryBytes += to.isInsideEntry() ? 0 : entry.length;
-      if (to.isInsideEntry() || entryBytes >= mostEntryBytes || router.batchBytes() >= pieceBytes / 2) {
+      if (to.isInsideEntry()
+          || entryBytes >= mostEntryBytes
+          || router.batchBytes() >= pieceBytes / 2) {
         break;
       }
     }

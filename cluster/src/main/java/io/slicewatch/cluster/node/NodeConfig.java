@@ -1,11 +1,11 @@
 package io.slicewatch.cluster.node;
 
-import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.control.Voters;
 import io.slicewatch.cluster.control.balance.Sizing;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.map.Settings;
 import io.slicewatch.cluster.map.VoterSeat;
 import java.util.Comparator;
@@ -53,7 +53,12 @@ public record NodeConfig(
       int level) {
 
     /** A cluster at this release's highest level. */
-    public Founding(Settings settings, List<Member> members, Map<String, String> ruleFiles, int lanes, int shards) {
+    public Founding(
+        Settings settings,
+        List<Member> members,
+        Map<String, String> ruleFiles,
+        int lanes,
+        int shards) {
       this(settings, members, ruleFiles, lanes, shards, Release.highestLevel());
     }
 
@@ -75,7 +80,11 @@ public record NodeConfig(
       for (Member member : sorted) {
         map = map.with(member);
       }
-      return Sizing.layOut(map.with(new Change(0, ruleFiles, null, Set.of(), Map.of(), Map.of(), true, 0, Set.of(), true, true, true, null, level)));
+      return Sizing.layOut(
+          map.with(
+              new Change(
+                  0, ruleFiles, null, Set.of(), Map.of(), Map.of(), true, 0, Set.of(), true, true,
+                  true, null, level)));
     }
   }
 }

@@ -1,6 +1,5 @@
 package io.slicewatch.engine.gaps;
 
-import io.slicewatch.testing.KnownBug;
 import static io.slicewatch.engine.Tallyfin.at;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.testing.KnownBug;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -67,7 +67,10 @@ class DelayedGapsTest extends Scenarios {
         .forEach(second -> trace.event(second, "charge", Map.of("id", "planted")));
 
     assertThat(verdicts("few")).contains("retried " + seconds.getLast() + " inconclusive");
-    return run().stream().filter(Verdict::isViolation).flatMap(violation -> violation.binding().values().stream()).toList();
+    return run().stream()
+        .filter(Verdict::isViolation)
+        .flatMap(violation -> violation.binding().values().stream())
+        .toList();
   }
 
   @Test

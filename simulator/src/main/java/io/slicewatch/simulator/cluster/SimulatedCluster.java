@@ -1,10 +1,10 @@
 package io.slicewatch.simulator.cluster;
 
-import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.MapUpdate;
 import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.map.Segment;
 import io.slicewatch.cluster.map.Settings;
 import io.slicewatch.cluster.node.NodeAgent;
@@ -68,7 +68,12 @@ public final class SimulatedCluster {
     }
     NodeConfig.Founding founding =
         new NodeConfig.Founding(
-            settings, List.copyOf(members.values()), ruleFiles, shape.lanes(), shape.shards(), level);
+            settings,
+            List.copyOf(members.values()),
+            ruleFiles,
+            shape.lanes(),
+            shape.shards(),
+            level);
     members.keySet().forEach(node -> startAgent(node, founding));
   }
 

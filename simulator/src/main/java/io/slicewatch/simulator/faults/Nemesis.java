@@ -1,6 +1,5 @@
 package io.slicewatch.simulator.faults;
 
-import io.slicewatch.simulator.load.TenantRules;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.slicewatch.cluster.control.ControllerStatus;
@@ -15,6 +14,7 @@ import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.load.Client;
 import io.slicewatch.simulator.load.Tenant;
+import io.slicewatch.simulator.load.TenantRules;
 import io.slicewatch.simulator.oracle.ClockLimits;
 import io.slicewatch.simulator.world.Host;
 import java.time.Duration;
@@ -360,7 +360,11 @@ public final class Nemesis {
   }
 
   private TenantRules editedRules() {
-    return tenants.stream().filter(tenant -> tenant.fate() == Tenant.Fate.EDITED).findAny().orElseThrow().rules();
+    return tenants.stream()
+        .filter(tenant -> tenant.fate() == Tenant.Fate.EDITED)
+        .findAny()
+        .orElseThrow()
+        .rules();
   }
 
   private void suspendRule() {
@@ -368,7 +372,9 @@ public final class Nemesis {
     String what = "RULE_SUSPENSION of " + rules;
     request(what, new OperatorRequest.SuspendRules(rules, false));
     schedule.undoWithin(
-        LONGEST_SUSPENSION, what, () -> request("resuming " + rules, new OperatorRequest.SuspendRules(rules, true)));
+        LONGEST_SUSPENSION,
+        what,
+        () -> request("resuming " + rules, new OperatorRequest.SuspendRules(rules, true)));
   }
 
   private void changeRules(Fault fault, Consumer<TenantRules> change) {

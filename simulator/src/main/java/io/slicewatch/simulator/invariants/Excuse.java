@@ -1,7 +1,7 @@
 package io.slicewatch.simulator.invariants;
 
-import java.util.regex.Pattern;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Lets a run go on after certain breaches, so that all else is still checked. */
@@ -41,7 +41,8 @@ public final class Excuse {
 
   /** Notes a breach if the run on this thread excuses it, and tells whether it does. */
   static boolean accepts(Invariant.Broken breach) {
-    if (!OF_RUN.isBound() || !OF_RUN.get().covers(breach.invariant(), String.valueOf(breach.getMessage()))) {
+    if (!OF_RUN.isBound()
+        || !OF_RUN.get().covers(breach.invariant(), String.valueOf(breach.getMessage()))) {
       return false;
     }
     Excuse excuse = OF_RUN.get();

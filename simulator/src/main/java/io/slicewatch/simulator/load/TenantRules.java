@@ -1,18 +1,18 @@
 package io.slicewatch.simulator.load;
 
-import java.util.stream.Stream;
-import java.util.ArrayList;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.joining;
 
 import io.slicewatch.reference.RandomLengthening;
 import io.slicewatch.reference.RandomRules;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one tenant's rule file. All its names start with the tenant's, so tenants never meet. */
@@ -122,7 +122,9 @@ public final class TenantRules {
   TenantRules(String tenant, RandomGenerator random, boolean mayBeRandom, Language language) {
     this.tenant = tenant;
     this.random = random;
-    this.lengthens = language == Language.WITH_LONGER_TIMERS || (language == Language.MIXED && random.nextInt(4) == 0);
+    this.lengthens =
+        language == Language.WITH_LONGER_TIMERS
+            || (language == Language.MIXED && random.nextInt(4) == 0);
     this.generator =
         (random.nextBoolean() || (language != Language.CORE && !lengthens)) && mayBeRandom
             ? new RandomRules(random, TICK_NS)
@@ -224,7 +226,8 @@ public final class TenantRules {
 
   /** The names of all the rules but the witness. */
   public List<String> names() {
-    return Stream.concat(rules.keySet().stream(), Stream.of(tenant + "_counts", tenant + "_sums")).toList();
+    return Stream.concat(rules.keySet().stream(), Stream.of(tenant + "_counts", tenant + "_sums"))
+        .toList();
   }
 
   private String newName() {

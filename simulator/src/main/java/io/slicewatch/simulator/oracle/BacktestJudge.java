@@ -1,7 +1,6 @@
 package io.slicewatch.simulator.oracle;
 
 import io.slicewatch.cluster.control.OperatorReply;
-import java.util.Objects;
 import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.kept.Backtest;
 import io.slicewatch.cluster.kept.EventKeeper;
@@ -10,7 +9,9 @@ import io.slicewatch.cluster.kept.KeptCatalog;
 import io.slicewatch.cluster.kept.KeptFile;
 import io.slicewatch.cluster.kept.Playback;
 import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.invariants.Excuse;
@@ -20,9 +21,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import io.slicewatch.cluster.runtime.Message;
-import io.slicewatch.rules.RuleSet;
 
 /** Has the cluster keep its events, and gives the oracle what a backtest makes of them. */
 public final class BacktestJudge {
@@ -61,14 +61,18 @@ public final class BacktestJudge {
    *
    * @param stored the cluster's own verdicts up to {@code untilNs}
    */
-  public void judge(List<Tenant> tenants, boolean mayHaveHoles, List<Verdict> stored, long untilNs) {
+  public void judge(
+      List<Tenant> tenants, boolean mayHaveHoles, List<Verdict> stored, long untilNs) {
     KeptCatalog catalog = catalog();
     List<Playback.Stretch> kept = playback(catalog).play(0, catalog.nowNs(), false, List.of());
     boolean isWhole =
-        kept.size() == 1 && kept.getFirst().fromNs() <= keptFromNs && kept.getFirst().untilNs() >= untilNs;
+        kept.size() == 1
+            && kept.getFirst().fromNs() <= keptFromNs
+            && kept.getFirst().untilNs() >= untilNs;
     Invariant.BACKTEST_AGREES.require(
         isWhole || mayHaveHoles,
-        () -> "no disk failed, but of %d to %d only %s is kept".formatted(keptFromNs, untilNs, kept));
+        () ->
+            "no disk failed, but of %d to %d only %s is kept".formatted(keptFromNs, untilNs, kept));
     for (Tenant tenant : tenants) {
       if (tenant.fate() != Tenant.Fate.EDITED) {
         List<Verdict> found = new ArrayList<>();
@@ -78,7 +82,9 @@ public final class BacktestJudge {
           // The oracle learns from the witness which events were accepted.
           String witness = tenant.rules().witness();
           found.removeIf(verdict -> verdict.rule().name().equals(witness));
-          stored.stream().filter(verdict -> verdict.rule().name().equals(witness)).forEach(found::add);
+          stored.stream()
+              .filter(verdict -> verdict.rule().name().equals(witness))
+              .forEach(found::add);
         }
         judge(tenant, found, isWhole, untilNs);
       }
@@ -88,11 +94,20 @@ public final class BacktestJudge {
   private void judge(Tenant tenant, List<Verdict> found, boolean isWhole, long untilNs) {
     try {
       new Excuse(isWhole ? Set.of() : BROKEN_BY_HOLES, "")
-          .during(() -> Oracle.judge(tenant, RuleHistory.of(tenant.name(), cluster, !isWhole), limits, found, untilNs));
+          .during(() ->
+              Oracle.judge(
+                  tenant,
+                  RuleHistory.of(tenant.name(), cluster, !isWhole),
+                  limits,
+                  found,
+                  untilNs));
     } catch (Invariant.Broken broken) {
       Invariant.BACKTEST_AGREES.require(
           false,
-          () -> "a backtest %s holes broke %s: %s".formatted(isWhole ? "without" : "with", broken.invariant(), broken.getMessage()));
+          () ->
+              "a backtest %s holes broke %s: %s"
+                  .formatted(
+                      isWhole ? "without" : "with", broken.invariant(), broken.getMessage()));
     }
   }
 

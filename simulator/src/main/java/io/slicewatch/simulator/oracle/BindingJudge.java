@@ -107,7 +107,12 @@ final class BindingJudge {
       boolean found =
           remove(left, verdict -> reports(verdict, finding))
               || (finding.timeNs() >= sameWordsUntilNs
-                  && remove(left, verdict -> reportsStep(verdict, finding) && truth.stream().anyMatch(real -> agrees(verdict.message(), real.message()))));
+                  && remove(
+                      left,
+                      verdict ->
+                          reportsStep(verdict, finding)
+                              && truth.stream()
+                                  .anyMatch(real -> agrees(verdict.message(), real.message()))));
       (touched ? Invariant.NO_SILENT_MISS : Invariant.TRACE_ORDER)
           .require(
               found || finding.timeNs() >= completeUntilNs,

@@ -1,11 +1,11 @@
 package io.slicewatch.simulator.oracle;
 
-import io.slicewatch.reference.LookupValues;
-import io.slicewatch.reference.Interpreter;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.reference.Interpreter;
 import io.slicewatch.reference.LookupMiss;
+import io.slicewatch.reference.LookupValues;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleKey;
 import io.slicewatch.rules.ast.Lookup;
@@ -80,17 +80,26 @@ final class MissJudge {
    */
   private boolean isMiss(Version version, TrueEvent dropped, LookupMiss told) {
     long timeNs = told.timeNs();
-    List<TraceEvent> trace = Stream.concat(stamped.stream().filter(event -> event.timeNs() < timeNs), Stream.of(dropped.at(timeNs))).toList();
+    List<TraceEvent> trace =
+        Stream.concat(
+                stamped.stream().filter(event -> event.timeNs() < timeNs),
+                Stream.of(dropped.at(timeNs)))
+            .toList();
     boolean isInBounds =
         scale.toClusterTime(dropped.earliestNs()) - RuleJudge.COVER_NS <= timeNs
             && timeNs <= scale.toClusterTime(dropped.latestNs()) + RuleJudge.COVER_NS;
     return (isInBounds || timeNs == dropped.emission().readingNs())
-        && (misses(version, trace.stream()).contains(told) || missesButForItsCondition(version, trace, told));
+        && (misses(version, trace.stream()).contains(told)
+            || missesButForItsCondition(version, trace, told));
   }
 
-  /** The last event's condition does not hold, but the cluster has only its keys and cannot tell. */
-  private static boolean missesButForItsCondition(Version version, List<TraceEvent> trace, LookupMiss told) {
-    List<TraceEvent> seen = trace.stream().filter(event -> event.timeNs() >= version.fromNs).toList();
+  /**
+   * The last event's condition does not hold, but the cluster has only its keys and cannot tell.
+   */
+  private static boolean missesButForItsCondition(
+      Version version, List<TraceEvent> trace, LookupMiss told) {
+    List<TraceEvent> seen =
+        trace.stream().filter(event -> event.timeNs() >= version.fromNs).toList();
     return !seen.isEmpty()
         && seen.getLast().type().equals(told.lookup().event())
         && Interpreter.failsItsCondition(version.file, seen.getLast())

@@ -30,7 +30,12 @@ public final class Oracle {
     return judge(tenant, RuleHistory.of(tenant.name(), cluster, false), limits, verdicts, untilNs);
   }
 
-  static OracleTally judge(Tenant tenant, Map<String, RuleHistory> rules, ClockLimits limits, List<Verdict> verdicts, long untilNs) {
+  static OracleTally judge(
+      Tenant tenant,
+      Map<String, RuleHistory> rules,
+      ClockLimits limits,
+      List<Verdict> verdicts,
+      long untilNs) {
     Map<String, List<Verdict>> byRule =
         verdicts.stream().collect(groupingBy(verdict -> verdict.rule().name()));
     String witness = tenant.rules().witness();

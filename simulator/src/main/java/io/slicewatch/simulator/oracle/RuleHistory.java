@@ -97,7 +97,9 @@ final class RuleHistory {
       if (change.inForce()) {
         RuleSet rules =
             RuleSet.compile(Objects.requireNonNull(cluster.ruleFilesOf(change).get(file)));
-        rules.rules().forEach(rule -> histories.putIfAbsent(rule.name(), new RuleHistory(hasHoles)));
+        rules
+            .rules()
+            .forEach(rule -> histories.putIfAbsent(rule.name(), new RuleHistory(hasHoles)));
         histories.forEach((name, history) -> {
           boolean isSuspended = change.suspended().containsKey(name);
           if (isSuspended && history.versions.getLast().removedNs == Long.MAX_VALUE) {
@@ -144,7 +146,9 @@ final class RuleHistory {
               .filter(event ->
                   event.timeNs() >= version.fromNs || (withThePast && !version.knowsItsPast))
               .toList();
-      LookupValues.addTo(seen, version.file).stream().filter(event -> !Interpreter.failsItsCondition(version.file, event)).forEach(interpreter::apply);
+      LookupValues.addTo(seen, version.file).stream()
+          .filter(event -> !Interpreter.failsItsCondition(version.file, event))
+          .forEach(interpreter::apply);
       interpreter.advance(untilNs);
       interpreter.findings().stream()
           .filter(finding -> finding.timeNs() < version.removedNs && finding.timeNs() <= untilNs)
@@ -176,7 +180,8 @@ final class RuleHistory {
       version.removedNs = Math.min(version.removedNs, rule == null ? fromNs : Long.MAX_VALUE);
     }
     if (rule != null) {
-      versions.add(new Version(rule, file, fromNs, !hasHoles && (change.number() == 0 || change.fresh())));
+      versions.add(
+          new Version(rule, file, fromNs, !hasHoles && (change.number() == 0 || change.fresh())));
     }
   }
 }

@@ -1,6 +1,5 @@
 package io.slicewatch.simulator.oracle;
 
-import java.util.function.Supplier;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.groupingBy;
 
@@ -28,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -74,7 +74,10 @@ final class RuleJudge {
             .toList();
     this.verdicts = rest.stream().filter(verdict -> !verdict.isAboutWholeRule()).toList();
     this.suspensions = rest.stream().filter(RuleJudge::tellsOfSuspension).toList();
-    this.gapReports = rest.stream().filter(verdict -> verdict.isAboutWholeRule() && !tellsOfSuspension(verdict)).toList();
+    this.gapReports =
+        rest.stream()
+            .filter(verdict -> verdict.isAboutWholeRule() && !tellsOfSuspension(verdict))
+            .toList();
     this.lookups =
         history.versions().stream().flatMap(version -> version.rule.lookups().stream()).toList();
     this.untilNs = untilNs;
@@ -121,14 +124,21 @@ final class RuleJudge {
   }
 
   private static boolean tellsOfSuspension(Verdict verdict) {
-    return verdict.isAboutWholeRule() && verdict.gaps().stream().anyMatch(gap -> gap.cause().equals("suspended"));
+    return verdict.isAboutWholeRule()
+        && verdict.gaps().stream().anyMatch(gap -> gap.cause().equals("suspended"));
   }
 
   /** Each suspension is reported as a gap from its time on, and nothing else is called one. */
   private void checkSuspensions() {
     List<Long> toldNs = suspensions.stream().map(Verdict::timeNs).toList();
-    Supplier<String> both = () -> "%s was suspended at %s, and said so at %s".formatted(history.versions().getFirst().rule.name(), history.suspensionsNs(), toldNs);
-    Invariant.NO_SILENT_MISS.require(history.suspensionsNs().stream().allMatch(atNs -> atNs > untilNs || toldNs.contains(atNs)), both);
+    Supplier<String> both =
+        () ->
+            "%s was suspended at %s, and said so at %s"
+                .formatted(
+                    history.versions().getFirst().rule.name(), history.suspensionsNs(), toldNs);
+    Invariant.NO_SILENT_MISS.require(
+        history.suspensionsNs().stream().allMatch(atNs -> atNs > untilNs || toldNs.contains(atNs)),
+        both);
     Invariant.NO_NEEDLESS_DOUBT.require(history.suspensionsNs().containsAll(toldNs), both);
   }
 
@@ -166,7 +176,9 @@ final class RuleJudge {
       List<Verdict> own = reported.getOrDefault(binding, List.of());
       BindingJudge judge = new BindingJudge(binding, slice, scale, gaps, own);
       judge.checkAgainstAccepted(
-          stamped.getOrDefault(binding, List.of()), turned.getOrDefault(binding, List.of()), truth.getOrDefault(binding, List.of()));
+          stamped.getOrDefault(binding, List.of()),
+          turned.getOrDefault(binding, List.of()),
+          truth.getOrDefault(binding, List.of()));
       judge.checkViolationsAreTrue(
           truth.getOrDefault(binding, List.of()), overflows(truth, binding));
       judge.checkWithdrawals(firstChangeNs(partlyLate(slice, gapReports)));

@@ -1,8 +1,8 @@
 package io.slicewatch.simulator.oracle;
 
-import io.slicewatch.rules.RuleSet;
-import io.slicewatch.reference.Interpreter;
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.reference.Interpreter;
+import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.invariants.Invariant;
 import io.slicewatch.simulator.load.Emission;
 import io.slicewatch.simulator.load.Tenant;

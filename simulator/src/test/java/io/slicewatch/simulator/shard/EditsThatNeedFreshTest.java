@@ -1,7 +1,5 @@
 package io.slicewatch.simulator.shard;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.OperatorReply;
@@ -11,6 +9,8 @@ import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.simulator.load.Application;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Edits that are refused for what they would do to live instances. */
 class EditsThatNeedFreshTest {
@@ -99,9 +99,11 @@ class EditsThatNeedFreshTest {
 
   /** Were one applied, a key could break both texts across the edit and have no verdict. */
   @ParameterizedTest
-  @ValueSource(strings = {
-    "window w = count(a) in any 1m state s { on a if w > 1 -> t } state t { after 1s fail \"x\" -> done }",
-    "var most: int = 9 window w = count(a) in any 1m state s { on b set most = n -> t } state t { on a if w > most fail \"x\" after 1s -> done }"})
+  @ValueSource(
+      strings = {
+        "window w = count(a) in any 1m state s { on a if w > 1 -> t } state t { after 1s fail \"x\" -> done }",
+        "var most: int = 9 window w = count(a) in any 1m state s { on b set most = n -> t } state t { on a if w > most fail \"x\" after 1s -> done }"
+      })
   void andOfOneThatOnlyStartsAnInstanceOrMeetsALaterVariable(String body) {
     String rules = "event a(k: key) event b(k: key, n: int) rule r per k { " + body + " }";
     try (ShardRig rig = new ShardRig(rules)) {
