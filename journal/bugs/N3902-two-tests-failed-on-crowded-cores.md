@@ -15,4 +15,8 @@ s, broke the rule for one more key, and read up to that verdict. But shards do n
 can overtake those of a shard that is over 1 s behind. Nothing promises otherwise. It now first waits until `status`
 shows the rule judged past its call in every shard. The assertions are the same.
 
+`FeedNamesTest` failed in the same way once more, at 83d57ff5, before its change. In that run, at a load of about 140,
+`ClientsTest.aBatchIsTakenOnlyAtTheClustersPosition` got suspects too. It dated a new log's first events 0.9 s ahead, and
+so counted on two first calls taking less than that. It now opens the log before it reads the time.
+
 **Cost.** None. The product is unchanged.

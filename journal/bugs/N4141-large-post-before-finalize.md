@@ -1,9 +1,9 @@
 # N4141: a large post before `upgrade finalize` stops checking, and `status` does not say why
 
-State: open
+State: partly fixed
 
 **Found by** a tester, which is a model, at commit 83d57ff5, with `finds/levels/large_post_before_finalize.py`. This is its
-account. It showed in three runs of three, with 24 or 18 shards, the last at 8cc4bb32. The control passed with 18. No fix has been tried.
+account. It showed in three runs of three, with 24 or 18 shards, the last at 8cc4bb32. The control passed with 18.
 
 Three nodes with `--memory 1g` run this release at level 1. One post of 4 MB has events that go to every shard. Alerts
 then stop, and posts get 429. The changelog admits that wait, but not the rest:
@@ -18,5 +18,13 @@ That case was not run.
 **Cause.** Below level 2, `Feed.route` holds back an entry whose batches take over a sixteenth of the memory, which is
 less than 0.2.0 can survive. `Feed.awaitSecondLevel` tells only the node's log.
 
-**Left.** Put that wait in the lane's status, with the command that ends it. Or serve such an entry to a few ranges at a
-time, which needs no new message.
+**Fix.** Such an entry goes whole to as many ranges as fit, and to the others a second later. That needs no new message.
+
+**Test.** `EntryPiecesTest.oneThatDoesNotGoesToAFewRangesAtATime` replaces a case that demanded the wait. The script and
+its control pass.
+
+**Cost.** Only below level 2: the entry is routed again for each halving of the ranges, and checking falls behind by a
+second for each sixteenth of the memory.
+
+**Left.** An entry whose batch for one range alone takes a sixteenth of the memory still waits, and only the log says so.
+That takes a post of megabytes that many declarations each copy.
