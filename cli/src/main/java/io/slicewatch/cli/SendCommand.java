@@ -13,6 +13,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
@@ -70,6 +71,7 @@ final class SendCommand implements Callable<Integer> {
     RecordingPlayer.Result result;
     try (Recording recording = load()) {
       checkSources(recording.summary());
+      checkNothingMissed(recording.summary());
       checkShift(recording.summary());
       result =
           new RecordingPlayer(recording, System.err::println)
@@ -127,6 +129,17 @@ final class SendCommand implements Callable<Integer> {
               + ", and one process can play "
               + CheckCommand.count(MAX_SOURCES, "source")
               + ". Split it by source, and send the parts at once with the same --shift-ns");
+    }
+  }
+
+  /** Playback cannot tell the cluster of such a gap, so what is missing would be blamed. */
+  private static void checkNothingMissed(TraceSummary trace) {
+    if (!trace.missed().isEmpty()) {
+      throw CommandFailure.badInput(
+          "the trace may lack changes up to "
+              + Instant.EPOCH.plusNanos(trace.missed().getFirst().untilNs())
+              + ", where it has a new snapshot or a change that may be a repeat."
+              + " Use `slicewatch check`, which takes that for a gap");
     }
   }
 

@@ -81,6 +81,36 @@ class SendTest {
     }
   }
 
+  @Test
+  void changesWithAGapAreRefusedBeforeAnyIsSent() throws IOException {
+    Path rules = Files.writeString(folder.resolve("a.rules"), "event holds(op: text)");
+    Path trace =
+        Files.writeString(
+            folder.resolve("changes"),
+            change("c", START_MS, "false") + change("r", START_MS + 5, "last"));
+    try (LocalCluster cluster =
+        LocalCluster.start(folder.resolve("data"), 2, LocalCluster.freePorts(2))) {
+      Processes.Ended ended =
+          Processes.slicewatch(
+              "send",
+              trace.toString(),
+              "--live",
+              "--debezium",
+              "--rules=" + rules,
+              "--cluster=" + cluster.endpoints().getFirst());
+      assertThat(ended.out()).isEmpty();
+      assertThat(ended.status()).isEqualTo(2);
+      assertThat(ended.err()).contains("may lack changes");
+    }
+  }
+
+  private static String change(String op, long timeMs, String snapshot) {
+    return """
+        {"op":"%1$s","after":{"id":"h1"},"source":{"connector":"postgresql","name":"shop",\
+        "table":"holds","lsn":%2$d,"ts_ms":%2$d,"snapshot":"%3$s"}}
+        """.formatted(op, timeMs, snapshot);
+  }
+
   /**
    * Many ties, tags, clocks that go back, lines with no source, drops and an undeclared type, over
    * one second.
