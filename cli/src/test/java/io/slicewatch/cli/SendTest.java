@@ -106,9 +106,10 @@ class SendTest {
 
   private static String change(String op, long timeMs, String snapshot) {
     return """
-        {"op":"%1$s","after":{"id":"h1"},"source":{"connector":"postgresql","name":"shop",\
-        "table":"holds","lsn":%2$d,"ts_ms":%2$d,"snapshot":"%3$s"}}
-        """.formatted(op, timeMs, snapshot);
+    {"op":"%1$s","after":{"id":"h1"},"source":{"connector":"postgresql","name":"shop",\
+    "table":"holds","lsn":%2$d,"ts_ms":%2$d,"snapshot":"%3$s"}}
+    """
+        .formatted(op, timeMs, snapshot);
   }
 
   /**
