@@ -18,5 +18,8 @@ event is after all of those even at its earliest, its own bound counts only agai
 
 The first form of this read the steps of a row that had overflowed, which has none, and threw. The new property test of late events found that, and `LateFailuresTest.aLateEventMayMeetAnInstanceThatOverflowedInAGap` shows it.
 
-**Left.** A rule with parent instances, or one that reads the time, keeps the wider margin. Its replay does not know the last step of a parent, or at which time a guard was tested.
-That errs only towards doubt. `GapsInRacesTest.norInARuleThatReadsTheTime` is the known bug.
+**Rules that only store the time.** The failing event's own time decides its line only through a guard, so the narrower margin now holds unless a guard reads the time. It waits for [level 2](../doubt-and-levels.md).
+`GapsInRacesTest.norInARuleThatStoresTheTime` failed before.
+
+**Left.** A rule with parent instances, or with a guard on the time, keeps the wider margin. Its replay does not know the last step of a parent, or at which time a guard was tested.
+That errs only towards doubt. `GapsInRacesTest.norInOneThatTestsIt` is the known bug.

@@ -8,21 +8,24 @@ import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.IndirectDoubt;
 import io.slicewatch.engine.Lookahead;
 import io.slicewatch.engine.PositionRange;
+import io.slicewatch.engine.StepDigests;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.Verdict;
-import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.gaps.Doubts;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.gaps.Room;
 import io.slicewatch.engine.gaps.RuleShape;
 import io.slicewatch.engine.gaps.SavedEntries;
+import io.slicewatch.engine.races.PartlyLate;
 import io.slicewatch.engine.races.Races;
 import io.slicewatch.engine.windows.WindowPlan;
+import io.slicewatch.engine.windows.WindowStep;
 import io.slicewatch.engine.windows.Windows;
 import io.slicewatch.rules.ast.Durations;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.program.AppliedRules;
+import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.wire.Protocol;
@@ -30,6 +33,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One engine's look-ups.
@@ -53,7 +57,7 @@ public final class Lookups implements Lookahead {
   private final Doubts gaps;
   private final Races races;
   private final Windows windows;
-  private final VerdictSink sink;
+  private final StepDigests sink;
   private final Room room = new Room();
   private final Map<Integer, RuleLookups> byRule = new TreeMap<>();
 
@@ -61,11 +65,15 @@ public final class Lookups implements Lookahead {
   private final BitSet owned = new BitSet();
 
   private int rulesSeen;
+
+  /** Whether the last stretch ended at a partly late event, and so not for want of input. */
+  private boolean isCutShort;
+
   private EventBlock shown = new EventBlock(0);
   private EventBlock joined = new EventBlock(0);
 
   /** Serves an engine, which it does not call before the engine calls it. */
-  public Lookups(EngineCore engine, Doubts gaps, Races races, Windows windows, VerdictSink sink) {
+  public Lookups(EngineCore engine, Doubts gaps, Races races, Windows windows, StepDigests sink) {
     this.windows = windows;
     this.engine = engine;
     this.gaps = gaps;
@@ -129,6 +137,17 @@ public final class Lookups implements Lookahead {
 
   @Override
   public long prepare(EventBlock around, BitSet rules, long cutNs, long stopNs, long horizonNs) {
+    long lastNs =
+        engine.program().rule(rules.nextSetBit(0)).isAtSecondLevel(cutNs)
+            ? new PartlyLate(engine.sources(), around).hideFromSteps(around, cutNs)
+            : Long.MAX_VALUE;
+    long untilNs = joinAndPrepare(around, rules, cutNs, Math.min(stopNs, lastNs), horizonNs);
+    isCutShort = untilNs == lastNs;
+    return untilNs;
+  }
+
+  private long joinAndPrepare(
+      EventBlock around, BitSet rules, long cutNs, long stopNs, long horizonNs) {
     List<RuleLookups> some =
         around.size() == 0 ? List.of() : among(rules, around.timeNs(around.size() - 1));
     if (some.isEmpty()) {
@@ -221,7 +240,10 @@ public final class Lookups implements Lookahead {
 
   @Override
   public void await(BitSet rules, long frontierNs) {
-    races.await(rules, frontierNs);
+    if (!isCutShort) {
+      races.await(rules, frontierNs);
+    }
+    isCutShort = false;
   }
 
   @Override
@@ -267,6 +289,32 @@ public final class Lookups implements Lookahead {
   public IndirectDoubt doubt(int rule, Binding binding, long deadlineNs, long latestNs) {
     of(rule).doubts.reach(deadlineNs);
     return of(rule).doubts.doubt(binding, false, deadlineNs, latestNs);
+  }
+
+  /** Hears of an event's windows, before its step. */
+  public void weighWindows(int rule, WindowStep step, EventBlock block, int event) {
+    MatchDoubts doubts = of(rule).doubts;
+    if (doubts.isFirstRisk(step, block.timeNs(event))) {
+      doubts.reach(block, event);
+      doubts.noteRisk(block.timeNs(event));
+    }
+  }
+
+  /**
+   * Hears of the variables that a step has set.
+   *
+   * @param block null for a deadline
+   */
+  public void weighVariables(int rule, Frame step, @Nullable EventBlock block, int event) {
+    MatchDoubts doubts = of(rule).doubts;
+    if (doubts.isFirstRisk(step, step.timeNs())) {
+      if (block == null) {
+        doubts.reach(step.timeNs());
+      } else {
+        doubts.reach(block, event);
+      }
+      doubts.noteRisk(step.timeNs());
+    }
   }
 
   /** Some of what puts a binding in doubt through a match, at its rule's cut. */
