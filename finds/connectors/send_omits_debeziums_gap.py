@@ -32,7 +32,12 @@ def test(rig):
         ["./slicewatch", "check", rig.folder / "test.rules", "--events", trace, "--debezium",
          "--json"], capture_output=True, text=True).stdout
     expected = short(map(json.loads, checked.splitlines()))
-    rig.command("send", trace, "--live", "--debezium")
+    try:
+        rig.command("send", trace, "--live", "--debezium")
+    except RuntimeError as refusal:
+        if CONTROL or "may lack changes" not in str(refusal):
+            raise
+        return not eventually(rig.verdicts, 6), "refused, so there must be no verdict"
     assert eventually(lambda: "violation planted" in short(rig.verdicts()), 20), "none planted"
     got = short(rig.verdicts())
     return set(got) == set(expected), f"check gives {expected}, and send {got}"
