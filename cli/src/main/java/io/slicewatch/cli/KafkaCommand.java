@@ -211,7 +211,7 @@ final class KafkaCommand implements Callable<Integer> {
         new KafkaSettings(
             topics,
             group,
-            () -> RelayCalls.awaitClusterId(cluster.client()),
+            () -> RelayCalls.awaitClusterId(cluster.client()::clusterId),
             kafka.settings(),
             layout,
             types,

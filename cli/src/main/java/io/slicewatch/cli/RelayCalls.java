@@ -1,5 +1,6 @@
 package io.slicewatch.cli;
 
+import java.util.function.Supplier;
 import io.slicewatch.feeds.Nodes;
 import io.slicewatch.feeds.RareWarning;
 import io.slicewatch.server.http.Answer;
@@ -56,11 +57,11 @@ final class RelayCalls implements Nodes {
   }
 
   /** Waits for as long as no node answers. */
-  static String awaitClusterId(ClusterClient client) {
+  static String awaitClusterId(Supplier<String> ask) {
     RareWarning down = new RareWarning(LoggerFactory.getLogger(RelayCalls.class));
     while (true) {
       try {
-        return client.clusterId();
+        return ask.get();
       } catch (CommandFailure failure) {
         if (failure.exitStatus() != CommandFailure.UNFINISHED) {
           throw failure;

@@ -106,6 +106,9 @@ class SecuredClusterTest {
         .hasMessageContaining("needs a token for admin");
     assertThatThrownBy(() -> reader.call("POST", "/v1/events", List.of()))
         .hasMessageContaining("needs a token for emit");
+    Processes.Ended pastTheCluster = slicewatch("kafka-alerts", "verdicts", "--bootstrap-server=127.0.0.1", "--cluster=" + cluster, "--credentials=" + fileOf(Role.READ));
+    assertThat(pastTheCluster.err()).contains("bootstrap.servers").doesNotContain("token");
+
     Path forged = folder.resolve("forged.credentials");
     Files.writeString(forged, Files.readString(fileOf(Role.READ)).replace("sw1_read", "sw1_admin"));
     assertThatThrownBy(() -> new ClusterClient(List.of(cluster), forged).status())

@@ -22,6 +22,10 @@ public final class Relay {
   private static final Logger LOG = LoggerFactory.getLogger(Relay.class);
   private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
 
+  private interface Attempt<T> {
+    T make() throws IOException;
+  }
+
   private final Nodes nodes;
   private final RareWarning unreachable = new RareWarning(LOG);
   private final RareWarning malformed = new RareWarning(LOG);
@@ -46,11 +50,28 @@ public final class Relay {
   /** Does the same, and gives the whole answer. */
   public RelayBatch.Receipt receiptOf(RelayBatch batch, IntFunction<String> places) {
     String name = batch.header().log().name();
+    RelayBatch.Receipt receipt = insist(name, () -> nodes.relay(batch));
+    report(name, receipt, places);
+    return receipt;
+  }
+
+  /**
+   * Asks a node for a time that is later than all that has happened. This host's own clock may be behind, as after a suspension.
+   */
+  public long latestNs() {
+    RelayBatch.Time time = insist("this command", nodes::time);
+    return time.timeNs() + time.errorNs();
+  }
+
+  /** The loss of records up to the present, whose times have an error. */
+  public RelayBatch.Loss lossUntilNow(long fromNs, long errorNs) {
+    return new RelayBatch.Loss(RelayBatch.Cause.LATE, fromNs, latestNs() + errorNs);
+  }
+
+  private <T> T insist(String name, Attempt<T> attempt) {
     while (!stopped) {
       try {
-        RelayBatch.Receipt receipt = nodes.relay(batch);
-        report(name, receipt, places);
-        return receipt;
+        return attempt.make();
       } catch (IOException e) {
         unreachable.warn(name + " is waiting for the cluster: " + e.getMessage());
         LockSupport.parkNanos(RETRY_PAUSE.toNanos());

@@ -1,5 +1,8 @@
 package io.slicewatch.traces;
 
+import tools.jackson.databind.node.ValueNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import java.math.BigDecimal;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.cfg.JsonNodeFeature;
@@ -10,9 +13,19 @@ public final class ExactJson {
   /** Keeps every digit of a number, and refuses a member that is given twice. */
   public static final JsonMapper MAPPER =
       JsonMapper.builder()
-          .enable(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .enable(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS).nodeFactory(new FloatsStayFloats())
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .build();
+
+  /** Java would write 1.7E1 as 17, which would pass for a key. */
+  private static final class FloatsStayFloats extends JsonNodeFactory {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public ValueNode numberNode(BigDecimal number) {
+      return super.numberNode(number.scale() == 0 ? number.setScale(1) : number);
+    }
+  }
 
   private ExactJson() {}
 

@@ -198,6 +198,11 @@ public final class RowChange {
         : Instant.ofEpochMilli(source.path("ts_ms").asLong());
   }
 
+  /** The name of the connector that wrote it. */
+  public String connector() {
+    return source.path("name").asString("");
+  }
+
   /** Whether this row was only read. Its time is then the connector's clock. */
   public boolean isSnapshot() {
     return operation.equals("r");

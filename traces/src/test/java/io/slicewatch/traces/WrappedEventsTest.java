@@ -34,6 +34,15 @@ class WrappedEventsTest {
           + "}}";
 
   @Test
+  void aFloatIsNoKeyEvenIfItsExponentMakesItWhole() {
+    String change = INSERT.replace("'id':1", "'id':1.2345678901234568E16");
+
+    assertThatThrownBy(() -> read(change, null, true))
+        .isInstanceOf(TraceException.class)
+        .hasMessageContaining("key");
+  }
+
+  @Test
   void aChangeIsAnEventOfItsTableAndASnapshotOrATombstoneIsNone() {
     String file = String.join("\n", "null", INSERT.replace("'c'", "'r'"), INSERT, DELETE, "null");
 

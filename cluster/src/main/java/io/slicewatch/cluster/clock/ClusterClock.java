@@ -44,6 +44,18 @@ public interface ClusterClock {
     return 0;
   }
 
+  /** The largest size that this skew has had since the wall clocks showed a date. */
+  default long mostSkewSinceNs(long dateNs) {
+    return Math.abs(calendarSkewNs());
+  }
+
+  /**
+   * How far this node's wall clock has just moved without the measured skew. The other wall clocks may have done the same.
+   */
+  default long unmeasuredSkewNs() {
+    return 0;
+  }
+
   /** The longest duration that any rule measures, which limits how fast that skew is mended. */
   default long longestDurationNs() {
     return 0;

@@ -55,6 +55,7 @@ public final class SlewedClock implements ClusterClock {
   private final LongSupplier monotonicNs;
   private final LongSupplier wallNs;
   private final JumpWatch jumps;
+  private final SkewHistory skews = new SkewHistory();
   private long lookedNs;
   private long leapNs;
   private long leapBeganNs;
@@ -185,6 +186,20 @@ public final class SlewedClock implements ClusterClock {
   }
 
   @Override
+  public synchronized long mostSkewSinceNs(long dateNs) {
+    return Math.max(Math.abs(calendarSkewNs), skews.mostSinceNs(dateNs));
+  }
+
+  /** It reads this clock before and after the wall clock, so that a delay looks like no step. */
+  @Override
+  public synchronized long unmeasuredSkewNs() {
+    long beforeNs = look() + targetOffsetNs;
+    long byWallNs = wallNs.getAsLong() - skews.usualBiasNs() + calendarSkewNs;
+    long afterNs = look() + targetOffsetNs;
+    return Math.max(0, Math.max(beforeNs - byWallNs, byWallNs - afterNs));
+  }
+
+  @Override
   public synchronized long steppedSinceNs(long momentNs) {
     var _ = look();
     return momentNs - steppedAtNs <= 0 ? steppedNs : 0;
@@ -210,8 +225,12 @@ public final class SlewedClock implements ClusterClock {
     leanErrorNs = errorNs;
   }
 
-  void setCalendarSkew(long skewNs) {
+  synchronized void setCalendarSkew(long skewNs) {
     calendarSkewNs = skewNs;
+    if (set) {
+      long nowNs = look() + targetOffsetNs;
+      skews.add(skewNs, nowNs - wallNs.getAsLong(), nowNs);
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.slicewatch.feeds.kafka;
 
+import java.util.List;
 import io.slicewatch.feeds.Relay;
 import io.slicewatch.traces.relay.RelayBatch;
 import io.slicewatch.traces.relay.RelayedLog;
@@ -26,14 +27,21 @@ final class DefaultGroup {
       Function<String, RelayedLog> logUnder,
       Relay relay,
       Consumer<RelayedLog> close) {
-    long named = relay.ask(logUnder.apply(fullName)).position();
+    long named = positionOf(logUnder.apply(fullName), relay);
     if (named == RelayBatch.NO_POSITION) {
       return NAME;
     }
-    long usual = relay.ask(logUnder.apply(NAME)).position();
+    long usual = positionOf(logUnder.apply(NAME), relay);
     if (usual != RelayBatch.NO_POSITION) {
       close.accept(logUnder.apply(named > usual ? NAME : fullName));
     }
     return named > usual ? fullName : NAME;
+  }
+
+  /**
+   * Asks with no types, which any token allows. Rules wait for a log that its token keeps out, and this one may never be used.
+   */
+  private static long positionOf(RelayedLog log, Relay relay) {
+    return relay.ask(new RelayedLog(log.name(), log.incarnation(), List.of(), log.layout(), 0, null, null)).position();
   }
 }

@@ -1,5 +1,7 @@
 package io.slicewatch.feeds.kafka;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -42,7 +44,8 @@ final class HeartbeatTopics implements AutoCloseable {
   }
 
   private final Map<String, Producer> producers = new HashMap<>();
-  private final RecordReader reader;
+  private final Set<String> connectors = ConcurrentHashMap.newKeySet();
+ private final RecordReader reader;
 
   private final long delayNs;
   private final RareWarning untimed = new RareWarning(LOG);
@@ -122,6 +125,7 @@ final class HeartbeatTopics implements AutoCloseable {
       }
       RecordReader.Content content = reader.readOrWait(record);
       RowChange change = content.change();
+ if (change != null) { connectors.add(change.connector()); }
       if (change != null && change.replacesMissedChanges()) {
         missedUntilNs = Math.max(missedUntilNs + 1, change.timeNs());
       }
@@ -180,6 +184,11 @@ final class HeartbeatTopics implements AutoCloseable {
    */
   long missedUntilNs() {
     return missedUntilNs;
+  }
+
+  /** Whether heartbeats have come from Debezium's connector of this name. */
+  boolean follows(String connector) {
+    return connectors.contains(connector);
   }
 
   /** How far every producer's heartbeats have got, with those that do not count yet, or 0. */

@@ -120,7 +120,7 @@ public final class KafkaRelay {
                 : new SchemaRegistry(format.registries(), settings.client()));
     try (Brokers brokers = new Brokers(settings.client());
         HeartbeatTopics heartbeats = new HeartbeatTopics(settings, reader);
-        NewestRecords newest = new NewestRecords(settings, consumers, reader)) {
+        NewestRecords newest = new NewestRecords(settings, consumers, reader, heartbeats::follows)) {
       settings.topics().forEach(brokers::require);
       heartbeats.topics().forEach(brokers::require);
       ClusterTimes times = ClusterTimes.start(nodes, null);
@@ -252,10 +252,10 @@ public final class KafkaRelay {
         }
         Brokers.Copies copies = look.topic.join().copiesOf(id);
         if (look.policy != null) {
-          partition.follow(look.policy.join(), nowNs());
+          partition.follow(look.policy.join());
         }
         partition.setAtStableEnd(consumer.currentLag(id).orElse(1) <= 0);
-        partition.producersMissed(heartbeats.missedUntilNs(), nowNs());
+        partition.producersMissed(heartbeats.missedUntilNs());
         partition.producersReached(look.writtenUntilNs, look.comingNs);
         partition.looked(look.end.join(), copies, look.fetched, look.askedNs, nowNs());
       } catch (CompletionException e) {

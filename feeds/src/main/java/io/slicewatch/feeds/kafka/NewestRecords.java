@@ -1,5 +1,10 @@
 package io.slicewatch.feeds.kafka;
 
+import io.slicewatch.traces.RowChange;
+import org.apache.kafka.common.PartitionInfo;
+import java.util.stream.Collectors;
+import java.util.function.Predicate;
+import java.util.Map;
 import io.slicewatch.traces.Events;
 import java.time.Duration;
 import java.util.List;
@@ -28,6 +33,11 @@ final class NewestRecords implements AutoCloseable {
   private static final Duration PAUSE = Duration.ofMillis(300);
   private static final long RECENT_NS = Duration.ofSeconds(2).toNanos();
 
+  private static final int POLLS_PER_LISTING = 16;
+
+  /** Most standstills end sooner, and for those no topic of anyone else's is read. */
+  private static final long SEARCH_AFTER_NS = Duration.ofSeconds(8).toNanos();
+
   private record Sample(NavigableSet<Long> timesNs, long takenNs) {}
 
   private final List<String> topics;
@@ -35,14 +45,21 @@ final class NewestRecords implements AutoCloseable {
   /** What the names of all of each connector's topics start with. */
   private final List<String> prefixes;
 
-  private final Set<String> forbidden = ConcurrentHashMap.newKeySet();
+  /** The topics that may not be read, or that something else writes. */
+  private final Set<String> useless = ConcurrentHashMap.newKeySet();
+
+  private final boolean followsConnectors;
+  private final Predicate<String> isFollowed;
   private final Consumers consumers;
   private final RecordReader reader;
   private CompletableFuture<Void> sampling = CompletableFuture.allOf();
   private volatile Sample latest = new Sample(new TreeSet<>(), 0);
   private volatile long wantedUntilNs;
 
-  NewestRecords(KafkaSettings settings, Consumers consumers, RecordReader reader) {
+  /** Takes a test of whether a connector, by its name, is one whose heartbeats are followed. */
+  NewestRecords(KafkaSettings settings, Consumers consumers, RecordReader reader, Predicate<String> isFollowed) {
+    this.isFollowed = isFollowed;
+    this.followsConnectors = settings.format().isDebezium() && !settings.heartbeats().isEmpty();
     this.topics = settings.topics();
     this.prefixes =
         settings.heartbeats().stream()
@@ -69,50 +86,79 @@ final class NewestRecords implements AutoCloseable {
   }
 
   private void sample() {
+    long startNs = System.nanoTime();
     try (Consumer<byte[], byte[]> consumer = consumers.alone("latest")) {
-      List<String> sampled = withOtherTables(consumer);
-      while (System.nanoTime() - wantedUntilNs < 0) {
-        ConsumerRecords<byte[], byte[]> records = Consumers.pollAll(consumer, sampled, PAUSE);
-        NavigableSet<Long> timesNs = new TreeSet<>();
-        for (TopicPartition id : records.partitions()) {
-          records.records(id).reversed().stream()
-              .filter(record -> record.value() != null)
-              .limit(1)
-              .map(this::timeOf)
-              .filter(timeNs -> timeNs > 0)
-              .forEach(timesNs::add);
+      Map<String, List<PartitionInfo>> all = Map.of();
+      for (int polls = 0; System.nanoTime() - wantedUntilNs < 0; polls++) {
+        if (polls % POLLS_PER_LISTING == 0) {
+          all = consumer.listTopics(Duration.ofNanos(RECENT_NS));
         }
-        if (!records.isEmpty()) {
+        NavigableSet<Long> timesNs = poll(consumer, all, System.nanoTime() - startNs > SEARCH_AFTER_NS);
+        if (!timesNs.isEmpty()) {
           latest = new Sample(timesNs, System.nanoTime());
-          consumer.seekToEnd(records.partitions());
         }
         LockSupport.parkNanos(PAUSE.toNanos());
       }
-    } catch (TopicAuthorizationException e) {
-      forbidden.addAll(e.unauthorizedTopics());
     } catch (TimeoutException _) {
       // The next question starts another sampling.
     }
   }
 
-  private List<String> withOtherTables(Consumer<byte[], byte[]> consumer) {
-    Stream<String> all =
-        prefixes.isEmpty()
-            ? Stream.empty()
-            : consumer.listTopics(Duration.ofNanos(RECENT_NS)).keySet().stream();
-    return Stream.concat(
-            topics.stream(),
-            all.filter(
-                name -> prefixes.stream().anyMatch(name::startsWith) && !forbidden.contains(name)))
-        .distinct()
-        .toList();
+  /**
+   * Gives the time of the last record that has come to each partition.
+   *
+   * @param searches whether topics count whose names do not show that they are a connector's
+   */
+  NavigableSet<Long> poll(Consumer<byte[], byte[]> consumer, Map<String, List<PartitionInfo>> all, boolean searches) {
+    Set<TopicPartition> sampled =
+        all.entrySet().stream()
+            .filter(topic -> isNamed(topic.getKey()) || (searches && mayBeAConnectors(topic.getKey())))
+            .filter(topic -> !useless.contains(topic.getKey()))
+            .flatMap(topic -> topic.getValue().stream())
+            .map(each -> new TopicPartition(each.topic(), each.partition()))
+            .collect(Collectors.toSet());
+    NavigableSet<Long> timesNs = new TreeSet<>();
+    if (sampled.isEmpty()) {
+      return timesNs;
+    }
+    consumer.assign(sampled);
+    try {
+      ConsumerRecords<byte[], byte[]> records = consumer.poll(PAUSE);
+      for (TopicPartition id : records.partitions()) {
+        records.records(id).reversed().stream()
+            .filter(record -> record.value() != null)
+            .limit(1)
+            .map(this::timeOf)
+            .filter(timeNs -> timeNs > 0)
+            .forEach(timesNs::add);
+        consumer.seekToEnd(Set.of(id));
+      }
+    } catch (TopicAuthorizationException e) {
+      useless.addAll(e.unauthorizedTopics());
+    }
+    return timesNs;
+  }
+
+  /** Kafka's own topics start with two underscores. */
+  private boolean mayBeAConnectors(String topic) {
+    return followsConnectors && !topic.startsWith("__");
+  }
+
+  private boolean isNamed(String topic) {
+    return topics.contains(topic) || prefixes.stream().anyMatch(topic::startsWith);
   }
 
   /** A schema that cannot be used stops the command only if a record that it relays needs it. */
   private long timeOf(ConsumerRecord<byte[], byte[]> record) {
     try {
-      return reader.timeOf(reader.readOrWait(record).json());
-    } catch (CompletionException _) {
+      RecordReader.Content content = reader.read(record, null);
+      RowChange change = content.change();
+      if (isNamed(record.topic()) || (change != null && isFollowed.test(change.connector()))) {
+        return reader.timeOf(content.json());
+      }
+      useless.add(record.topic());
+      return Events.ABSENT;
+    } catch (SchemaRegistry.Awaited | CompletionException _) {
       return Events.ABSENT;
     }
   }

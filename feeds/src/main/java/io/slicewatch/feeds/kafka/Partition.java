@@ -57,8 +57,7 @@ final class Partition {
   /** A batch that the cluster has not answered yet, with the position that it will answer. */
   private record Sent(
       RelayBatch.Header header,
-      List<Fetched> records,
-      long reachedBeforeNs,
+      List<Fetched> records, boolean hasLoss, long reachedBeforeNs,
       CompletableFuture<Long> position) {}
 
   private final Brokers.Topic topic;
@@ -66,7 +65,7 @@ final class Partition {
   private final long errorNs;
   private final Relay relay;
   private final Deque<Fetched> fetched = new ArrayDeque<>();
-  private final List<RelayBatch.Loss> losses = new ArrayList<>();
+  
   private final PartitionProgress progress;
   private final Reading reading;
   private final RareWarning unreadable = new RareWarning(LOG);
@@ -87,9 +86,11 @@ final class Partition {
   private @Nullable Sent sent;
   private long sentAtNs = System.nanoTime() - Relay.PROMISE_EVERY.toNanos();
   private boolean watched;
+  private boolean hasLoss;
   private boolean lacksReplicas;
   private boolean isAtStableEnd;
   private long sentLookNs;
+ private long sentAnswers;
 
   /** Whether the look that is being taken has read the topic's settings. */
   private boolean isPolicyFresh;
@@ -210,7 +211,7 @@ final class Partition {
     }
     if (change != null && change.replacesMissedChanges()) {
       snapshot.warn(nameOf(record) + " is of a snapshot. The changes that led to it are a gap");
-      loseUntil(nowNs);
+      lose();
     }
     long timeNs = record.timestamp() > 0 ? MILLISECONDS.toNanos(record.timestamp()) : nowNs;
     byte[] json = content.json();
@@ -229,18 +230,17 @@ final class Partition {
     return "the record at offset " + record.offset() + " of " + log.name();
   }
 
-  /** Makes a gap from the last promise on, which covers any that has not been sent yet. */
-  void loseUntil(long nowNs) {
-    losses.clear();
-    losses.add(new RelayBatch.Loss(RelayBatch.Cause.LATE, 0, nowNs + errorNs));
+  /** Makes a gap from the last promise until the next batch is sent. */
+  void lose() {
+    hasLoss = true;
   }
 
   /**
    * Passes over the records before an offset, which become a gap from the last promise until now.
    */
-  void lose(long untilOffset, long nowNs) {
+  void lose(long untilOffset) {
     fetchedUntil = new Place(untilOffset, -1);
-    loseUntil(nowNs);
+    lose();
   }
 
   /**
@@ -256,9 +256,9 @@ final class Partition {
   }
 
   /** Takes the settings that a look has read, before that look itself. */
-  void follow(Brokers.Policy newer, long nowNs) {
+  void follow(Brokers.Policy newer) {
     if (hasUncheckedHoles() && (policy.mayBeCompacted() || newer.mayBeCompacted())) {
-      loseUntil(nowNs);
+      lose();
     }
     policy = newer;
     isPolicyFresh = true;
@@ -276,11 +276,11 @@ final class Partition {
   }
 
   /** Takes the latest time before which a producer has missed events, before a look's progress. */
-  void producersMissed(long untilNs, long nowNs) {
+  void producersMissed(long untilNs) {
     if (untilNs > tellingUntilNs) {
       LOG.warn("a connector has taken a new snapshot. The changes that led to it are a gap");
       tellingUntilNs = untilNs;
-      loseUntil(nowNs);
+      lose();
     }
   }
 
@@ -363,7 +363,7 @@ final class Partition {
     }
     fetchedBytes += bytes;
     batchBytes = refused.records.size() > 1 ? bytes / 2 : batchBytes;
-    losses.addAll(refused.header.losses());
+    hasLoss |= refused.hasLoss;
     progress.unread(refused.reachedBeforeNs);
   }
 
@@ -409,38 +409,39 @@ final class Partition {
             : 0;
     boolean isReading =
         next.offset > position && progress.hasBacklog(next.offset) && progress.isBehind(lookedNs);
-    if (isReading
-        || (isAtStableEnd
+    long answers = reading.reader.answersFor(topic.name());
+    boolean isGettingSchemas = awaitsSchema() && answers > sentAnswers;
+    sentAnswers = answers;
+    if (isReading || isGettingSchemas || (isAtStableEnd
             && lookedNs > sentLookNs
             && progress.awaitsTransaction(next.offset, log.delayNs()))) {
       backlogNs = RelayBatch.ANY_TIME;
     }
     sentLookNs = lookedNs;
+boolean hasOnlySeconds = errorNs > 0 && taken.stream().anyMatch(Fetched::hasOnlyItsSecond);
     RelayBatch.Header header =
         new RelayBatch.Header(
             log,
             position,
             next.offset,
-            errorNs > 0 && taken.stream().anyMatch(Fetched::hasOnlyItsSecond)
-                ? Protocol.MAX_ERROR_NS
+            hasOnlySeconds ? Protocol.MAX_ERROR_NS
                 : errorNs,
             followsRecords ? 0 : Math.max(0, readUntilNs - log.delayNs()),
             Math.max(0, vouchedNs - log.delayNs()),
-            List.copyOf(losses),
+            List.of(),
             false,
             progress.bookmark(next.epoch).pack(),
-            backlogNs == 0 ? null : backlogNs,
-            null);
-    losses.clear();
-    RelayBatch batch = new RelayBatch(header, taken.stream().map(Fetched::entry).toList());
+            backlogNs == 0 ? null : backlogNs, null, hasOnlySeconds ? errorNs : null);
+    boolean tellsLoss = hasLoss;
+ hasLoss = false;
+ List<RelayBatch.Entry> entries = taken.stream().map(Fetched::entry).toList();
     sentAtNs = System.nanoTime();
     sent =
         new Sent(
             header,
-            taken,
-            reachedBeforeNs,
+            taken, tellsLoss, reachedBeforeNs,
             CompletableFuture.supplyAsync(
-                () -> relay.send(batch, index -> "at offset " + taken.get(index).place.offset),
+                () -> relay.send(new RelayBatch(tellsLoss ? header.with(relay.lossUntilNow(0, errorNs)) : header, entries), index -> "at offset " + taken.get(index).place.offset),
                 Thread::startVirtualThread));
   }
 }

@@ -72,6 +72,11 @@ final class RecordReader {
     return format;
   }
 
+  /** How many questions about a topic's schemas the registry has answered. */
+  long answersFor(String topic) {
+    return registry == null ? 0 : registry.answersFor(topic + "-value") + registry.answersFor(topic + "-key");
+  }
+
   /** Asks for the schemas that a record needs, and does not wait for them. */
   void prepare(ConsumerRecord<byte[], byte[]> record) {
     if (registry != null && SchemaRegistry.namesSchema(record.value())) {

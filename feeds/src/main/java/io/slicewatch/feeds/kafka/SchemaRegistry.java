@@ -101,6 +101,8 @@ final class SchemaRegistry {
   private final Semaphore turns = new Semaphore(MOST_AT_ONCE, true);
   private final Map<Name, CompletableFuture<ValueReader>> readers = new ConcurrentHashMap<>();
 
+  private final Map<String, Long> answersBySubject = new ConcurrentHashMap<>();
+
   /** The address that answered last. */
   private volatile int answering;
 
@@ -169,11 +171,11 @@ final class SchemaRegistry {
   private ValueReader fetch(Name name) {
     int id = name.id;
     String path = "/schemas/ids/" + id + "?subject=" + encoded(name.subject);
-    JsonNode schema = get(path, 1);
+    JsonNode schema = getFor(name, path);
     if (schema.isMissingNode()) {
       // Subjects need not be named after topics.
       path = "/schemas/ids/" + id;
-      schema = get(path, 1);
+      schema = getFor(name, path);
     }
     String type = schema.path("schemaType").asString("AVRO");
     if (type.equals("PROTOBUF")) {
@@ -200,6 +202,17 @@ final class SchemaRegistry {
       throw new KafkaProblem(
           "cannot use the registry's schema " + id + ": " + e.getMessage(), true);
     }
+  }
+
+  private JsonNode getFor(Name name, String path) {
+    JsonNode schema = get(path, 1);
+    answersBySubject.merge(name.subject, 1L, Long::sum);
+    return schema;
+  }
+
+  /** How many questions about a subject's schemas have been answered. */
+  long answersFor(String subject) {
+    return answersBySubject.getOrDefault(subject, 0L);
   }
 
   private Registered withReferences(JsonNode schema, String query) {

@@ -232,7 +232,7 @@ final class StartOffsets {
   }
 
   private RelayBatch.Loss untilNow() {
-    return new RelayBatch.Loss(RelayBatch.Cause.LATE, 0, nowNs() + errorNs);
+    return new Relay(nodes.forLog(0)).lossUntilNow(0, errorNs);
   }
 
   /** Tells whether the partition starts where this command says, and not where another did. */
@@ -254,7 +254,7 @@ final class StartOffsets {
     }
     if (first > 0 && nowNs() - startNs > MILLISECONDS.toNanos(STARTING_MS)) {
       losses.add(
-          new RelayBatch.Loss(RelayBatch.Cause.LATE, Math.max(1, startNs), nowNs() + errorNs));
+          relay.lossUntilNow(Math.max(1, startNs), errorNs));
       LOG.warn("offsets 0 to {} of {} were deleted unread, and are a gap", first - 1, id);
     }
     return send(log, start, losses, new Bookmark(epoch, epoch, false).pack(), relay).position()
@@ -321,7 +321,7 @@ final class StartOffsets {
       LOG.warn(
           "an early release left {} with no epoch, so its offsets may have been used again. That is a gap",
           id);
-      partition.loseUntil(nowNs());
+      partition.lose();
     }
     return partition;
   }
@@ -345,7 +345,7 @@ final class StartOffsets {
           true);
     }
     LOG.warn("offsets {} to {} of {} were deleted unread, and are a gap", next, start - 1, id);
-    partition.lose(start, nowNs());
+    partition.lose(start);
     return true;
   }
 

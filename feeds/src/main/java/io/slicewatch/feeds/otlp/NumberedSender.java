@@ -1,5 +1,8 @@
 package io.slicewatch.feeds.otlp;
 
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.function.Consumer;
+import java.util.TreeSet;
 import io.slicewatch.feeds.RareWarning;
 import io.slicewatch.feeds.Relay;
 import io.slicewatch.traces.relay.RelayBatch;
@@ -34,8 +37,9 @@ final class NumberedSender {
   /** A sender has a record every second or so, and this allows for its pauses. */
   private static final long BETWEEN_RECORDS_NS = Duration.ofSeconds(10).toNanos();
 
-  // A bookmark is the latest time of any record. If any of these flags is set, it is instead the
-  // complement of that time, rounded up, with the flags in its lowest bits. Logs hold it.
+  // A bookmark is the complement of a sum: the latest time of any record, rounded up to the grain,
+  // a hash of the receiver's types, and these flags. Release 0.2.0 wrote that time alone. Logs hold it.
+  private static final long GRAIN_NS = 1_000_000;
   private static final long AWAITS_NUMBERS = 1;
   private static final long HAS_LOST_NUMBERS = 2;
   private static final long HAS_CLOSED = 4;
@@ -45,11 +49,13 @@ final class NumberedSender {
    * What all of a receiver's senders share.
    *
    * @param unordered relays records that are placed by their times alone
+   * @param loses makes gaps for the receiver's types, in its own log
    */
   record Shared(
       OtlpSettings settings,
       LongSupplier clock,
       Function<List<OtlpRecord>, Receipt> unordered,
+ Consumer<List<RelayBatch.Loss>> loses,
       RareWarning missing,
       RareWarning reused) {}
 
@@ -69,6 +75,7 @@ final class NumberedSender {
   private final Shared shared;
   private final RelayedLog log;
   private final Relay relay;
+  private final long typesHash;
   private final List<Hole> holes = new ArrayList<>();
   private final List<RelayBatch.Loss> losses = new ArrayList<>();
   private long position = RelayBatch.NO_POSITION;
@@ -88,10 +95,15 @@ final class NumberedSender {
    */
   private long wholeFrom;
 
+  /** A receiver with other types has passed numbers before this, and may have ignored their records. */
+  private long foreignUntil;
+
   NumberedSender(String name, Shared shared, Relay relay) {
     this.shared = shared;
     this.log = shared.settings.logOf(name);
     this.relay = relay;
+    String types = new TreeSet<>(shared.settings.types()).toString();
+    this.typesHash = Math.floorMod(Hashing.komihash5_0().hashCharsToLong(types), GRAIN_NS) & ~FLAGS;
   }
 
   /** Returns once the cluster has each record, or a gap in its place. */
@@ -117,17 +129,20 @@ final class NumberedSender {
       }
     }
     List<OtlpRecord> overtaken = new ArrayList<>();
+    List<OtlpRecord> foreign = new ArrayList<>();
     for (OtlpRecord record : unsent.values()) {
       if (holes.stream()
           .anyMatch(hole -> hole.has(record) && !hole.filled.contains(record.sequence()))) {
         overtaken.add(record);
       } else if (record.timeNs() > latestNs) {
         clashing.add(record);
-      } else if (record.sequence() < wholeFrom) {
+      } else if (record.sequence() < foreignUntil) {
+ foreign.add(record);
+} else if (record.sequence() < wholeFrom) {
         outcome = outcome.and(Receipt.rejected(record, "it came too late, unless it is a repeat"));
       }
     }
-    outcome = outcome.and(shared.unordered.apply(overtaken)).and(lose(clashing));
+    outcome = outcome.and(shared.unordered.apply(overtaken)).and(lose(clashing)).and(refuse(foreign));
     hasClosed |= closes(overtaken);
     holes.forEach(hole ->
         overtaken.stream().filter(hole::has).forEach(each -> hole.filled.add(each.sequence())));
@@ -187,7 +202,7 @@ final class NumberedSender {
 
   /** Gives null if another receiver had moved the position, so that nothing was taken. */
   private RelayBatch.@Nullable Receipt send(List<OtlpRecord> run) {
-    long nowNs = shared.clock.getAsLong();
+    long nowNs = timeAfter(run);
     List<Hole> awaited = new ArrayList<>(holes);
     if (!run.isEmpty() && run.getFirst().sequence() > position) {
       long afterNs = run.getFirst().timeNs();
@@ -212,7 +227,7 @@ final class NumberedSender {
         (awaited.isEmpty() ? 0 : AWAITS_NUMBERS)
             | (hasLostNumbers ? HAS_LOST_NUMBERS : 0)
             | (closes ? HAS_CLOSED : 0);
-    long bookmark = flags == 0 ? newestNs : ~(((newestNs + FLAGS) & ~FLAGS) | flags);
+    long bookmark = ~(Math.ceilDiv(newestNs, GRAIN_NS) * GRAIN_NS + typesHash + flags);
     RelayBatch.Header header =
         new RelayBatch.Header(
             log,
@@ -243,19 +258,62 @@ final class NumberedSender {
     return receipt;
   }
 
+  /** The present. If records seem to be from the future, this host may have been suspended. */
+  private long timeAfter(List<OtlpRecord> run) {
+    long nowNs = shared.clock.getAsLong();
+    boolean isBehind = run.stream().anyMatch(record -> record.timeNs() > nowNs + DISORDER_NS);
+    return isBehind ? relay.latestNs() : nowNs;
+  }
+
   /** Goes on from where another receiver, or an earlier one, has left the sender. */
   private void adopt(RelayBatch.Receipt kept) {
     long bookmark = Objects.requireNonNullElse(kept.bookmark(), 0L);
+    long knownNs = latestNs;
+    boolean hasMoved = kept.position() > position;
     position = Math.max(0, kept.position());
     long flags = bookmark < 0 ? ~bookmark & FLAGS : 0;
-    latestNs = bookmark < 0 ? ~bookmark & ~FLAGS : bookmark;
+    latestNs = bookmark < 0 ? ~bookmark / GRAIN_NS * GRAIN_NS : bookmark;
+    if (hasMoved && bookmark < 0 && ~bookmark % GRAIN_NS - flags != typesHash) {
+      foreignUntil = position;
+      if (knownNs > 0) {
+        loseForeignSince(knownNs);
+      }
+    }
     hasLostNumbers |= (flags & (AWAITS_NUMBERS | HAS_LOST_NUMBERS)) != 0;
     hasClosed |= (flags & HAS_CLOSED) != 0;
     wholeFrom = hasLostNumbers ? position : 0;
     if ((flags & AWAITS_NUMBERS) != 0) {
-      long untilNs = Math.min(latestNs, shared.clock.getAsLong()) + 2 * DISORDER_NS;
+      long untilNs = latestNs + 2 * DISORDER_NS;
       losses.add(new RelayBatch.Loss(RelayBatch.Cause.OVERFLOW, 0, untilNs));
     }
+  }
+
+  private Receipt refuse(List<OtlpRecord> foreign) {
+    if (foreign.isEmpty()) {
+      return Receipt.COUNTED;
+    }
+    loseForeignSince(foreign.stream().mapToLong(OtlpRecord::timeNs).min().orElseThrow());
+    return new Receipt(foreign.size(), whyForeign());
+  }
+
+  /** The sender's own log has the other receiver's types, so a gap in that would not do. */
+  private void loseForeignSince(long timeNs) {
+    shared.reused.warn(whyForeign());
+    long untilNs = latestNs + 2 * DISORDER_NS;
+    shared.loses.accept(
+        List.of(
+            new RelayBatch.Loss(RelayBatch.Cause.LATE, 0, untilNs),
+            new RelayBatch.Loss(RelayBatch.Cause.LATE, Math.max(1, timeNs - 2 * DISORDER_NS), untilNs)));
+  }
+
+  private String whyForeign() {
+    return "records of %s are a gap, since a receiver with other --types has had their numbers. Give all its receivers the same"
+        .formatted(log.name());
+  }
+
+  /** Whether it may go on at a receiver with other types, so that this one must not forget it. */
+  boolean isContested() {
+    return foreignUntil > 0 && !hasClosed;
   }
 
   private static boolean closes(List<OtlpRecord> records) {
@@ -287,10 +345,7 @@ final class NumberedSender {
     shared.reused.warn(message);
     long fromNs = clashing.stream().mapToLong(OtlpRecord::timeNs).min().orElseThrow();
     losses.add(
-        new RelayBatch.Loss(
-            RelayBatch.Cause.LATE,
-            Math.max(1, fromNs - DISORDER_NS),
-            shared.clock.getAsLong() + DISORDER_NS));
+        relay.lossUntilNow(Math.max(1, fromNs - DISORDER_NS), DISORDER_NS));
     return new Receipt(clashing.size(), message);
   }
 }

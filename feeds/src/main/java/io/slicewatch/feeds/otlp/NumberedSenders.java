@@ -1,5 +1,7 @@
 package io.slicewatch.feeds.otlp;
 
+import io.slicewatch.traces.relay.RelayBatch;
+import java.util.function.Consumer;
 import io.slicewatch.feeds.Nodes;
 import io.slicewatch.feeds.RareWarning;
 import io.slicewatch.feeds.Relay;
@@ -25,6 +27,8 @@ final class NumberedSenders {
   /** The cluster is asked again where a sender stands that has been idle for this long. */
   private static final long REMEMBERED_NS = Duration.ofSeconds(30).toNanos();
 
+  private static final long CONTESTED_NS = Duration.ofDays(1).toNanos();
+
   /** A sender, with the last work that it has been given. */
   private record Turn(NumberedSender sender, CompletableFuture<Receipt> work, long givenNs) {}
 
@@ -39,11 +43,11 @@ final class NumberedSenders {
       OtlpSettings settings,
       Nodes nodes,
       LongSupplier clock,
-      Function<List<OtlpRecord>, Receipt> unordered) {
+      Function<List<OtlpRecord>, Receipt> unordered, Consumer<List<RelayBatch.Loss>> loses) {
     this.nodes = nodes;
     this.shared =
         new NumberedSender.Shared(
-            settings, clock, unordered, new RareWarning(LOG), new RareWarning(LOG));
+            settings, clock, unordered, loses, new RareWarning(LOG), new RareWarning(LOG));
   }
 
   /** Completes once the cluster has each of a sender's records, or a gap in its place. */
@@ -72,7 +76,8 @@ final class NumberedSenders {
                   } else if (last.sender.awaitsNumbers()) {
                     return after(last, _ -> Receipt.COUNTED);
                   }
-                  return settledUntilNs - last.givenNs < REMEMBERED_NS ? last : null;
+                  long keptNs = last.sender.isContested() ? CONTESTED_NS : REMEMBERED_NS;
+return settledUntilNs - last.givenNs < keptNs ? last : null;
                 }));
   }
 

@@ -31,10 +31,14 @@ final class OpenExports {
   /** What has reached the receiver before this time has been seen. */
   private long seenUntilNs;
 
+  /** The cluster's time at the last look. */
+  private long lookedAtNs;
+
   OpenExports(LongSupplier clock, LongSupplier monotonic) {
     this.clock = clock;
     this.monotonic = monotonic;
     seenUntilNs = clock.getAsLong();
+    lookedAtNs = seenUntilNs;
     lookedNs = monotonic.getAsLong();
     graceUntilNs = lookedNs;
   }
@@ -63,16 +67,19 @@ final class OpenExports {
   synchronized long settledUntilNs() {
     long timeNs = clock.getAsLong();
     long nowNs = monotonic.getAsLong();
-    if (nowNs - lookedNs > STALL_NS) {
+    // Only the cluster's clock shows a suspension of this host.
+    long passedNs = Math.max(nowNs - lookedNs, timeNs - lookedAtNs);
+    if (passedNs > STALL_NS) {
       // A receiver that is always slow must still move on, so stalls extend one grace only so far.
       boolean isSpent = lookedNs - graceFromNs > LONGEST_GRACE_NS;
       if (!isInGrace() || isSpent) {
         graceFromNs = nowNs;
-        seenUntilNs = timeNs - (nowNs - lookedNs);
+        seenUntilNs = timeNs - passedNs;
       }
-      graceUntilNs = Math.max(graceUntilNs, nowNs + Math.min(nowNs - lookedNs, LONGEST_GRACE_NS));
+      graceUntilNs = Math.max(graceUntilNs, nowNs + Math.min(passedNs, LONGEST_GRACE_NS));
     }
     lookedNs = nowNs;
+    lookedAtNs = timeNs;
     seenUntilNs = isInGrace() ? seenUntilNs : timeNs;
     return arrivalsNs.isEmpty() ? seenUntilNs : arrivalsNs.firstEntry().getValue();
   }

@@ -29,7 +29,7 @@ public final class OtlpReceiver {
     isNumbered = settings.isNumbered();
     open = new OpenExports(clock, System::nanoTime);
     own = new ReceiverLog(settings, new Relay(nodes.forLog(0)), clock, open);
-    senders = new NumberedSenders(settings, nodes, clock, own::add);
+    senders = new NumberedSenders(settings, nodes, clock, own::add, own::lose);
   }
 
   /**

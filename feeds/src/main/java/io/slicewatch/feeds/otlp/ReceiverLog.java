@@ -1,5 +1,6 @@
 package io.slicewatch.feeds.otlp;
 
+import java.util.stream.Stream;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.slicewatch.feeds.Relay;
@@ -34,11 +35,11 @@ final class ReceiverLog {
 
   private static final class Export {
     final List<OtlpRecord> records;
+    final List<RelayBatch.Loss> losses;
     final CompletableFuture<Receipt> accepted = new CompletableFuture<>();
     Receipt outcome = Receipt.COUNTED;
 
-    Export(List<OtlpRecord> records) {
-      this.records = records;
+    Export(List<OtlpRecord> records, List<RelayBatch.Loss> losses) { this.records = records; this.losses = losses;
     }
   }
 
@@ -82,10 +83,15 @@ final class ReceiverLog {
 
   /** Returns once the cluster has the records. Any thread may call it. */
   Receipt add(List<OtlpRecord> records) {
-    if (records.isEmpty()) {
-      return Receipt.COUNTED;
-    }
-    Export export = new Export(records);
+    return records.isEmpty() ? Receipt.COUNTED : await(new Export(records, List.of()));
+  }
+
+  /** Does the same for gaps. */
+  void lose(List<RelayBatch.Loss> gaps) {
+    await(new Export(List.of(), gaps));
+  }
+
+  private Receipt await(Export export) {
     waiting.add(export);
     return export.accepted.join();
   }
@@ -120,21 +126,20 @@ final class ReceiverLog {
         }
       }
     }
-    do {
-      List<Unsent> batch = new ArrayList<>();
+    List<RelayBatch.Loss> gaps = exports.stream().flatMap(export -> export.losses.stream()).toList();
+    do { List<Unsent> batch = new ArrayList<>();
       for (int bytes = 0; bytes < OtlpRecord.MAX_BYTES && !unsent.isEmpty(); ) {
         batch.add(unsent.remove());
         bytes += RelayBatch.sizeOf(batch.getLast().record.entry());
       }
-      if (!send(batch, unsent.isEmpty() ? promiseNs : 0)) {
-        return false;
-      }
+      if (!send(batch, gaps, unsent.isEmpty() ? promiseNs : 0)) { return false; }
+ gaps = List.of();
     } while (!unsent.isEmpty());
     exports.forEach(export -> export.accepted.complete(export.outcome));
     return true;
   }
 
-  private boolean send(List<Unsent> unsent, long promiseNs) {
+  private boolean send(List<Unsent> unsent, List<RelayBatch.Loss> gaps, long promiseNs) {
     List<OtlpRecord> records = unsent.stream().map(Unsent::record).toList();
     long nowNs = clock.getAsLong();
     if (!settings.isNumbered() && nowNs > gapUntilNs - RENEW_BEFORE_NS) {
@@ -154,9 +159,7 @@ final class ReceiverLog {
             next,
             errorNs,
             promiseNs,
-            0,
-            losses,
-            false,
+            0, Stream.concat(losses.stream(), gaps.stream()).toList(), false,
             bookmark,
             open.isInGrace() ? RelayBatch.ANY_TIME : null,
             new RelayBatch.Ids(

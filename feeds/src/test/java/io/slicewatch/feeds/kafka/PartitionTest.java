@@ -27,12 +27,21 @@ class PartitionTest implements Nodes {
   private static final long CHANGE_MS = 1_800_000_000_000L;
   private static final Brokers.Copies ALONE = new Brokers.Copies(1, List.of(), List.of(0));
 
-  private final List<RelayBatch> taken = new CopyOnWriteArrayList<>();
+  final List<RelayBatch> taken = new CopyOnWriteArrayList<>();
 
   private long errorNs;
+  private long suspendedNs;
 
   /** What the brokers say of the topic. */
   private Brokers.Policy policy = new Brokers.Policy(false, 2);
+
+  @Test
+  void aGapEndsByTheClustersClockAlsoJustAfterASuspension() throws InterruptedException {
+    suspendedNs = 12_000_000_000L;
+
+    assertThat(lossesAfterHoles(partition(true)))
+        .containsExactly(new RelayBatch.Loss(RelayBatch.Cause.LATE, 0, NOW_NS + suspendedNs));
+  }
 
   @Test
   void aBatchThatIsTooLargeIsHalvedAndALoneRecordBecomesABadOne() throws InterruptedException {
@@ -137,7 +146,7 @@ class PartitionTest implements Nodes {
                 new Brokers.End(0, true, 7), twoOfThree, partition.fetchedUntil(), NOW_NS, NOW_NS);
     look.run();
     assertThat(partition.needsPolicy()).isTrue();
-    partition.follow(new Brokers.Policy(false, 3), NOW_NS);
+    partition.follow(new Brokers.Policy(false, 3));
     look.run();
     advanceUntil(partition, partition::isWatched);
 
@@ -158,6 +167,8 @@ class PartitionTest implements Nodes {
     errorNs = 50;
     assertThat(batchOf(false, "c", "mariadb").errorNs()).isEqualTo(1_000_000_000);
     assertThat(batchOf(false, "c", "postgresql").errorNs()).isEqualTo(50);
+assertThat(batchOf(false, "c", "mariadb").errorOfSecondsNs()).isEqualTo(50);
+assertThat(batchOf(false, "c", "postgresql").errorOfSecondsNs()).isNull();
   }
 
   @Test
@@ -171,7 +182,7 @@ class PartitionTest implements Nodes {
     Partition partition = open(true, 1);
     partition.tellOfMissesAfter(100);
     for (long missedNs : new long[] {99, 200, 200}) {
-      partition.producersMissed(missedNs, NOW_NS);
+      partition.producersMissed(missedNs);
       int sent = taken.size();
       advanceUntil(partition, () -> taken.size() > sent);
     }
@@ -269,13 +280,13 @@ class PartitionTest implements Nodes {
 
   private void look(Partition partition) {
     if (partition.needsPolicy()) {
-      partition.follow(policy, NOW_NS);
+      partition.follow(policy);
     }
     Partition.Place fetched = partition.fetchedUntil();
     partition.looked(new Brokers.End(fetched.offset(), true, 7), ALONE, fetched, NOW_NS, NOW_NS);
   }
 
-  private static void advanceUntil(Partition partition, BooleanSupplier done)
+  static void advanceUntil(Partition partition, BooleanSupplier done)
       throws InterruptedException {
     while (!done.getAsBoolean()) {
       assertThat(partition.advance()).isTrue();
@@ -299,6 +310,6 @@ class PartitionTest implements Nodes {
 
   @Override
   public RelayBatch.Time time() {
-    return new RelayBatch.Time(NOW_NS, 0);
+    return new RelayBatch.Time(NOW_NS + suspendedNs, 0);
   }
 }

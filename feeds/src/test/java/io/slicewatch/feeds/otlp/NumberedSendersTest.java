@@ -18,15 +18,62 @@ import org.junit.jupiter.api.Test;
 class NumberedSendersTest implements Nodes {
   private static final long SECOND = 1_000_000_000;
 
-  private NumberedSenders senders = receiver();
+  
   private final List<Long> takenSeconds = new ArrayList<>();
   private final List<RelayBatch.Loss> losses = new ArrayList<>();
+  private final List<RelayBatch.Loss> ownLosses = new ArrayList<>();
+  private NumberedSenders senders = receiver();
+  private long clusterNs = 1000 * SECOND;
   private long position = RelayBatch.NO_POSITION;
   private @Nullable Long bookmark;
   private long promiseNs;
   private long closingNumber = -1;
   private boolean isClosed;
   private final CompletableFuture<Boolean> release = new CompletableFuture<>();
+
+  @Test
+  void recordsThatAReceiverOfOtherTypesHasPassedAreAGap() {
+    send(100, 0, 1);
+    senders = receiver("capture");
+
+    assertThat(send(100, 0, 1, 2).rejected()).isEqualTo(2);
+    assertThat(ownLosses).contains(new RelayBatch.Loss(RelayBatch.Cause.LATE, 98 * SECOND, 104 * SECOND));
+  }
+
+  @Test
+  void soAreThoseThatReachedOnlyThatReceiver() {
+    send(100, 0);
+    receiver("login").add("shop", records(100, 1, 2, 3)).join();
+
+    assertThat(send(100, 4)).isEqualTo(Receipt.COUNTED);
+    assertThat(ownLosses).contains(new RelayBatch.Loss(RelayBatch.Cause.LATE, 98 * SECOND, 105 * SECOND));
+  }
+
+  @Test
+  void aSuccessorWithMoreTypesOrOfANewerReleaseMakesNoGap() {
+    position = 1;
+    bookmark = 100 * SECOND + 1234;
+    assertThat(send(100, 0, 1)).isEqualTo(Receipt.COUNTED);
+    senders = receiver("tick", "tock");
+    assertThat(send(100, 2)).isEqualTo(Receipt.COUNTED);
+    senders = receiver("tock", "tick");
+    assertThat(send(100, 2, 3)).isEqualTo(Receipt.COUNTED);
+
+    assertThat(takenSeconds).containsExactly(101L, 102L, 103L);
+    assertThat(ownLosses).isEmpty();
+    assertThat(losses).isEmpty();
+  }
+
+  @Test
+  void theGapOfMissingNumbersIsWholeAlsoJustAfterASuspension() {
+    send(1000, 0);
+    clusterNs = 1012 * SECOND;
+    send(1000, 12);
+    senders.settle(1020 * SECOND);
+    send(1000, 13);
+
+    assertThat(losses).containsExactly(new RelayBatch.Loss(RelayBatch.Cause.OVERFLOW, 999 * SECOND, 1014 * SECOND));
+  }
 
   @Test
   void requestsThatOverlapOrAreOutOfOrderInsideCountEachRecordOnce() {
@@ -120,13 +167,15 @@ class NumberedSendersTest implements Nodes {
             new RelayBatch.Loss(RelayBatch.Cause.OVERFLOW, 101 * SECOND, 112 * SECOND));
   }
 
-  private NumberedSenders receiver() {
+  private NumberedSenders receiver() { return receiver("tick"); }
+
+ private NumberedSenders receiver(String... types) {
     return new NumberedSenders(
         new OtlpSettings(
             "otlp",
             new InetSocketAddress(0),
             null,
-            List.of("tick"),
+            List.of(types),
             Duration.ZERO,
             Duration.ofSeconds(5),
             true),
@@ -134,8 +183,7 @@ class NumberedSendersTest implements Nodes {
         () -> 1000 * SECOND,
         overtaken -> {
           overtaken.forEach(record -> takenSeconds.add(record.timeNs() / SECOND));
-          return Receipt.COUNTED;
-        });
+          return Receipt.COUNTED; }, ownLosses::addAll);
   }
 
   /** Each record's time is its number, in seconds after a start. */
@@ -181,6 +229,6 @@ class NumberedSendersTest implements Nodes {
 
   @Override
   public RelayBatch.Time time() {
-    throw new UnsupportedOperationException();
+    return new RelayBatch.Time(clusterNs, 0);
   }
 }

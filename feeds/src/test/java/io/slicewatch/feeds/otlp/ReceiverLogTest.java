@@ -59,7 +59,9 @@ class ReceiverLogTest implements Nodes {
       CompletableFuture<HttpResponse<String>> answer =
           http.sendAsync(export(server), HttpResponse.BodyHandlers.ofString());
       held.await();
-      nowNs.set(105 * SECOND);
+      while (nowNs.addAndGet(SECOND / 2) < 105 * SECOND) {
+        assertThat(open.settledUntilNs()).isEqualTo(100 * SECOND);
+      }
       log.step();
       boolean _ = isAccepted ? relayed.complete(true) : relayed.cancel(false);
       assertThat(answer.get().statusCode()).isEqualTo(isAccepted ? 200 : 503);
@@ -72,6 +74,14 @@ class ReceiverLogTest implements Nodes {
     } finally {
       server.stop(0);
     }
+  }
+
+  @Test
+  void aSuspensionIsAPauseToo() {
+    OpenExports open = new OpenExports(nowNs::get, () -> 0);
+    nowNs.set(112 * SECOND);
+
+    assertThat(open.settledUntilNs()).isEqualTo(100 * SECOND);
   }
 
   @Test

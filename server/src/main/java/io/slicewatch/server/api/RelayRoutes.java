@@ -34,6 +34,7 @@ final class RelayRoutes {
   private static final long MAX_POSITION = Long.MAX_VALUE / 2;
   private static final long MAX_SPAN_NS = Duration.ofDays(365).toNanos();
   private static final int MAX_LOSSES = 1000;
+  private static final long MOST_UNMEASURED_NS = Duration.ofMillis(500).toNanos();
 
   private final ClusterAccess cluster;
   private final EventRoutes events;
@@ -86,7 +87,7 @@ final class RelayRoutes {
         new RelayedEvents(
             batch,
             rules,
-            clock().calendarSkewNs(),
+            this::skewSinceNs,
             type -> call.mayEmit(type, rules.renames()),
             cluster.map().level());
     Post post = read.toPost();
@@ -104,6 +105,20 @@ final class RelayRoutes {
                   other.expected(), 0, 0, 0, 0, null, knowsBookmarks ? other.bookmark() : null);
           default -> throw HttpFailure.unavailable("the lane did not take the batch");
         });
+  }
+
+  /**
+   * How far a wall clock's dates from this one on may be from cluster time. A large step of this node's wall clock alone would make
+   * needless gaps, so the batch waits until the leader has measured all.
+   *
+   * @param dateNs {@link Long#MAX_VALUE} for a batch that has none
+   */
+  private long skewSinceNs(long dateNs) {
+    long unmeasuredNs = dateNs == Long.MAX_VALUE ? 0 : clock().unmeasuredSkewNs();
+    if (unmeasuredNs > MOST_UNMEASURED_NS) {
+      throw HttpFailure.unavailable("this node's wall clock has just been set");
+    }
+    return clock().mostSkewSinceNs(dateNs) + unmeasuredNs;
   }
 
   private static RelayBatch batchIn(byte[] body) {
@@ -137,7 +152,8 @@ final class RelayRoutes {
         within(header.from(), RelayBatch.NO_POSITION, MAX_POSITION)
             && within(header.next(), header.from() + batch.records().size(), MAX_POSITION)
             && within(header.errorNs(), 0, MAX_SPAN_NS)
-            && within(log.delayNs(), 0, MAX_SPAN_NS)
+            && within(Objects.requireNonNullElse(header.errorOfSecondsNs(), 0L), 0, MAX_SPAN_NS)
+&& within(log.delayNs(), 0, MAX_SPAN_NS)
             && within(header.promiseNs(), 0, MAX_POSITION)
             && header.losses().size() <= MAX_LOSSES
             && (hashes.isEmpty() || hashes.size() == batch.records().size())

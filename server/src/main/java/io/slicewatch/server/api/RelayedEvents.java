@@ -1,5 +1,8 @@
 package io.slicewatch.server.api;
 
+import java.util.stream.Stream;
+import java.util.stream.LongStream;
+import java.util.function.LongUnaryOperator;
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.cluster.map.Release;
 import io.slicewatch.engine.Sources;
@@ -41,12 +44,18 @@ final class RelayedEvents {
   /** How far a backlog has got is told from this many records, so one wrong clock cannot say. */
   private static final int RECORDS_THAT_PROMISE = 64;
 
+  private static final long HALF_SECOND_NS = 500_000_000;
+
   private final RelayBatch.Header header;
   private final RelayBatch.@Nullable Ids ids;
   private final RelayedLog log;
   private final List<String> listed;
   private final boolean followsRecords;
+  private final LongUnaryOperator skewSinceNs;
+
+  /** The bound of the records' own timestamps. */
   private final long errorNs;
+
   private final Readings rules;
   private final Declarations declared;
   private final Sources names = new Sources();
@@ -72,13 +81,13 @@ final class RelayedEvents {
   /**
    * Reads a batch.
    *
-   * @param skewNs how far the cluster's time is off the wall clocks. An emitter's times are the
+   * @param skewSinceNs how far the cluster's time has been off the wall clocks since a date. An emitter's times are the
    *     cluster's, but any other producer's are its wall clock's
    * @param mayEmit whether the caller has the right to an event type
    * @param level the cluster's. Lanes compare IDs from the second on
    */
   RelayedEvents(
-      RelayBatch batch, Readings rules, long skewNs, Predicate<String> mayEmit, int level) {
+      RelayBatch batch, Readings rules, LongUnaryOperator skewSinceNs, Predicate<String> mayEmit, int level) {
     ids = level >= Release.SECOND_LEVEL ? batch.header().ids() : null;
     header = batch.header();
     this.rules = rules;
@@ -87,7 +96,8 @@ final class RelayedEvents {
     TraceOptions layout = log.layout();
     List<String> given = Objects.requireNonNullElse(log.types(), List.of());
     listed = layout == null ? given : rules.widen(given);
-    errorNs = header.errorNs() + (layout == null || header.errorNs() == 0 ? 0 : Math.abs(skewNs));
+    this.skewSinceNs = layout == null || header.errorNs() == 0 ? _ -> 0 : skewSinceNs;
+    errorNs = boundOf(batch.records().stream().mapToLong(RelayBatch.Entry::timeNs));
     List<TypeReading> types = readable(layout != null ? rules.spelt : rules.plain);
     declared = Declarations.of(types, Objects.requireNonNullElse(layout, EMITTER_LAYOUT));
     unread = new UnreadRecords(log.delayNs() + errorNs, errorNs);
@@ -123,6 +133,17 @@ final class RelayedEvents {
         loseUnlisted(records, Declarations.of(unlisted, layout));
       }
     }
+  }
+
+  private long boundOf(LongStream timesNs) {
+    long statedNs = header.errorOfSecondsNs() == null ? header.errorNs() : HALF_SECOND_NS + header.errorOfSecondsNs();
+ return statedNs + skewSinceNs.applyAsLong(timesNs.min().orElse(Long.MAX_VALUE));
+  }
+
+  /** A bound is the same either way, and one of over a second is a gap. */
+  private long middleOf(long timeNs) {
+    boolean isCut = header.errorOfSecondsNs() != null && timeNs % (2 * HALF_SECOND_NS) == 0;
+    return isCut ? timeNs + HALF_SECOND_NS : timeNs;
   }
 
   private List<TypeReading> readable(List<TypeReading> types) {
@@ -245,7 +266,7 @@ final class RelayedEvents {
       return unread(decoder, entry);
     }
     for (; event < events.size(); event++) {
-      addLine(number, events, event, timeNs);
+      addLine(number, events, event, middleOf(timeNs));
     }
     return timeNs;
   }
@@ -299,7 +320,7 @@ final class RelayedEvents {
   private long unread(RecordDecoder reader, RelayBatch.Entry entry) {
     boolean isGuess = reader.lastTimeNs() == Events.ABSENT;
     long timeNs = isGuess ? entry.timeNs() : reader.lastTimeNs();
-    unread.add(reader.lastEventNames(), timeNs, isGuess && log.layout() != null);
+    unread.add(reader.lastEventNames(), middleOf(timeNs), isGuess && log.layout() != null);
     return timeNs;
   }
 
@@ -313,11 +334,12 @@ final class RelayedEvents {
       long impliedNs = Math.max(0, backlogNs) - log.delayNs() - 1;
       promiseNs = Math.max(promiseNs, Math.min(impliedNs, header.mostImpliedNs()));
     }
-    Post.OwnTimes times = new Post.OwnTimes(errorNs, promiseNs, header.closes(), log.types());
+    long boundNs = boundOf(Stream.concat(Stream.of(unnamed), linesBySource.values().stream()).flatMap(List::stream).mapToLong(Post.Line::timeNs));
+    Post.OwnTimes times = new Post.OwnTimes(boundNs, promiseNs, header.closes(), log.types());
     List<Post.Part> parts = new ArrayList<>(List.of(part(log.name(), times, unnamed)));
     linesBySource.forEach((source, lines) -> parts.add(part(source, times, lines)));
     if (header.backlogNs() != null) {
-      parts.add(part(log.name(), new Post.OwnTimes(errorNs, header.backlogNs(), false), List.of()));
+      parts.add(part(log.name(), new Post.OwnTimes(boundNs, header.backlogNs(), false), List.of()));
     }
 
     List<Post.Loss> losses = unread.losses();

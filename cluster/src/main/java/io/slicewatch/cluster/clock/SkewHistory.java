@@ -1,0 +1,69 @@
+package io.slicewatch.cluster.clock;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * What a node has seen of the skew, which is how far cluster time is ahead of the nodes' wall
+ * clocks. A record that a wall clock has dated is off by the skew of that moment. That may have
+ * been mended since, or be too new to have been measured.
+ */
+final class SkewHistory {
+  private static final long SAMPLE_EVERY_NS = Duration.ofSeconds(1).toNanos();
+
+  /** Their median outlasts the time that the leader takes to measure a step. */
+  private static final int SAMPLES = 9;
+
+  /** Clocks that were hours fast would otherwise spoil the records of the hours to come. */
+  private static final long MOST_AHEAD_NS = Duration.ofMinutes(1).toNanos();
+
+  /** The sizes of skews, by the latest date that each gave. Later ones are smaller. */
+  private final NavigableMap<Long, Long> sizeByUntilNs = new TreeMap<>();
+
+  /** How far this node's wall clock was ahead of the median of all, lately. */
+  private final Deque<Long> biasesNs = new ArrayDeque<>();
+
+  private long sampledNs;
+
+  /**
+   * Takes a measurement.
+   *
+   * @param ownSkewNs how far cluster time is ahead of this node's own wall clock
+   */
+  void add(long skewNs, long ownSkewNs, long nowNs) {
+    if (biasesNs.isEmpty() || nowNs - sampledNs >= SAMPLE_EVERY_NS) {
+      sampledNs = nowNs;
+      biasesNs.add(skewNs - ownSkewNs);
+      if (biasesNs.size() > SAMPLES) {
+        biasesNs.remove();
+      }
+    }
+    long untilNs = nowNs + Math.clamp(-skewNs, 0, MOST_AHEAD_NS);
+    long sizeNs = Math.abs(skewNs);
+    // Sizes within a sixteenth of each other share an entry, so there are only a few hundred.
+    for (Map.Entry<Long, Long> last = sizeByUntilNs.floorEntry(untilNs);
+        last != null && last.getValue() - last.getValue() / 16 <= Math.abs(skewNs);
+        last = sizeByUntilNs.floorEntry(untilNs)) {
+      sizeNs = Math.max(sizeNs, last.getValue());
+      sizeByUntilNs.remove(last.getKey());
+    }
+    if (sizeNs > mostSinceNs(untilNs)) {
+      sizeByUntilNs.put(untilNs, sizeNs);
+    }
+  }
+
+  /** The largest skew that was measured while wall clocks gave this date, or a later one. */
+  long mostSinceNs(long dateNs) {
+    Map.Entry<Long, Long> first = sizeByUntilNs.ceilingEntry(dateNs);
+    return first == null ? 0 : first.getValue();
+  }
+
+  /** How far this node's wall clock usually is ahead of the median. */
+  long usualBiasNs() {
+    return biasesNs.stream().sorted().skip(biasesNs.size() / 2).findFirst().orElse(0L);
+  }
+}
