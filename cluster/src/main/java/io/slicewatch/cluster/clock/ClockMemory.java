@@ -35,13 +35,13 @@ public final class ClockMemory {
   private static final long SAVE_AFTER_NS = Duration.ofMillis(1500).toNanos();
   public static final String PATH = "clock";
 
-  /** Release 0.1.0 stored only the first two. */
+  /** Release 0.1.0 stored only the first two, and 0.2.0 ignores the last. */
   record Saved(
       long clusterNs,
       long aheadOfWallNs,
       @Nullable Uptime uptime,
       long monotonicNs,
-      @Nullable TimeGuess guess) {
+      @Nullable TimeGuess guess, @Nullable List<SkewHistory.PastSkew> skews) {
     long guessedAtNs() {
       return guess == null ? 0 : guess.atNs();
     }
@@ -103,6 +103,7 @@ public final class ClockMemory {
               if (saved != null) {
                 clock.remember(
                     saved.clusterNs, Objects.requireNonNullElse(saved.guess, TimeGuess.NONE));
+ clock.skews.recall(Objects.requireNonNullElse(saved.skews, List.of()));
               }
               done.run();
             });
@@ -128,7 +129,7 @@ public final class ClockMemory {
       long savedNs = clock.nowNs();
       saved =
           new Saved(
-              savedNs, savedNs - context.wallNs(), uptime, context.monotonicNs(), clock.guess());
+              savedNs, savedNs - context.wallNs(), uptime, context.monotonicNs(), clock.guess(), clock.skews.toSave());
       saving = true;
       context
           .disk()
@@ -189,7 +190,7 @@ public final class ClockMemory {
     long aheadOfWallNs = vote.nowNs() - vote.wallNs();
     return new ClockSnapshot(
         new Saved(
-            vote.nowNs(), aheadOfWallNs, context.uptime(), context.monotonicNs(), vote.guess()),
+            vote.nowNs(), aheadOfWallNs, context.uptime(), context.monotonicNs(), vote.guess(), null),
         vote.errorNs(),
         vote.basis().compareTo(Basis.CORRECTED) >= 0,
         clock.rememberedNs());

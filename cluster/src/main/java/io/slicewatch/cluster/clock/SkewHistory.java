@@ -21,6 +21,12 @@ final class SkewHistory {
   /** Clocks that were hours fast would otherwise spoil the records of the hours to come. */
   private static final long MOST_AHEAD_NS = Duration.ofMinutes(1).toNanos();
 
+  /** Smaller ones are the noise of measuring. */
+  private static final long LEAST_SAVED_NS = Duration.ofMillis(2).toNanos();
+
+  /** The size of a skew, and the latest date that it gave. Nodes store it. */
+  record PastSkew(long untilNs, long sizeNs) {}
+
   /** The sizes of skews, by the latest date that each gave. Later ones are smaller. */
   private final NavigableMap<Long, Long> sizeByUntilNs = new TreeMap<>();
 
@@ -34,7 +40,7 @@ final class SkewHistory {
    *
    * @param ownSkewNs how far cluster time is ahead of this node's own wall clock
    */
-  void add(long skewNs, long ownSkewNs, long nowNs) {
+  synchronized void add(long skewNs, long ownSkewNs, long nowNs) {
     if (biasesNs.isEmpty() || nowNs - sampledNs >= SAMPLE_EVERY_NS) {
       sampledNs = nowNs;
       biasesNs.add(skewNs - ownSkewNs);
@@ -42,6 +48,8 @@ final class SkewHistory {
         biasesNs.remove();
       }
     }
+    // Later ones were dated while this node's own clock had jumped ahead.
+    sizeByUntilNs.tailMap(nowNs + 2 * MOST_AHEAD_NS).clear();
     long untilNs = nowNs + Math.clamp(-skewNs, 0, MOST_AHEAD_NS);
     long sizeNs = Math.abs(skewNs);
     // Sizes within a sixteenth of each other share an entry, so there are only a few hundred.
@@ -57,13 +65,26 @@ final class SkewHistory {
   }
 
   /** The largest skew that was measured while wall clocks gave this date, or a later one. */
-  long mostSinceNs(long dateNs) {
+  synchronized long mostSinceNs(long dateNs) {
     Map.Entry<Long, Long> first = sizeByUntilNs.ceilingEntry(dateNs);
     return first == null ? 0 : first.getValue();
   }
 
+  /** What the node's next process must {@link #recall}. */
+  synchronized List<PastSkew> toSave() {
+    return sizeByUntilNs.entrySet().stream()
+        .filter(each -> each.getValue() > LEAST_SAVED_NS)
+        .map(each -> new PastSkew(each.getKey(), each.getValue()))
+        .toList();
+  }
+
+  /** Call this before the first measurement. */
+  synchronized void recall(List<PastSkew> saved) {
+    saved.forEach(each -> sizeByUntilNs.put(each.untilNs, each.sizeNs));
+  }
+
   /** How far this node's wall clock usually is ahead of the median. */
-  long usualBiasNs() {
+  synchronized long usualBiasNs() {
     return biasesNs.stream().sorted().skip(biasesNs.size() / 2).findFirst().orElse(0L);
   }
 }

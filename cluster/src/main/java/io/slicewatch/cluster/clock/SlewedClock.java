@@ -55,7 +55,7 @@ public final class SlewedClock implements ClusterClock {
   private final LongSupplier monotonicNs;
   private final LongSupplier wallNs;
   private final JumpWatch jumps;
-  private final SkewHistory skews = new SkewHistory();
+  final SkewHistory skews = new SkewHistory();
   private long lookedNs;
   private long leapNs;
   private long leapBeganNs;

@@ -18,6 +18,16 @@ class SkewHistoryTest {
   }
 
   @Test
+  void aSkewThatOnlyAJumpOfThisNodeShowedIsForgotten() {
+    clock.aimAt(3_600_000 * MS);
+    measure(3_600_000, 200);
+    clock.aimAt(0);
+    measure(0, 200);
+
+    assertThat(clock.mostSkewSinceNs(nowNs)).isZero();
+  }
+
+  @Test
   void aStepOfAllWallClocksShowsBeforeItHasBeenMeasured() {
     measure(0, 20_000);
     assertThat(clock.unmeasuredSkewNs()).isZero();
