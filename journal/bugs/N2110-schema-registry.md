@@ -1,6 +1,6 @@
 # N2110: the schema registry gave wrong schemas, or stopped a partition for ever
 
-State: partly fixed
+State: fixed
 
 **Found by** a tester, which is a model, with `finds/kafka/registry_troubles.py` and `finds/kafka/unknown_schemas_stop_partition.py` (N2106). The registry was a stand-in.
 
@@ -16,6 +16,12 @@ State: partly fixed
 
 **What failed.** Keys were at first read only with `--metadata`, or if an option named them. But any option that names metadata lets rules read the key, and `KafkaTest` does so.
 
-**Left of N2106.** No schema is asked for again without end, but 1,500 unknown ones take 3,000 questions. On crowded cores, `values` failed once, with its last record late, and then passed. `keys` failed once, with its last record not judged within 60 s. Neither failure was traced.
+**Many unknown schemas.** 1,500 of them take 3,000 questions, and on crowded cores both cases of the script had failed once, untraced.
+The case `slow`, whose registry takes 0.4 s, made that certain: all 1,501 good records were late. The questions are answered in turn, so
+no record can be read until half of them are, and the partition counted as silent. It now tells the cluster of a backlog
+while answers about its topic keep coming. A registry that is down still makes a gap after the source wait.
 
-**Test.** `RecordReaderTest`. Only the script makes a TLS handshake. **Cost.** A schema is fetched once for each topic, and an unknown one is asked for twice.
+**A limit.** Eight bytes that start with a zero may truly be a key with a schema. Only the registry can tell, so the wait stays.
+
+**Test.** `RecordReaderTest`, whose case of a slow registry fails without the fix. The case `slow` and its control pass. Only the script
+makes a TLS handshake. **Cost.** A schema is fetched once for each topic, and an unknown one is asked for twice.

@@ -1,6 +1,6 @@
 # N3301: Kafka's records were refused as late while their producer was busy
 
-State: partly fixed
+State: fixed
 
 **Found by** a tester, which is a model, after [N2101](N2101-kafka-backlog-counts-as-silence.md) was fixed: `finds/relays/real_batch_job_is_lost.py` and `finds/relays/batch_job_is_lost.py`, `finds/relays/open_transaction_is_late.py` (N3302) and `finds/relays/restart_with_seldom_heartbeats.py` (N3303).
 
@@ -17,4 +17,11 @@ Taking every heartbeat for a sign of life was the simpler fix. It would have los
 
 **Cost.** A dead producer's open transaction holds rules until it is aborted, if others write behind it.
 
-**Left.** A transaction of over 30 s in a topic that has another prefix, or that the command may not read, looks like a dead connector. What queues behind it is a gap. The case `other` of `batch_job_is_lost.py` has such names. Listing that topic in the command, or a longer source wait, avoids it.
+**Topics of another prefix.** At first these still looked like a dead connector, as the case `other` of `batch_job_is_lost.py` showed.
+Now, after 10 s of standstill, every readable topic is sampled. A change counts if its `source.name` is that of a connector whose
+heartbeats are followed. A topic that shows anything else is not read again, so each costs one fetch. `NewestRecordsTest` fails
+without that. The case and its control pass.
+
+**A limit.** A connector that writes only topics which the command may not read gives it the same answers from Kafka as one that is
+down. So does one whose records do not name it, beside any other producer. Waiting in those cases means waiting for every dead connector, which is
+what a longer source wait does. What then comes late is a gap.

@@ -10,7 +10,7 @@ State: fixed
 **Fix.** `send` refuses such a file before it sends anything, and points to `check`. Sending the stretches would need a new
 mechanism in playback.
 
-**Test.** `SendTest.changesWithAGapAreRefusedBeforeAnyIsSent`, which failed without the fix. The script as first written takes any
-refusal for an error.
+**Test.** `SendTest.changesWithAGapAreRefusedBeforeAnyIsSent`, which failed without the fix. The script as first written took any
+refusal for an error. It now accepts this one, if no verdict follows. It and its control pass.
 
 **Cost.** Such a file cannot be played. One whose only snapshot is earlier than its first change still can.

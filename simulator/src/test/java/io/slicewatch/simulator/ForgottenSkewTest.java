@@ -1,5 +1,10 @@
 package io.slicewatch.simulator;
 
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.node.NodeAgent;
+import io.slicewatch.cluster.clock.ClusterClock;
+import org.junit.jupiter.api.Test;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.Verdict;
@@ -26,6 +31,23 @@ class ForgottenSkewTest extends ClusterScenario {
 
   ForgottenSkewTest() {
     super(TWO_NODES, RULES);
+  }
+
+  @Test
+  void aSkewThatWasMendedIsStillKnownForRecordsThatWaitedOutARestart() {
+    cluster.hosts().forEach(host -> host.setWallError(Duration.ofMillis(-800)));
+    run(10_000);
+    long datedNs = world.trueTimeNs() - 800_000_000;
+    cluster.hosts().forEach(host -> host.setWallError(Duration.ZERO));
+    run(10_000);
+    world.host(0).kill();
+    cluster.boot(world.host(0));
+    run(10_000);
+
+    var agent = (NodeAgent) requireNonNull(world.host(0).actor(Address.agent(0)));
+ ClusterClock clock = agent.services().clock();
+    assertThat(clock.mostSkewSinceNs(datedNs)).isGreaterThan(750_000_000);
+    assertThat(clock.mostSkewSinceNs(clock.nowNs())).isLessThan(50_000_000);
   }
 
   @ParameterizedTest
