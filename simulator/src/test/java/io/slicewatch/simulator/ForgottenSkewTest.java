@@ -35,6 +35,7 @@ class ForgottenSkewTest extends ClusterScenario {
 
   @Test
   void aSkewThatWasMendedIsStillKnownForRecordsThatWaitedOutARestart() {
+    run(10_000);
     cluster.hosts().forEach(host -> host.setWallError(Duration.ofMillis(-800)));
     run(10_000);
     long datedNs = world.trueTimeNs() - 800_000_000;

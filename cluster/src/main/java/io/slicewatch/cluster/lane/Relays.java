@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.lane;
 
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.partitioningBy;
 
@@ -44,6 +46,10 @@ final class Relays {
    */
   private static final long MOST_REPEATED_NS = TimeUnit.SECONDS.toNanos(90);
 
+  private static final int MOST_TOLD = 1024;
+
+  private record Told(long log, long position, Post.Loss loss) {}
+
   private final EntryDraft draft;
   private final PostedSources sources;
   private final FrameIntake intake;
@@ -53,6 +59,9 @@ final class Relays {
    * repeats its gap, so that a new primary learns of it.
    */
   private final Map<Post.Loss, Long> samplings = new HashMap<>();
+
+  /** The latest losses of batches that left their position, and so are taken again if they are retried. */
+  private final SequencedSet<Told> told = new LinkedHashSet<>();
 
   /** Made for the first batch that has IDs. */
   private @Nullable RelayedIds ids;
@@ -97,20 +106,20 @@ final class Relays {
       Source source = sources.holdBack(post, log, promiseNs, nowNs);
       if (known == null) {
         // The log has a position now, so no other relay would say what it starts with.
-        relay.losses().forEach(loss -> record(loss, source, 0, nowNs));
+        untold(log, relay, nowNs).forEach(loss -> record(loss, source, 0, nowNs));
       }
       return PostIntake.backpressure();
     }
 
     long promisedNs = known == null ? 0 : known.promiseNs;
     if (known != null && isStale) {
-      relay.losses().forEach(loss -> record(loss, known, promisedNs, nowNs));
+      untold(log, relay, nowNs).forEach(loss -> record(loss, known, promisedNs, nowNs));
       return new Post.Taken(0, false, Map.of(), Tag.NONE, 0);
     }
     PostWriter writer = new PostWriter(draft, intake, post, null, sources.promisedNs(known), nowNs);
     Source source = sources.openLog(post, log, earliestNs, nowNs);
     source.usualLagNs = relay.delayNs() + Protocol.PERIOD_NS;
-    relay.losses().forEach(loss -> record(loss, source, promisedNs, nowNs));
+    untold(log, relay, nowNs).forEach(loss -> record(loss, source, promisedNs, nowNs));
     relay
         .undeclared()
         .forEach(type -> intake.noteUndeclared(type, Math.min(promisedNs + 1, nowNs)));
@@ -189,6 +198,20 @@ final class Relays {
       }
     }
     return ids;
+  }
+
+  /** A batch's losses, without those that an earlier try has had logged whole. */
+  private List<Post.Loss> untold(Post.Part log, Post.Relay relay, long nowNs) {
+    List<Post.Loss> losses = new ArrayList<>(relay.losses());
+    if (relay.next() == log.firstSequence()) {
+      losses.removeIf(loss -> loss.reason() != Gap.Reason.SAMPLED
+          && loss.untilNs() <= nowNs + Protocol.MAX_AHEAD_NS
+          && !told.add(new Told(log.incarnation(), relay.next(), loss)));
+    }
+    while (told.size() > MOST_TOLD) {
+      told.removeFirst();
+    }
+    return losses;
   }
 
   private static boolean isOnlyDeath(Post.Relay relay) {

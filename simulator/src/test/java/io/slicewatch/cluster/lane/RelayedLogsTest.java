@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.engine.gaps.Gap;
 import static io.slicewatch.cluster.lane.LaneRig.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +17,19 @@ class RelayedLogsTest {
   private static final int PAST_THE_SOURCE_WAIT_MS = 35_000;
 
   private final LaneRig rig = new LaneRig();
+
+  @Test
+  void aBatchWithoutRecordsThatIsSentAgainMakesItsGapOnce() {
+    Post empty = OwnTimesTest.relayed(new Posted(RULES), 5, 0, false);
+    long startNs = rig.nowNs();
+    for (long untilNs : new long[] {startNs, startNs, startNs + MS}) {
+      Post.Loss loss = new Post.Loss(Gap.Reason.LATE, List.of("tick"), startNs - MS, untilNs);
+      Post.Relay relay = new Post.Relay(5, 0, false, List.of(loss), Set.of(), null, null);
+      send(new Post(empty.schemas(), empty.parts(), empty.values(), null, relay));
+    }
+
+    assertThat(rig.transcript).containsExactly("Stretch", "Stretch");
+  }
 
   @Test
   void aLogIsNotSilentWhileItsBacklogIsBeingWorkedOff() {
