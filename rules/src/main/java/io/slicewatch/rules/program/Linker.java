@@ -15,11 +15,13 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -42,9 +44,12 @@ final class Linker {
   final List<RoutedType> types = new ArrayList<>();
   final Map<String, List<RoutedType>> typesByName = new HashMap<>();
 
-  /** By event, the type through which it reaches the latest rules that have no team. */
-  final Map<String, RoutedType> inForce = new HashMap<>();
+  /**
+   * By event, the type through which it reaches the rules that have no team, from each change on.
+   */
+  final Map<String, NavigableMap<Integer, RoutedType>> inForce = new HashMap<>();
 
+  private int changes;
   private final List<VersionHistory> versions = new ArrayList<>();
   private final Map<String, List<VersionHistory>> versionsByName = new HashMap<>();
   private final Map<String, EventDeclaration> declared = new LinkedHashMap<>();
@@ -81,6 +86,9 @@ final class Linker {
       isPastFirstRelease = true;
       versions.forEach(version -> version.firstReleaseUntilNs = timeNs);
     }
+    if (isAtSecondLevel) {
+      inheritFields(change.rules().declarations().values());
+    }
     for (EventDeclaration event : change.rules().declarations().values()) {
       List<EventSchema.Field> fields = event.schema().fields();
       declared.put(event.name(), event);
@@ -107,6 +115,23 @@ final class Linker {
       place(versions.subList(firstNew, versions.size()));
     }
     connect(timeNs);
+    changes++;
+  }
+
+  /** A new name for a known spelling gets the same records, with no more fields than they had. */
+  private void inheritFields(Collection<EventDeclaration> events) {
+    Map<String, List<EventDeclaration>> newBySpelling =
+        events.stream()
+            .filter(event -> !declared.containsKey(event.name()))
+            .collect(Collectors.groupingBy(EventDeclaration::spelling));
+    for (EventDeclaration former : declared.values()) {
+      for (EventDeclaration heir : newBySpelling.getOrDefault(former.spelling(), List.of())) {
+        List<String> sent = former.without(addedFieldsOf(former)).fieldSpellings();
+        commonFields
+            .computeIfAbsent(heir.name(), _ -> new HashSet<>(heir.schema().fields()))
+            .removeIf(field -> !sent.contains(heir.spelling(heir.schema().indexOf(field.name()))));
+      }
+    }
   }
 
   private void place(List<VersionHistory> started) {
@@ -209,7 +234,12 @@ final class Linker {
                 Objects.requireNonNull(declared.get(some.event)),
                 users.getOrDefault(some, List.of()));
     for (String event : declared.keySet()) {
-      inForce.put(event, typeByUsers.computeIfAbsent(new Users(event, TeamNames.NONE), typeOf));
+      RoutedType type = typeByUsers.computeIfAbsent(new Users(event, TeamNames.NONE), typeOf);
+      NavigableMap<Integer, RoutedType> byChange =
+          inForce.computeIfAbsent(event, _ -> new TreeMap<>());
+      if (byChange.isEmpty() || byChange.lastEntry().getValue().index() != type.index()) {
+        byChange.put(changes, type);
+      }
     }
     // The indexes of types must not depend on the order of a hash map.
     users.keySet().stream()
@@ -246,15 +276,28 @@ final class Linker {
     return types.getLast();
   }
 
-  private RoutedType typeFor(EventDeclaration event, Collection<VersionHistory> users) {
-    Set<String> dispensable = new TreeSet<>(addedFields.apply(event.name()));
-    dispensable.removeIf(field -> event.schema().indexOf(field) < 0);
+  /** For each event that has any, the fields of its last declaration that an earlier one lacked. */
+  Map<String, List<String>> addedFields() {
+    Map<String, List<String>> added = new TreeMap<>();
+    declared.forEach((name, event) -> added.put(name, List.copyOf(addedFieldsOf(event))));
+    added.values().removeIf(List::isEmpty);
+    return added;
+  }
+
+  private Set<String> addedFieldsOf(EventDeclaration event) {
+    Set<String> added = new TreeSet<>(addedFields.apply(event.name()));
+    added.removeIf(field -> event.schema().indexOf(field) < 0);
     for (EventSchema.Field field : event.schema().fields()) {
       if (!field.isPresence()
           && !Objects.requireNonNull(commonFields.get(event.name())).contains(field)) {
-        dispensable.add(field.name());
+        added.add(field.name());
       }
     }
+    return added;
+  }
+
+  private RoutedType typeFor(EventDeclaration event, Collection<VersionHistory> users) {
+    Set<String> dispensable = addedFieldsOf(event);
     if (!dispensable.isEmpty()) {
       users.forEach(
           version -> dispensable.removeAll(version.fieldsUsed(event.name(), isAtSecondLevel)));
