@@ -71,7 +71,9 @@ final class KafkaAlertsCommand implements Callable<Integer> {
     Optional.ofNullable(team).ifPresent(name -> filter.put("team", name));
     Map<String, String> settings = kafka.settings();
     ClusterClient client = cluster.client();
-    String clusterId = RelayCalls.awaitClusterId(() -> client.verdicts(ClusterClient.END, 0, filter, null).cluster());
+    String clusterId =
+        RelayCalls.awaitClusterId(
+            () -> client.verdicts(ClusterClient.END, 0, filter, null).cluster());
     StringBuilder usualGroup = new StringBuilder("slicewatch-alerts-" + clusterId);
     filter.forEach((kind, name) -> usualGroup.append('-').append(kind).append('-').append(name));
     try (VerdictTopic target =

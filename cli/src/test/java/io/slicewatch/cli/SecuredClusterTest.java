@@ -106,7 +106,13 @@ class SecuredClusterTest {
         .hasMessageContaining("needs a token for admin");
     assertThatThrownBy(() -> reader.call("POST", "/v1/events", List.of()))
         .hasMessageContaining("needs a token for emit");
-    Processes.Ended pastTheCluster = slicewatch("kafka-alerts", "verdicts", "--bootstrap-server=127.0.0.1", "--cluster=" + cluster, "--credentials=" + fileOf(Role.READ));
+    Processes.Ended pastTheCluster =
+        slicewatch(
+            "kafka-alerts",
+            "verdicts",
+            "--bootstrap-server=127.0.0.1",
+            "--cluster=" + cluster,
+            "--credentials=" + fileOf(Role.READ));
     assertThat(pastTheCluster.err()).contains("bootstrap.servers").doesNotContain("token");
 
     Path forged = folder.resolve("forged.credentials");

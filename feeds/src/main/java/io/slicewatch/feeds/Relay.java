@@ -56,7 +56,8 @@ public final class Relay {
   }
 
   /**
-   * Asks a node for a time that is later than all that has happened. This host's own clock may be behind, as after a suspension.
+   * Asks a node for a time that is later than all that has happened. This host's own clock may be
+   * behind, as after a suspension.
    */
   public long latestNs() {
     RelayBatch.Time time = insist("this command", nodes::time);

@@ -1,17 +1,17 @@
 package io.slicewatch.simulator;
 
-import io.slicewatch.cluster.runtime.Address;
-import io.slicewatch.cluster.node.NodeAgent;
-import io.slicewatch.cluster.clock.ClusterClock;
-import org.junit.jupiter.api.Test;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.cluster.clock.ClusterClock;
+import io.slicewatch.cluster.node.NodeAgent;
+import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.load.Application;
 import java.time.Duration;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -46,7 +46,7 @@ class ForgottenSkewTest extends ClusterScenario {
     run(10_000);
 
     var agent = (NodeAgent) requireNonNull(world.host(0).actor(Address.agent(0)));
- ClusterClock clock = agent.services().clock();
+    ClusterClock clock = agent.services().clock();
     assertThat(clock.mostSkewSinceNs(datedNs)).isGreaterThan(750_000_000);
     assertThat(clock.mostSkewSinceNs(clock.nowNs())).isLessThan(50_000_000);
   }

@@ -1,19 +1,20 @@
 package io.slicewatch.traces;
 
-import tools.jackson.databind.node.ValueNode;
-import tools.jackson.databind.node.JsonNodeFactory;
 import java.math.BigDecimal;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.cfg.JsonNodeFeature;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ValueNode;
 
 /** For JSON that is rewritten before it is read as events. */
 public final class ExactJson {
   /** Keeps every digit of a number, and refuses a member that is given twice. */
   public static final JsonMapper MAPPER =
       JsonMapper.builder()
-          .enable(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS).nodeFactory(new FloatsStayFloats())
+          .enable(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .nodeFactory(new FloatsStayFloats())
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .build();
 

@@ -41,7 +41,8 @@ public final class ClockMemory {
       long aheadOfWallNs,
       @Nullable Uptime uptime,
       long monotonicNs,
-      @Nullable TimeGuess guess, @Nullable List<SkewHistory.PastSkew> skews) {
+      @Nullable TimeGuess guess,
+      @Nullable List<SkewHistory.PastSkew> skews) {
     long guessedAtNs() {
       return guess == null ? 0 : guess.atNs();
     }
@@ -103,7 +104,7 @@ public final class ClockMemory {
               if (saved != null) {
                 clock.remember(
                     saved.clusterNs, Objects.requireNonNullElse(saved.guess, TimeGuess.NONE));
- clock.skews.recall(Objects.requireNonNullElse(saved.skews, List.of()));
+                clock.skews.recall(Objects.requireNonNullElse(saved.skews, List.of()));
               }
               done.run();
             });
@@ -145,7 +146,8 @@ public final class ClockMemory {
     long monotonicNs = context.monotonicNs();
     long wallNs = context.wallNs();
     long clusterNs = monotonicNs + clock.offsetNs();
-    return new Saved(clusterNs, clusterNs - wallNs, uptime, monotonicNs, clock.guess(), clock.skews.toSave());
+    return new Saved(
+        clusterNs, clusterNs - wallNs, uptime, monotonicNs, clock.guess(), clock.skews.toSave());
   }
 
   /** A vote, and when the cluster last set the witness that it rests on, or 0 if it has none. */
@@ -202,7 +204,12 @@ public final class ClockMemory {
     long aheadOfWallNs = vote.nowNs() - vote.wallNs();
     return new ClockSnapshot(
         new Saved(
-            vote.nowNs(), aheadOfWallNs, context.uptime(), context.monotonicNs(), vote.guess(), null),
+            vote.nowNs(),
+            aheadOfWallNs,
+            context.uptime(),
+            context.monotonicNs(),
+            vote.guess(),
+            null),
         vote.errorNs(),
         vote.basis().compareTo(Basis.CORRECTED) >= 0,
         clock.rememberedNs());

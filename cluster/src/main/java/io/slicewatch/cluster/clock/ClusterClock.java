@@ -56,7 +56,8 @@ public interface ClusterClock {
   }
 
   /**
-   * How far this node's wall clock has just moved without the measured skew. The other wall clocks may have done the same.
+   * How far this node's wall clock has just moved without the measured skew. The other wall clocks
+   * may have done the same.
    */
   default long unmeasuredSkewNs() {
     return 0;

@@ -1,7 +1,5 @@
 package io.slicewatch.cluster.lane;
 
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.partitioningBy;
 
@@ -14,10 +12,12 @@ import io.slicewatch.wire.Tags;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -60,7 +60,10 @@ final class Relays {
    */
   private final Map<Post.Loss, Long> samplings = new HashMap<>();
 
-  /** The latest losses of batches that left their position, and so are taken again if they are retried. */
+  /**
+   * The latest losses of batches that left their position, and so are taken again if they are
+   * retried.
+   */
   private final SequencedSet<Told> told = new LinkedHashSet<>();
 
   /** Made for the first batch that has IDs. */
@@ -204,9 +207,10 @@ final class Relays {
   private List<Post.Loss> untold(Post.Part log, Post.Relay relay, long nowNs) {
     List<Post.Loss> losses = new ArrayList<>(relay.losses());
     if (relay.next() == log.firstSequence()) {
-      losses.removeIf(loss -> loss.reason() != Gap.Reason.SAMPLED
-          && loss.untilNs() <= nowNs + Protocol.MAX_AHEAD_NS
-          && !told.add(new Told(log.incarnation(), relay.next(), loss)));
+      losses.removeIf(loss ->
+          loss.reason() != Gap.Reason.SAMPLED
+              && loss.untilNs() <= nowNs + Protocol.MAX_AHEAD_NS
+              && !told.add(new Told(log.incarnation(), relay.next(), loss)));
     }
     while (told.size() > MOST_TOLD) {
       told.removeFirst();

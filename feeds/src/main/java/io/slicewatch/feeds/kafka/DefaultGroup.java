@@ -1,9 +1,9 @@
 package io.slicewatch.feeds.kafka;
 
-import java.util.List;
 import io.slicewatch.feeds.Relay;
 import io.slicewatch.traces.relay.RelayBatch;
 import io.slicewatch.traces.relay.RelayedLog;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -39,9 +39,12 @@ final class DefaultGroup {
   }
 
   /**
-   * Asks with no types, which any token allows. Rules wait for a log that its token keeps out, and this one may never be used.
+   * Asks with no types, which any token allows. Rules wait for a log that its token keeps out, and
+   * this one may never be used.
    */
   private static long positionOf(RelayedLog log, Relay relay) {
-    return relay.ask(new RelayedLog(log.name(), log.incarnation(), List.of(), log.layout(), 0, null, null)).position();
+    return relay
+        .ask(new RelayedLog(log.name(), log.incarnation(), List.of(), log.layout(), 0, null, null))
+        .position();
   }
 }

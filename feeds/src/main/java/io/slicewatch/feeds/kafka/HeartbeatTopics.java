@@ -1,7 +1,5 @@
 package io.slicewatch.feeds.kafka;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -15,7 +13,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -45,7 +45,7 @@ final class HeartbeatTopics implements AutoCloseable {
 
   private final Map<String, Producer> producers = new HashMap<>();
   private final Set<String> connectors = ConcurrentHashMap.newKeySet();
- private final RecordReader reader;
+  private final RecordReader reader;
 
   private final long delayNs;
   private final RareWarning untimed = new RareWarning(LOG);
@@ -125,7 +125,9 @@ final class HeartbeatTopics implements AutoCloseable {
       }
       RecordReader.Content content = reader.readOrWait(record);
       RowChange change = content.change();
- if (change != null) { connectors.add(change.connector()); }
+      if (change != null) {
+        connectors.add(change.connector());
+      }
       if (change != null && change.replacesMissedChanges()) {
         missedUntilNs = Math.max(missedUntilNs + 1, change.timeNs());
       }

@@ -120,7 +120,8 @@ public final class KafkaRelay {
                 : new SchemaRegistry(format.registries(), settings.client()));
     try (Brokers brokers = new Brokers(settings.client());
         HeartbeatTopics heartbeats = new HeartbeatTopics(settings, reader);
-        NewestRecords newest = new NewestRecords(settings, consumers, reader, heartbeats::follows)) {
+        NewestRecords newest =
+            new NewestRecords(settings, consumers, reader, heartbeats::follows)) {
       settings.topics().forEach(brokers::require);
       heartbeats.topics().forEach(brokers::require);
       ClusterTimes times = ClusterTimes.start(nodes, null);

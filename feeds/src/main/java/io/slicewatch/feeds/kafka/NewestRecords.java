@@ -1,13 +1,10 @@
 package io.slicewatch.feeds.kafka;
 
-import io.slicewatch.traces.RowChange;
-import org.apache.kafka.common.PartitionInfo;
-import java.util.stream.Collectors;
-import java.util.function.Predicate;
-import java.util.Map;
 import io.slicewatch.traces.Events;
+import io.slicewatch.traces.RowChange;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
@@ -16,10 +13,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
@@ -57,7 +56,11 @@ final class NewestRecords implements AutoCloseable {
   private volatile long wantedUntilNs;
 
   /** Takes a test of whether a connector, by its name, is one whose heartbeats are followed. */
-  NewestRecords(KafkaSettings settings, Consumers consumers, RecordReader reader, Predicate<String> isFollowed) {
+  NewestRecords(
+      KafkaSettings settings,
+      Consumers consumers,
+      RecordReader reader,
+      Predicate<String> isFollowed) {
     this.isFollowed = isFollowed;
     this.followsConnectors = settings.format().isDebezium() && !settings.heartbeats().isEmpty();
     this.topics = settings.topics();
@@ -93,7 +96,8 @@ final class NewestRecords implements AutoCloseable {
         if (polls % POLLS_PER_LISTING == 0) {
           all = consumer.listTopics(Duration.ofNanos(RECENT_NS));
         }
-        NavigableSet<Long> timesNs = poll(consumer, all, System.nanoTime() - startNs > SEARCH_AFTER_NS);
+        NavigableSet<Long> timesNs =
+            poll(consumer, all, System.nanoTime() - startNs > SEARCH_AFTER_NS);
         if (!timesNs.isEmpty()) {
           latest = new Sample(timesNs, System.nanoTime());
         }
@@ -109,10 +113,12 @@ final class NewestRecords implements AutoCloseable {
    *
    * @param searches whether topics count whose names do not show that they are a connector's
    */
-  NavigableSet<Long> poll(Consumer<byte[], byte[]> consumer, Map<String, List<PartitionInfo>> all, boolean searches) {
+  NavigableSet<Long> poll(
+      Consumer<byte[], byte[]> consumer, Map<String, List<PartitionInfo>> all, boolean searches) {
     Set<TopicPartition> sampled =
         all.entrySet().stream()
-            .filter(topic -> isNamed(topic.getKey()) || (searches && mayBeAConnectors(topic.getKey())))
+            .filter(
+                topic -> isNamed(topic.getKey()) || (searches && mayBeAConnectors(topic.getKey())))
             .filter(topic -> !useless.contains(topic.getKey()))
             .flatMap(topic -> topic.getValue().stream())
             .map(each -> new TopicPartition(each.topic(), each.partition()))

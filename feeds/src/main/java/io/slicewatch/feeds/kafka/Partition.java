@@ -57,7 +57,9 @@ final class Partition {
   /** A batch that the cluster has not answered yet, with the position that it will answer. */
   private record Sent(
       RelayBatch.Header header,
-      List<Fetched> records, boolean hasLoss, long reachedBeforeNs,
+      List<Fetched> records,
+      boolean hasLoss,
+      long reachedBeforeNs,
       CompletableFuture<Long> position) {}
 
   private final Brokers.Topic topic;
@@ -65,7 +67,7 @@ final class Partition {
   private final long errorNs;
   private final Relay relay;
   private final Deque<Fetched> fetched = new ArrayDeque<>();
-  
+
   private final PartitionProgress progress;
   private final Reading reading;
   private final RareWarning unreadable = new RareWarning(LOG);
@@ -90,7 +92,7 @@ final class Partition {
   private boolean lacksReplicas;
   private boolean isAtStableEnd;
   private long sentLookNs;
- private long sentAnswers;
+  private long sentAnswers;
 
   /** Whether the look that is being taken has read the topic's settings. */
   private boolean isPolicyFresh;
@@ -412,36 +414,46 @@ final class Partition {
     long answers = reading.reader.answersFor(topic.name());
     boolean isGettingSchemas = awaitsSchema() && answers > sentAnswers;
     sentAnswers = answers;
-    if (isReading || isGettingSchemas || (isAtStableEnd
+    if (isReading
+        || isGettingSchemas
+        || (isAtStableEnd
             && lookedNs > sentLookNs
             && progress.awaitsTransaction(next.offset, log.delayNs()))) {
       backlogNs = RelayBatch.ANY_TIME;
     }
     sentLookNs = lookedNs;
-boolean hasOnlySeconds = errorNs > 0 && taken.stream().anyMatch(Fetched::hasOnlyItsSecond);
+    boolean hasOnlySeconds = errorNs > 0 && taken.stream().anyMatch(Fetched::hasOnlyItsSecond);
     RelayBatch.Header header =
         new RelayBatch.Header(
             log,
             position,
             next.offset,
-            hasOnlySeconds ? Protocol.MAX_ERROR_NS
-                : errorNs,
+            hasOnlySeconds ? Protocol.MAX_ERROR_NS : errorNs,
             followsRecords ? 0 : Math.max(0, readUntilNs - log.delayNs()),
             Math.max(0, vouchedNs - log.delayNs()),
             List.of(),
             false,
             progress.bookmark(next.epoch).pack(),
-            backlogNs == 0 ? null : backlogNs, null, hasOnlySeconds ? errorNs : null);
+            backlogNs == 0 ? null : backlogNs,
+            null,
+            hasOnlySeconds ? errorNs : null);
     boolean tellsLoss = hasLoss;
- hasLoss = false;
- List<RelayBatch.Entry> entries = taken.stream().map(Fetched::entry).toList();
+    hasLoss = false;
+    List<RelayBatch.Entry> entries = taken.stream().map(Fetched::entry).toList();
     sentAtNs = System.nanoTime();
     sent =
         new Sent(
             header,
-            taken, tellsLoss, reachedBeforeNs,
+            taken,
+            tellsLoss,
+            reachedBeforeNs,
             CompletableFuture.supplyAsync(
-                () -> relay.send(new RelayBatch(tellsLoss ? header.with(relay.lossUntilNow(0, errorNs)) : header, entries), index -> "at offset " + taken.get(index).place.offset),
+                () ->
+                    relay.send(
+                        new RelayBatch(
+                            tellsLoss ? header.with(relay.lossUntilNow(0, errorNs)) : header,
+                            entries),
+                        index -> "at offset " + taken.get(index).place.offset),
                 Thread::startVirtualThread));
   }
 }

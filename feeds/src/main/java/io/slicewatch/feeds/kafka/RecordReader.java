@@ -74,7 +74,9 @@ final class RecordReader {
 
   /** How many questions about a topic's schemas the registry has answered. */
   long answersFor(String topic) {
-    return registry == null ? 0 : registry.answersFor(topic + "-value") + registry.answersFor(topic + "-key");
+    return registry == null
+        ? 0
+        : registry.answersFor(topic + "-value") + registry.answersFor(topic + "-key");
   }
 
   /** Asks for the schemas that a record needs, and does not wait for them. */

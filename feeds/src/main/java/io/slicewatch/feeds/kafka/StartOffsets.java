@@ -253,8 +253,7 @@ final class StartOffsets {
       LOG.info("{} starts at offset {}", id, start);
     }
     if (first > 0 && nowNs() - startNs > MILLISECONDS.toNanos(STARTING_MS)) {
-      losses.add(
-          relay.lossUntilNow(Math.max(1, startNs), errorNs));
+      losses.add(relay.lossUntilNow(Math.max(1, startNs), errorNs));
       LOG.warn("offsets 0 to {} of {} were deleted unread, and are a gap", first - 1, id);
     }
     return send(log, start, losses, new Bookmark(epoch, epoch, false).pack(), relay).position()

@@ -1,8 +1,6 @@
 package io.slicewatch.feeds.otlp;
 
 import com.dynatrace.hash4j.hashing.Hashing;
-import java.util.function.Consumer;
-import java.util.TreeSet;
 import io.slicewatch.feeds.RareWarning;
 import io.slicewatch.feeds.Relay;
 import io.slicewatch.traces.relay.RelayBatch;
@@ -15,6 +13,8 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +38,8 @@ final class NumberedSender {
   private static final long BETWEEN_RECORDS_NS = Duration.ofSeconds(10).toNanos();
 
   // A bookmark is the complement of a sum: the latest time of any record, rounded up to the grain,
-  // a hash of the receiver's types, and these flags. Release 0.2.0 wrote that time alone. Logs hold it.
+  // a hash of the receiver's types, and these flags. Release 0.2.0 wrote that time alone. Logs hold
+  // it.
   private static final long GRAIN_NS = 1_000_000;
   private static final long AWAITS_NUMBERS = 1;
   private static final long HAS_LOST_NUMBERS = 2;
@@ -55,7 +56,7 @@ final class NumberedSender {
       OtlpSettings settings,
       LongSupplier clock,
       Function<List<OtlpRecord>, Receipt> unordered,
- Consumer<List<RelayBatch.Loss>> loses,
+      Consumer<List<RelayBatch.Loss>> loses,
       RareWarning missing,
       RareWarning reused) {}
 
@@ -95,7 +96,9 @@ final class NumberedSender {
    */
   private long wholeFrom;
 
-  /** A receiver with other types has passed numbers before this, and may have ignored their records. */
+  /**
+   * A receiver with other types has passed numbers before this, and may have ignored their records.
+   */
   private long foreignUntil;
 
   NumberedSender(String name, Shared shared, Relay relay) {
@@ -137,12 +140,13 @@ final class NumberedSender {
       } else if (record.timeNs() > latestNs) {
         clashing.add(record);
       } else if (record.sequence() < foreignUntil) {
- foreign.add(record);
-} else if (record.sequence() < wholeFrom) {
+        foreign.add(record);
+      } else if (record.sequence() < wholeFrom) {
         outcome = outcome.and(Receipt.rejected(record, "it came too late, unless it is a repeat"));
       }
     }
-    outcome = outcome.and(shared.unordered.apply(overtaken)).and(lose(clashing)).and(refuse(foreign));
+    outcome =
+        outcome.and(shared.unordered.apply(overtaken)).and(lose(clashing)).and(refuse(foreign));
     hasClosed |= closes(overtaken);
     holes.forEach(hole ->
         overtaken.stream().filter(hole::has).forEach(each -> hole.filled.add(each.sequence())));
@@ -303,7 +307,8 @@ final class NumberedSender {
     shared.loses.accept(
         List.of(
             new RelayBatch.Loss(RelayBatch.Cause.LATE, 0, untilNs),
-            new RelayBatch.Loss(RelayBatch.Cause.LATE, Math.max(1, timeNs - 2 * DISORDER_NS), untilNs)));
+            new RelayBatch.Loss(
+                RelayBatch.Cause.LATE, Math.max(1, timeNs - 2 * DISORDER_NS), untilNs)));
   }
 
   private String whyForeign() {
@@ -344,8 +349,7 @@ final class NumberedSender {
             .formatted(clashing.getFirst().describe(), log.name(), ExportReader.SOURCE);
     shared.reused.warn(message);
     long fromNs = clashing.stream().mapToLong(OtlpRecord::timeNs).min().orElseThrow();
-    losses.add(
-        relay.lossUntilNow(Math.max(1, fromNs - DISORDER_NS), DISORDER_NS));
+    losses.add(relay.lossUntilNow(Math.max(1, fromNs - DISORDER_NS), DISORDER_NS));
     return new Receipt(clashing.size(), message);
   }
 }

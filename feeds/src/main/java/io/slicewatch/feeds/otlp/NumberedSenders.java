@@ -1,10 +1,9 @@
 package io.slicewatch.feeds.otlp;
 
-import io.slicewatch.traces.relay.RelayBatch;
-import java.util.function.Consumer;
 import io.slicewatch.feeds.Nodes;
 import io.slicewatch.feeds.RareWarning;
 import io.slicewatch.feeds.Relay;
+import io.slicewatch.traces.relay.RelayBatch;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
@@ -43,7 +43,8 @@ final class NumberedSenders {
       OtlpSettings settings,
       Nodes nodes,
       LongSupplier clock,
-      Function<List<OtlpRecord>, Receipt> unordered, Consumer<List<RelayBatch.Loss>> loses) {
+      Function<List<OtlpRecord>, Receipt> unordered,
+      Consumer<List<RelayBatch.Loss>> loses) {
     this.nodes = nodes;
     this.shared =
         new NumberedSender.Shared(
@@ -77,7 +78,7 @@ final class NumberedSenders {
                     return after(last, _ -> Receipt.COUNTED);
                   }
                   long keptNs = last.sender.isContested() ? CONTESTED_NS : REMEMBERED_NS;
-return settledUntilNs - last.givenNs < keptNs ? last : null;
+                  return settledUntilNs - last.givenNs < keptNs ? last : null;
                 }));
   }
 

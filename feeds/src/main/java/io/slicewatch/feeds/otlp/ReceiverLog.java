@@ -1,6 +1,5 @@
 package io.slicewatch.feeds.otlp;
 
-import java.util.stream.Stream;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.slicewatch.feeds.Relay;
@@ -18,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /**
  * The receiver's own source. It has rules wait for the stated delay, and relays the records that
@@ -39,7 +39,9 @@ final class ReceiverLog {
     final CompletableFuture<Receipt> accepted = new CompletableFuture<>();
     Receipt outcome = Receipt.COUNTED;
 
-    Export(List<OtlpRecord> records, List<RelayBatch.Loss> losses) { this.records = records; this.losses = losses;
+    Export(List<OtlpRecord> records, List<RelayBatch.Loss> losses) {
+      this.records = records;
+      this.losses = losses;
     }
   }
 
@@ -126,14 +128,18 @@ final class ReceiverLog {
         }
       }
     }
-    List<RelayBatch.Loss> gaps = exports.stream().flatMap(export -> export.losses.stream()).toList();
-    do { List<Unsent> batch = new ArrayList<>();
+    List<RelayBatch.Loss> gaps =
+        exports.stream().flatMap(export -> export.losses.stream()).toList();
+    do {
+      List<Unsent> batch = new ArrayList<>();
       for (int bytes = 0; bytes < OtlpRecord.MAX_BYTES && !unsent.isEmpty(); ) {
         batch.add(unsent.remove());
         bytes += RelayBatch.sizeOf(batch.getLast().record.entry());
       }
-      if (!send(batch, gaps, unsent.isEmpty() ? promiseNs : 0)) { return false; }
- gaps = List.of();
+      if (!send(batch, gaps, unsent.isEmpty() ? promiseNs : 0)) {
+        return false;
+      }
+      gaps = List.of();
     } while (!unsent.isEmpty());
     exports.forEach(export -> export.accepted.complete(export.outcome));
     return true;
@@ -159,7 +165,9 @@ final class ReceiverLog {
             next,
             errorNs,
             promiseNs,
-            0, Stream.concat(losses.stream(), gaps.stream()).toList(), false,
+            0,
+            Stream.concat(losses.stream(), gaps.stream()).toList(),
+            false,
             bookmark,
             open.isInGrace() ? RelayBatch.ANY_TIME : null,
             new RelayBatch.Ids(

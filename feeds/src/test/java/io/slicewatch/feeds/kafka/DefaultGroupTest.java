@@ -42,7 +42,9 @@ class DefaultGroupTest implements Nodes {
 
   @Override
   public RelayBatch.Receipt relay(RelayBatch batch) {
-    assertThat(batch.header().log().types()).as("the types whose rules would wait if this were refused").isEmpty();
+    assertThat(batch.header().log().types())
+        .as("the types whose rules would wait if this were refused")
+        .isEmpty();
     return new RelayBatch.Receipt(
         positions.getOrDefault(batch.header().log().name(), -1L), 0, 0, 0, 0, null);
   }

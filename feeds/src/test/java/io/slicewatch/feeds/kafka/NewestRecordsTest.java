@@ -26,7 +26,20 @@ class NewestRecordsTest {
   private final Map<String, List<PartitionInfo>> all = new HashMap<>();
   private final NewestRecords newest =
       new NewestRecords(
-          new KafkaSettings(List.of("holds"), null, () -> "id", Map.of(), TraceOptions.DEFAULT, null, Duration.ZERO, Duration.ZERO, false, false, false, FORMAT, List.of("beats")),
+          new KafkaSettings(
+              List.of("holds"),
+              null,
+              () -> "id",
+              Map.of(),
+              TraceOptions.DEFAULT,
+              null,
+              Duration.ZERO,
+              Duration.ZERO,
+              false,
+              false,
+              false,
+              FORMAT,
+              List.of("beats")),
           new Consumers(Map.of()),
           new RecordReader(FORMAT, TraceOptions.DEFAULT, null),
           "shop"::equals);
@@ -47,11 +60,14 @@ class NewestRecordsTest {
     assertThat(newest.poll(consumer, all, true)).containsExactly(NOW_MS * 1_000_000);
 
     assertThat(newest.poll(consumer, all, true)).isEmpty();
-    assertThat(consumer.assignment()).extracting(TopicPartition::topic).containsOnly("holds", "ledger");
+    assertThat(consumer.assignment())
+        .extracting(TopicPartition::topic)
+        .containsOnly("holds", "ledger");
   }
 
   private void write(String topic, String connector, long timeMs) {
-    String json = "{\"op\":\"c\",\"source\":{\"name\":\"%s\",\"ts_ms\":%d}}".formatted(connector, timeMs);
+    String json =
+        "{\"op\":\"c\",\"source\":{\"name\":\"%s\",\"ts_ms\":%d}}".formatted(connector, timeMs);
     consumer.addRecord(new ConsumerRecord<>(topic, 0, 0, new byte[0], json.getBytes(UTF_8)));
   }
 }

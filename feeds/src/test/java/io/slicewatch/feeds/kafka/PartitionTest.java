@@ -167,8 +167,8 @@ class PartitionTest implements Nodes {
     errorNs = 50;
     assertThat(batchOf(false, "c", "mariadb").errorNs()).isEqualTo(1_000_000_000);
     assertThat(batchOf(false, "c", "postgresql").errorNs()).isEqualTo(50);
-assertThat(batchOf(false, "c", "mariadb").errorOfSecondsNs()).isEqualTo(50);
-assertThat(batchOf(false, "c", "postgresql").errorOfSecondsNs()).isNull();
+    assertThat(batchOf(false, "c", "mariadb").errorOfSecondsNs()).isEqualTo(50);
+    assertThat(batchOf(false, "c", "postgresql").errorOfSecondsNs()).isNull();
   }
 
   @Test
@@ -286,8 +286,7 @@ assertThat(batchOf(false, "c", "postgresql").errorOfSecondsNs()).isNull();
     partition.looked(new Brokers.End(fetched.offset(), true, 7), ALONE, fetched, NOW_NS, NOW_NS);
   }
 
-  static void advanceUntil(Partition partition, BooleanSupplier done)
-      throws InterruptedException {
+  static void advanceUntil(Partition partition, BooleanSupplier done) throws InterruptedException {
     while (!done.getAsBoolean()) {
       assertThat(partition.advance()).isTrue();
       Thread.sleep(5);

@@ -366,12 +366,15 @@ class RecordReaderTest {
     RecordReader reader = reader("a:b", false, null);
     PartitionTest nodes = new PartitionTest();
     Partition partition = nodes.open(false, 0, reader);
-    ConsumerRecord<byte[], byte[]> later = new ConsumerRecord<>("pay", 0, 1, new byte[0], framed(101));
+    ConsumerRecord<byte[], byte[]> later =
+        new ConsumerRecord<>("pay", 0, 1, new byte[0], framed(101));
     partition.add(List.of(record(null, framed(100)), later), new OffsetAndMetadata(2), 0);
     var _ = reader.readOrWait(later);
 
     PartitionTest.advanceUntil(partition, () -> nodes.taken.size() >= 2);
-    assertThat(nodes.taken).extracting(batch -> batch.header().backlogNs() != null).startsWith(true, false);
+    assertThat(nodes.taken)
+        .extracting(batch -> batch.header().backlogNs() != null)
+        .startsWith(true, false);
   }
 
   private void protobuf(int id, FileDescriptorProto file) {

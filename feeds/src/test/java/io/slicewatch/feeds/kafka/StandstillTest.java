@@ -2,7 +2,6 @@ package io.slicewatch.feeds.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.testing.KnownBug;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
@@ -45,8 +44,6 @@ class StandstillTest {
           .hasValue(isDatabase ? 7201 : 601);
     }
   }
-
-  
 
   private List<Long> catchingUp(long delay, LongUnaryOperator records, LongUnaryOperator beats) {
     Standstill standstill =

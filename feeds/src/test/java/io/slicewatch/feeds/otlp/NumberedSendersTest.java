@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 class NumberedSendersTest implements Nodes {
   private static final long SECOND = 1_000_000_000;
 
-  
   private final List<Long> takenSeconds = new ArrayList<>();
   private final List<RelayBatch.Loss> losses = new ArrayList<>();
   private final List<RelayBatch.Loss> ownLosses = new ArrayList<>();
@@ -37,7 +36,8 @@ class NumberedSendersTest implements Nodes {
     senders = receiver("capture");
 
     assertThat(send(100, 0, 1, 2).rejected()).isEqualTo(2);
-    assertThat(ownLosses).contains(new RelayBatch.Loss(RelayBatch.Cause.LATE, 98 * SECOND, 104 * SECOND));
+    assertThat(ownLosses)
+        .contains(new RelayBatch.Loss(RelayBatch.Cause.LATE, 98 * SECOND, 104 * SECOND));
   }
 
   @Test
@@ -46,7 +46,8 @@ class NumberedSendersTest implements Nodes {
     receiver("login").add("shop", records(100, 1, 2, 3)).join();
 
     assertThat(send(100, 4)).isEqualTo(Receipt.COUNTED);
-    assertThat(ownLosses).contains(new RelayBatch.Loss(RelayBatch.Cause.LATE, 98 * SECOND, 105 * SECOND));
+    assertThat(ownLosses)
+        .contains(new RelayBatch.Loss(RelayBatch.Cause.LATE, 98 * SECOND, 105 * SECOND));
   }
 
   @Test
@@ -72,7 +73,9 @@ class NumberedSendersTest implements Nodes {
     senders.settle(1020 * SECOND);
     send(1000, 13);
 
-    assertThat(losses).containsExactly(new RelayBatch.Loss(RelayBatch.Cause.OVERFLOW, 999 * SECOND, 1014 * SECOND));
+    assertThat(losses)
+        .containsExactly(
+            new RelayBatch.Loss(RelayBatch.Cause.OVERFLOW, 999 * SECOND, 1014 * SECOND));
   }
 
   @Test
@@ -167,9 +170,11 @@ class NumberedSendersTest implements Nodes {
             new RelayBatch.Loss(RelayBatch.Cause.OVERFLOW, 101 * SECOND, 112 * SECOND));
   }
 
-  private NumberedSenders receiver() { return receiver("tick"); }
+  private NumberedSenders receiver() {
+    return receiver("tick");
+  }
 
- private NumberedSenders receiver(String... types) {
+  private NumberedSenders receiver(String... types) {
     return new NumberedSenders(
         new OtlpSettings(
             "otlp",
@@ -183,7 +188,9 @@ class NumberedSendersTest implements Nodes {
         () -> 1000 * SECOND,
         overtaken -> {
           overtaken.forEach(record -> takenSeconds.add(record.timeNs() / SECOND));
-          return Receipt.COUNTED; }, ownLosses::addAll);
+          return Receipt.COUNTED;
+        },
+        ownLosses::addAll);
   }
 
   /** Each record's time is its number, in seconds after a start. */

@@ -108,8 +108,9 @@ final class RelayRoutes {
   }
 
   /**
-   * How far a wall clock's dates from this one on may be from cluster time. A large step of this node's wall clock alone would make
-   * needless gaps, so the batch waits until the leader has measured all.
+   * How far a wall clock's dates from this one on may be from cluster time. A large step of this
+   * node's wall clock alone would make needless gaps, so the batch waits until the leader has
+   * measured all.
    *
    * @param dateNs {@link Long#MAX_VALUE} for a batch that has none
    */
@@ -153,7 +154,7 @@ final class RelayRoutes {
             && within(header.next(), header.from() + batch.records().size(), MAX_POSITION)
             && within(header.errorNs(), 0, MAX_SPAN_NS)
             && within(Objects.requireNonNullElse(header.errorOfSecondsNs(), 0L), 0, MAX_SPAN_NS)
-&& within(log.delayNs(), 0, MAX_SPAN_NS)
+            && within(log.delayNs(), 0, MAX_SPAN_NS)
             && within(header.promiseNs(), 0, MAX_POSITION)
             && header.losses().size() <= MAX_LOSSES
             && (hashes.isEmpty() || hashes.size() == batch.records().size())

@@ -1,8 +1,5 @@
 package io.slicewatch.server.api;
 
-import java.util.stream.Stream;
-import java.util.stream.LongStream;
-import java.util.function.LongUnaryOperator;
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.cluster.map.Release;
 import io.slicewatch.engine.Sources;
@@ -28,8 +25,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,13 +81,17 @@ final class RelayedEvents {
   /**
    * Reads a batch.
    *
-   * @param skewSinceNs how far the cluster's time has been off the wall clocks since a date. An emitter's times are the
-   *     cluster's, but any other producer's are its wall clock's
+   * @param skewSinceNs how far the cluster's time has been off the wall clocks since a date. An
+   *     emitter's times are the cluster's, but any other producer's are its wall clock's
    * @param mayEmit whether the caller has the right to an event type
    * @param level the cluster's. Lanes compare IDs from the second on
    */
   RelayedEvents(
-      RelayBatch batch, Readings rules, LongUnaryOperator skewSinceNs, Predicate<String> mayEmit, int level) {
+      RelayBatch batch,
+      Readings rules,
+      LongUnaryOperator skewSinceNs,
+      Predicate<String> mayEmit,
+      int level) {
     ids = level >= Release.SECOND_LEVEL ? batch.header().ids() : null;
     header = batch.header();
     this.rules = rules;
@@ -136,8 +140,11 @@ final class RelayedEvents {
   }
 
   private long boundOf(LongStream timesNs) {
-    long statedNs = header.errorOfSecondsNs() == null ? header.errorNs() : HALF_SECOND_NS + header.errorOfSecondsNs();
- return statedNs + skewSinceNs.applyAsLong(timesNs.min().orElse(Long.MAX_VALUE));
+    long statedNs =
+        header.errorOfSecondsNs() == null
+            ? header.errorNs()
+            : HALF_SECOND_NS + header.errorOfSecondsNs();
+    return statedNs + skewSinceNs.applyAsLong(timesNs.min().orElse(Long.MAX_VALUE));
   }
 
   /** A bound is the same either way, and one of over a second is a gap. */
@@ -334,7 +341,11 @@ final class RelayedEvents {
       long impliedNs = Math.max(0, backlogNs) - log.delayNs() - 1;
       promiseNs = Math.max(promiseNs, Math.min(impliedNs, header.mostImpliedNs()));
     }
-    long boundNs = boundOf(Stream.concat(Stream.of(unnamed), linesBySource.values().stream()).flatMap(List::stream).mapToLong(Post.Line::timeNs));
+    long boundNs =
+        boundOf(
+            Stream.concat(Stream.of(unnamed), linesBySource.values().stream())
+                .flatMap(List::stream)
+                .mapToLong(Post.Line::timeNs));
     Post.OwnTimes times = new Post.OwnTimes(boundNs, promiseNs, header.closes(), log.types());
     List<Post.Part> parts = new ArrayList<>(List.of(part(log.name(), times, unnamed)));
     linesBySource.forEach((source, lines) -> parts.add(part(source, times, lines)));

@@ -1,6 +1,5 @@
 package io.slicewatch.server.api;
 
-import java.time.Instant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +14,7 @@ import io.slicewatch.rules.program.Program;
 import io.slicewatch.traces.TraceOptions;
 import io.slicewatch.traces.relay.RelayBatch;
 import io.slicewatch.traces.relay.RelayedLog;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,9 +32,18 @@ class RelayedEventsTest {
   void anEventThatHasOnlyItsSecondLiesInTheMiddleOfThatButPromisesNoMore() {
     RelayedLog log = new RelayedLog("shop-0", 1, null, TraceOptions.DEFAULT, 0, null, null);
     RelayBatch.Header header =
-        new RelayBatch.Header(log, 0, 1, 1_000_000_000, 0, at(100), List.of(), false, null, null, null, 50L);
-    Post.Part part = new RelayedEvents(new RelayBatch(header, List.of(record("New", 15))), readings(RULES.formatted("Old")), _ -> 7, _ -> true, Release.SECOND_LEVEL)
-        .toPost().parts().getFirst();
+        new RelayBatch.Header(
+            log, 0, 1, 1_000_000_000, 0, at(100), List.of(), false, null, null, null, 50L);
+    Post.Part part =
+        new RelayedEvents(
+                new RelayBatch(header, List.of(record("New", 15))),
+                readings(RULES.formatted("Old")),
+                _ -> 7,
+                _ -> true,
+                Release.SECOND_LEVEL)
+            .toPost()
+            .parts()
+            .getFirst();
 
     assertThat(part.lines()).extracting(Post.Line::timeNs).containsExactly(at(15) + 500_000_000);
     assertThat(requireNonNull(part.ownTimes()).errorNs()).isEqualTo(500_000_057);
@@ -43,9 +52,12 @@ class RelayedEventsTest {
 
   @Test
   void theSkewThatCountsIsThatSinceTheOldestEvent() {
-    byte[] old = ("{\"event\":\"New\",\"id\":\"a\",\"time\":\"" + Instant.EPOCH.plusNanos(at(15)) + "\"}").getBytes(UTF_8);
+    byte[] old =
+        ("{\"event\":\"New\",\"id\":\"a\",\"time\":\"" + Instant.EPOCH.plusNanos(at(15)) + "\"}")
+            .getBytes(UTF_8);
     Post after = read(List.of(), List.of(record("New", 16)), 50, 600);
-    Post across = read(List.of(), List.of(record("New", 16), new RelayBatch.Entry(at(17), old)), 50, 600);
+    Post across =
+        read(List.of(), List.of(record("New", 16), new RelayBatch.Entry(at(17), old)), 50, 600);
 
     assertThat(List.of(after, across))
         .extracting(post -> requireNonNull(post.parts().getFirst().ownTimes()).errorNs())
@@ -193,7 +205,8 @@ class RelayedEventsTest {
     RelayBatch.Header header = new RelayBatch.Header(log, 0, 1, 0, 0, at(100), List.of(), false);
     return new RelayedEvents(
             new RelayBatch(header, List.of(record("New", 1))),
-            readings(rulesBefore), _ -> 0,
+            readings(rulesBefore),
+            _ -> 0,
             _ -> true,
             Release.SECOND_LEVEL)
         .toPost();
@@ -253,7 +266,11 @@ class RelayedEventsTest {
         new RelayBatch.Header(log, 0, records.size(), errorNs, 0, at(100), losses, false);
     Readings readings = readings(RULES.formatted("Old"));
     return new RelayedEvents(
-            new RelayBatch(header, records), readings, dateNs -> dateNs <= at(15) ? Math.abs(skewNs) : 0, _ -> true, Release.SECOND_LEVEL)
+            new RelayBatch(header, records),
+            readings,
+            dateNs -> dateNs <= at(15) ? Math.abs(skewNs) : 0,
+            _ -> true,
+            Release.SECOND_LEVEL)
         .toPost();
   }
 

@@ -1,9 +1,9 @@
 package io.slicewatch.cluster.lane;
 
-import io.slicewatch.engine.gaps.Gap;
 import static io.slicewatch.cluster.lane.LaneRig.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.Posted;
 import java.util.List;

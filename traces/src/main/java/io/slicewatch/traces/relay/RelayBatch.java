@@ -40,8 +40,9 @@ public record RelayBatch(Header header, List<Entry> records) {
    *     It is then the time that this has got to, or {@link #ANY_TIME}. The log is not silent,
    *     unless that time has long been judged
    * @param ids if given, the receipt names the records that are gaps
-   * @param errorOfSecondsNs null unless a time that is a whole second stands for any moment in that second. It is then
-   *     how wrong the clock may be, and takes the place of {@code errorNs}, which release 0.2.0 goes by
+   * @param errorOfSecondsNs null unless a time that is a whole second stands for any moment in that
+   *     second. It is then how wrong the clock may be, and takes the place of {@code errorNs},
+   *     which release 0.2.0 goes by
    */
   public record Header(
       RelayedLog log,
@@ -54,9 +55,33 @@ public record RelayBatch(Header header, List<Entry> records) {
       boolean closes,
       @Nullable Long bookmark,
       @Nullable Long backlogNs,
-      @Nullable Ids ids, @Nullable Long errorOfSecondsNs) {
-    public Header(RelayedLog log, long from, long next, long errorNs, long promiseNs, long mostImpliedNs, List<Loss> losses, boolean closes, @Nullable Long bookmark, @Nullable Long backlogNs, @Nullable Ids ids) {
-      this(log, from, next, errorNs, promiseNs, mostImpliedNs, losses, closes, bookmark, backlogNs, ids, null);
+      @Nullable Ids ids,
+      @Nullable Long errorOfSecondsNs) {
+    public Header(
+        RelayedLog log,
+        long from,
+        long next,
+        long errorNs,
+        long promiseNs,
+        long mostImpliedNs,
+        List<Loss> losses,
+        boolean closes,
+        @Nullable Long bookmark,
+        @Nullable Long backlogNs,
+        @Nullable Ids ids) {
+      this(
+          log,
+          from,
+          next,
+          errorNs,
+          promiseNs,
+          mostImpliedNs,
+          losses,
+          closes,
+          bookmark,
+          backlogNs,
+          ids,
+          null);
     }
 
     public Header(
@@ -87,7 +112,19 @@ public record RelayBatch(Header header, List<Entry> records) {
 
     /** The same, with this loss alone. */
     public Header with(Loss loss) {
-      return new Header(log, from, next, errorNs, promiseNs, mostImpliedNs, List.of(loss), closes, bookmark, backlogNs, ids, errorOfSecondsNs);
+      return new Header(
+          log,
+          from,
+          next,
+          errorNs,
+          promiseNs,
+          mostImpliedNs,
+          List.of(loss),
+          closes,
+          bookmark,
+          backlogNs,
+          ids,
+          errorOfSecondsNs);
     }
   }
 
