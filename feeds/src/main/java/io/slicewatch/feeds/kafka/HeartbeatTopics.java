@@ -13,7 +13,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -42,6 +44,7 @@ final class HeartbeatTopics implements AutoCloseable {
   }
 
   private final Map<String, Producer> producers = new HashMap<>();
+  private final Set<String> connectors = ConcurrentHashMap.newKeySet();
   private final RecordReader reader;
 
   private final long delayNs;
@@ -122,6 +125,9 @@ final class HeartbeatTopics implements AutoCloseable {
       }
       RecordReader.Content content = reader.readOrWait(record);
       RowChange change = content.change();
+      if (change != null) {
+        connectors.add(change.connector());
+      }
       if (change != null && change.replacesMissedChanges()) {
         missedUntilNs = Math.max(missedUntilNs + 1, change.timeNs());
       }
@@ -180,6 +186,11 @@ final class HeartbeatTopics implements AutoCloseable {
    */
   long missedUntilNs() {
     return missedUntilNs;
+  }
+
+  /** Whether heartbeats have come from Debezium's connector of this name. */
+  boolean follows(String connector) {
+    return connectors.contains(connector);
   }
 
   /** How far every producer's heartbeats have got, with those that do not count yet, or 0. */
