@@ -20,4 +20,21 @@ The ranges of CPU overlap, so three runs do not show a cost. The host explains r
 **It does not explain run 4.** There, and in run 2, the nodes spent 0.4 cores on garbage collection in the last 30 s,
 against about 0.1 in the calm runs. That may be a regression after a node is killed. It has not been traced.
 
-6ae1dde5 lacks the later fixes of this release. `bench/targets pile-up` has not been run on it.
+## Again, with more fixes
+
+The same job ran on c0e276ff and on a7cce519 in turn, four times each.
+
+| Run | Commit | Every verdict right | CPU-s a million events | Alerts, p50 | p99 | The machine's CPUs waited for the host's |
+|---|---|---|---|---|---|---|
+| 1 | c0e276ff | Yes | 3.84 | 39.8 s | 50.9 s | 87 s |
+| 2 | a7cce519 | No: 4.9M events dropped or refused and 30,163 inconclusive, none false or missing | 3.15 | 86.5 s | 100.7 s | 942 s |
+| 3 | c0e276ff | Yes | 3.21 | 59.9 s | 71.2 s | 1,065 s |
+| 4 | a7cce519 | Yes | 3.45 | 73.2 s | 101.3 s | 1,020 s |
+| 5 | c0e276ff | Yes | 3.61 | 55.7 s | 60.5 s | 500 s |
+| 6 | a7cce519 | Yes | 3.06 | 0.74 s | 2.9 s | 41 s |
+| 7 | c0e276ff | Yes | 2.91 | 0.74 s | 2.1 s | 27 s |
+| 8 | a7cce519 | Yes | 2.65 | 0.71 s | 1.7 s | 2 s |
+
+The host was busy in runs 1 to 5, and both commits fell far behind. In the three calm runs they are alike, and garbage
+collection took under 0.1 cores. So these runs show no cost. They do not rule one out under overload, where a7cce519 took
+about 40 s longer to catch up.

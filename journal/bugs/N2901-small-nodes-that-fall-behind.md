@@ -56,4 +56,4 @@ The script passed once: no node stopped in its 180 s, though `bench` had not fin
 
 **Cost.** Shards whose rows are on disk grow larger, so a rebuild or a move copies more at once.
 
-**Left.** `bench/targets pile-up` has not been run at its full size on these fixes.
+**Left.** `bench/targets pile-up --seed 4301` ran three times at its full size, at a7cce519, on 32 idle cores. None had ended after the 840 s that a run was allowed, so no verdict was checked. The logs had no error, and no want of memory. At the end of the load, at 230 s, alerts were about 160 s late and the cluster applied backpressure. Whether it would have caught up is not known.

@@ -252,6 +252,10 @@ final class LanePrimary implements ClientListener {
         senderDelays.stated(expect.delayNsByType());
         afterCommit(() -> context.send(from, expect));
       }
+      case SlowUploads.Stretch upload -> {
+        postTrouble.wasSlow(upload);
+        afterCommit(() -> context.send(from, upload));
+      }
       case PostDesk.Report report -> {
         postWatermark.heard(from.node(), report);
         newSourceWait.heard(from.node(), report.bootId());

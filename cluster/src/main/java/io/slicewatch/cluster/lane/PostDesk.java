@@ -208,6 +208,7 @@ public final class PostDesk implements Actor {
   private final Deque<Post.Loan> spareLoans = new ArrayDeque<>();
   private final PostAnnouncer announcer;
   private final UnloggedPosts unlogged;
+  private final SlowUploads slowUploads;
   private ClusterMap map;
   private long nextId;
   private long leaseEndNs;
@@ -220,6 +221,7 @@ public final class PostDesk implements Actor {
     this.map = map;
     this.reach = new LaneReach(context, this::postLanes);
     this.unlogged = new UnloggedPosts(context, clock, this::postLanes, this::oldestOpenNs);
+    this.slowUploads = new SlowUploads(context, services, unlogged);
     this.announcer = new PostAnnouncer(context, services, () -> this.map);
     this.claims = new KeyClaims(context);
     this.leaseEndNs = context.monotonicNs();
@@ -251,6 +253,9 @@ public final class PostDesk implements Actor {
       case Post.ExpectDelays news ->
           announcer.committed((int) from.id(), Set.of(), news.delayNsByType());
       case LaneReach.Probe answer -> reach.trust(answer.lane());
+      case SlowUploads.Stretch stretch when from.kind() == Address.Kind.LOG -> slowUploads.committed(stretch);
+      case SlowUploads.Stretch stretch ->
+          slowUploads.add(stretch.types(), startAt(stretch.beganNs()), startAt(stretch.fromNs()), map);
       case Swept newer -> swept(newer);
       case MapUpdate update -> follow(update.map());
       default -> {}
@@ -262,7 +267,7 @@ public final class PostDesk implements Actor {
     swept = newer;
     if (posts != null) {
       long untilNs = posts.untilNs() + clock.offsetNs();
-      long fromNs = Math.max(earliestAt(posts.fromNs()) - clock.errorNs(), clock.countsBackToNs());
+      long fromNs = startAt(posts.fromNs());
       unlogged.add(new KeptOut(fromNs, Math.max(fromNs, untilNs)));
     }
     if (posts != null || newer.holdsPost()) {
@@ -517,10 +522,15 @@ public final class PostDesk implements Actor {
     return timeNs - clock.steppedSinceNs(monotonicNs) - clock.unconfirmedAtNs(monotonicNs);
   }
 
+  /** Returns where a gap starts that is to cover a past moment. */
+  private long startAt(long monotonicNs) {
+    return Math.max(earliestAt(monotonicNs) - clock.errorNs(), clock.countsBackToNs());
+  }
+
   private long oldestOpenNs() {
     return Stream.concat(open.values().stream(), rereading.values().stream())
         .mapToLong(post -> post.earliestNs)
-        .reduce(Long.MAX_VALUE, Math::min);
+        .reduce(slowUploads.oldestNs(), Math::min);
   }
 
   private Report report(int lane) {

@@ -58,6 +58,13 @@ final class PostTrouble {
     }
   }
 
+  /** One client was slow by itself, which is no trouble for the types that it may not send. */
+  void wasSlow(SlowUploads.Stretch upload) {
+    long untilNs = upload.untilNs() + retryNs(upload.beganNs(), upload.untilNs());
+    gaps.stretch(
+        PostIntake.HOST, upload.types(), upload.fromNs(), untilNs + Protocol.MAX_AHEAD_NS, Gap.Reason.DELAYED);
+  }
+
   /**
    * A node has not been heard since this time. Call this for as long as that is so.
    *

@@ -1,5 +1,8 @@
 package io.slicewatch.server.http;
 
+import io.slicewatch.cluster.lane.SlowUploads;
+import java.util.function.Consumer;
+import java.util.List;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.Channel;
@@ -44,6 +47,9 @@ public final class Arrivals {
   /** How long the sweep waits for the rest of a post. Every posted type's alerts wait with it. */
   private static final long UPLOAD_PATIENCE_NS = Protocol.MAX_ERROR_NS;
 
+  /** Ends a stretch of a slow upload before a lane would take the post for one that was kept out. */
+  private static final long STRETCH_NS = UPLOAD_PATIENCE_NS * 3 / 4;
+
   /** The request that is coming in on one connection. */
   final class Incoming {
     private final Channel channel;
@@ -51,6 +57,10 @@ public final class Arrivals {
     private boolean hasBegun;
     private boolean isAwaited;
     private long beganNs;
+    private List<String> types = List.of();
+
+    /** Where the part of its upload begins that no gap stands for. */
+    private long untoldNs;
 
     /** Bytes that are read next came after this, as far as the connection itself shows. */
     private long floorNs = System.nanoTime() - Duration.ofDays(365).toNanos();
@@ -100,6 +110,11 @@ public final class Arrivals {
       hasBegun = true;
     }
 
+    /** Its client may send only these event types, or any if there are none. */
+    void limitTo(List<String> allowed) {
+      types = allowed;
+    }
+
     /**
      * Its head has been read. Only a post whose events the cluster stamps is waited for now.
      *
@@ -108,6 +123,7 @@ public final class Arrivals {
     void admit(boolean isAwaited, boolean awaitsUpload) {
       this.isAwaited = isAwaited;
       if (isAwaited && awaitsUpload) {
+        untoldNs = beganNs;
         uploading.add(this);
       }
       if (!isAwaited) {
@@ -177,6 +193,7 @@ public final class Arrivals {
 
   private final HandshakeStarts handshakeStarts;
   private final Listener listener;
+  private final Consumer<SlowUploads.Stretch> slowUploads;
   private final Set<Incoming> queued = new HashSet<>();
   private final Set<Incoming> uploading = new HashSet<>();
   private final KernelWaits kernel = new KernelWaits();
@@ -188,7 +205,8 @@ public final class Arrivals {
   private @Nullable KeptOut turnedAwayLately;
   private @Nullable KeptOut turnedAwayEver;
 
-  public Arrivals(HandshakeStarts handshakeStarts, Listener listener) {
+  public Arrivals(HandshakeStarts handshakeStarts, Listener listener, Consumer<SlowUploads.Stretch> slowUploads) {
+    this.slowUploads = slowUploads;
     this.handshakeStarts = handshakeStarts;
     this.listener = listener;
   }
@@ -213,7 +231,7 @@ public final class Arrivals {
     boolean metStall = post.beganNs - backlogEndNs < 0;
     long earliestNs =
         metStall ? earlier(post.chunkNs, later(post.beganNs, stallStartNs)) : post.chunkNs;
-    earliestNs = uploading.contains(post) ? earlier(post.beganNs, earliestNs) : earliestNs;
+    earliestNs = uploading.contains(post) ? earlier(post.untoldNs, earliestNs) : earliestNs;
     Arrival arrival = new Arrival(earliestNs, nowNs, backlogEndNs, post.isAwaited);
     unanswered.add(arrival);
     return arrival;
@@ -283,8 +301,14 @@ public final class Arrivals {
     }
     boolean holdsPost = !uploading.isEmpty();
     for (Incoming post : uploading) {
-      if (nowNs - post.beganNs < UPLOAD_PATIENCE_NS) {
-        untilNs = earlier(untilNs, post.beganNs);
+      if (!post.types.isEmpty() && nowNs - post.untoldNs >= STRETCH_NS) {
+        slowUploads.accept(new SlowUploads.Stretch(post.types, post.beganNs, post.untoldNs, nowNs));
+        // A node that is not ready yet has no desk to hear that.
+        turnedAwayEver = new KeptOut(post.beganNs, nowNs).and(turnedAwayEver);
+        post.untoldNs = nowNs;
+      }
+      if (nowNs - post.untoldNs < UPLOAD_PATIENCE_NS) {
+        untilNs = earlier(untilNs, post.untoldNs);
       } else {
         keptOutSince(post.beganNs);
       }

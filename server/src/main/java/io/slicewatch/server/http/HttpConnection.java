@@ -149,7 +149,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     try {
       QueryStringDecoder uri =
           QueryStringDecoder.builder().maxParams(MAX_PARAMETERS).build(head.uri());
-      route = service.admit(head, uri.path(), this::isTrustedUser);
+      HttpService.Admitted admitted = service.admit(head, uri.path(), this::isTrustedUser);
+      route = admitted.route();
+      incoming.limitTo(admitted.types());
       checkSize(HttpUtil.getContentLength(head, 0L));
       query = uri.parameters();
     } catch (IllegalArgumentException malformed) {

@@ -75,7 +75,7 @@ public final class HttpService {
   }
 
   /** Finds the route of a request whose body has yet to come, or refuses it. */
-  HttpRoute admit(HttpRequest request, String path, BooleanSupplier isTrustedUser) {
+  Admitted admit(HttpRequest request, String path, BooleanSupplier isTrustedUser) {
     checkSite(request.headers());
     List<HttpRoute> atPath = routes.stream().filter(route -> route.path().equals(path)).toList();
     if (atPath.isEmpty()) {
@@ -93,15 +93,18 @@ public final class HttpService {
                         + atPath.stream()
                             .map(HttpRoute::method)
                             .collect(Collectors.joining(" or "))));
-    checkToken(request.headers(), route.role());
+    AccessToken token = checkToken(request.headers(), route.role());
     if (guard == null && !route.isForEveryLocalUser() && !isTrustedUser.getAsBoolean()) {
       throw new HttpFailure(
           403,
           "a node without credentials serves this only to the user who runs it, and to root."
               + " For other users, secure the cluster: see 'slicewatch credentials create'");
     }
-    return route;
+    return new Admitted(route, token == null ? List.of() : token.types());
   }
+
+  /** A request's route, and the event types that its client is limited to, if any. */
+  record Admitted(HttpRoute route, List<String> types) {}
 
   /** Runs a route's handler in the background. */
   void run(HttpRoute route, Call call, Consumer<Answer> done) {

@@ -122,7 +122,7 @@ class ArrivalsTest {
     try (Port port = TestNode.open(0);
         Socket client = new Socket(InetAddress.getLoopbackAddress(), port.number());
         TestNode other = start(null)) {
-      Arrivals ticking = new Arrivals(port.handshakeStarts(), _ -> {});
+      Arrivals ticking = new Arrivals(port.handshakeStarts(), _ -> {}, _ -> {});
       HttpRoute events = new HttpRoute("POST", "/v1/events", null, 100, this::take);
       HttpService http =
           new HttpService(
