@@ -51,6 +51,7 @@ final class Application {
       case "many hooks" -> addManyHooks(emitter);
       case "virtual hooks" -> addVirtualHooks(emitter);
       case "no turn" -> watchForATurn(emitter);
+      case "end in a turn" -> endInATurn(emitter);
       case "virtual adder" ->
           Runtime.getRuntime()
               .addShutdownHook(
@@ -135,6 +136,36 @@ final class Application {
           hold(emitter, slipped.isDone() ? "slipped" : "held").emit();
         };
     Runtime.getRuntime().addShutdownHook(new Thread(hook));
+  }
+
+  /** The last hook ends just as another thread has its turn, which is drawn out until then. */
+  private static void endInATurn(Emitter emitter) throws ClassNotFoundException {
+    Object monitor = Class.forName("java.io.DeleteOnExitHook");
+    Thread exiting = Thread.currentThread();
+    CompletableFuture<Boolean> hasTurn = new CompletableFuture<>();
+    Runnable drawOut =
+        () -> {
+          synchronized (monitor) {
+            hasTurn.complete(true);
+            while (exiting.getState() != Thread.State.BLOCKED) {
+              Thread.onSpinWait();
+            }
+          }
+        };
+    Runnable hook =
+        () -> {
+          awaitTheLastHook();
+          new Thread(drawOut).start();
+          new Thread(() -> {
+            while (!hasTurn.isDone()) {
+              new File("no such file").deleteOnExit();
+            }
+          }).start();
+          hasTurn.join();
+          hold(emitter, "from-hook").emit();
+        };
+    Runtime.getRuntime().addShutdownHook(new Thread(hook));
+    Runtime.getRuntime().exit(0);
   }
 
   private static void awaitTheLastHook() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.slicewatch.emitter.host.ClusterEndpoint;
 import io.slicewatch.emitter.host.HostSenders;
 import io.slicewatch.emitter.sender.Sender;
+import io.slicewatch.testing.KnownBug;
 import io.slicewatch.wire.Request.Ending;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -99,6 +100,13 @@ class ProcessTest {
   void aHookOnAVirtualThreadMayCallDeleteOnExit() throws Exception {
     assertThat(start("virtual adder").waitFor()).isZero();
     assertThat(node.lane.only().texts()).containsExactly("from-hook 1");
+  }
+
+  @Test
+  @KnownBug(value = "N3901", always = false)
+  void theJvmDoesNotHaltInAnotherThreadsTurn() throws Exception {
+    assertThat(start("end in a turn").waitFor()).isZero();
+    assertThat(node.lane.only().ending).isEqualTo(Ending.CLEAN);
   }
 
   @Test

@@ -9,7 +9,8 @@ import java.util.Set;
 /**
  * Limits the TLS handshakes that a process has under way with one node, so that after a failover
  * the new primary gets them at the pace at which it finishes them. Standby connections go last,
- * since no events wait for those.
+ * since no events wait for those. So do first questions for the directory, which only lead to
+ * more handshakes.
  */
 final class HandshakeGate {
   private static final int MOST_UNDER_WAY = 64;
@@ -17,15 +18,15 @@ final class HandshakeGate {
   private static final class Line {
     final Set<Runnable> underWay = new LinkedHashSet<>();
     final Set<Runnable> waiting = new LinkedHashSet<>();
-    final Set<Runnable> waitingStandbys = new LinkedHashSet<>();
+    final Set<Runnable> waitingLast = new LinkedHashSet<>();
   }
 
   private final Map<String, Line> lines = new HashMap<>();
 
   /** Runs {@code start} now or in its turn. It must only queue its work. */
-  void enter(String address, boolean isStandby, Runnable start) {
+  void enter(String address, boolean goesLast, Runnable start) {
     Line line = lines.computeIfAbsent(address, unused -> new Line());
-    (isStandby ? line.waitingStandbys : line.waiting).add(start);
+    (goesLast ? line.waitingLast : line.waiting).add(start);
     admit(line);
   }
 
@@ -34,7 +35,7 @@ final class HandshakeGate {
     Line line = lines.get(address);
     if (line != null) {
       line.waiting.remove(start);
-      line.waitingStandbys.remove(start);
+      line.waitingLast.remove(start);
       line.underWay.remove(start);
       admit(line);
       if (line.underWay.isEmpty()) {
@@ -44,7 +45,7 @@ final class HandshakeGate {
   }
 
   private static void admit(Line line) {
-    for (Set<Runnable> queue : List.of(line.waiting, line.waitingStandbys)) {
+    for (Set<Runnable> queue : List.of(line.waiting, line.waitingLast)) {
       while (line.underWay.size() < MOST_UNDER_WAY && !queue.isEmpty()) {
         Runnable next = queue.iterator().next();
         queue.remove(next);
