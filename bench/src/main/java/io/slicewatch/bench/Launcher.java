@@ -7,11 +7,11 @@ import io.slicewatch.emitter.host.ClusterEndpoint;
 import io.slicewatch.emitter.host.HostSenders;
 import io.slicewatch.emitter.sender.Platform;
 import io.slicewatch.emitter.sender.Sender;
+import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
@@ -23,7 +23,6 @@ public final class Launcher {
   /** A fleet does not start in one instant, and a source needs two sockets while it starts. */
   private static final int MOST_STARTING = 200;
 
-  private static final long LONGEST_TURN_MS = 2000;
   private static final long CLOSE_WAIT_MS = 5000;
 
   private final Workload workload;
@@ -33,7 +32,7 @@ public final class Launcher {
   /** The process's usual sender, which adopts dead processes' spools as a host's agent does. */
   private final Sender agent;
 
-  private final Semaphore turns = new Semaphore(MOST_STARTING);
+  private final StartingSources starting = new StartingSources(MOST_STARTING, Duration.ofNanos(Ending.PATIENCE_NS));
   private final Queue<Incarnation> started = new ConcurrentLinkedQueue<>();
 
   public Launcher(Workload workload, ClusterEndpoint destination) {
@@ -46,14 +45,7 @@ public final class Launcher {
 
   /** Starts to connect a source, once few enough others are still connecting. */
   public LoadSource source(String name, List<EventType> types) {
-    turns.acquireUninterruptibly();
-    EmitterSource source = new EmitterSource(name, () -> start(name, types));
-    var _ =
-        source
-            .connected()
-            .orTimeout(LONGEST_TURN_MS, TimeUnit.MILLISECONDS)
-            .whenComplete((_, _) -> turns.release());
-    return source;
+    return starting.start(() -> new EmitterSource(name, () -> start(name, types)));
   }
 
   private Incarnation start(String name, List<EventType> types) {

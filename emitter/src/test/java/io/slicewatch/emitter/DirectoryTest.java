@@ -60,17 +60,6 @@ class DirectoryTest {
   }
 
   @Test
-  void aFirstQuestionWaitsItsTurnAndKeepsItsPlace() {
-    host.firstQuestionsQueue = true;
-    host.start(Holds.source());
-
-    host.run(120_000);
-
-    assertThat(host.laneConnections).isZero();
-    assertThat(host.directoryConnections).isEqualTo(VirtualHost.NODES.size());
-  }
-
-  @Test
   void nodesThatAreBusyWithHandshakesAreAskedLessAndLessOften() {
     List<String> nodes = IntStream.range(0, 16).mapToObj(i -> "node-" + i + ":1").toList();
     host.silent.addAll(nodes);

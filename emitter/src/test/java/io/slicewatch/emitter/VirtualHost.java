@@ -42,8 +42,6 @@ final class VirtualHost implements Platform {
   /** Whether connections to the lane wait behind this process's other handshakes. */
   boolean handshakesQueue;
 
-  boolean firstQuestionsQueue;
-
   long spareBytes = Long.MAX_VALUE;
 
   /** What is truly left, which other processes may have made less than {@link #spareBytes}. */
@@ -172,7 +170,7 @@ final class VirtualHost implements Platform {
   @Override
   public Connection connect(String address, int laneId, Listener listener) {
     Link link = new Link(address, lane.new Peer(address, laneId), listener);
-    link.isQueued = (handshakesQueue && laneId == 0) || (firstQuestionsQueue && listener.canWait());
+    link.isQueued = handshakesQueue && laneId == 0;
     links.add(link);
     laneConnections += laneId == 0 ? 1 : 0;
     directoryConnections += laneId == Protocol.DIRECTORY ? 1 : 0;
@@ -264,11 +262,6 @@ final class VirtualHost implements Platform {
 
     @Override
     public boolean isComputing() {
-      return isQueued;
-    }
-
-    @Override
-    public boolean awaitsTurn() {
       return isQueued;
     }
 

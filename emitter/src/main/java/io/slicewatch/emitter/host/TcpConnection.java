@@ -40,7 +40,7 @@ final class TcpConnection implements Platform.Connection {
   private final ByteQueue encrypted;
   private final ByteQueue received = new ByteQueue();
   private final boolean takesTurns;
-  private final boolean goesLast;
+  private final boolean isStandby;
   private @Nullable Runnable leaveGate;
   private @Nullable Runnable onAnswer;
   private @Nullable Tls tls;
@@ -66,8 +66,8 @@ final class TcpConnection implements Platform.Connection {
     this.listener = listener;
     this.credentials = credentials;
     this.nodesUser = nodesUser;
-    this.takesTurns = credentials != null && (lane != Protocol.DIRECTORY || listener.canWait());
-    this.goesLast = Protocol.isStandby(lane) || listener.canWait();
+    this.takesTurns = credentials != null && lane != Protocol.DIRECTORY;
+    this.isStandby = Protocol.isStandby(lane);
     this.ticketName =
         lane == Protocol.DIRECTORY ? "directory" : "source-" + System.identityHashCode(listener);
     this.encrypted = credentials == null ? unsent : new ByteQueue();
@@ -87,7 +87,7 @@ final class TcpConnection implements Platform.Connection {
         };
     if (takesTurns) {
       leaveGate = () -> gate.leave(address, start);
-      gate.enter(address, goesLast, start);
+      gate.enter(address, isStandby, start);
     } else {
       start.run();
     }
@@ -108,11 +108,6 @@ final class TcpConnection implements Platform.Connection {
   @Override
   public boolean isComputing() {
     return tls == null ? awaitsTurn : tls.isBusy();
-  }
-
-  @Override
-  public boolean awaitsTurn() {
-    return awaitsTurn;
   }
 
   private void lookUp(InetSocketAddress name) throws IOException {

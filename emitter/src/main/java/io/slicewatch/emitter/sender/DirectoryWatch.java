@@ -131,8 +131,7 @@ final class DirectoryWatch {
                   || !missedLanes.isEmpty()
                   || query.asks >= Math.max(ASKS_OF_ONE_NODE, Math.min(polls, EAGER_POLLS) / 2));
       long limitNs = wanted && query.isTaken() ? GIVE_UP_ON_BUSY_NODE_NS : GIVE_UP_NS;
-      query.queuedUntilNs = query.socket.awaitsTurn() ? nowNs : query.queuedUntilNs;
-      if (spent || nowNs - Math.max(query.askedNs, query.queuedUntilNs) > limitNs) {
+      if (spent || nowNs - query.askedNs > limitNs) {
         query.close();
       }
     }
@@ -207,7 +206,6 @@ final class DirectoryWatch {
       addresses = List.copyOf(known);
       problem = "the cluster is not ready for new sources";
     }
-    queries.stream().filter(query -> query.socket.awaitsTurn()).toList().forEach(Query::close);
     countMissedLanes(from, heard);
     sender.directoryChanged(!same);
     if (before != null
@@ -255,7 +253,6 @@ final class DirectoryWatch {
     private final String address;
     private final Platform.Connection socket;
     private long askedNs;
-    private long queuedUntilNs = Long.MIN_VALUE;
     private int asks;
     private boolean answered;
 
@@ -278,12 +275,6 @@ final class DirectoryWatch {
     void close() {
       socket.close();
       queries.remove(this);
-    }
-
-    /** A later question is about a failover, and must not wait behind other sources. */
-    @Override
-    public boolean canWait() {
-      return directory == null;
     }
 
     @Override

@@ -32,11 +32,6 @@ public interface Platform extends Spool.Allocator {
       return false;
     }
 
-    /** Returns whether it has not begun, because this process has enough handshakes under way. */
-    default boolean awaitsTurn() {
-      return false;
-    }
-
     /** Closes the connection. Its listener hears nothing more. */
     void close();
   }
@@ -45,11 +40,6 @@ public interface Platform extends Spool.Allocator {
   interface Listener {
     /** One payload, whose bytes are valid only during the call. */
     void frame(byte[] bytes, int offset, int length);
-
-    /** Returns whether its handshake may wait until the process has no more urgent ones. */
-    default boolean canWait() {
-      return false;
-    }
 
     /** The connection is no longer congested. */
     default void drained() {}
