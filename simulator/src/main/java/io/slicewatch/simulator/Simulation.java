@@ -1,5 +1,7 @@
 package io.slicewatch.simulator;
 
+import io.slicewatch.cluster.control.OperatorRequest;
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.engine.Verdict;
@@ -22,6 +24,7 @@ import io.slicewatch.simulator.invariants.TrimmedBelowCheckpoints;
 import io.slicewatch.simulator.invariants.TrueTime;
 import io.slicewatch.simulator.load.Client;
 import io.slicewatch.simulator.load.Tenant;
+import io.slicewatch.simulator.oracle.BacktestJudge;
 import io.slicewatch.simulator.oracle.ClockLimits;
 import io.slicewatch.simulator.oracle.Oracle;
 import io.slicewatch.simulator.oracle.OracleTally;
@@ -33,6 +36,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -50,6 +54,7 @@ public final class Simulation {
   private static final Duration READY_WITHIN = Duration.ofSeconds(5);
   private static final Duration RECOVERY_WITHIN = Duration.ofMinutes(3);
   private static final Duration DELIVERY_WITHIN = Duration.ofSeconds(2);
+  private static final Duration UPGRADE_WITHIN = Duration.ofSeconds(8);
   private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
 
   /** Most deadlines of the last events fall within this. */
@@ -61,6 +66,11 @@ public final class Simulation {
   /** An overload takes many events, so few runs have one, unless there are few other faults. */
   private static final int OVERLOAD_ONE_IN = 40;
 
+  /** Each of these may cost kept events a copy that is not made again. */
+  private static final Set<Fault> MAY_MAKE_HOLES =
+      Set.of(
+          Fault.FULL_DISK, Fault.OLD_DISK, Fault.EMPTY_DISK, Fault.FLIPPED_BITS, Fault.NODE_LOSS);
+
   private final Recipe recipe;
   private final SimulatedWorld world;
   private final RandomGenerator random;
@@ -69,11 +79,13 @@ public final class Simulation {
   private final List<Tenant> tenants;
   private final SimulatedCluster cluster;
   private final SimulatedSubscriber subscriber;
+  private final Operator operator;
   private final Nemesis nemesis;
   private final RecoveryCheck recovery;
   private final Dismissals dismissals;
   private final SameVerdictEverywhere sameVerdicts;
   private final ClockLimits limits;
+  private final @Nullable BacktestJudge backtests;
   private Duration greatestLag = Duration.ZERO;
   private @Nullable List<FaultStep> savedSteps;
   private long fingerprint;
@@ -89,9 +101,10 @@ public final class Simulation {
     this.history =
         line ->
             history.accept(String.format(Locale.ROOT, "%8.3f %s", world.elapsedNs() / 1e9, line));
-    int overloadOneIn = Math.min(OVERLOAD_ONE_IN, recipe.faults().size());
-    this.overloads = recipe.faults().contains(Fault.OVERLOAD) && random.nextInt(overloadOneIn) == 0;
     SeedFeatures features = SeedFeatures.of(recipe.seed());
+    Set<Fault> faults = features.among(recipe.faults());
+    int overloadOneIn = Math.min(OVERLOAD_ONE_IN, faults.size());
+    this.overloads = faults.contains(Fault.OVERLOAD) && random.nextInt(overloadOneIn) == 0;
     this.tenants =
         Stream.of(Tenant.Fate.values())
             .map(fate -> new Tenant(fate, world.newRandom(), !overloads, features.language()))
@@ -99,14 +112,16 @@ public final class Simulation {
     Shape shape =
         Shape.random(random, recipe.nodes()).crowdedIf(recipe.isCrowded() || features.isCrowded());
     int zones = features.hasZones() && shape.machines() == shape.nodes() ? 3 : 0;
-    this.cluster = new SimulatedCluster(world, shape, Nemesis.ruleFiles(tenants), zones);
+    int level = features.isUpgraded() ? Release.lowestLevel() : Release.highestLevel();
+    this.cluster = new SimulatedCluster(world, shape, Nemesis.ruleFiles(tenants), zones, level);
     this.subscriber = new SimulatedSubscriber(cluster);
-    Operator operator = new Operator(cluster);
+    this.operator = new Operator(cluster);
     this.dismissals = new Dismissals(cluster, operator, subscriber);
     this.sameVerdicts = new SameVerdictEverywhere(cluster);
     this.limits = new ClockLimits(world::trueTimeNs);
     this.nemesis =
-        new Nemesis(cluster, operator, dismissals, tenants, limits, recipe.faults(), this.history);
+        new Nemesis(cluster, operator, dismissals, tenants, limits, faults, this.history);
+    this.backtests = features.keepsEvents() ? new BacktestJudge(cluster, operator, limits) : null;
     this.recovery = new RecoveryCheck(cluster, operator);
     Stream.<Network.Observer>of(
             new SyncedOnTwoDisks(cluster, nemesis::hasBadDisk),
@@ -150,7 +165,7 @@ public final class Simulation {
    * was broken.
    */
   public Outcome run() {
-    Excuse excuse = new Excuse(recipe.excused());
+    Excuse excuse = recipe.newExcuse();
     try {
       excuse.during(this::strike);
       excuse.during(this::recover);
@@ -174,11 +189,17 @@ public final class Simulation {
     history.accept(cluster.shape().toString());
     Invariant.PROGRESS.require(
         world.runUntil(cluster::isReady, READY_WITHIN), () -> "not ready: " + cluster.map().logs());
+    if (backtests != null) {
+      backtests.startKeeping();
+    }
     tenants.forEach(tenant -> tenant.start(cluster, nemesis.habits()));
     if (overloads) {
       greatestLag = new Overload(world, tenants, subscriber, limits, history).run();
     }
     world.runFor(Duration.ofMillis(random.nextInt(2_000)));
+    if (cluster.map().level() < Release.highestLevel()) {
+      world.schedule(random.nextLong(UPGRADE_WITHIN.toNanos()), this::finalizeUpgrade);
+    }
     if (savedSteps == null) {
       nemesis.start();
     } else {
@@ -187,6 +208,15 @@ public final class Simulation {
     world.runFor(Duration.ofSeconds(random.nextInt(8) == 0 ? 45 : random.nextInt(5, 20)));
     history.accept("the faults stop");
     nemesis.stop();
+  }
+
+  /** It is refused while a node is down, so the operator keeps asking. */
+  private void finalizeUpgrade() {
+    if (cluster.map().level() < Release.highestLevel()) {
+      operator.request(
+          new OperatorRequest.FinalizeUpgrade(), reply -> history.accept("finalize: " + reply));
+      world.schedule(LOOK_EVERY.toNanos(), this::finalizeUpgrade);
+    }
   }
 
   private void recover() {
@@ -208,6 +238,11 @@ public final class Simulation {
     TrueTime.check(cluster, verdicts);
     for (Tenant tenant : tenants) {
       tally = tally.plus(Oracle.judge(tenant, cluster, limits, verdicts, untilNs));
+    }
+    if (backtests != null) {
+      history.accept("the backtests begin");
+      boolean mayHaveHoles = MAY_MAKE_HOLES.stream().anyMatch(nemesis.struck()::containsKey);
+      backtests.judge(tenants, mayHaveHoles, verdicts, untilNs);
     }
 
     await(Invariant.SYNCED_ON_TWO_DISKS, recovery::damage);

@@ -110,6 +110,22 @@ class PostLeasesTest extends LeaseScenario {
   /** Its client reached no part of the cluster, so only the node's return can tell of the post. */
   @Test
   void orOneThatHadLongBeenDownWhenThePostCame() {
+    loseANodeThatWasLongCutOffAndKeptACaptureOut();
+    cluster.boot(world.host(troubled));
+    world.network().healAll();
+
+    assertOnlyAPlantedViolationStands();
+  }
+
+  @Test
+  @KnownBug("N4081")
+  void alsoIfItNeverReturns() {
+    loseANodeThatWasLongCutOffAndKeptACaptureOut();
+
+    assertThat(standing()).isEmpty();
+  }
+
+  private void loseANodeThatWasLongCutOffAndKeptACaptureOut() {
     cluster.openPorts();
     world.network().isolate(troubled);
     run(60_000);
@@ -119,10 +135,6 @@ class PostLeasesTest extends LeaseScenario {
     run(1000);
     world.host(troubled).losePower();
     run(60_000);
-    cluster.boot(world.host(troubled));
-    world.network().healAll();
-
-    assertOnlyAPlantedViolationStands();
   }
 
   @Test
@@ -184,6 +196,23 @@ class PostLeasesTest extends LeaseScenario {
 
   @Test
   void norDoesItOnANodeThatNeverHadTheTime() {
+    turnAPostAwayOnAnEmptyDiskAndReboot();
+    plant();
+
+    assertThat(standing()).containsExactly("planted");
+  }
+
+  @Test
+  @KnownBug("N4082")
+  void butItLeavesAViolationFromBeforeItsDiskWasEmptied() {
+    plant();
+    turnAPostAwayOnAnEmptyDiskAndReboot();
+    run(45_000);
+
+    assertThat(standing()).containsExactly("planted");
+  }
+
+  private void turnAPostAwayOnAnEmptyDiskAndReboot() {
     cluster.openPorts();
     world.network().isolate(troubled);
     world.host(troubled).losePower();
@@ -197,9 +226,6 @@ class PostLeasesTest extends LeaseScenario {
     run(10_000);
     restartTroubled(true, 0);
     world.network().healAll();
-    plant();
-
-    assertThat(standing()).containsExactly("planted");
   }
 
   /** One node turns a post away 30 s into an outage, of which the cluster's guess loses most. */

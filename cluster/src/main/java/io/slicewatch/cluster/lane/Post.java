@@ -113,6 +113,9 @@ public record Post(
     }
   }
 
+  /** Rules wait for as long, and shards keep all their events meanwhile. */
+  public static final long MAX_DELAY_MS = 900_000;
+
   /**
    * What a sender says of the times that it gives without a promise. See {@link SenderDelays}.
    *

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Keeps the frontier behind the events that senders may still be holding.
@@ -73,6 +74,13 @@ final class SenderDelays {
         stated(Map.of(event.name(), delayNs));
       }
     }
+  }
+
+  /** By type, the delays that hold the frontier back. */
+  Map<String, Long> inForce() {
+    return types.all().stream()
+        .filter(type -> types.delayNs(type) > 0)
+        .collect(Collectors.toMap(type -> type, types::delayNs));
   }
 
   private boolean hasRoomFor(String type) {

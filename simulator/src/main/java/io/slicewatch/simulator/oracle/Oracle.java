@@ -27,19 +27,29 @@ public final class Oracle {
       ClockLimits limits,
       List<Verdict> verdicts,
       long untilNs) {
+    return judge(tenant, RuleHistory.of(tenant.name(), cluster, false), limits, verdicts, untilNs);
+  }
+
+  static OracleTally judge(
+      Tenant tenant,
+      Map<String, RuleHistory> rules,
+      ClockLimits limits,
+      List<Verdict> verdicts,
+      long untilNs) {
     Map<String, List<Verdict>> byRule =
         verdicts.stream().collect(groupingBy(verdict -> verdict.rule().name()));
     String witness = tenant.rules().witness();
     TrueTrace trace = new TrueTrace(tenant, byRule.getOrDefault(witness, List.of()), limits);
     for (TrueEvent event : trace.events()) {
       Invariant.EXACTLY_ONCE.require(
-          event.isAccepted()
-              || trace.mayBeTooUncertain(event)
-              || tenant.history().mayBeLost(event.emission()),
+          event.isAccepted() || trace.mayBeLost(event),
           () -> "no fault of its source excuses the loss of " + event);
+      Invariant.NO_FALSE_VIOLATION.require(
+          !event.isAccepted() || !trace.isIgnored(event),
+          () -> "the witness saw an event whose condition does not hold: " + event);
     }
     OracleTally tally = OracleTally.NONE;
-    for (Map.Entry<String, RuleHistory> rule : RuleHistory.of(tenant.name(), cluster).entrySet()) {
+    for (Map.Entry<String, RuleHistory> rule : rules.entrySet()) {
       if (!rule.getKey().equals(witness)) {
         List<Verdict> own = byRule.getOrDefault(rule.getKey(), List.of());
         tally = tally.plus(new RuleJudge(tenant, trace, rule.getValue(), own, untilNs).judge());
