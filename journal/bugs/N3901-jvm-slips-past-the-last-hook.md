@@ -1,6 +1,6 @@
 # N3901: the JVM could halt before emitters had sent their last events
 
-State: fixed
+State: partly fixed
 
 **Found by** CI, where `ProcessTest.theSourceStaysOpenForHooksOnVirtualThreads` once had 9 events of 12.
 
@@ -20,8 +20,11 @@ dump (`VirtualThreads`).
 **Left.** The JVM can still slip through a turn that is needed: when a virtual thread, or one that is no hook, calls
 `deleteOnExit` just as the last hook ends. Turns are also blind where no dump can be written. The exit is then like a
 kill: the events wait in the spool for an adopter, and the source is a gap until then. Nothing is lost.
+`ProcessTest.theJvmDoesNotHaltInAnotherThreadsTurn` draws such a turn out, and is expected to fail. The other locks that the exiting thread takes
+before the halt are private objects of the JDK, so there is no second place to hold it.
 
 | Dropped on paper | Why |
 |---|---|
+| No turn for a thread that is no hook | A hook may be waiting for that thread, and the exit would hang |
 | Blind turns only after 10 s | It would only have moved the moment out of the test's way |
 | In a turn, hold the monitor of the hook that the exiting thread joins | Joining a virtual thread takes no monitor |
