@@ -20,7 +20,7 @@ dump (`VirtualThreads`).
 **Left.** The JVM can still slip through a turn that is needed: when a virtual thread, or one that is no hook, calls
 `deleteOnExit` just as the last hook ends. Turns are also blind where no dump can be written. The exit is then like a
 kill: the events wait in the spool for an adopter, and the source is a gap until then. Nothing is lost.
-`ProcessTest.theJvmDoesNotHaltInAnotherThreadsTurn` draws such a turn out, and is expected to fail. The other locks that the exiting thread takes
+`ProcessTest.theJvmDoesNotHaltInAnotherThreadsTurn` draws such a turn out, and is expected to fail. It did in one run of two. The other locks that the exiting thread takes
 before the halt are private objects of the JDK, so there is no second place to hold it.
 
 | Dropped on paper | Why |

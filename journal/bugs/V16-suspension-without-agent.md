@@ -52,7 +52,9 @@ The product allows 1,250 parts in a million. The kernel's own discipline stays w
 
 With no agent running, Node has no unslewed clock, so the argument above holds for it. Python has one, and could write it into each line, for a second reading of a clock for each event and a new format. That was not built.
 
-A thread's CPU time is not slewed, so a short spin could measure the monotonic clock's rate without native access. The argument above overlooks that. It was not tried, since only slewing a real kernel would test it.
+A thread's CPU time is not slewed, so a short spin could measure the monotonic clock's rate without native access. The argument above overlooks that. It was measured in Java, on busy cores, with no slew applied.
+Of 400 spins of 0.1 ms, 193 showed a rate beyond the 625 parts in a million that count as a slew, and of 400 spins of 1 ms, 305 did. A tenth were beyond 2,600.
+So as it stands it would widen healthy bounds. Filtered, it might show chrony's fastest slews, but not those of a few thousand. It was not built, and the argument is no full proof.
 Python and Node emitters that send without an agent watch for no slew either. Their bounds cover a one-way slew between two readings, but not one that is undone.
 
 `ClockHolesTest.butNotIfItIsSlewedFaster` shows what is left, and is expected to fail.
