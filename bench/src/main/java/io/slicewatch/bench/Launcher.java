@@ -32,7 +32,8 @@ public final class Launcher {
   /** The process's usual sender, which adopts dead processes' spools as a host's agent does. */
   private final Sender agent;
 
-  private final StartingSources starting = new StartingSources(MOST_STARTING, Duration.ofNanos(Ending.PATIENCE_NS));
+  private final StartingSources starting =
+      new StartingSources(MOST_STARTING, Duration.ofNanos(Ending.PATIENCE_NS));
   private final Queue<Incarnation> started = new ConcurrentLinkedQueue<>();
 
   public Launcher(Workload workload, ClusterEndpoint destination) {

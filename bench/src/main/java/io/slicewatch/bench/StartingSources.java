@@ -26,7 +26,8 @@ final class StartingSources {
   /** Starts a source in its turn, or throws if none connects within the patience. */
   synchronized LoadSource start(Supplier<LoadSource> starter) {
     if (starting.size() == most) {
-      CompletableFuture.anyOf(starting.stream().map(Starting::connected).toArray(CompletableFuture<?>[]::new))
+      CompletableFuture.anyOf(
+              starting.stream().map(Starting::connected).toArray(CompletableFuture<?>[]::new))
           .exceptionally(_ -> null)
           .completeOnTimeout(null, patience.toNanos(), TimeUnit.NANOSECONDS)
           .join();

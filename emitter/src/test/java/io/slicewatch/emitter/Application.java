@@ -156,11 +156,13 @@ final class Application {
         () -> {
           awaitTheLastHook();
           new Thread(drawOut).start();
-          new Thread(() -> {
-            while (!hasTurn.isDone()) {
-              new File("no such file").deleteOnExit();
-            }
-          }).start();
+          new Thread(
+                  () -> {
+                    while (!hasTurn.isDone()) {
+                      new File("no such file").deleteOnExit();
+                    }
+                  })
+              .start();
           hasTurn.join();
           hold(emitter, "from-hook").emit();
         };
