@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import tools.jackson.core.JacksonException;
@@ -56,11 +57,11 @@ final class RelayCalls implements Nodes {
   }
 
   /** Waits for as long as no node answers. */
-  static String awaitClusterId(ClusterClient client) {
+  static String awaitClusterId(Supplier<String> ask) {
     RareWarning down = new RareWarning(LoggerFactory.getLogger(RelayCalls.class));
     while (true) {
       try {
-        return client.clusterId();
+        return ask.get();
       } catch (CommandFailure failure) {
         if (failure.exitStatus() != CommandFailure.UNFINISHED) {
           throw failure;
