@@ -172,7 +172,8 @@ public final class Node {
               if (swept.lately() != null) {
                 runtime.tell(Address.agent(self.id()), swept);
               }
-            }, upload -> runtime.tell(PostDesk.address(self.id()), upload));
+            },
+            upload -> runtime.tell(PostDesk.address(self.id()), upload));
     HttpService http =
         new HttpService(
             Stream.concat(routes(cluster).stream(), Console.routes().stream()).toList(),

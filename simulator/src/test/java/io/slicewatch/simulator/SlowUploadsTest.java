@@ -40,7 +40,9 @@ class SlowUploadsTest extends LeaseScenario {
     run(5000);
 
     assertThat(standing()).containsExactly("a");
-    assertThat(subscriber.verdicts()).filteredOn(each -> each.rule().name().equals("settled")).hasSize(1);
+    assertThat(subscriber.verdicts())
+        .filteredOn(each -> each.rule().name().equals("settled"))
+        .hasSize(1);
   }
 
   private void upload(String type) {

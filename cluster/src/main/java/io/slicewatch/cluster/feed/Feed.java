@@ -352,13 +352,17 @@ public final class Feed {
             .add(subscriber);
       }
     }
-    byChange.forEach((change, byRange) -> queue(change, byRange, from, available.subList(0, (int) limit)));
+    byChange.forEach(
+        (change, byRange) -> queue(change, byRange, from, available.subList(0, (int) limit)));
     send(group);
   }
 
   /** Below the second level, an entry that is too large for all ranges goes to a few at a time. */
   private void queue(
-      int change, Map<PositionRange, List<Subscriber>> byRange, LanePlace from, List<byte[]> available) {
+      int change,
+      Map<PositionRange, List<Subscriber>> byRange,
+      LanePlace from,
+      List<byte[]> available) {
     List<PositionRange> ranges = List.copyOf(byRange.keySet());
     EntryRouter router = router(change, byRange);
     Span span = route(router, from, available);

@@ -253,9 +253,11 @@ public final class PostDesk implements Actor {
       case Post.ExpectDelays news ->
           announcer.committed((int) from.id(), Set.of(), news.delayNsByType());
       case LaneReach.Probe answer -> reach.trust(answer.lane());
-      case SlowUploads.Stretch stretch when from.kind() == Address.Kind.LOG -> slowUploads.committed(stretch);
+      case SlowUploads.Stretch stretch when from.kind() == Address.Kind.LOG ->
+          slowUploads.committed(stretch);
       case SlowUploads.Stretch stretch ->
-          slowUploads.add(stretch.types(), startAt(stretch.beganNs()), startAt(stretch.fromNs()), map);
+          slowUploads.add(
+              stretch.types(), startAt(stretch.beganNs()), startAt(stretch.fromNs()), map);
       case Swept newer -> swept(newer);
       case MapUpdate update -> follow(update.map());
       default -> {}

@@ -62,7 +62,11 @@ final class PostTrouble {
   void wasSlow(SlowUploads.Stretch upload) {
     long untilNs = upload.untilNs() + retryNs(upload.beganNs(), upload.untilNs());
     gaps.stretch(
-        PostIntake.HOST, upload.types(), upload.fromNs(), untilNs + Protocol.MAX_AHEAD_NS, Gap.Reason.DELAYED);
+        PostIntake.HOST,
+        upload.types(),
+        upload.fromNs(),
+        untilNs + Protocol.MAX_AHEAD_NS,
+        Gap.Reason.DELAYED);
   }
 
   /**

@@ -1,9 +1,9 @@
 package io.slicewatch.cluster.lane;
 
-import io.slicewatch.cluster.runtime.Context;
-import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Release;
+import io.slicewatch.cluster.runtime.Context;
+import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.wire.Protocol;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,21 +1,21 @@
 package io.slicewatch.server.http;
 
-import io.slicewatch.cluster.lane.SlowUploads;
-import java.util.function.Consumer;
-import java.util.List;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.slicewatch.cluster.lane.KeptOut;
 import io.slicewatch.cluster.lane.PostDesk;
+import io.slicewatch.cluster.lane.SlowUploads;
 import io.slicewatch.server.net.HandshakeStarts;
 import io.slicewatch.server.net.KernelWaits;
 import io.slicewatch.wire.Protocol;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +47,9 @@ public final class Arrivals {
   /** How long the sweep waits for the rest of a post. Every posted type's alerts wait with it. */
   private static final long UPLOAD_PATIENCE_NS = Protocol.MAX_ERROR_NS;
 
-  /** Ends a stretch of a slow upload before a lane would take the post for one that was kept out. */
+  /**
+   * Ends a stretch of a slow upload before a lane would take the post for one that was kept out.
+   */
   private static final long STRETCH_NS = UPLOAD_PATIENCE_NS * 3 / 4;
 
   /** The request that is coming in on one connection. */
@@ -205,7 +207,10 @@ public final class Arrivals {
   private @Nullable KeptOut turnedAwayLately;
   private @Nullable KeptOut turnedAwayEver;
 
-  public Arrivals(HandshakeStarts handshakeStarts, Listener listener, Consumer<SlowUploads.Stretch> slowUploads) {
+  public Arrivals(
+      HandshakeStarts handshakeStarts,
+      Listener listener,
+      Consumer<SlowUploads.Stretch> slowUploads) {
     this.slowUploads = slowUploads;
     this.handshakeStarts = handshakeStarts;
     this.listener = listener;

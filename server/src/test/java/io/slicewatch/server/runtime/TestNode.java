@@ -83,7 +83,8 @@ final class TestNode implements AutoCloseable {
                 hasTurnedAway = true;
               }
               sweptNs = swept.untilNs();
-            }, _ -> {});
+            },
+            _ -> {});
     HttpService http =
         new HttpService(routes, guard, (_, _) -> {}, new HttpBudget(HTTP_BYTES), arrivals);
     arrivals.start(port.loop(), port.openedNs());
