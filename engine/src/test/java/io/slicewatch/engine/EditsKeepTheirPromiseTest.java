@@ -102,6 +102,7 @@ class EditsKeepTheirPromiseTest {
       List<Verdict> verdicts,
       List<Finding> ofOld,
       List<Finding> ofNew,
+      List<Finding> ofNewWithoutPast,
       List<Failure> ofBoth) {
     List<Finding> told(Predicate<Verdict> isWanted) {
       return verdicts.stream().filter(isWanted).map(Fleet::finding).toList();
@@ -176,6 +177,17 @@ class EditsKeepTheirPromiseTest {
   @KnownBug("V37")
   void aKeyThatHadNoInstanceIsToldOfToo() {
     allBusyEdits().forEach(edit -> assertFirstIsTold(edit, Instance.NONE_AT_THE_EDIT));
+  }
+
+  /** So a key whose failure is missed looks like one that is new, and that keeps the new text. */
+  @Test
+  void whatBreaksBothTextsWithNoEventFromBeforeTheEditIsToldOf() {
+    allBusyEdits()
+        .forEach(edit ->
+            assertThat(edit.failuresOfBoth(Instance.NONE_AT_THE_EDIT))
+                .as(edit.story)
+                .filteredOn(each -> hasStep(edit.ofNewWithoutPast, each))
+                .allMatch(each -> edit.alerts().stream().anyMatch(told -> isNoLater(told, each))));
   }
 
   @Test
@@ -268,6 +280,7 @@ class EditsKeepTheirPromiseTest {
             verdicts,
             ofOld,
             ofNew,
+            Interpreter.check(edited, given.trace.stream().filter(event -> event.timeNs() >= editNs).toList(), given.endNs),
             ofBoth));
   }
 

@@ -151,8 +151,14 @@ final class EventDecoder {
     Frame scratch = frame == null ? new Frame() : frame;
     frame = scratch;
     long ignoredBefore = ignored.fields;
-    fields(read, false, offset);
-    ignored.fields = ignoredBefore;
+    try {
+      fields(read, false, offset);
+    } catch (TraceException misfit) {
+      // Reading the event refuses the line, unless no rule needs that field.
+      return false;
+    } finally {
+      ignored.fields = ignoredBefore;
+    }
     return test.condition().rejects(events.bytes, offset, scratch);
   }
 

@@ -1,5 +1,7 @@
 package io.slicewatch.engine.gaps;
 
+import java.util.HashMap;
+import java.util.BitSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,16 +23,31 @@ final class Drift {
 
   /** A world that the instance may be in at some moment from {@code earliestNs} on. */
   private static final class Visit {
+    final int index;
     World world;
     long earliestNs;
-    boolean explored;
 
     /** By variable, how often its range has grown. */
     int @Nullable [] growths;
 
-    Visit(World world, long earliestNs) {
+    Visit(int index, World world, long earliestNs) {
+      this.index = index;
       this.world = world;
       this.earliestNs = earliestNs;
+    }
+  }
+
+  /** The visits in the order in which they were made. Only those of one state can be joined. */
+  private static final class Visits {
+    final List<Visit> all = new ArrayList<>();
+    final BitSet unexplored = new BitSet();
+    final Map<Integer, List<Visit>> byState = new HashMap<>();
+
+    void add(World world, long earliestNs) {
+      Visit visit = new Visit(all.size(), world, earliestNs);
+      unexplored.set(visit.index);
+      all.add(visit);
+      byState.computeIfAbsent(world.state(), _ -> new ArrayList<>(2)).add(visit);
     }
   }
 
@@ -120,10 +137,11 @@ final class Drift {
   }
 
   private List<Visit> explore(Belief start, int level, Belief[] visited) {
-    List<Visit> visits = new ArrayList<>();
-    start.worlds().forEach(world -> visits.add(new Visit(world, fromNs)));
-    for (Visit visit = unexplored(visits); visit != null; visit = unexplored(visits)) {
-      visit.explored = true;
+    Visits visits = new Visits();
+    start.worlds().forEach(world -> visits.add(world, fromNs));
+    while (!visits.unexplored.isEmpty()) {
+      Visit visit = visits.all.get(visits.unexplored.nextSetBit(0));
+      visits.unexplored.clear(visit.index);
       World world = visit.world;
       long earliestNs = visit.earliestNs;
       if (world.state() != World.FROZEN) {
@@ -133,20 +151,12 @@ final class Drift {
         }
       }
     }
-    return visits;
+    return visits.all;
   }
 
-  private static @Nullable Visit unexplored(List<Visit> visits) {
-    for (Visit visit : visits) {
-      if (!visit.explored) {
-        return visit;
-      }
-    }
-    return null;
-  }
 
   private void tryTimer(
-      World world, long earliestNs, int level, Belief[] visited, List<Visit> visits) {
+      World world, long earliestNs, int level, Belief[] visited, Visits visits) {
     long lowNs = Math.max(earliestNs, world.deadlineNs().low());
     // An event may have come just before a timer, by their error bounds, and left it overdue.
     boolean isOverdue = world.deadlineNs().high() < fromNs;
@@ -167,7 +177,7 @@ final class Drift {
   }
 
   private void tryEvent(
-      int trigger, World world, long earliestNs, int level, Belief[] visited, List<Visit> visits) {
+      int trigger, World world, long earliestNs, int level, Belief[] visited, Visits visits) {
     int state = world.state();
     long lastNs = Math.min(untilNs, world.deadlineNs().high());
     if (lastNs < earliestNs || (world.isLive() && shape.lines(trigger, state).length == 0)) {
@@ -195,7 +205,7 @@ final class Drift {
   }
 
   private void follow(
-      int trigger, World world, Value timeNs, int level, Belief[] visited, List<Visit> visits) {
+      int trigger, World world, Value timeNs, int level, Belief[] visited, Visits visits) {
     moves.clear();
     new Step(shape, trigger, Map.of(), timeNs, true)
         .moveAndCount(world, level, mask, visited, moves);
@@ -210,19 +220,19 @@ final class Drift {
     }
   }
 
-  private void include(World world, long earliestNs, List<Visit> visits) {
-    for (Visit visit : visits) {
+  private void include(World world, long earliestNs, Visits visits) {
+    for (Visit visit : visits.byState.getOrDefault(world.state(), List.of())) {
       boolean isAsPlain = visit.world.isPlain() == world.isPlain();
       if (isAsPlain && visit.earliestNs <= earliestNs && visit.world.covers(world)) {
         return;
       } else if (visit.world.isSameKind(world)) {
         visit.world = widened(visit, visit.world.join(world));
         visit.earliestNs = Math.min(visit.earliestNs, earliestNs);
-        visit.explored = false;
+        visits.unexplored.set(visit.index);
         return;
       }
     }
-    visits.add(new Visit(world, earliestNs));
+    visits.add(world, earliestNs);
   }
 
   /** Conditions can feed a value back too, as in {@code if n == last + 1 set last = n}. */

@@ -30,6 +30,9 @@ final class Tracker {
   /** What a case's step costs, in steps of a row. */
   private static final int STEPS_PER_CASE = 64;
 
+  /** Replaying a binding through no more worlds than this is not worth counting. */
+  private static final int FEW_WORLDS = 32;
+
   final Judge judge;
   final Cases cases;
   final Losses losses;
@@ -351,6 +354,8 @@ final class Tracker {
    */
   private void reckon(Case presumed, Occasion.@Nullable Event event) {
     long timeNs = presumed.nextNs;
+    int worlds = presumed.possible[presumed.possible.length - 1].worlds().size();
+    engine.charge(cases.shape().version.index(), worlds > FEW_WORLDS ? worlds * STEPS_PER_CASE : 0);
     if (presumed.isCertain()) {
       return;
     }

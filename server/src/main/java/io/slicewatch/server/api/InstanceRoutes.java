@@ -2,6 +2,7 @@ package io.slicewatch.server.api;
 
 import static java.util.Objects.requireNonNull;
 
+import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.ShardCopy;
@@ -135,10 +136,19 @@ final class InstanceRoutes {
             found.values().stream().limit(limit).toList(),
             more || found.size() > limit,
             AnswerText.time(asOfNs),
-            !gaps.isEmpty(),
+            !gaps.isEmpty() || (!parameters.isEmpty() && wasStoppedAt(rule, asOfNs)),
             describe(gaps),
             parameters.stream().filter(name -> !binding.containsKey(name)).toList(),
             null));
+  }
+
+  /** Whether a time lies after the rule was suspended or removed, and before it came back. */
+  private boolean wasStoppedAt(String rule, long timeNs) {
+    List<RuleVersion> begun =
+        RulesInForce.programOf(cluster.viewWithRules()).rulesNamed(rule).stream()
+            .filter(version -> version.fromNs() <= timeNs)
+            .toList();
+    return !begun.isEmpty() && begun.getLast().untilNs() <= timeNs;
   }
 
   /** Asks one copy of each range, and its twin where that one cannot answer. */

@@ -106,7 +106,7 @@ export async function showAlert(page, query, signal) {
     gaps);
 
   watchMutes({ at: verdict.time }, (mutes) => {
-    const wasMuted = mutes?.get(verdict.rule)?.some((mute) => covers(mute, verdict.binding));
+    const wasMuted = !verdict.withdraws && mutes?.get(verdict.rule)?.some((mute) => covers(mute, verdict.binding));
     if (mutes) update(muting, wasMuted && notice('A mute kept this from every destination.', 'warn'));
   }, signal);
 

@@ -125,6 +125,14 @@ class ReadingsTest {
         .contains(EventSchema.Field.presenceOf("fee"));
   }
 
+  @Test
+  void aValueThatOnlyAnUnusedCaseCannotTestGetsNoLineRefused() {
+    String first = "event pay(id: key) if id == \"a\"";
+    Program program = after(first, first + " event vast from \"pay\"(id: key, n: int) if n > 9");
+
+    assertThat(read(program, ",\"n\":12.5", 1).name()).isEqualTo("pay");
+  }
+
   private static String reader(String name, String test) {
     return " rule %s per id { state start { on pay -> open } state open { on pay if %s fail \"x\" } }"
         .formatted(name, test);
