@@ -4,6 +4,8 @@ import static io.slicewatch.engine.EngineDriver.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.slicewatch.engine.PositionRange;
+import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.engine.EngineDriver;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.rules.RuleSet;
@@ -93,6 +95,23 @@ class InterruptionsTest {
     raiseStorm(cause, false);
 
     assertThat(driver.verdicts).hasSizeBetween(10, cause.equals("mark") ? 100 : 12);
+  }
+
+  @Test
+  void replayingAFailureThroughManyStatesCountsAgainstTheTurn() {
+    StringBuilder text = new StringBuilder("event a(k: key) event c(k: key) rule large per k {");
+    for (int n = 0; n < 200; n++) {
+      text.append(" state s%d { on a -> s%d on c fail \"c\" }".formatted(n, n % 199 + 1));
+    }
+    EngineDriver doubting = new EngineDriver(Program.of(AppliedRules.startingAt(RuleSet.compile(text + "}"), SECOND, true), 0), PositionRange.ALL, 1);
+    doubting.advance(SECOND);
+    doubting.engine.startTurn(5_000, _ -> true);
+    for (int key = 0; key < 10; key++) {
+      doubting.emit(2 * SECOND + key, "c", "k", "k" + key);
+    }
+    doubting.advance(3 * SECOND);
+
+    assertThat(doubting.engine.isInterrupted(0)).isTrue();
   }
 
   private void raiseStorm(String cause, boolean mayStop) {

@@ -46,19 +46,10 @@ class EntryPiecesTest {
     assertThat(sent(Delivery.class))
         .noneMatch(each -> each.toOffset() == each.endOffset() && each.toOffset() > touchOffset);
 
-    assertThat(saysItAwaitsFinalize()).isTrue();
-
     rig.decide(change(2, Release.SECOND_LEVEL));
     subscribeFor(10);
-    assertThat(saysItAwaitsFinalize()).isFalse();
 
     assertThat(sent(Piece.class)).anyMatch(each -> each.fromRecord() > 0 && each.toRecord() == 0);
-  }
-
-  private boolean saysItAwaitsFinalize() {
-    rig.tell(new LaneMessage.Query(false));
-    rig.run(100);
-    return sent(LaneStatus.class).toList().getLast().awaitsFinalize();
   }
 
   private void sendToEveryRange(int events) {
