@@ -1,9 +1,12 @@
 package io.slicewatch.traces;
 
+import java.math.BigDecimal;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.cfg.JsonNodeFeature;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ValueNode;
 
 /** For JSON that is rewritten before it is read as events. */
 public final class ExactJson {
@@ -11,8 +14,19 @@ public final class ExactJson {
   public static final JsonMapper MAPPER =
       JsonMapper.builder()
           .enable(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .nodeFactory(new FloatsStayFloats())
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .build();
+
+  /** Java would write 1.7E1 as 17, which would pass for a key. */
+  private static final class FloatsStayFloats extends JsonNodeFactory {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public ValueNode numberNode(BigDecimal number) {
+      return super.numberNode(number.scale() == 0 ? number.setScale(1) : number);
+    }
+  }
 
   private ExactJson() {}
 
