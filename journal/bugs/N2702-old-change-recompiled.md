@@ -21,3 +21,5 @@ The printer keeps those brackets, and prints a duration past 292 years in days. 
 |---|---|
 | Restoring the brackets from the newest whole files | A cluster that survived the misprint has checkpoints under the misprinted key, and the same map. This would stop it. So it needs an operator's command that rewrites the stored edit, which is the next thing to try |
 | Accepting the old key in a checkpoint | The misprint also adds a version where the whole files begin, which shifts the indexes of all later rules |
+
+It needs no restore, though. `status` advises `node vouch N --restored` for each node. In two runs that got checking going again. In the one that was read to its end, all 30 stored violations stayed, and both rules reported a gap. The instances are lost, so the script's two repeats still have no verdict.

@@ -32,3 +32,5 @@ A tester of gaps and dismissals saw these, and confirmed none:
 Two checks in `finds/dismissals` were loosened after they failed, and neither change has been reviewed. `random_rules.py` no longer
 wants a verdict for each true failure under `mixed` or `bad` error bounds. `gap_probes.py` lets rules with look-ups lose true
 violations (N1523), and was not run again.
+
+The first row is not explained by [N3963](N3963-twins-differ-after-finalize.md), which needs a twin of 0.2.0.

@@ -10,5 +10,6 @@ Each such record then gets 400, so another team's rule on the first event gives 
 **Cause.** Every field of a new event is required, and a line must fit each event of its spelling. `TeamBounds.checkOthersEvents` compares only the events that others' rules name.
 
 **Fix.** That of [N4060](N4060-rename-requires-an-added-field.md): from level 2, a field that the spelling's earlier events lacked counts as an added one.
+The tester then showed that a wrong value still got 400, since the `if` was tried first. A part of a condition that cannot be read now decides nothing, and the line is refused only if a rule needs that field.
 
-**Test.** `ReadingsTest.aRenamedEventNeedsNoMoreFieldsThanBefore`. The script and its control pass.
+**Test.** `ReadingsTest.aRenamedEventNeedsNoMoreFieldsThanBefore`, and `aValueThatOnlyAnUnusedCaseCannotTestGetsNoLineRefused`, which failed before. Both cases of the script and their controls pass.

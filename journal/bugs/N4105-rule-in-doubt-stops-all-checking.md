@@ -1,6 +1,6 @@
 # N4105: failures of one large rule in doubt hold up all other rules
 
-State: open
+State: fixed
 
 **Found by** a tester, which is a model, with `finds/edits/rule_in_doubt_stops_all_checking.py`.
 
@@ -9,6 +9,8 @@ After 100 keys had each failed once, another rule's alert took 15 s on crowded c
 
 **Cause.** By stack samples: for each failure, `Cases.presume` replays the key, and `Drift.explore` follows the timers from every state. Other rules get no turn meanwhile.
 
-**Fix.** Not tried. Count that work in the rule's turn, or bound it in `AnalysisBudget`.
+**Fix.** A replay through over 32 worlds counts against the rule's turn, so the rule is interrupted like a storm. `Drift` also searched all its visits at each move, and now searches only those of one state, in the same order.
 
-**Test.** The script, in `finds/open.txt`.
+**Test.** `InterruptionsTest.replayingAFailureThroughManyStatesCountsAgainstTheTurn` fails without the count. The script waits 2 s, and its control 1 s.
+
+**Cost.** That work also counts towards the rule's share.

@@ -1,6 +1,6 @@
 # N4106: `inspect` calls the time of a suspension judged, once the rule is resumed
 
-State: open
+State: fixed
 
 **Found by** a tester, which is a model, with `finds/edits/resumed_rule_calls_its_gap_judged.py`.
 
@@ -8,6 +8,6 @@ State: open
 
 **Cause.** `InstanceRoutes` asks only whether the rule is suspended now. The new version's `past` gap shows only once checking has reached its start.
 
-**Fix.** Not tried. Answer that the key is in doubt while no version runs at `as_of`.
+**Fix.** The key is in doubt if the last version that had begun by `as_of` had also stopped. No gap is listed, since none has reached that time.
 
-**Test.** The script, in `finds/open.txt`.
+**Test.** `SuspensionCommandsTest.aKeyIsInDoubtWhileAResumedRuleIsStillInsideItsSuspension`, which was not run without the fix. The script and its control pass.

@@ -1,6 +1,6 @@
 # N4107: the console says that a mute kept back a withdrawal which was sent
 
-State: open
+State: fixed
 
 **Found by** a tester, which is a model, with `finds/edits/console_calls_a_sent_withdrawal_muted.py`.
 
@@ -8,6 +8,6 @@ State: open
 
 **Cause.** `alert.js` goes by the verdict's time and binding alone.
 
-**Fix.** Not tried. Leave the note out if the verdict has `withdraws`.
+**Fix.** A verdict with `withdraws` gets no such note.
 
-**Test.** The script, in `finds/open.txt`.
+**Test.** The script and its control pass. The Java suite has no case for it.

@@ -59,3 +59,5 @@ A live key that was over the old limit of a total with no reset got suspects for
 No design can know which keys those are. Take a limit of 2 in any 5 s that becomes 5 in all. One key had three events last year, and another none. Nothing stored differs. Three events now break both texts for the first, and keep the new
 text for the second. The only way to tell of the first is to have the old text judge every key, for as long as the new text remembers, which here is for ever. That was measured on the test's 2,222 edits. Of 8,053 steps
 that break both texts it would add the 16 that are missed, and also up to 3,122 suspects of steps that keep the new text. A raised limit would never take effect, so the past stays a gap, as it is for a new rule.
+
+`whatBreaksBothTextsWithNoEventFromBeforeTheEditIsToldOf` checks that this is all that is left: each failure that is missed needs an event from before the edit. Refusing such edits would not help, since `--fresh`, or removing the rule and adding it again, misses the same failures.
