@@ -93,6 +93,7 @@ public final class Feed {
   private Context.@Nullable Timer tick;
   private Context.@Nullable Timer catchUp;
   private boolean reading;
+  private boolean hasHeldAnEntry;
   private long pausedUntilNs;
 
   /** When the log may next be read for copies that do not hold up intake, if some do. */
@@ -369,9 +370,15 @@ public final class Feed {
     return map.level() >= Release.SECOND_LEVEL || from.isInsideEntry();
   }
 
+  /** Whether an entry is held back until the upgrade is finalized. */
+  public boolean awaitsFinalize() {
+    return hasHeldAnEntry && map.level() < Release.SECOND_LEVEL;
+  }
+
   /** Holds back an entry that would stop this node if it were sent whole. */
   private void awaitSecondLevel(List<Subscriber> group) {
     group.forEach(each -> each.retryNs = context.monotonicNs() + EXPIRY_NS);
+    hasHeldAnEntry = true;
     LOG.warn(
         "Lane {} has an entry that is too large to send to all shards at once. Checking waits until you run 'slicewatch upgrade finalize'.",
         lane);

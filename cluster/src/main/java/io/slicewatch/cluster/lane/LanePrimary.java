@@ -565,6 +565,6 @@ final class LanePrimary implements ClientListener {
         byType,
         refused,
         heldBackFrames,
-        LaneStatus.describeSources(state, watch, allSources));
+        LaneStatus.describeSources(state, watch, allSources), feed.awaitsFinalize());
   }
 }

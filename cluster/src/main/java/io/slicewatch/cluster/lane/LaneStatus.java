@@ -30,6 +30,7 @@ import tools.jackson.databind.util.StdConverter;
  *     of credit
  * @param sources the least promise first, and unless all were asked for, only {@link #MAX_SOURCES}
  *     and those that show more types
+ * @param awaitsFinalize whether it has an entry that it can send only at the next level
  */
 public record LaneStatus(
     int lane,
@@ -47,7 +48,7 @@ public record LaneStatus(
     long refused,
     long heldBackFrames,
     @JsonSerialize(converter = Packing.class) @JsonDeserialize(converter = Unpacking.class)
-        List<SourceStatus> sources)
+        List<SourceStatus> sources, boolean awaitsFinalize)
     implements Message {
   public static final int MAX_SOURCES = 200;
 

@@ -1,5 +1,7 @@
 package io.slicewatch.rules.program;
 
+import io.slicewatch.wire.FieldType;
+import java.util.function.Predicate;
 import io.slicewatch.rules.Lengthening;
 import io.slicewatch.rules.RuleChange;
 import io.slicewatch.rules.RuleKey;
@@ -118,20 +120,56 @@ final class Linker {
     changes++;
   }
 
-  /** A new name for a known spelling gets the same records, with no more fields than they had. */
+  /**
+   * Events of one spelling get the same records. So a new one can count on no more than the others
+   * could, and none on a field that one of them has given up.
+   */
   private void inheritFields(Collection<EventDeclaration> events) {
-    Map<String, List<EventDeclaration>> newBySpelling =
+    Map<String, List<EventDeclaration>> editedBySpelling =
         events.stream()
-            .filter(event -> !declared.containsKey(event.name()))
+            .filter(event -> !event.equals(declared.get(event.name())))
             .collect(Collectors.groupingBy(EventDeclaration::spelling));
-    for (EventDeclaration former : declared.values()) {
-      for (EventDeclaration heir : newBySpelling.getOrDefault(former.spelling(), List.of())) {
-        List<String> sent = former.without(addedFieldsOf(former)).fieldSpellings();
-        commonFields
-            .computeIfAbsent(heir.name(), _ -> new HashSet<>(heir.schema().fields()))
-            .removeIf(field -> !sent.contains(heir.spelling(heir.schema().indexOf(field.name()))));
+    Map<String, Set<EventSchema.Field>> unsure = new HashMap<>();
+    for (EventDeclaration known : declared.values()) {
+      for (EventDeclaration edited : editedBySpelling.getOrDefault(known.spelling(), List.of())) {
+        EventDeclaration before = declared.get(edited.name());
+        if (before == null) {
+          Set<Member> sent = Member.allOf(known.without(addedFieldsOf(known)));
+          addFields(edited, member -> !sent.contains(member), unsure);
+        } else {
+          Set<Member> givenUp = Member.allOf(before.without(keptFields(before, edited)));
+          addFields(known, givenUp::contains, unsure);
+        }
       }
     }
+    events.forEach(event -> commonFields.computeIfAbsent(event.name(), _ -> new HashSet<>(event.schema().fields())));
+    unsure.forEach((event, fields) -> Objects.requireNonNull(commonFields.get(event)).removeAll(fields));
+  }
+
+  /** A field as JSON has it. */
+  private record Member(String spelling, FieldType type, boolean isOptional) {
+    static Member of(EventDeclaration event, EventSchema.Field field) {
+      int index = event.schema().indexOf(field.name());
+      return new Member(event.spelling(index), field.type(), event.schema().isOptional(index));
+    }
+
+    static Set<Member> allOf(EventDeclaration event) {
+      return event.schema().declaredFields().stream().map(field -> of(event, field)).collect(Collectors.toSet());
+    }
+  }
+
+  private static Set<String> keptFields(EventDeclaration before, EventDeclaration after) {
+    return before.schema().declaredFields().stream()
+        .filter(after.schema().fields()::contains)
+        .filter(field -> Member.of(before, field).isOptional == Member.of(after, field).isOptional)
+        .map(EventSchema.Field::name)
+        .collect(Collectors.toSet());
+  }
+
+  private static void addFields(EventDeclaration event, Predicate<Member> isChosen, Map<String, Set<EventSchema.Field>> byEvent) {
+    event.schema().declaredFields().stream()
+        .filter(field -> isChosen.test(Member.of(event, field)))
+        .forEach(byEvent.computeIfAbsent(event.name(), _ -> new HashSet<>())::add);
   }
 
   private void place(List<VersionHistory> started) {

@@ -133,6 +133,26 @@ class ReadingsTest {
     assertThat(read(program, ",\"n\":12.5", 1).name()).isEqualTo("pay");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {
+    "PAY fee: optional int) | PAY fee: int)",
+    "PAY fee: optional int) | PAY fee: optional int) VAST fee: int)",
+    "PAY fee: int) VAST fee: int) | PAY n: int) | PAY fee: int) VAST fee: int)"})
+  void anUnreadFieldThatSendersCouldLeaveOutNeverBecomesRequired(String edits) {
+    assertThat(read(afterCases(edits), "", 9).name()).isEqualTo("pay");
+  }
+
+  @Test
+  void norMustItFitTheTypeOfANewCase() {
+    Program program = afterCases("PAY fee: int) | PAY fee: int) VAST fee: bool)");
+
+    assertThat(read(program, ",\"fee\":5", 9).name()).isEqualTo("pay");
+  }
+
+  private static Program afterCases(String edits) {
+    return after(edits.replace(")", ") if id == \"a\"").replace("PAY", "event pay(id: key,").replace("VAST", "event vast from \"pay\"(id: key,").split("\\|", -1));
+  }
+
   private static String reader(String name, String test) {
     return " rule %s per id { state start { on pay -> open } state open { on pay if %s fail \"x\" } }"
         .formatted(name, test);
