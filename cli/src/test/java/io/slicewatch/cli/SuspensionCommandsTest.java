@@ -3,9 +3,9 @@ package io.slicewatch.cli;
 import static io.slicewatch.cli.Processes.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Map;
-import java.util.List;
 import java.io.IOException;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -14,7 +14,8 @@ import org.junit.jupiter.api.Test;
 class SuspensionCommandsTest {
   private static final String RULE = "capture_within_hold";
 
-  private final ScratchCluster scratch = new ScratchCluster(2, LocalCluster.freePorts(2), "--source-wait=600s");
+  private final ScratchCluster scratch =
+      new ScratchCluster(2, LocalCluster.freePorts(2), "--source-wait=600s");
   private final String endpoint = scratch.cluster().endpoints().getFirst();
   private final Described node = new Described(endpoint);
 
@@ -46,13 +47,20 @@ class SuspensionCommandsTest {
   @Test
   void aKeyIsInDoubtWhileAResumedRuleIsStillInsideItsSuspension() {
     String text = "event e(k: key) rule r per k { expect e at most once in any 1h }";
-    var _ = new ClusterClient(List.of(endpoint), null).applyRules(Map.of("a.rules", text), false, false);
+    var _ =
+        new ClusterClient(List.of(endpoint), null)
+            .applyRules(Map.of("a.rules", text), false, false);
     promiseNow();
     run("rules", "suspend", "r");
     promiseNow();
     run("rules", "resume", "r");
 
-    assertThat(eventually(() -> node.get("/v1/instances?rule=r&key=k=1").json(), said -> said.path("in_doubt").asBoolean(false)).path("gaps")).isEmpty();
+    assertThat(
+            eventually(
+                    () -> node.get("/v1/instances?rule=r&key=k=1").json(),
+                    said -> said.path("in_doubt").asBoolean(false))
+                .path("gaps"))
+        .isEmpty();
   }
 
   private void promiseNow() {

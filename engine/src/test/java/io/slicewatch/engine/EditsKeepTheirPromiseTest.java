@@ -280,7 +280,10 @@ class EditsKeepTheirPromiseTest {
             verdicts,
             ofOld,
             ofNew,
-            Interpreter.check(edited, given.trace.stream().filter(event -> event.timeNs() >= editNs).toList(), given.endNs),
+            Interpreter.check(
+                edited,
+                given.trace.stream().filter(event -> event.timeNs() >= editNs).toList(),
+                given.endNs),
             ofBoth));
   }
 

@@ -565,6 +565,7 @@ final class LanePrimary implements ClientListener {
         byType,
         refused,
         heldBackFrames,
-        LaneStatus.describeSources(state, watch, allSources), feed.awaitsFinalize());
+        LaneStatus.describeSources(state, watch, allSources),
+        feed.awaitsFinalize());
   }
 }

@@ -48,7 +48,8 @@ public record LaneStatus(
     long refused,
     long heldBackFrames,
     @JsonSerialize(converter = Packing.class) @JsonDeserialize(converter = Unpacking.class)
-        List<SourceStatus> sources, boolean awaitsFinalize)
+        List<SourceStatus> sources,
+    boolean awaitsFinalize)
     implements Message {
   public static final int MAX_SOURCES = 200;
 

@@ -1,8 +1,8 @@
 package io.slicewatch.engine.gaps;
 
-import java.util.HashMap;
-import java.util.BitSet;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -154,9 +154,7 @@ final class Drift {
     return visits.all;
   }
 
-
-  private void tryTimer(
-      World world, long earliestNs, int level, Belief[] visited, Visits visits) {
+  private void tryTimer(World world, long earliestNs, int level, Belief[] visited, Visits visits) {
     long lowNs = Math.max(earliestNs, world.deadlineNs().low());
     // An event may have come just before a timer, by their error bounds, and left it overdue.
     boolean isOverdue = world.deadlineNs().high() < fromNs;

@@ -4,11 +4,11 @@ import static io.slicewatch.engine.EngineDriver.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.slicewatch.engine.PositionRange;
-import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.engine.EngineDriver;
+import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -103,7 +103,11 @@ class InterruptionsTest {
     for (int n = 0; n < 200; n++) {
       text.append(" state s%d { on a -> s%d on c fail \"c\" }".formatted(n, n % 199 + 1));
     }
-    EngineDriver doubting = new EngineDriver(Program.of(AppliedRules.startingAt(RuleSet.compile(text + "}"), SECOND, true), 0), PositionRange.ALL, 1);
+    EngineDriver doubting =
+        new EngineDriver(
+            Program.of(AppliedRules.startingAt(RuleSet.compile(text + "}"), SECOND, true), 0),
+            PositionRange.ALL,
+            1);
     doubting.advance(SECOND);
     doubting.engine.startTurn(5_000, _ -> true);
     for (int key = 0; key < 10; key++) {

@@ -1,7 +1,5 @@
 package io.slicewatch.rules.program;
 
-import io.slicewatch.wire.FieldType;
-import java.util.function.Predicate;
 import io.slicewatch.rules.Lengthening;
 import io.slicewatch.rules.RuleChange;
 import io.slicewatch.rules.RuleKey;
@@ -9,6 +7,7 @@ import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.syntax.TeamNames;
 import io.slicewatch.wire.EventSchema;
+import io.slicewatch.wire.FieldType;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -23,6 +22,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -142,8 +142,10 @@ final class Linker {
         }
       }
     }
-    events.forEach(event -> commonFields.computeIfAbsent(event.name(), _ -> new HashSet<>(event.schema().fields())));
-    unsure.forEach((event, fields) -> Objects.requireNonNull(commonFields.get(event)).removeAll(fields));
+    events.forEach(event ->
+        commonFields.computeIfAbsent(event.name(), _ -> new HashSet<>(event.schema().fields())));
+    unsure.forEach(
+        (event, fields) -> Objects.requireNonNull(commonFields.get(event)).removeAll(fields));
   }
 
   /** A field as JSON has it. */
@@ -154,7 +156,9 @@ final class Linker {
     }
 
     static Set<Member> allOf(EventDeclaration event) {
-      return event.schema().declaredFields().stream().map(field -> of(event, field)).collect(Collectors.toSet());
+      return event.schema().declaredFields().stream()
+          .map(field -> of(event, field))
+          .collect(Collectors.toSet());
     }
   }
 
@@ -166,7 +170,10 @@ final class Linker {
         .collect(Collectors.toSet());
   }
 
-  private static void addFields(EventDeclaration event, Predicate<Member> isChosen, Map<String, Set<EventSchema.Field>> byEvent) {
+  private static void addFields(
+      EventDeclaration event,
+      Predicate<Member> isChosen,
+      Map<String, Set<EventSchema.Field>> byEvent) {
     event.schema().declaredFields().stream()
         .filter(field -> isChosen.test(Member.of(event, field)))
         .forEach(byEvent.computeIfAbsent(event.name(), _ -> new HashSet<>())::add);

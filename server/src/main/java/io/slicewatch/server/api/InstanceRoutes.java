@@ -2,7 +2,6 @@ package io.slicewatch.server.api;
 
 import static java.util.Objects.requireNonNull;
 
-import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.ShardCopy;
@@ -10,6 +9,7 @@ import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.cluster.shard.Inspection;
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.HttpFailure;

@@ -308,7 +308,9 @@ final class StatusWaits {
       waits.add(Wait.onNodes("lane " + chain.id() + " " + reason, chain.open().holders(), ""));
     }
     if (lane != null && lane.awaitsFinalize()) {
-      String large = "checking waits at an entry of lane %d that is too large to send before the upgrade is finalized. Upgrade any other nodes, whatever can-stop says, and finalize".formatted(chain.id());
+      String large =
+          "checking waits at an entry of lane %d that is too large to send before the upgrade is finalized. Upgrade any other nodes, whatever can-stop says, and finalize"
+              .formatted(chain.id());
       waits.add(Wait.onNodes(large, List.of(), "slicewatch upgrade finalize"));
     }
     if (lane != null && lane.waitsForNewcomers()) {

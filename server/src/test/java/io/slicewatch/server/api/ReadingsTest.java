@@ -134,10 +134,12 @@ class ReadingsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {
-    "PAY fee: optional int) | PAY fee: int)",
-    "PAY fee: optional int) | PAY fee: optional int) VAST fee: int)",
-    "PAY fee: int) VAST fee: int) | PAY n: int) | PAY fee: int) VAST fee: int)"})
+  @ValueSource(
+      strings = {
+        "PAY fee: optional int) | PAY fee: int)",
+        "PAY fee: optional int) | PAY fee: optional int) VAST fee: int)",
+        "PAY fee: int) VAST fee: int) | PAY n: int) | PAY fee: int) VAST fee: int)"
+      })
   void anUnreadFieldThatSendersCouldLeaveOutNeverBecomesRequired(String edits) {
     assertThat(read(afterCases(edits), "", 9).name()).isEqualTo("pay");
   }
@@ -150,7 +152,12 @@ class ReadingsTest {
   }
 
   private static Program afterCases(String edits) {
-    return after(edits.replace(")", ") if id == \"a\"").replace("PAY", "event pay(id: key,").replace("VAST", "event vast from \"pay\"(id: key,").split("\\|", -1));
+    return after(
+        edits
+            .replace(")", ") if id == \"a\"")
+            .replace("PAY", "event pay(id: key,")
+            .replace("VAST", "event vast from \"pay\"(id: key,")
+            .split("\\|", -1));
   }
 
   private static String reader(String name, String test) {
