@@ -26,5 +26,5 @@ its control pass.
 **Cost.** Only below level 2: the entry is routed again for each halving of the ranges, and checking falls behind by a
 second for each sixteenth of the memory.
 
-**Left.** An entry whose batch for one range alone takes a sixteenth of the memory still waits, and only the log says so.
+**Left.** An entry whose batch for one range alone takes a sixteenth of the memory still waits. `status` names `upgrade finalize`.
 That takes a post of megabytes that many declarations each copy.
