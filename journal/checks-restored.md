@@ -94,7 +94,7 @@ Only one of these was mended in the product by this reading. "Reworded" means th
 
 ## Promises that had changed
 
-These were sorted by reading today's manual and the bugs' files, and were not run again. The numbers are those of [the promises](promises-checked.md).
+These were sorted by reading today's manual and the bugs' files, and were not run again. The numbers are those of [the promises](promise-numbers.md).
 
 | Promises | What had changed | Now |
 |---|---|---|

@@ -1,0 +1,18 @@
+# N4125: four fault scenarios failed on starved cores
+
+State: open
+
+**Found by** a tester, which is a model, with a checker that is not in this repository, and seed 41207. Four cores were shared with other clusters and with CI, at a load
+of about 50 to 250 on 32. Nothing here is traced or has a control, and none was run on idle cores.
+
+| Scenario | Commit | What the checker reported |
+|---|---|---|
+| `born-in-outage` | 44a9cc1f | Sources that started in an outage, and some that were watched, were silent or late. 158 false violations followed. The checker's list had 94 of them standing, but a follower got further withdrawals 1 to 3 s after that list, for every violation of that rule that had a `reason`, as the three examined had. Also 21 violations never delivered, of which those printed were from the load's last 3 s |
+| The same, run again to repeat that | 44a9cc1f | No false or missing violation. 43 needless `late` verdicts. Some alerts were 100 s late |
+| `new-silence` | 44a9cc1f | Five closes were `PENDING` under backpressure. 505 violations were never delivered, probably since three of those sources had no agent, and stayed open gaps. 16 withdrawals, one of a false violation. 14 needless suspects, 4 violations only in the backtest, and 35 events missing from a slice's story |
+| `power-cut-and-one-disk` | 83d57ff5 | Needless `clock` gaps, like N1323 |
+| `new-zones` | 44a9cc1f | Two suspects of a backtest, 6.8 s after its start, for a rule that remembers 4 s |
+
+All but `new-zones` had not caught up 90 s after the last fault, like H10. Both `new-` scenarios also complained of `unsure` gaps, a cause that they do not allow.
+
+**Test.** None.
