@@ -18,3 +18,19 @@ The oracle was wrong three times at first. A dropped event whose `if` is false m
 And a backtest with holes may report a failure "by this step", as any new rule may (8000000393).
 
 In the product they found [N4082](bugs/N4082-new-node-withdraws-all-the-past.md) and [N4083](bugs/N4083-feed-went-on-past-a-cut-entry.md).
+
+After those mends, 2,395 of 2,400 new seeds passed: 1,500 from 8000001000, and 900 from 8000003000. That is short of the 10,000 that were wanted. The first two rows are from an earlier sweep.
+
+| Seed | Showed |
+|---|---|
+| 8000000353 | [N4086](bugs/N4086-twins-name-joined-drops-differently.md) |
+| 8000000344 | A needless guess of the time. It is filed under N1323 by its symptom |
+| 8000001398 | The same |
+| 8000001103, 8000001434 | [N4085](bugs/N4085-look-up-just-before-a-gap.md) |
+| 8000003210 | Suspects from a window whose sum is near 2^63. It is filed under N3940 by its symptom |
+| 8000002223 | A false violation before the finalize, from a one-line rule that takes an event's two bindings in the wrong order. That is N2806, whose fix waits for level 2 |
+
+The oracle knows only the meaning of level 2, so a sweep will now and then meet a seed like the last. All the others are in `seeds.csv`.
+
+**A weakness that remains.** `apply` now limits a rule set by the nodes' memory, and many seeds have very little. Seed 8000003210 has 256 KiB, and its change of rules was refused for that.
+So such seeds, in every range, test fewer edits than they did. How many was not counted.

@@ -27,6 +27,12 @@ It ran only what it added itself, so those additions have had no second reader.
 | `ClockElectionTest` | Yes. Arguments only |
 | `FeedNamesTest` | Same assertions, but **the workload changed**: it announces its types before the first post. That is what the manual asks of a sender, and the test is of names. So it no longer shows that a type's first post can be late |
 | `EmitterCasesTest` | Yes. It only waits for every shard before it reads |
+| `ClientsTest` | Same assertions, but its log is now opened before the first event's time is read. So it no longer sends a first batch with events |
+| `StandstillTest` (N3305) | Right to remove. The known failure had the input of a passing test and the opposite assertion. Ten minutes of waiting is now a limit, with a proof like that of N667 |
+| `ReceiverLogTest` | Yes. Its clock moves in steps, and each step has one more assertion |
+| `LeadersDriftTest` | Stricter. One known failure must now pass |
+| `IndirectDoubtTest`, a drop from before level 2 | Yes. It dismisses the drop's own ID, and a new case shows that `unsure` no longer ends it |
+| `ClientTimesTest`, `PartitionTest`, `RenamesTest`, `RelayedEventsTest`, `UnawaitedPostsTest`, `killed_process` in `settings.py` | Yes. Helpers and signatures changed, and no assertion did |
 
 An earlier reader's judgements of `BalancerTest`, `ThrowingRuleTest`, `SameFileNameTest`, `RuleEditsTest`, `ClientRelayTest`, `ProcessTest`, `EveryHistoryTest` and the clients' tests were not repeated.
 It found `settings.py` and `ProcessTest` slightly looser, and they have not been tightened.
@@ -41,6 +47,8 @@ It found `settings.py` and `ProcessTest` slightly looser, and they have not been
 | `kafka/debezium_recipe.py`, `feeds/debezium_misses_changes.py` | Yes. Each sets an option that brings back the trigger which the new recipe removed. So those cases do not test the recipe as printed |
 | `connectors/send_omits_debeziums_gap.py` | Yes. It takes one named refusal, with no verdict, and never in the control |
 | `connectors/bound_of_one_second_is_a_gap.py` | Yes. The largest value that is allowed must give the same ten violations. The promise is narrower, since `1s` is refused |
+| `kafka/unknown_schemas_stop_partition.py`, `dismissals/sources.py` | Yes. The old cases keep their limits, and a missing lag counts as not caught up |
+| `upgrade/rolling_upgrade.py` | **Slightly looser.** A backtest with holes may show a message as `?`, which the manual allows. Its rule, key and time must still be those of a stored violation |
 
 ## Proofs behind two limits
 

@@ -48,8 +48,12 @@ Three more were tightened with [N130](N130-proofs-through-readers.md), [N156](N1
 
 **Test.** `PlantedBugsTest` still catches every planted bug. **Cost.** `SeedsTest` has three times the seeds, and runs four at a time.
 
+Excuses have since been narrowed to one message, and [three more exemptions](../checks-restored.md) were tightened.
+
 **Left.**
 
+- The loss of an event that a look-up needs excuses all doubt of that rule for the rest of the run.
+- Seeds with very little memory have their changes of rules refused ([mixed seeds](../mixed-seeds.md)).
 - Seed 61000300 once had a needless suspect for an event that was sent 49 s late, where the oracle's limit on its bound may be too small. In 62000289 posts that were stamped after a jump were refused as future, and the oracle looked for their gap at the stated time. Both pass now only because their histories have changed.
 - The oracle still accepts a suspect in place of a violation from a rule that reads dates, while wall clocks are wrong (V14).
 
