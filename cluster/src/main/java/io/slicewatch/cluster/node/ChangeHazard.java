@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.node;
 
+import java.util.stream.Collectors;
+import java.util.Set;
 import io.slicewatch.rules.HandoverSteps;
 import io.slicewatch.rules.LostKeys;
 import io.slicewatch.rules.RepeatingTimers;
@@ -79,21 +81,31 @@ record ChangeHazard(List<String> rules, String harm, String remedy) {
           .flatMap(version -> version.arrivals().stream())
           .filter(route -> route.appliesAt(Long.MAX_VALUE - 1))
           .map(route -> route.type().declaration())
-          .anyMatch(old -> reusesName(old, next) && !reusesName(old, present))) {
+          .anyMatch(old -> (reusesName(old, next) && !reusesName(old, present)) || revivesField(old, present, after))) {
         rules.add(change.rule());
       }
     }
     return new ChangeHazard(
         rules,
-        "this renames an event or a field, and gives its old name to another. An old text goes by names, and would read the wrong one, in",
-        "Give the newcomer a name of its own. Or first apply the file without the rule: its instances are forgotten, and its past is a gap.");
+        "this gives a former name to another event or field, or a renamed event another `from`. An old text goes by names, and would read the wrong one, in",
+        "Choose a new name, or wait until `status` lists no old text. Or first apply the file without the rule: its instances are forgotten, and its past is a gap.");
   }
 
-  /** Whether a declaration's name, or a field's, has left a spelling to another name. */
+  /** Whether a field that was removed comes back with another spelling. */
+  private static boolean revivesField(EventDeclaration old, Program present, RuleSet after) {
+    EventDeclaration next = after.declarations().get(old.name());
+    Set<String> kept = present.latestType(old.name()).schema().fields().stream().map(EventSchema.Field::name).collect(Collectors.toSet());
+    return next != null && next.respells(old.without(kept).withSpelling(next.spelling()));
+  }
+
+  /** Whether a declaration's name, or a field's, and what it stood for have gone different ways. */
   private static boolean reusesName(EventDeclaration old, Program program) {
     RuleSet rules = program.latest();
     EventDeclaration next = rules.declarations().get(old.name());
-    if (next == null || !next.respells(old)) {
+    if (next == null) {
+      String last = program.latestType(old.name()).declaration().spelling();
+      return program.renames().heirsOf(old.name()).stream().anyMatch(heir -> !rules.declaration(heir).spelling().equals(last));
+    } else if (!next.respells(old)) {
       return false;
     }
     for (EventSchema.Field field : old.schema().declaredFields()) {

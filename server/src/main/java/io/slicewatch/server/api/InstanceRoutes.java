@@ -136,7 +136,7 @@ final class InstanceRoutes {
             found.values().stream().limit(limit).toList(),
             more || found.size() > limit,
             AnswerText.time(asOfNs),
-            !gaps.isEmpty() || (!parameters.isEmpty() && wasStoppedAt(rule, asOfNs)),
+            !gaps.isEmpty() || wasStoppedAt(rule, asOfNs),
             describe(gaps),
             parameters.stream().filter(name -> !binding.containsKey(name)).toList(),
             null));

@@ -339,6 +339,19 @@ class TeamRulesTest {
   }
 
   @Test
+  void norDoesASecondEditTakeItsRecordsOrGiveItAnotherField() {
+    String rule = " rule r per id { expect %1$s followed by %1$s if %2$s within 1h }";
+    applied("cards", "event pay(id: key, n: int)" + rule.formatted("pay", "n > 1"));
+    String back = "event pay(id: key, n: int from \"net\")" + rule.formatted("pay", "true");
+    applied("cards", "event pay(id: key)" + rule.formatted("pay", "true"));
+    assertThat(refusal("cards", back)).contains("goes by names");
+
+    String renamed = "event paid from \"pay\"(id: key)" + rule.formatted("paid", "true");
+    applied("cards", renamed);
+    assertThat(refusal("cards", renamed.replace("pay", "v2"))).contains("goes by names");
+  }
+
+  @Test
   void rulesThatWouldTakeLongToAnalyseAreRefused() {
     assertThat(refusal("", EVENTS + chain("huge", 6))).contains("analysing huge");
     assertThat(refusal("cards", chain("a", 1) + chain("b", 2)))
