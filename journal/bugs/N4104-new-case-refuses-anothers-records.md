@@ -13,3 +13,8 @@ Each such record then gets 400, so another team's rule on the first event gives 
 The tester then showed that a wrong value still got 400, since the `if` was tried first. A part of a condition that cannot be read now decides nothing, and the line is refused only if a rule needs that field.
 
 **Test.** `ReadingsTest.aRenamedEventNeedsNoMoreFieldsThanBefore`, and `aValueThatOnlyAnUnusedCaseCannotTestGetsNoLineRefused`, which failed before. Both cases of the script and their controls pass.
+
+**Variants (N4160).** A second tester, also a model, got 400 with a field that had been optional, had another type in the first case, or was removed and brought back. The first fix compared only spellings, and only for new names. It now compares types and `optional` too, and a field that one event gives up is given up for all of its spelling.
+`ReadingsTest` has the four cases, and failed before. All four of `unread_field_becomes_required.py` and their controls pass.
+
+**Left.** A rename that drops a field in the same edit, and is then undone, requires that field again.

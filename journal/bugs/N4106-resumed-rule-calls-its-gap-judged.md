@@ -11,3 +11,5 @@ State: fixed
 **Fix.** The key is in doubt if the last version that had begun by `as_of` had also stopped. No gap is listed, since none has reached that time.
 
 **Test.** `SuspensionCommandsTest.aKeyIsInDoubtWhileAResumedRuleIsStillInsideItsSuspension`, which was not run without the fix. The script and its control pass.
+
+The first fix left out rules with no key (N4163), as a second tester, also a model, showed with `resumed_rule_without_keys.py`. That and its control now pass.
