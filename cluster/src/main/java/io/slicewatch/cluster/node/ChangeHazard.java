@@ -1,7 +1,5 @@
 package io.slicewatch.cluster.node;
 
-import java.util.stream.Collectors;
-import java.util.Set;
 import io.slicewatch.rules.HandoverSteps;
 import io.slicewatch.rules.LostKeys;
 import io.slicewatch.rules.RepeatingTimers;
@@ -15,7 +13,9 @@ import io.slicewatch.wire.EventSchema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -81,7 +81,9 @@ record ChangeHazard(List<String> rules, String harm, String remedy) {
           .flatMap(version -> version.arrivals().stream())
           .filter(route -> route.appliesAt(Long.MAX_VALUE - 1))
           .map(route -> route.type().declaration())
-          .anyMatch(old -> (reusesName(old, next) && !reusesName(old, present)) || revivesField(old, present, after))) {
+          .anyMatch(old ->
+              (reusesName(old, next) && !reusesName(old, present))
+                  || revivesField(old, present, after))) {
         rules.add(change.rule());
       }
     }
@@ -94,7 +96,10 @@ record ChangeHazard(List<String> rules, String harm, String remedy) {
   /** Whether a field that was removed comes back with another spelling. */
   private static boolean revivesField(EventDeclaration old, Program present, RuleSet after) {
     EventDeclaration next = after.declarations().get(old.name());
-    Set<String> kept = present.latestType(old.name()).schema().fields().stream().map(EventSchema.Field::name).collect(Collectors.toSet());
+    Set<String> kept =
+        present.latestType(old.name()).schema().fields().stream()
+            .map(EventSchema.Field::name)
+            .collect(Collectors.toSet());
     return next != null && next.respells(old.without(kept).withSpelling(next.spelling()));
   }
 
@@ -104,7 +109,8 @@ record ChangeHazard(List<String> rules, String harm, String remedy) {
     EventDeclaration next = rules.declarations().get(old.name());
     if (next == null) {
       String last = program.latestType(old.name()).declaration().spelling();
-      return program.renames().heirsOf(old.name()).stream().anyMatch(heir -> !rules.declaration(heir).spelling().equals(last));
+      return program.renames().heirsOf(old.name()).stream()
+          .anyMatch(heir -> !rules.declaration(heir).spelling().equals(last));
     } else if (!next.respells(old)) {
       return false;
     }
