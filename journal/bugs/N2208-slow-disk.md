@@ -18,6 +18,8 @@ It gets no minutes of doubt, as a slow node does, since a probe shows a slow dis
 
 **Test.** `SlowAnswersTest.logsStayOffASlowDiskUntilItHasRecovered` failed before. The script and its control pass: the slow disk held no log, and p99 was 0.8 s.
 
+The test first ended by wanting a log back on the recovered disk. That failed after a merge: the three logs lay evenly on the other three nodes, so nothing had a reason to move. It now slows a second disk, and wants the recovered node to take both a primary and a backup.
+
 **Cost.** The balancer avoids such a node for shards too.
 
 **Left.** A disk that is slow only under a log's load passes the probe.
