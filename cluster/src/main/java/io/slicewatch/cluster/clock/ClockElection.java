@@ -165,7 +165,7 @@ final class ClockElection {
   /**
    * Timers run on through this election, and no event's bound covers what a slow network shifts the
    * time by. So it takes a vote that came promptly. Without one it is a guess, unless every other
-   * clock runs on, so that such a vote can still put the time right.
+   * clock runs on, so that such a vote can still put the time right, or this node has kept the time itself.
    */
   private @Nullable Result byRunningClocks(List<Counted> running, long nowNs) {
     List<Counted> sure = running.stream().filter(c -> c.vote().errorNs() < UNSURE_NS).toList();
@@ -184,7 +184,24 @@ final class ClockElection {
       }
     }
     isProvisional = isLoose && running.contains(chosen) && running.size() == votes.size() - 1;
+    Counted own = votes.get(self);
+    if (isLoose && !isProvisional && own != null && hasKeptTime(own, chosen)) {
+      long apartNs = Math.abs(own.offsetNs() - chosen.offsetNs());
+      return new Result(own.offsetNs(), errorNs + apartNs, false);
+    }
     return new Result(chosen.offsetNs(), errorNs, isLoose && !isProvisional);
+  }
+
+  /**
+   * Whether a restart has cost this node nothing: its witness is exact, was set only seconds ago,
+   * and lies within a running clock's trip. It then leads on that time, as a follower would.
+   */
+  private static boolean hasKeptTime(Counted own, Counted running) {
+    Basis basis = own.vote().roughIfStale(own.witnessSetNs(), running.vote().nowNs()).basis();
+    return basis.compareTo(Basis.CORRECTED) >= 0
+        && own.looseNs() <= NEGLIGIBLE_NS
+        && running.vote().basis() == Basis.RUNNING
+        && Math.abs(own.offsetNs() - running.offsetNs()) <= running.looseNs();
   }
 
   /** Whether the result becomes a guess unless a prompt vote follows. */

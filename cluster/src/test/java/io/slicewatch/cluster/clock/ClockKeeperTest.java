@@ -6,6 +6,8 @@ import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Settings;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * A leader whose clock has stopped too briefly for its uptime to show, or has only now been set.
@@ -91,6 +93,27 @@ class ClockKeeperTest {
     ClockKeeper keeper = restartBehindAOneWayDelay();
     var _ = keeper.answer(2, new ClockMessage.Probe(2, 0, 0, 0, 0, byWall()), monotonicNs, MAP);
     assertThat(clock.guess().atNs()).isPositive();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3000, 0, 0, false", "60000, 0, 0, true", "3000, 5, 0, true", "3000, 0, 10, true"})
+  void butNotIfItsOwnClockHasJustCarriedTheTimeExactly(
+      long downMs, long aheadMs, long measuredMs, boolean isGuess) {
+    ClockKeeper keeper = new ClockKeeper(clock, 0, monotonicNs);
+    long savedNs = START_NS + monotonicNs - downMs * MS;
+    monotonicNs += 1000 * MS;
+    while (!clock.isSet()) {
+      hearNodeOne(keeper, 26 * MS);
+      RoundTrip instant = new RoundTrip(monotonicNs, 0, 0, monotonicNs);
+      long ownNs = START_NS + monotonicNs + aheadMs * MS;
+      var own =
+          new ClockVote(ClockVote.Basis.CONFIRMED, ownNs, 20 * MS, savedNs, monotonicNs, TimeGuess.NONE);
+      keeper.count(0, own.measuredWithin(measuredMs * MS), 0, instant, MAP);
+      keeper.count(2, byWall(), 0, instant, MAP);
+    }
+
+    assertThat(clock.guess().atNs() > 0).isEqualTo(isGuess);
+    assertThat(clock.nowNs()).isEqualTo(START_NS + monotonicNs - (isGuess ? 13 * MS : 0));
   }
 
   private ClockKeeper restartBehindAOneWayDelay() {

@@ -182,15 +182,8 @@ public final class Rehearsal {
         || path.enteredNs - fromNs >= shape.version.timer(opened).durationNs()) {
       return false;
     }
-    for (int trigger : shape.writers) {
-      boolean creates = shape.states(false).changed(States.ABSENT, trigger) != 0;
-      if ((creates || (shape.typeBit(trigger) & types) != 0)
-          && shape.onlyStarts(trigger) != opened) {
-        return false;
-      }
-    }
     Line arrow = path.moves.getLast().line();
-    return shape.lifeNs(opened) != Timer.NEVER
+    return shape.onlyStartIn(opened, types) && shape.lifeNs(opened) != Timer.NEVER
         && path.moves.getFirst().to().isLive()
         && arrow != null
         && arrow.target() >= 0

@@ -302,6 +302,13 @@ public final class RuleShape {
         : World.ABSENT;
   }
 
+  /** Whether events of some types, and all that create instances, only start one in a state. */
+  boolean onlyStartIn(int state, long types) {
+    return Arrays.stream(writers)
+        .filter(each -> (typeBit(each) & types) != 0 || states(false).changed(States.ABSENT, each) != 0)
+        .allMatch(each -> onlyStarts(each) == state);
+  }
+
   /** Whether a row of a flat rule has had no step that it remembers, but the one that made it. */
   boolean hasOnlyOpened(Instance.Story story) {
     return isFlat()

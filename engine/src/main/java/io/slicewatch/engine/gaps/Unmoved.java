@@ -1,9 +1,11 @@
 package io.slicewatch.engine.gaps;
 
 import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.Evidence;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
+import io.slicewatch.rules.program.Timer;
 import java.util.List;
 
 /**
@@ -48,8 +50,57 @@ final class Unmoved {
     }
     Instance.Story story = row.story();
     long knownNs = Times.plus(fromNs, -story.worstErrorNs());
+    if (!isDelayed && story.openedNs() >= knownNs && shape.version.isAtSecondLevel(fromNs)) {
+      return onlyStartEarlier(shape, story, types, knownNs, edges.failedByNs(binding, step))
+          && gaps.stream().allMatch(gap -> leavesHistoryKnown(gap, row))
+          && metNothingBefore(cases, row, fromNs);
+    }
     return !(isDelayed && Math.max(story.enteredNs(), story.changedNs()) >= knownNs)
         && cases.isDeafTo(row, types, fromNs, step.timeNs());
+  }
+
+  /**
+   * Whether all that events of some types can have done since a time is to start a row's instance
+   * earlier, but not so early that its first state timed out.
+   */
+  private static boolean onlyStartEarlier(
+      RuleShape shape, Instance.Story story, long types, long fromNs, long failedByNs) {
+    int opened = story.openedState();
+    long leftNs = story.enteredNs() > story.openedNs() ? story.enteredNs() : failedByNs;
+    return shape.onlyStartIn(opened, types)
+        && shape.lifetimeNs() != Timer.NEVER
+        && leftNs - fromNs < shape.version.timer(opened).durationNs()
+        && shape.version.addedWaitNs(fromNs, failedByNs) == 0
+        && failedByNs < shape.version.drainFromNs();
+  }
+
+  /** Whether a gap has not moved a row's first event, and each event in it that matters is marked. */
+  private static boolean leavesHistoryKnown(Stretch stretch, Instance row) {
+    Gap gap = stretch.gap();
+    return stretch.atNs() <= gap.fromNs()
+        && !stretch.isKnownLoss()
+        && gap.reason() != Gap.Reason.DELAYED
+        && row.evidence().getFirst() instanceof Evidence.Event first
+        && !first.source().equals(gap.source());
+  }
+
+  /** Whether an instance that began between a time and a row's opening met no accepted event. */
+  private static boolean metNothingBefore(Cases cases, Instance row, long fromNs) {
+    Binding binding = row.binding();
+    long openedNs = row.story().openedNs();
+    for (int mask : cases.shape().partMasks) {
+      Marks.PartMark part = cases.marks.findPart(binding.project(mask));
+      if (part != null) {
+        long lastNs = part.timeNs() > openedNs ? part.earlierNs() : part.timeNs();
+        if (lastNs >= fromNs && cases.shape().partEndNs(mask, lastNs) >= openedNs) {
+          return false;
+        }
+      }
+    }
+    return !cases.concern(binding)
+        && cases.marks.find(binding, openedNs) == null
+        && cases.presumption.unmarked(openedNs).lasting() == 0
+        && !cases.presumption.isSharedMarkLive(openedNs);
   }
 
   private static boolean mayMoveAll(Gap gap) {

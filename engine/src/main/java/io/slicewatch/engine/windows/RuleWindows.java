@@ -273,6 +273,10 @@ final class RuleWindows {
       isLarge |= log.mayOverflow();
     }
     if (isLarge && !step.isDropped && new StepRanges(plan, step).withoutDrops().mayFreeze()) {
+      WindowStep needed = new StepRanges(plan, step).neededToFreeze();
+      long id = needed == null ? 0 : needed.eventId();
+      doubt.freezingEventId =
+          doubt.frozenNs == WindowDoubt.NO_TIME || id == doubt.freezingEventId ? id : 0;
       doubt.frozenNs = step.timeNs;
     }
     if (doubt.wasLiveAtEdit
@@ -368,7 +372,7 @@ final class RuleWindows {
     long earliestNs = step != null ? step.earliestNs : timeNs - (latestNs - timeNs);
     boolean isSettled =
         !(isInRun && run.isInDoubt())
-            && doubt.frozenNs == WindowDoubt.NO_TIME
+            && (doubt.frozenNs == WindowDoubt.NO_TIME || (step != null && step.eventId() == doubt.freezingEventId))
             // Races may have matched this failure with that step's, by its stamped values.
             && (isOverdue || doubt.unsettledUntilNs <= earliestNs)
             && !mayBeOvertaken(owner, step, latestNs, source);

@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * have. The lines of every state count, with any variables, since the instance may be in doubt too.
  */
 final class StepRanges {
+  private static final int MOST_RACERS_TRIED = 8;
+
   private final WindowPlan plan;
   private final WindowStep step;
   private final BindingWindows owner;
@@ -36,6 +39,9 @@ final class StepRanges {
   private final Map<String, Value> fields;
   private boolean mayOverflow;
   private boolean heedsDrops = true;
+
+  /** A later racer that is taken to have truly come later. */
+  private @Nullable WindowStep follower;
 
   StepRanges(WindowPlan plan, WindowStep step) {
     this.plan = plan;
@@ -75,6 +81,22 @@ final class StepRanges {
   /** Whether another order may give the step a sum that overflows. */
   boolean mayFreeze() {
     return !isSettled(false) && mayOverflow;
+  }
+
+  /** The first later racer that has surely come before the step, if the step's sum overflows. */
+  @Nullable WindowStep neededToFreeze() {
+    return laterRacers()
+        .filter(racer -> racer.entered != 0)
+        .limit(MOST_RACERS_TRIED)
+        .filter(racer -> new StepRanges(plan, step).fitsBefore(racer))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private boolean fitsBefore(WindowStep racer) {
+    follower = racer;
+    return holdsThroughout(false, true)
+        && IntStream.range(0, owner.logs.length).noneMatch(this::isUnknown);
   }
 
   /** Whether a message must not state a window's value, even with no gap. */
@@ -269,7 +291,7 @@ final class StepRanges {
             range.add(
                 entry, entry + 1, isEarlier.test(entry) && isInside(log, entry, step.latestNs)));
     laterRacers()
-        .filter(later -> later.hasEntered(window))
+        .filter(later -> later.hasEntered(window) && !later.equals(follower))
         .forEach(later -> range.add(later.ends[window] - 1, later.ends[window], false));
   }
 

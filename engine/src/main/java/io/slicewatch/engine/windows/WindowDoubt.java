@@ -54,6 +54,9 @@ final class WindowDoubt {
   /** The last step that another order may have given a sum that overflows. */
   long frozenNs = NO_TIME;
 
+  /** The event that has come before each such overflow, and so was not stopped by it, or 0. */
+  long freezingEventId;
+
   /** No event named the binding before this, by a {@code new key}. It is kept only after a gap. */
   long mintedNs = NO_TIME;
 
@@ -102,6 +105,7 @@ final class WindowDoubt {
       log.lastDropNs = drops.isEmpty() ? NO_TIME : log.lastDropNs;
     }
     frozenNs = frozenNs <= throughNs ? NO_TIME : frozenNs;
+    freezingEventId = frozenNs == NO_TIME ? 0 : freezingEventId;
     racedNs = racedNs <= throughNs ? NO_TIME : racedNs;
     if (racedNs == NO_TIME && drops.isEmpty()) {
       run = new Run(run.fromNs, run.untilNs, false);
@@ -148,6 +152,7 @@ final class WindowDoubt {
       out.writeVarint(frozenNs - NO_TIME);
       out.writeVarint(mintedNs - NO_TIME);
       out.writeByte(wasLiveAtEdit ? 1 : 0);
+      out.writeVarint(freezingEventId);
     }
   }
 
@@ -172,6 +177,7 @@ final class WindowDoubt {
       frozenNs = in.readVarint() + NO_TIME;
       mintedNs = in.readVarint() + NO_TIME;
       wasLiveAtEdit = in.readByte() != 0;
+      freezingEventId = in.readVarint();
     }
   }
 }

@@ -1,6 +1,7 @@
 package io.slicewatch.engine.windows;
 
 import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.Positions;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.StepFields;
 import io.slicewatch.engine.Times;
@@ -99,6 +100,11 @@ public final class WindowStep implements StepFields {
       }
     }
     return false;
+  }
+
+  /** Names its event in every engine. It is never 0. */
+  long eventId() {
+    return Positions.eventHash(Positions.eventHash(incarnation, sequence) ^ nameInTags, timeNs) | 1;
   }
 
   long errorNs() {

@@ -9,6 +9,7 @@ import io.slicewatch.engine.gaps.RuleGaps;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,6 +25,8 @@ final class IndirectDoubtTest extends StampedScenarios {
           + " event asks(j: key) with k, n as m from last a by j within 1h ";
   private static final String LIMIT =
       rule("window w = sum(a.n) in any 1h state s { on a if w > 100 fail \"x\" }");
+  private static final String READS_A_SUM =
+      rule("window w = sum(a.n) in any 1s state s { on b if w < 3 fail \"x\" on a fail \"y\" }");
 
   private static String rule(String body) {
     return EVENTS + "rule r per k { " + body + " }";
@@ -244,6 +247,31 @@ final class IndirectDoubtTest extends StampedScenarios {
         .filteredOn(Verdict::isViolation)
         .extracting(Verdict::message)
         .containsExactly("9 of ?");
+  }
+
+  @Test
+  @KnownBug("N3940")
+  void oneOfTwoEventsThatCouldEachOverflowTheSumHasFailed() {
+    emit(1000, 0, "x", "a", 5);
+    emit(1200, 50, "x", "b");
+    emit(1202, 50, "y", "a", Long.MAX_VALUE);
+    emit(1203, 50, "z", "a", Long.MAX_VALUE);
+
+    assertThat(failures(READS_A_SUM)).containsAnyOf("violation 1202", "violation 1203");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, violation 1202", "9223372036854775807, suspect 1202"})
+  void anOverflowDoesNotStopTheEventThatItNeeds(long otherRacer, String verdict) {
+    emit(1000, 0, "x", "a", 5);
+    emit(1200, 50, "x", "b");
+    emit(1202, 50, "y", "a", Long.MAX_VALUE - 1);
+    emit(1203, 50, "z", "a", otherRacer);
+    emit(20_000, 0, "x", "a", 1);
+
+    assertThat(failures(READS_A_SUM))
+        .containsExactly("violation 1000", verdict, "suspect 1203", "suspect 20000");
+    assertTwinsAgree(READS_A_SUM);
   }
 
   @Test
