@@ -85,12 +85,11 @@ final class MovedStartsTest extends StampedScenarios {
     for (int seed = 0; seed < TRACES; seed++) {
       MovedStartsTest logged = new MovedStartsTest();
       List<TraceEvent> truth = logged.emitAtRandom(new SplittableRandom(seed));
-      List<Long> failuresNs =
-          Interpreter.check(rules, truth, at(60_000)).stream().map(Finding::timeNs).toList();
+      List<Finding> failures = Interpreter.check(rules, truth, at(60_000));
       List<Verdict> violations =
           logged.verdicts(rule(states)).stream().filter(Verdict::isViolation).toList();
 
-      assertThat(violations).as("seed %d", seed).hasSizeLessThanOrEqualTo(failuresNs.size());
+      assertThat(violations).as("seed %d", seed).hasSizeLessThanOrEqualTo(failures.size());
     }
   }
 
@@ -111,6 +110,12 @@ final class MovedStartsTest extends StampedScenarios {
       }
       long offMs = boundMs == 0 ? 0 : random.nextLong(1 - boundMs, boundMs);
       truth.add(TraceEvent.of(type, "x" + i, at(ms + offMs), keys));
+    }
+    if (random.nextInt(4) == 0) {
+      String type = List.of("hold", "pay", "close").get(random.nextInt(3));
+      long ms = random.nextLong(10, 900) * 10;
+      gap(type, ms, ms);
+      truth.add(TraceEvent.of(type, "gone", at(ms), keys));
     }
     int moved = random.nextInt(1, 3);
     for (long ms : random.longs(moved, fromMs, untilMs + 1).sorted().toArray()) {
