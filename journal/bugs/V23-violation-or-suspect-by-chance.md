@@ -65,10 +65,24 @@ A mended form was not tested enough to keep.
 In seed 6000011104 an event was dropped that could change nothing in the row's life. It was blamed all the same, since the `clock` gap's worlds differed from the row, and a drop keeps `Unmoved` from ruling. Such a drop is no longer blamed. It waits for [level 2](../doubt-and-levels.md).
 `OneVerdictTest.aDropThatTheRowIgnoresAddsNoDoubtToAWrongClocks` and the seed failed before.
 
+## An instance that opens under a wrong clock
+
+In seed 91002578, with crowded lanes, a hold opened while another source of holds had a `clock` gap. Its account closed, and it timed out. A moved hold could only have started the same instance earlier, as the scout knew.
+
+This is the form that failed above, with what it lacked. At level 2, `Unmoved` lets such a failure stand only if all of these hold:
+
+- The gaps' events only start instances, and the first state cannot have timed out since the gaps began.
+- The row's first event is of another source, so it was not moved itself.
+- The binding has no case and no mark, and no event that lacks a key came between the gaps' start and the row's. So an earlier instance met nothing.
+- No mark can have been left out: each gap was told in time and is no known loss, and no state lasts for ever.
+
+**Tests.** `MovedStartsTest.itFailsWheneverItBegan` and the seed, which has no excuse now, failed before. That class's search found no false violation in 50,000 short traces.
+Without the test for a mark it finds one in its first 1,000. Its first form drew all events evenly, and missed that planted bug in 10,000.
+
 **Left.** In each of these the claim keeps the engine's suspect out of the log. With no scout, the step is a suspect.
 
-- The overdue source turns out to have a `clock` or `delayed` gap, and the instance opened during the stall. The scout knows that key's whole history, and a row does not. `GapScenariosTest.aWrongClockOfHoldsSavesNoHoldThatIsSettledTwiceMeanwhile` is the known bug.
-  Seed 1020016 showed it, and 91002578 with crowded lanes looks the same. The scout could leave such steps alone, but then most alerts would wait for an overdue source of holds. The engine could treat the gap as an ordinary one of its types, and doubt only the bindings of the moved events.
+- The overdue source turns out to have a `clock` or `delayed` gap, and the instance opened during the stall. The fix above does not cover a `delayed` gap, or a binding that has a case, as one may that fails by an event. The scout knows that key's whole history, and a row does not. `GapScenariosTest.aWrongClockOfHoldsSavesNoHoldThatIsSettledTwiceMeanwhile` is the known bug.
+  Seed 1020016 showed it. The scout could leave such steps alone, but then most alerts would wait for an overdue source of holds. The engine could treat the gap as an ordinary one of its types, and doubt only the bindings of the moved events.
   That needs those events marked for the sieve, and was not built.
 - News that nobody was waiting for, such as a newcomer's late event, is placed before the step. The violation is withdrawn if that could have averted it. Seed 93003101 shows it.
 

@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** An instance opens while another source of its opening event has a wrong clock. */
 final class MovedStartsTest extends StampedScenarios {
   private static final int TRACES = Integer.getInteger("movedStarts.traces", 200);
+  private static final List<String> TYPES = List.of("hold", "pay", "close");
   private static final String CLOSING =
       "state open { on pay -> done on close -> closing after 20s -> done }"
           + " state closing { on pay fail \"paid\" -> done after 2s fail \"open\" -> done }";
@@ -97,12 +98,13 @@ final class MovedStartsTest extends StampedScenarios {
   private List<TraceEvent> emitAtRandom(SplittableRandom random) {
     List<TraceEvent> truth = new ArrayList<>();
     Map<String, Object> keys = Map.of("k", "k1", "j", "j1");
-    long fromMs = random.nextLong(1000, 6000);
-    long untilMs = fromMs + random.nextLong(1, 8000);
+    long fromMs = random.nextLong(1000, 4000);
+    long untilMs = fromMs + random.nextLong(1, 4000);
     notice(wrongClock(fromMs, fromMs, untilMs));
     for (int i = random.nextInt(2, 7); i > 0; i--) {
-      String type = List.of("hold", "pay", "close").get(random.nextInt(3));
-      long ms = random.nextLong(100, 1200) * 10 + i;
+      // Two of the events are a hold and a later close, which alone would fail.
+      String type = i == 1 ? "hold" : i == 2 ? "close" : TYPES.get(random.nextInt(3));
+      long ms = (i <= 2 ? 300 + 150 * i + random.nextLong(150) : random.nextLong(100, 700)) * 10 + i;
       int boundMs = random.nextBoolean() ? 0 : random.nextInt(900);
       emit(ms, boundMs, "x" + i, type, keys);
       if (random.nextInt(20) == 0) {
@@ -112,7 +114,7 @@ final class MovedStartsTest extends StampedScenarios {
       truth.add(TraceEvent.of(type, "x" + i, at(ms + offMs), keys));
     }
     if (random.nextInt(4) == 0) {
-      String type = List.of("hold", "pay", "close").get(random.nextInt(3));
+      String type = TYPES.get(random.nextInt(3));
       long ms = random.nextLong(10, 900) * 10;
       gap(type, ms, ms);
       truth.add(TraceEvent.of(type, "gone", at(ms), keys));
