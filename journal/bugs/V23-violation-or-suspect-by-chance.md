@@ -76,12 +76,12 @@ This is the form that failed above, with what it lacked. At level 2, `Unmoved` l
 - The binding has no case and no mark, and no event that lacks a key came between the gaps' start and the row's. So an earlier instance met nothing.
 - No mark can have been left out: each gap was told in time and is no known loss, and no state lasts for ever.
 
-**Tests.** `MovedStartsTest.itFailsWheneverItBegan` and the seed, which has no excuse now, failed before. That class's search found no false violation in 50,000 short traces.
+**Tests.** `MovedStartsTest.itFailsWheneverItBegan`, `GapScenariosTest.aWrongClockOfHoldsSavesNoHoldThatIsSettledTwiceMeanwhile` and the seed, which has no excuse now, failed before. That class's search found no false violation in 50,000 short traces.
 Without the test for a mark it finds one in its first 1,000. Its first form drew all events evenly, and missed that planted bug in 10,000.
 
 **Left.** In each of these the claim keeps the engine's suspect out of the log. With no scout, the step is a suspect.
 
-- The overdue source turns out to have a `clock` or `delayed` gap, and the instance opened during the stall. The fix above does not cover a `delayed` gap, or a binding that has a case, as one may that fails by an event. The scout knows that key's whole history, and a row does not. `GapScenariosTest.aWrongClockOfHoldsSavesNoHoldThatIsSettledTwiceMeanwhile` is the known bug.
+- The overdue source turns out to have a `clock` or `delayed` gap, and the instance opened during the stall. The fix above does not cover a `delayed` gap, or a binding that has a case. The scout knows that key's whole history, and a row does not.
   Seed 1020016 showed it. The scout could leave such steps alone, but then most alerts would wait for an overdue source of holds. The engine could treat the gap as an ordinary one of its types, and doubt only the bindings of the moved events.
   That needs those events marked for the sieve, and was not built.
 - News that nobody was waiting for, such as a newcomer's late event, is placed before the step. The violation is withdrawn if that could have averted it. Seed 93003101 shows it.

@@ -9,6 +9,7 @@ import io.slicewatch.rules.ast.RuleInfo;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
@@ -30,25 +31,34 @@ public final class Program {
   private final List<RuleVersion> stoppedEarly;
   private final List<RoutedType> types;
   private final Map<String, List<RoutedType>> typesByName;
-  private final Map<String, RoutedType> latestTypes;
+  private final Map<String, NavigableMap<Integer, RoutedType>> typesInForce;
   private final Map<String, List<RuleVersion>> rulesByName;
   private final Renames renames;
+  private final Function<String, Set<String>> formerlyAddedFields;
+  private final List<FormerDeclarations.Spelt> formerSpellings;
+  private final Map<String, List<String>> addedFields;
 
   private Program(
-      List<AppliedRules> history, long seed, Function<String, Set<String>> addedFields) {
+      List<AppliedRules> history,
+      long seed,
+      Function<String, Set<String>> formerlyAddedFields,
+      List<FormerDeclarations.Spelt> formerSpellings) {
+    this.formerlyAddedFields = formerlyAddedFields;
+    this.formerSpellings = formerSpellings;
     this.seed = seed;
     this.hasher = Hashing.komihash5_0(seed);
     this.history = List.copyOf(history);
-    Linker linker = new Linker(addedFields);
+    Linker linker = new Linker(formerlyAddedFields);
     history.forEach(linker::apply);
     this.rules = linker.finish();
     this.stoppedEarly =
         rules.stream().filter(rule -> rule.untilNs() < rule.verdictsUntilNs()).toList();
     this.types = List.copyOf(linker.types);
     this.typesByName = linker.typesByName;
-    this.latestTypes = linker.inForce;
+    this.typesInForce = linker.inForce;
     this.rulesByName = rules.stream().collect(Collectors.groupingBy(RuleVersion::name));
-    this.renames = new Renames(this.history, latest());
+    this.renames = new Renames(formerSpellings, this.history, latest());
+    this.addedFields = linker.addedFields();
   }
 
   /**
@@ -58,7 +68,16 @@ public final class Program {
    * @param seed the cluster's seed for positions
    */
   public static Program of(List<AppliedRules> history, long seed) {
-    return new Program(history, seed, _ -> Set.of());
+    return of(history, seed, FormerDeclarations.NONE);
+  }
+
+  /** The same, for a history that began with a restore. */
+  public static Program of(List<AppliedRules> history, long seed, FormerDeclarations former) {
+    return new Program(
+        history,
+        seed,
+        event -> Set.copyOf(former.addedFields().getOrDefault(event, List.of())),
+        former.spellings());
   }
 
   /**
@@ -68,7 +87,7 @@ public final class Program {
    */
   public static Program ofPastEvents(
       List<AppliedRules> history, Function<String, Set<String>> addedFields) {
-    return new Program(history, 0, addedFields);
+    return new Program(history, 0, addedFields, List.of());
   }
 
   /** The program for rules that have always been in force, with seed 0. */
@@ -92,7 +111,12 @@ public final class Program {
             true,
             true,
             !history.isEmpty() && history.getLast().isAtSecondLevel()));
-    return of(longer, seed);
+    return new Program(longer, seed, formerlyAddedFields, formerSpellings);
+  }
+
+  /** What a history that begins with the newest files needs, to take all that this one takes. */
+  public FormerDeclarations formerDeclarations() {
+    return new FormerDeclarations(addedFields, renames.former(history.size()));
   }
 
   public long seed() {
@@ -170,7 +194,16 @@ public final class Program {
 
   /** The type through which an event that {@link #latest} declares reaches those rules. */
   public RoutedType latestType(String name) {
-    return Objects.requireNonNull(latestTypes.get(name), name);
+    return Objects.requireNonNull(typesInForce.get(name), name).lastEntry().getValue();
+  }
+
+  /** The fields that an event could lack under any change from one index and before another. */
+  public Set<String> dispensableFields(String event, int fromChange, int untilChange) {
+    NavigableMap<Integer, RoutedType> byChange =
+        Objects.requireNonNull(typesInForce.get(event), event);
+    return byChange.subMap(byChange.floorKey(fromChange), untilChange).values().stream()
+        .flatMap(type -> type.dispensableFields().stream())
+        .collect(Collectors.toSet());
   }
 
   /** What the rule of this name said about itself at an effective time. */
