@@ -86,9 +86,23 @@ final class Edges {
           saving(afterNs, horizonNs).stream().mapToLong(Stretch::atNs).min().orElse(afterNs);
       long untilNs = Math.min(horizonNs, Times.plus(nextNs, Protocol.MAX_ERROR_NS));
       isStartNear =
-          saving(afterNs, untilNs).stream().anyMatch(gap -> !RuleShape.unsettlesOrder(gap.gap()));
+          saving(afterNs, untilNs).stream().anyMatch(this::hasStartToWeigh);
     }
     return isStartNear;
+  }
+
+  /**
+   * A gap that unsettles the order makes every binding anything, whatever came near its start. But
+   * {@link Unmoved} may set that aside if its events only start instances.
+   */
+  private boolean hasStartToWeigh(Stretch stretch) {
+    RuleShape shape = cases.shape();
+    Gap gap = stretch.gap();
+    return !RuleShape.unsettlesOrder(gap)
+        || (gap.reason() == Gap.Reason.CLOCK
+            && shape.version.isAtSecondLevel(stretch.atNs() - MOST_OVERHANG_NS)
+            && Arrays.stream(shape.writersOf(shape.writerBits(gap.types())))
+                .anyMatch(trigger -> shape.onlyStarts(trigger) != World.ABSENT && shape.onlyStartIn(shape.onlyStarts(trigger), shape.writerBits(gap.types()))));
   }
 
   /** The first events of the gaps that start after a step's stamp, but within its bound. */
@@ -101,8 +115,8 @@ final class Edges {
       return null;
     }
     return saving(timeNs, latestNs).stream()
-        .filter(gap -> !RuleShape.unsettlesOrder(gap.gap()) && matters.test(gap.gap()))
-        .map(gap -> new Cause(cases.shape().hiddenBy(gap.gap()), gap.atNs(), gap.atNs()))
+        .filter(gap -> hasStartToWeigh(gap) && matters.test(gap.gap()))
+        .map(gap -> new Cause(cases.shape().writerBits(gap.gap().types()), gap.atNs(), gap.atNs()))
         .filter(start -> !isSequel(start, timeNs))
         .reduce(Cause::join)
         .orElse(null);

@@ -50,7 +50,7 @@ final class Unmoved {
     }
     Instance.Story story = row.story();
     long knownNs = Times.plus(fromNs, -story.worstErrorNs());
-    if (!isDelayed && story.openedNs() >= knownNs && shape.version.isAtSecondLevel(fromNs)) {
+    if (!isDelayed && story.openedNs() >= knownNs && shape.version.isAtSecondLevel(Times.plus(fromNs, -Edges.MOST_OVERHANG_NS))) {
       return onlyStartEarlier(shape, story, types, knownNs, edges.failedByNs(binding, step))
           && gaps.stream().allMatch(gap -> leavesHistoryKnown(gap, row))
           && metNothingBefore(cases, row, fromNs);

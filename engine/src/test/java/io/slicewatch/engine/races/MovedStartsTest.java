@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An instance opens while another source of its opening event has a wrong clock. */
@@ -68,6 +69,24 @@ final class MovedStartsTest extends StampedScenarios {
   }
 
   @ParameterizedTest
+  @CsvSource({"pay, false", "pay, true", "close, false", "close, true"})
+  void orOneWhoseBoundReachesIntoTheGap(String type, boolean isLost) {
+    notice(wrongClock(2000, 2000, 9000));
+    emit(1900, 500, "y", type);
+    if (isLost) {
+      lost();
+    }
+    emit(4000, 0, "x", "hold");
+    String other = type.equals("pay") ? "close" : "pay";
+    emit(5000, 0, "x", other);
+    String states =
+        "state open { on %s -> over on %s -> due after 1h -> done }".formatted(type, other)
+            + " state over { after 1h -> done } state due { after 1s fail \"x\" -> done }";
+
+    assertThat(failures(rule(states))).contains("suspect 6000").doesNotContain("violation 6000");
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         CLOSING,
@@ -118,6 +137,15 @@ final class MovedStartsTest extends StampedScenarios {
       long ms = random.nextLong(10, 900) * 10;
       gap(type, ms, ms);
       truth.add(TraceEvent.of(type, "gone", at(ms), keys));
+    }
+    if (random.nextBoolean()) {
+      String type = TYPES.get(random.nextInt(3));
+      emit(fromMs - random.nextInt(400), 500, "edge", type, keys);
+      if (random.nextInt(3) == 0) {
+        lost();
+      }
+      truth.add(TraceEvent.of("hold", "moved", at(fromMs), keys));
+      truth.add(TraceEvent.of(type, "edge", at(fromMs + 50), keys));
     }
     int moved = random.nextInt(1, 3);
     for (long ms : random.longs(moved, fromMs, untilMs + 1).sorted().toArray()) {
