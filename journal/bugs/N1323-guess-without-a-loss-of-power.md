@@ -28,4 +28,4 @@ It states the running clock's error and their distance. N490 had set the uptime 
 
 **Cost.** An error that the node had before its restart stays in the time, as it would have with no restart.
 
-**Left.** A leader with no exact witness of its own still guesses. Those seeds are in `seeds.csv`, where they may break `NO_NEEDLESS_DOUBT`.
+**Left.** A leader with no exact witness of its own still guesses. `ClockKeeperTest.orIfAnotherNodeNeedsTheTimeFirst` shows that guess, and demands it, since the time could be wrong without it. So no test is expected to fail. The first seeds now pass with no excuse, but they did so before this fix too.

@@ -82,7 +82,7 @@ Without the test for a mark it finds one in its first 1,000. Its first form drew
 **Left.** In each of these the claim keeps the engine's suspect out of the log. With no scout, the step is a suspect.
 
 - The overdue source turns out to have a `clock` or `delayed` gap, and the instance opened during the stall. The fix above does not cover a `delayed` gap, or a binding that has a case. The scout knows that key's whole history, and a row does not.
-  Seed 1020016 showed it. The scout could leave such steps alone, but then most alerts would wait for an overdue source of holds. The engine could treat the gap as an ordinary one of its types, and doubt only the bindings of the moved events.
+  `MovedStartsTest.alsoIfTheOtherHoldsWereDelayedPosts` is the known bug, and seed 1020016 first showed the kind. The scout could leave such steps alone, but then most alerts would wait for an overdue source of holds. The engine could treat the gap as an ordinary one of its types, and doubt only the bindings of the moved events.
   That needs those events marked for the sieve, and was not built.
 - News that nobody was waiting for, such as a newcomer's late event, is placed before the step. The violation is withdrawn if that could have averted it. Seed 93003101 shows it.
 

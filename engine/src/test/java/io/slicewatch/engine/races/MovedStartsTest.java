@@ -9,6 +9,7 @@ import io.slicewatch.reference.Finding;
 import io.slicewatch.reference.Interpreter;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleSet;
+import io.slicewatch.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +49,15 @@ final class MovedStartsTest extends StampedScenarios {
   void itFailsWheneverItBegan() {
     notice(wrongClock(1000, 1000, 9000));
     emit(500, 1, "x", "close");
+
+    assertThat(closeAHoldOf("x")).containsExactly("violation 7000");
+  }
+
+  @Test
+  @KnownBug("V23")
+  void alsoIfTheOtherHoldsWereDelayedPosts() {
+    Gap gap = new Gap(1, "moved", List.of("hold"), at(1000), Gap.Reason.DELAYED);
+    notice(new GapNotice.Stretch(at(1000), gap, at(3000)));
 
     assertThat(closeAHoldOf("x")).containsExactly("violation 7000");
   }
