@@ -165,7 +165,8 @@ final class ClockElection {
   /**
    * Timers run on through this election, and no event's bound covers what a slow network shifts the
    * time by. So it takes a vote that came promptly. Without one it is a guess, unless every other
-   * clock runs on, so that such a vote can still put the time right, or this node has kept the time itself.
+   * clock runs on, so that such a vote can still put the time right, or this node has kept the time
+   * itself.
    */
   private @Nullable Result byRunningClocks(List<Counted> running, long nowNs) {
     List<Counted> sure = running.stream().filter(c -> c.vote().errorNs() < UNSURE_NS).toList();

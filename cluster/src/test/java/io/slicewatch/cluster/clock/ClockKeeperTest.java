@@ -107,7 +107,8 @@ class ClockKeeperTest {
       RoundTrip instant = new RoundTrip(monotonicNs, 0, 0, monotonicNs);
       long ownNs = START_NS + monotonicNs + aheadMs * MS;
       var own =
-          new ClockVote(ClockVote.Basis.CONFIRMED, ownNs, 20 * MS, savedNs, monotonicNs, TimeGuess.NONE);
+          new ClockVote(
+              ClockVote.Basis.CONFIRMED, ownNs, 20 * MS, savedNs, monotonicNs, TimeGuess.NONE);
       keeper.count(0, own.measuredWithin(measuredMs * MS), 0, instant, MAP);
       keeper.count(2, byWall(), 0, instant, MAP);
     }

@@ -85,8 +85,7 @@ final class Edges {
       long nextNs =
           saving(afterNs, horizonNs).stream().mapToLong(Stretch::atNs).min().orElse(afterNs);
       long untilNs = Math.min(horizonNs, Times.plus(nextNs, Protocol.MAX_ERROR_NS));
-      isStartNear =
-          saving(afterNs, untilNs).stream().anyMatch(this::hasStartToWeigh);
+      isStartNear = saving(afterNs, untilNs).stream().anyMatch(this::hasStartToWeigh);
     }
     return isStartNear;
   }
@@ -102,7 +101,10 @@ final class Edges {
         || (gap.reason() == Gap.Reason.CLOCK
             && shape.version.isAtSecondLevel(stretch.atNs() - MOST_OVERHANG_NS)
             && Arrays.stream(shape.writersOf(shape.writerBits(gap.types())))
-                .anyMatch(trigger -> shape.onlyStarts(trigger) != World.ABSENT && shape.onlyStartIn(shape.onlyStarts(trigger), shape.writerBits(gap.types()))));
+                .anyMatch(trigger ->
+                    shape.onlyStarts(trigger) != World.ABSENT
+                        && shape.onlyStartIn(
+                            shape.onlyStarts(trigger), shape.writerBits(gap.types()))));
   }
 
   /** The first events of the gaps that start after a step's stamp, but within its bound. */

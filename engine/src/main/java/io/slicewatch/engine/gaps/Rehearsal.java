@@ -183,7 +183,8 @@ public final class Rehearsal {
       return false;
     }
     Line arrow = path.moves.getLast().line();
-    return shape.onlyStartIn(opened, types) && shape.lifeNs(opened) != Timer.NEVER
+    return shape.onlyStartIn(opened, types)
+        && shape.lifeNs(opened) != Timer.NEVER
         && path.moves.getFirst().to().isLive()
         && arrow != null
         && arrow.target() >= 0

@@ -305,7 +305,8 @@ public final class RuleShape {
   /** Whether events of some types, and all that create instances, only start one in a state. */
   boolean onlyStartIn(int state, long types) {
     return Arrays.stream(writers)
-        .filter(each -> (typeBit(each) & types) != 0 || states(false).changed(States.ABSENT, each) != 0)
+        .filter(
+            each -> (typeBit(each) & types) != 0 || states(false).changed(States.ABSENT, each) != 0)
         .allMatch(each -> onlyStarts(each) == state);
   }
 

@@ -50,7 +50,9 @@ final class Unmoved {
     }
     Instance.Story story = row.story();
     long knownNs = Times.plus(fromNs, -story.worstErrorNs());
-    if (!isDelayed && story.openedNs() >= knownNs && shape.version.isAtSecondLevel(Times.plus(fromNs, -Edges.MOST_OVERHANG_NS))) {
+    if (!isDelayed
+        && story.openedNs() >= knownNs
+        && shape.version.isAtSecondLevel(Times.plus(fromNs, -Edges.MOST_OVERHANG_NS))) {
       return onlyStartEarlier(shape, story, types, knownNs, edges.failedByNs(binding, step))
           && gaps.stream().allMatch(gap -> leavesHistoryKnown(gap, row))
           && metNothingBefore(cases, row, fromNs);
@@ -74,7 +76,9 @@ final class Unmoved {
         && failedByNs < shape.version.drainFromNs();
   }
 
-  /** Whether a gap has not moved a row's first event, and each event in it that matters is marked. */
+  /**
+   * Whether a gap has not moved a row's first event, and each event in it that matters is marked.
+   */
   private static boolean leavesHistoryKnown(Stretch stretch, Instance row) {
     Gap gap = stretch.gap();
     return stretch.atNs() <= gap.fromNs()

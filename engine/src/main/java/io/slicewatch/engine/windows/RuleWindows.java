@@ -372,7 +372,8 @@ final class RuleWindows {
     long earliestNs = step != null ? step.earliestNs : timeNs - (latestNs - timeNs);
     boolean isSettled =
         !(isInRun && run.isInDoubt())
-            && (doubt.frozenNs == WindowDoubt.NO_TIME || (step != null && step.eventId() == doubt.freezingEventId))
+            && (doubt.frozenNs == WindowDoubt.NO_TIME
+                || (step != null && step.eventId() == doubt.freezingEventId))
             // Races may have matched this failure with that step's, by its stamped values.
             && (isOverdue || doubt.unsettledUntilNs <= earliestNs)
             && !mayBeOvertaken(owner, step, latestNs, source);

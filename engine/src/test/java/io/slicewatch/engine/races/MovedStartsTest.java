@@ -133,7 +133,8 @@ final class MovedStartsTest extends StampedScenarios {
     for (int i = random.nextInt(2, 7); i > 0; i--) {
       // Two of the events are a hold and a later close, which alone would fail.
       String type = i == 1 ? "hold" : i == 2 ? "close" : TYPES.get(random.nextInt(3));
-      long ms = (i <= 2 ? 300 + 150 * i + random.nextLong(150) : random.nextLong(100, 700)) * 10 + i;
+      long ms =
+          (i <= 2 ? 300 + 150 * i + random.nextLong(150) : random.nextLong(100, 700)) * 10 + i;
       int boundMs = random.nextBoolean() ? 0 : random.nextInt(900);
       emit(ms, boundMs, "x" + i, type, keys);
       if (random.nextInt(20) == 0) {
