@@ -12,7 +12,6 @@ import io.slicewatch.engine.gaps.GapNotice.Opened;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.Program;
-import io.slicewatch.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -387,7 +386,6 @@ class GapScenariosTest extends Scenarios {
 
   /** The scout reports this while the source of holds is overdue. */
   @Test
-  @KnownBug("V23")
   void aWrongClockOfHoldsSavesNoHoldThatIsSettledTwiceMeanwhile() {
     Gap gap = new Gap(GAP, "auth-2", List.of("hold"), at(5), Gap.Reason.CLOCK);
     trace.notice(new Stretch(at(5), gap, at(20)));
