@@ -12,4 +12,7 @@ State: open
 | Seed 21 | After every node was killed, 123 timeouts were suspects, behind a `clock` gap | By its log line, [N1323](N1323-guess-without-a-loss-of-power.md). The time counts as guessed unless it is known to 2 ms, and on crowded cores the votes' half trips took 10 to 14 ms. No verdict was false |
 | Seed 18 | The checker crashed on a violation whose message was not the numbers that its rule prints | Not known, so a wrong verdict is not ruled out |
 
+Five later runs gave no false verdict, and did not repeat that crash. Seeds 21 (twice), 23 and 18 passed. The other run of seed 18, on crowded
+cores, had 83 suspects behind one `clock` gap after every node was killed, as in N1323.
+
 **Test.** `finds/kafka/formats_under_faults.py 18` and `21`, which fail only now and then. N1323 has seeds of the simulator that always do.

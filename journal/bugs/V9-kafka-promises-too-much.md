@@ -32,3 +32,11 @@ producers do not ask for all. Without `DescribeConfigs`, that goes for any parti
 [W17](W17-idle-partition-promises.md) took that default away. The delay is now the operator's statement, and includes retries and replication.
 
 **Left.** No false violation is known. A compacted topic with transactions still gets a gap after a stop of over 2 s. A consumer sees the same hole for a marker as for a record that was compacted away. `KafkaFaultsTest.aTransactionsMarkerInACompactedTopicIsNoGap` shows it, and is expected to fail.
+
+Three ways to tell them apart were weighed, and none was built:
+
+| Way | Why not |
+|---|---|
+| Search by timestamp, which should find a marker too | It misses one that is no later than some record before it, and a single miss in a backlog is the same gap |
+| Fetch one batch at each hole | A batch that compaction has emptied also gives no records, so a lost record could pass for a marker |
+| Trust `min.compaction.lag.ms` | It is 0 by default, and goes by the timestamps of the very records that are missing |
