@@ -19,7 +19,7 @@ Taking every heartbeat for a sign of life was the simpler fix. It would have los
 
 **Topics of another prefix.** At first these still looked like a dead connector, as the case `other` of `batch_job_is_lost.py` showed.
 Now, after 10 s of standstill, every readable topic is sampled. A change counts if its `source.name` is that of a connector whose
-heartbeats are followed. A topic that shows anything else is not read again, so each costs one fetch. `NewestRecordsTest` fails
+heartbeats are followed. A topic that holds no changes is read once in each standstill ([N4181](N4181-shared-topic-hides-a-transaction.md)). `NewestRecordsTest` fails
 without that. The case and its control pass.
 
 **A limit.** A connector that writes only topics which the command may not read gives it the same answers from Kafka as one that is

@@ -34,6 +34,9 @@ final class NewestRecords implements AutoCloseable {
 
   private static final int POLLS_PER_LISTING = 16;
 
+  /** Connectors may share a partition, so its very last record may be another's. */
+  private static final int MOST_SEARCHED = 100;
+
   /** Most standstills end sooner, and for those no topic of anyone else's is read. */
   private static final long SEARCH_AFTER_NS = Duration.ofSeconds(8).toNanos();
 
@@ -44,7 +47,7 @@ final class NewestRecords implements AutoCloseable {
   /** What the names of all of each connector's topics start with. */
   private final List<String> prefixes;
 
-  /** The topics that may not be read, or that something else writes. */
+  /** The topics that may not be read, or hold no changes. Each sampling finds them anew. */
   private final Set<String> useless = ConcurrentHashMap.newKeySet();
 
   private final boolean followsConnectors;
@@ -90,6 +93,7 @@ final class NewestRecords implements AutoCloseable {
 
   private void sample() {
     long startNs = System.nanoTime();
+ useless.clear();
     try (Consumer<byte[], byte[]> consumer = consumers.alone("latest")) {
       Map<String, List<PartitionInfo>> all = Map.of();
       for (int polls = 0; System.nanoTime() - wantedUntilNs < 0; polls++) {
@@ -133,10 +137,7 @@ final class NewestRecords implements AutoCloseable {
       for (TopicPartition id : records.partitions()) {
         records.records(id).reversed().stream()
             .filter(record -> record.value() != null)
-            .limit(1)
-            .map(this::timeOf)
-            .filter(timeNs -> timeNs > 0)
-            .forEach(timesNs::add);
+            .limit(MOST_SEARCHED).map(this::timeOf).filter(timeNs -> timeNs > 0).findFirst().ifPresent(timesNs::add);
         consumer.seekToEnd(Set.of(id));
       }
     } catch (TopicAuthorizationException e) {
@@ -162,7 +163,7 @@ final class NewestRecords implements AutoCloseable {
       if (isNamed(record.topic()) || (change != null && isFollowed.test(change.connector()))) {
         return reader.timeOf(content.json());
       }
-      useless.add(record.topic());
+      if (change == null) { useless.add(record.topic()); }
       return Events.ABSENT;
     } catch (SchemaRegistry.Awaited | CompletionException _) {
       return Events.ABSENT;

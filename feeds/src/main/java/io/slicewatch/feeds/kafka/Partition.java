@@ -224,7 +224,7 @@ final class Partition {
             new Place(record.offset(), record.leaderEpoch().orElse(-1)),
             entry,
             change != null && change.isSnapshot(),
-            change != null && change.hasOnlyItsSecond()));
+            content.hasOnlyItsSecond()));
     fetchedBytes += RelayBatch.sizeOf(entry);
   }
 

@@ -1,5 +1,7 @@
 package io.slicewatch.feeds.kafka;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.traces.Declarations;
@@ -40,9 +42,8 @@ final class RecordReader {
    * @param change null unless it is Debezium's
    */
   record Content(
-      byte[] json, @Nullable String problem, Repetition repetition, @Nullable RowChange change) {
-    static Content unreadable(@Nullable String problem) {
-      return new Content(new byte[0], String.valueOf(problem), Repetition.NONE, null);
+      byte[] json, @Nullable String problem, Repetition repetition, @Nullable RowChange change, boolean hasOnlyItsSecond) { static Content unreadable(@Nullable String problem) {
+      return new Content(new byte[0], String.valueOf(problem), Repetition.NONE, null, false);
     }
   }
 
@@ -55,6 +56,9 @@ final class RecordReader {
 
   /** The bytes of a number and of a UUID, as keys. */
   private static final Set<Integer> BARE_KEY_BYTES = Set.of(8, 16);
+
+  /** For each connector that gives fractions of seconds, the whole second that it has given since the last fraction, or 0. */
+  private final Map<String, Long> preciseConnectors = new ConcurrentHashMap<>();
 
   private final TopicFormat format;
   private final TraceOptions layout;
@@ -70,6 +74,18 @@ final class RecordReader {
 
   TopicFormat format() {
     return format;
+  }
+
+  /** Call this for each change in turn. A precise time too may fall on a whole second, but hardly two in a row. */
+  private boolean hasOnlyItsSecond(RowChange change) {
+    if (change.isSnapshot()) {
+      return false;
+    } else if (!change.hasOnlyItsSecond()) {
+      preciseConnectors.put(change.connector(), 0L);
+      return false;
+    }
+    long timeNs = change.timeNs();
+    return preciseConnectors.computeIfPresent(change.connector(), (_, lastNs) -> lastNs == 0 || lastNs == timeNs ? timeNs : null) == null;
   }
 
   /** How many questions about a topic's schemas the registry has answered. */
@@ -98,7 +114,7 @@ final class RecordReader {
       throws SchemaRegistry.Awaited {
     boolean isRewritten = format.isDebezium() || format.addsMetadata();
     if (!isRewritten && !format.dropsRepeats() && !SchemaRegistry.namesSchema(record.value())) {
-      return new Content(record.value(), null, Repetition.NONE, null);
+      return new Content(record.value(), null, Repetition.NONE, null, false);
     }
     try {
       JsonNode value = parse(record.topic() + "-value", record.value());
@@ -116,7 +132,7 @@ final class RecordReader {
           repeats == null || !format.dropsRepeats()
               ? Repetition.NONE
               : search(record, event, change, repeats);
-      return new Content(ExactJson.MAPPER.writeValueAsBytes(event), null, repetition, change);
+      return new Content(ExactJson.MAPPER.writeValueAsBytes(event), null, repetition, change, change != null && hasOnlyItsSecond(change));
     } catch (JacksonException e) {
       return Content.unreadable("it is not JSON: " + e.getOriginalMessage());
     } catch (IOException | IllegalArgumentException e) {

@@ -1,0 +1,41 @@
+#!/usr/bin/env python3
+"""Promised: `check` and `send` read Debezium's changes as `kafka` does, and blame no kept rule.
+
+MariaDB gives only the second of a change. A hold at 0.95 s is captured at 2.05 s, and the rule
+allows 1.5 s. The cases are `send` and `check`. With `control` the changes have milliseconds.
+"""
+
+import json
+import subprocess
+
+from rig import CASE, CONTROL, eventually, run, short
+
+RULES = """event hold from "holds"(hold: key from "row.id", op: text) if op == "c"
+event capture from "holds"(hold: key from "row.id", op: text) if op == "u"
+rule settled per hold { expect hold followed by capture within 1500ms }"""
+
+
+def change(ms, op, key):
+    source = {"connector": "mariadb", "name": "shop", "table": "holds", "pos": ms,
+              "ts_ms": 1_700_000_000_000 + (ms if CONTROL else ms // 1000 * 1000)}
+    return json.dumps({"op": op, "after": {"id": key}, "source": source})
+
+
+def test(rig):
+    rig.up(RULES)
+    trace = rig.folder / "changes.jsonl"
+    trace.write_text("\n".join([change(950, "c", "h1"), change(2050, "u", "h1"),
+                                change(3500, "c", "planted"), change(9500, "u", "planted")]))
+    if CASE == "check":
+        got = short(map(json.loads, subprocess.run(
+            ["./slicewatch", "check", rig.folder / "test.rules", "--events", trace, "--debezium",
+             "--json"], capture_output=True, text=True).stdout.splitlines()))
+    else:
+        rig.command("send", trace, "--live", "--debezium")
+        eventually(lambda: "violation planted" in short(rig.verdicts()), 20)
+        got = short(rig.verdicts())
+    assert "violation planted" in got, got
+    return "violation h1" not in got, got
+
+
+run(test)
