@@ -93,7 +93,7 @@ final class NewestRecords implements AutoCloseable {
 
   private void sample() {
     long startNs = System.nanoTime();
- useless.clear();
+    useless.clear();
     try (Consumer<byte[], byte[]> consumer = consumers.alone("latest")) {
       Map<String, List<PartitionInfo>> all = Map.of();
       for (int polls = 0; System.nanoTime() - wantedUntilNs < 0; polls++) {
@@ -137,7 +137,11 @@ final class NewestRecords implements AutoCloseable {
       for (TopicPartition id : records.partitions()) {
         records.records(id).reversed().stream()
             .filter(record -> record.value() != null)
-            .limit(MOST_SEARCHED).map(this::timeOf).filter(timeNs -> timeNs > 0).findFirst().ifPresent(timesNs::add);
+            .limit(MOST_SEARCHED)
+            .map(this::timeOf)
+            .filter(timeNs -> timeNs > 0)
+            .findFirst()
+            .ifPresent(timesNs::add);
         consumer.seekToEnd(Set.of(id));
       }
     } catch (TopicAuthorizationException e) {
@@ -163,7 +167,9 @@ final class NewestRecords implements AutoCloseable {
       if (isNamed(record.topic()) || (change != null && isFollowed.test(change.connector()))) {
         return reader.timeOf(content.json());
       }
-      if (change == null) { useless.add(record.topic()); }
+      if (change == null) {
+        useless.add(record.topic());
+      }
       return Events.ABSENT;
     } catch (SchemaRegistry.Awaited | CompletionException _) {
       return Events.ABSENT;

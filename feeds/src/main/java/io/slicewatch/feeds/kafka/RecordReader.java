@@ -1,7 +1,5 @@
 package io.slicewatch.feeds.kafka;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.traces.Declarations;
@@ -19,8 +17,10 @@ import java.io.IOException;
 import java.util.Base64;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +42,12 @@ final class RecordReader {
    * @param change null unless it is Debezium's
    */
   record Content(
-      byte[] json, @Nullable String problem, Repetition repetition, @Nullable RowChange change, boolean hasOnlyItsSecond) { static Content unreadable(@Nullable String problem) {
+      byte[] json,
+      @Nullable String problem,
+      Repetition repetition,
+      @Nullable RowChange change,
+      boolean hasOnlyItsSecond) {
+    static Content unreadable(@Nullable String problem) {
       return new Content(new byte[0], String.valueOf(problem), Repetition.NONE, null, false);
     }
   }
@@ -57,7 +62,10 @@ final class RecordReader {
   /** The bytes of a number and of a UUID, as keys. */
   private static final Set<Integer> BARE_KEY_BYTES = Set.of(8, 16);
 
-  /** For each connector that gives fractions of seconds, the whole second that it has given since the last fraction, or 0. */
+  /**
+   * For each connector that gives fractions of seconds, the whole second that it has given since
+   * the last fraction, or 0.
+   */
   private final Map<String, Long> preciseConnectors = new ConcurrentHashMap<>();
 
   private final TopicFormat format;
@@ -76,7 +84,10 @@ final class RecordReader {
     return format;
   }
 
-  /** Call this for each change in turn. A precise time too may fall on a whole second, but hardly two in a row. */
+  /**
+   * Call this for each change in turn. A precise time too may fall on a whole second, but hardly
+   * two in a row.
+   */
   private boolean hasOnlyItsSecond(RowChange change) {
     if (change.isSnapshot()) {
       return false;
@@ -85,7 +96,9 @@ final class RecordReader {
       return false;
     }
     long timeNs = change.timeNs();
-    return preciseConnectors.computeIfPresent(change.connector(), (_, lastNs) -> lastNs == 0 || lastNs == timeNs ? timeNs : null) == null;
+    return preciseConnectors.computeIfPresent(
+            change.connector(), (_, lastNs) -> lastNs == 0 || lastNs == timeNs ? timeNs : null)
+        == null;
   }
 
   /** How many questions about a topic's schemas the registry has answered. */
@@ -132,7 +145,12 @@ final class RecordReader {
           repeats == null || !format.dropsRepeats()
               ? Repetition.NONE
               : search(record, event, change, repeats);
-      return new Content(ExactJson.MAPPER.writeValueAsBytes(event), null, repetition, change, change != null && hasOnlyItsSecond(change));
+      return new Content(
+          ExactJson.MAPPER.writeValueAsBytes(event),
+          null,
+          repetition,
+          change,
+          change != null && hasOnlyItsSecond(change));
     } catch (JacksonException e) {
       return Content.unreadable("it is not JSON: " + e.getOriginalMessage());
     } catch (IOException | IllegalArgumentException e) {

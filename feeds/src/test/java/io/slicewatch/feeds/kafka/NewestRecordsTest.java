@@ -57,7 +57,7 @@ class NewestRecordsTest {
     assertThat(newest.poll(consumer, all, true)).isEmpty();
     write("ledger", "shop", NOW_MS);
     write("ledger", "crm", NOW_MS + 1);
- consumer.addRecord(new ConsumerRecord<>("others", 0, 0, new byte[0], "{}".getBytes(UTF_8)));
+    consumer.addRecord(new ConsumerRecord<>("others", 0, 0, new byte[0], "{}".getBytes(UTF_8)));
     assertThat(newest.poll(consumer, all, true)).containsExactly(NOW_MS * 1_000_000);
 
     assertThat(newest.poll(consumer, all, true)).isEmpty();
@@ -69,6 +69,7 @@ class NewestRecordsTest {
   private void write(String topic, String connector, long timeMs) {
     String json =
         "{\"op\":\"c\",\"source\":{\"name\":\"%s\",\"ts_ms\":%d}}".formatted(connector, timeMs);
-    consumer.addRecord(new ConsumerRecord<>(topic, 0, timeMs - NOW_MS, new byte[0], json.getBytes(UTF_8)));
+    consumer.addRecord(
+        new ConsumerRecord<>(topic, 0, timeMs - NOW_MS, new byte[0], json.getBytes(UTF_8)));
   }
 }

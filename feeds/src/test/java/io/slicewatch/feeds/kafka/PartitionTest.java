@@ -41,13 +41,19 @@ class PartitionTest implements Nodes {
     Partition partition = open(false, 0, reader(true));
     for (long ms : new long[] {900, 1000, 1000, 1100, 2000, 3000}) {
       long offset = partition.position();
-      String json = "{\"op\":\"c\",\"source\":{\"connector\":\"mysql\",\"ts_ms\":%d}}".formatted(CHANGE_MS + ms);
-      partition.add(List.of(new ConsumerRecord<>("pay", 0, offset, new byte[0], json.getBytes(UTF_8))), new OffsetAndMetadata(offset + 1), NOW_NS);
+      String json =
+          "{\"op\":\"c\",\"source\":{\"connector\":\"mysql\",\"ts_ms\":%d}}"
+              .formatted(CHANGE_MS + ms);
+      partition.add(
+          List.of(new ConsumerRecord<>("pay", 0, offset, new byte[0], json.getBytes(UTF_8))),
+          new OffsetAndMetadata(offset + 1),
+          NOW_NS);
       look(partition);
       advanceUntil(partition, () -> partition.position() > offset);
     }
 
-    assertThat(taken).filteredOn(batch -> !batch.records().isEmpty())
+    assertThat(taken)
+        .filteredOn(batch -> !batch.records().isEmpty())
         .extracting(batch -> batch.header().errorOfSecondsNs() != null)
         .containsExactly(false, false, false, false, false, true);
   }
