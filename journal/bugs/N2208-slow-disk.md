@@ -1,6 +1,6 @@
 # N2208: logs keep returning to a slow disk
 
-State: fixed
+State: partly fixed
 
 **Found by** a tester, which is a model, at commit c0e276ff, with `finds/durability/logs_keep_returning_to_a_slow_disk.py`.
 

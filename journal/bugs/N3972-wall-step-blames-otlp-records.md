@@ -1,6 +1,6 @@
 # N3972: A step of the wall clocks blames relayed records
 
-State: fixed
+State: partly fixed
 
 **Found by** a tester, which is a model, with `finds/connectors/wall_step_blames_otlp_records.py`. Its control passed.
 **One step of 0.8 s, of the nodes' and the sender's clocks together.**

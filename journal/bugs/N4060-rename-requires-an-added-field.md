@@ -1,6 +1,6 @@
 # N4060: renaming an event made its added fields required
 
-State: fixed
+State: partly fixed
 
 **Found by** the test for [N3962](N3962-restore-forgets-what-senders-rely-on.md), which was at first taken to be wrong.
 

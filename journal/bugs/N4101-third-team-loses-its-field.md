@@ -1,6 +1,6 @@
 # N4101: a field that one team lacks costs other teams the fields that were sent
 
-State: fixed
+State: partly fixed
 
 **Found by** a tester, which is a model, with `finds/edits/third_team_loses_its_field.py`.
 

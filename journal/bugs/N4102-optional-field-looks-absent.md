@@ -1,6 +1,6 @@
 # N4102: an optional field that was sent reads as absent
 
-State: fixed
+State: partly fixed
 
 **Found by** a tester, which is a model, with `finds/edits/old_text_takes_a_field_for_absent.py`.
 

@@ -1,6 +1,6 @@
 # N4104: a new case of a record gets the posts for another team's rule refused
 
-State: fixed
+State: partly fixed
 
 **Found by** a tester, which is a model, with `finds/edits/new_case_refuses_anothers_records.py`.
 

@@ -1,6 +1,6 @@
 # N4180: One precise change on a whole second hides later failures
 
-State: fixed
+State: partly fixed
 
 **Found by** a tester, which is a model, with `finds/connectors/whole_second_hides_later_failures.py`. The fix of
 [N3977](N3977-bound-of-one-second-is-a-gap.md) caused it. A deadline that was missed by 0.3 s gave no verdict, or a batch was a `clock` gap.

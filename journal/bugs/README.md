@@ -12,38 +12,37 @@ N was found while those were being fixed, and some of those came from a fix. Mos
 
 | Check | State |
 |---|---|
-| A find's own script, on real processes | Passed for most, once each, on crowded cores. Not run or could not run: N3101, N2716, N2307, N3703, N3701 and the chart's `helm_chart.py` |
-| Its control | Passed for the engine's verdicts, renames, teams, OTLP and Kafka's backlogs. Not run for restores, stores, backtests, mutes, clients, or Kafka's formats |
-| The suite's test fails without the fix | Shown for the engine's verdicts, N2801, N3041 and N3401. Not shown for the rest |
-| Another tester tried to break it | Kafka's backlogs, the agent's links, restores, stores and the chart: nine finds. Mutes, backtests, renames and OTLP: three finds. Large posts, windows through an upgrade, and bridges: three finds (N3801). The fixes of those finds have met no tester |
-| The main job | Every verdict right in three runs of three, but [two were slow](../cost-of-the-fixes-of-0.3.0.md) |
-| `bench/targets pile-up`, `faultcheck/run all`, 10,000 new seeds | Not run |
-| The upgrade from 0.2.0 | Live verdicts were exact in four runs, on commits from before the engine's fixes. No fault was shown to fall inside the finalize |
+| A find's own script, on real processes | Passed for most, once each, on crowded cores. All scripts have not been run together on one commit. Not run or could not run: N3101, N2716, N2307, N3703, N3701 and the chart's `helm_chart.py` |
+| Its control | Passed for the engine's verdicts, renames, teams, clients, OTLP and Kafka's backlogs, and for most fixes from N3904 on. Not run for the earlier fixes of restores, stores, backtests, mutes or Kafka's formats |
+| The suite's test fails without the fix | Shown for the engine's verdicts, N2801, N3041, N3401, and most fixes of clients, clocks and feeds from N3905 on. Where a bug's file does not say so, it is not shown |
+| Another tester tried to break it | Done for most groups of fixes, and each tester found new bugs, the last ones too. Three of the last came from a fix: N4161, N4180 and N3904. No tester has tried the fixes of N3904, N4141, N4200, N4120 to N4123, N4161 to N4163, or N4180 to N4183 |
+| The main job | At a7cce519, every verdict was right in three runs of four. In the other the host starved the machine, and events were dropped with gaps ([all runs](../cost-of-the-fixes-of-0.3.0.md)). Later fixes have not met it |
+| `bench/targets pile-up` | Had not ended after 840 s, in three runs of three (N2901) |
+| New seeds | 2,395 of 2,400 [mixed seeds](../mixed-seeds.md) passed. They draw no renames, small retention limits or injected exceptions |
+| `faultcheck/run all` | Not run |
+| Promises | 389 of 530 have [a result](../promises-checked-later.md), most for one or two clauses, once |
+| The upgrade from 0.2.0 | [Live verdicts were exact](../upgrade-checked.md), also when going back and with kills and cuts inside the finalize. The last fixes have not been taken through it |
+| Checks that had been loosened | [Most are restored](../checks-restored.md) |
 
-**Changed checks that nobody else has read:** `MultipliedEntriesTest`, `OtlpTest`, `NumberedSendersTest`, `StandstillTest`,
-`LaggingBridgeTest`, the any-type case of `BridgesTest`, the wait after a restart in `OldDataFoldersTest`, the proof in
-N667, and the changes to `finds/kafka/debezium_recipe.py`, `finds/feeds/debezium_misses_changes.py`,
-`finds/emitters/reboot_gap_misses_unheard_java_events.py`, `finds/teams/second_mute_undoes_first.py` and
-`finds/teams/requests_at_once_break_quotas.py`.
+[A second reader](../second-reading.md) judged most of the checks that were changed. Any that it does not name has been
+read only by its author.
 
-**Not begun:** restoring the loosened checks ([S5](S5-loosened-oracles.md)), seeds that draw features against each
-other, most remainders under "Left" in older files, and the hangs under overload.
+**Fixes left to try.** N4164, N4182 and N4184 each give a false violation or a refusal in plain use, and no fix has been
+tried. Nor has one for N1204, N3690, N4080, N4082, N4085, N4086, N4124 or N4165 in this release. V37's file argues that no
+fix is possible, but nobody else has checked that.
 
-**The fixes after 725afd6a** are less proved still. The main job, `bench/targets pile-up` and `faultcheck/run all` have
-not run on them. A tester tried those of bridges, posts and spools, and found N3904 and N3905
-([promises checked](../promises-checked-later.md)). Those of rule changes, teams, memory, the console and the engine have met no
-tester, and the new tests of rule changes were not run against the old code. All scripts of `finds/emitters` passed with
-their controls at 725afd6a. `finds/upgrade/rolling_upgrade.py` has not run to its end since the fix of N3961, and
-nobody else has read the new `ReleasedShapesTest`, or the proof for `unreached` in N2410.
+**Untried leads**
 
-**A second reader did not approve** excusing seeds 91002578, 83003595 and 5181000182, which show needless doubt since the
-fix of N2945 changed their histories. They are open bugs. The cases that were removed from `IndirectDoubtTest` are not shown to be covered elsewhere.
-
-**Untried leads:** a drain hands nothing on while its node is briefly down. `can-stop` ignores a twin's lag.
-`PairSearch` asks for a pair as if the node that leaves still counted for its zone. 0.2.0 may refuse a backup that has
-`suspended`. Just after a restart, `events` calls the outage a hole for a while. `kafka` once exited on a 401 while its
-token was replaced. Nobody has tried merges of shards under faults, a cut inside `finalize`, Kafka through an upgrade,
-or a real OpenTelemetry Collector.
+- A drain hands nothing on while its node is briefly down. `can-stop` ignores a twin's lag. `PairSearch` asks for a pair as
+  if the node that leaves still counted for its zone.
+- 0.2.0 may refuse a backup that has `suspended`. Just after a restart, `events` calls the outage a hole for a while.
+- `kafka` once exited on a 401 while its token was replaced. One old record widens its whole batch's error bound. A batch
+  that is retried across a failover logs its gap twice (N4020).
+- One verdict was delivered although a stored mute covers it. An event 9 ms before a limit was lowered, but stamped after,
+  was a violation. One late event of a look-up had no verdict under its binding. Editing an `at most 256 times` rule
+  delayed another rule by 7 s.
+- Nobody has tried Debezium through an upgrade, renames or drains while both releases run, splits inside a hot key,
+  two controllers that both accepted events, or a real OpenTelemetry Collector.
 
 ## All bugs
 
@@ -445,7 +444,7 @@ or a real OpenTelemetry Collector.
 | [N1320](N1320-another-rules-number-in-a-text-variable.md) | fixed | one copy called a step a violation and another a suspect, by what other rules had computed |
 | [N1321](N1321-split-onto-a-node-without-a-partner.md) | fixed | the controller threw when a split chose a node that can pair with no other |
 | [N1322](N1322-oracle-demands-of-a-frozen-window.md) | fixed | the oracle demanded violations of an instance that a window's sum had frozen |
-| [N1323](N1323-guess-without-a-loss-of-power.md) | open | the cluster guesses the time though some clocks ran on |
+| [N1323](N1323-guess-without-a-loss-of-power.md) | partly fixed | the cluster guesses the time though some clocks ran on |
 | [N1324](N1324-reader-overtakes-its-own-sources-parent.md) | fixed | a window's reader seemed to race with a parent's event of its own source |
 | [N1325](N1325-oracle-and-a-miss-by-a-stopped-clock.md) | fixed | the oracle refused the report of a miss that a stopped clock had dated |
 | [N1326](N1326-oracle-and-a-zone-that-returns.md) | fixed | the simulator demanded two zones in the moment in which a second one returned |
@@ -463,7 +462,7 @@ or a real OpenTelemetry Collector.
 | [N1521](N1521-every-node-reports-to-each-lane.md) | open | under posts without times, every node reports to each lane that takes them |
 | [N1522](N1522-a-parents-set-steps-each-child.md) | open | a parent's `set` costs a step for each child |
 | [N1523](N1523-doubt-from-look-ups.md) | partly fixed | doubt from a look-up is wider than it need be, and `inspect` does not show it |
-| [N1570](N1570-sources-start-on-too-little-cpu.md) | open | thousands of sources that start together on half a core do not all connect |
+| [N1570](N1570-sources-start-on-too-little-cpu.md) | fixed | thousands of sources that start together on half a core do not all connect |
 | [N1590](N1590-waiting-shards-are-cut.md) | fixed | shards that only waited were cut, and the hot one was cut late |
 | [N1591](N1591-leader-changes-every-second.md) | fixed | a large cluster's leader changed every second |
 | [N1592](N1592-lanes-return-to-a-slow-node.md) | fixed | lanes kept returning to a slow node |
@@ -474,7 +473,7 @@ or a real OpenTelemetry Collector.
 | [N2107](N2107-protobufs-imports.md) | fixed | Protobuf's usual imports read as empty |
 | [N2108](N2108-times-at-face-value.md) | fixed | whole seconds and local times were taken at face value |
 | [N2109](N2109-repeats-and-keys.md) | fixed | distinct records were dropped as repeats, and repeats counted twice |
-| [N2110](N2110-schema-registry.md) | partly fixed | the schema registry gave wrong schemas, or stopped a partition for ever |
+| [N2110](N2110-schema-registry.md) | fixed | the schema registry gave wrong schemas, or stopped a partition for ever |
 | [N2111](N2111-kafka-alerts.md) | fixed | `kafka-alerts` stopped behind one verdict, and missed others without a word |
 | [N2113](N2113-kafka-promises-stand-still.md) | fixed | healthy Kafka partitions promised nothing |
 | [N2115](N2115-check-reads-changes-otherwise.md) | fixed | `check --debezium` gave violations that a cluster does not |
@@ -484,7 +483,7 @@ or a real OpenTelemetry Collector.
 | [N2204](N2204-flood-of-several-rules.md) | fixed | a flood of several rules deleted a quiet rule's verdicts |
 | [N2205](N2205-log-files-use-up-open-files.md) | fixed | log files used up a node's open files, and it stopped |
 | [N2207](N2207-lost-bundle-blocks-readers.md) | fixed | after `give-up`, a lost bundle blocked every list of verdicts |
-| [N2208](N2208-slow-disk.md) | open | logs keep returning to a slow disk |
+| [N2208](N2208-slow-disk.md) | partly fixed | logs keep returning to a slow disk |
 | [N2301](N2301-bridges-lifts-and-promises.md) | fixed | a bridge was held to promises that it never made, and its events were moved with narrow bounds |
 | [N2302](N2302-successor-before-predecessor.md) | fixed | a bridge's successor was sorted before its predecessor, and took over types that it lacked |
 | [N2304](N2304-emitters-losses-without-a-gap.md) | fixed | some of an emitter's losses had no gap, or too short a one, and a flush did not tell |
@@ -512,9 +511,9 @@ or a real OpenTelemetry Collector.
 | [N2508](N2508-can-stop-counts-no-voters.md) | fixed | `can-stop` said yes for one of only two voters |
 | [N2509](N2509-uneven-zones.md) | fixed | with uneven zones, one fault stopped the cluster |
 | [N2510](N2510-list-hides-lost-verdicts.md) | fixed | `alerts` exited with 0 after the verdict log was lost |
-| [N2511](N2511-sidecars-rebooted-host.md) | open | the reaper never retires a sidecar's sources after a short reboot of their host |
+| [N2511](N2511-sidecars-rebooted-host.md) | fixed | the reaper never retires a sidecar's sources after a short reboot of their host |
 | [N2514](N2514-backup-setting-stops-nodes.md) | fixed | a mistyped backup stopped nodes, and a backup lost suspensions |
-| [N2516](N2516-source-wait-and-drain-through-tunnel.md) | open | `--source-wait` cannot be raised, and a drain through a tunnel fails |
+| [N2516](N2516-source-wait-and-drain-through-tunnel.md) | fixed | `--source-wait` cannot be raised, and a drain through a tunnel fails |
 | [N2601](N2601-kept-events-are-lost.md) | fixed | restarts, drains and a lower age deleted kept events |
 | [N2606](N2606-late-origin-withdraws-too-much.md) | fixed | a late event of a look-up withdrew violations from before it, or beyond its reach |
 | [N2701](N2701-one-rule-stops-all-checking.md) | fixed | one accepted rule stopped all checking for minutes |
@@ -576,41 +575,75 @@ or a real OpenTelemetry Collector.
 | [N3041](N3041-interrupted-rule-forgets-later-racers.md) | fixed | an interrupted rule forgot the later events whose matches were open |
 | [N3101](N3101-stale-witness-sets-the-time.md) | fixed | a node that had been down for long set the time after an outage |
 | [N3104](N3104-cut-off-node-gives-old-rules.md) | fixed | a paused or cut-off node gave old rules as the present ones |
-| [N3105](N3105-expired-verdict-stored-again.md) | open | a replay stores an expired verdict again |
-| [N3301](N3301-batch-jobs-are-lost.md) | partly fixed | Kafka's records were refused as late while their producer was busy |
-| [N3305](N3305-old-times-hold-rules.md) | partly fixed | old times in a topic held rules up without end |
+| [N3105](N3105-expired-verdict-stored-again.md) | partly fixed | a replay stores an expired verdict again |
+| [N3301](N3301-batch-jobs-are-lost.md) | fixed | Kafka's records were refused as late while their producer was busy |
+| [N3305](N3305-old-times-hold-rules.md) | fixed | old times in a topic held rules up without end |
 | [N3401](N3401-race-blamed-on-a-harmless-gap.md) | fixed | a race's suspect named a gap that made no difference |
 | [N3402](N3402-examples-test-fails-at-weekends.md) | fixed | a test of the examples failed on Saturdays and Sundays |
 | [N3403](N3403-a-tags-number-is-given-twice.md) | fixed | a Java tag's number can come to stand for another source's tag |
 | [N3404](N3404-racing-sums-at-the-least-total.md) | fixed | a certain failure is only a suspect where racing sums bring a total to its least value |
 | [N3501](N3501-date-in-a-variable.md) | fixed | a date in a variable was judged though the clocks were off |
 | [N3605](N3605-drain-after-stalled-disk.md) | fixed | a node whose disk had stalled could not be drained |
-| [N3606](N3606-backtest-after-upgrade.md) | open | a backtest after a rolling upgrade gives violations that the model lacks |
+| [N3606](N3606-backtest-after-upgrade.md) | fixed | a backtest after a rolling upgrade gives violations that the model lacks |
 | [N3690](N3690-unconfirmed-sightings.md) | open | sightings that were not repeated |
 | [N3701](N3701-mutes-run-nodes-out-of-heap.md) | fixed | mutes ran voters out of heap, and again at a restart |
 | [N3703](N3703-otlp-record-from-future.md) | fixed | one OTLP record from the future hid its sender's later holes |
 | [N3801](N3801-bridges-of-any-type.md) | fixed | a bridge of any type loses alerts when killed, and drops events whose shape changes |
-| [N3901](N3901-jvm-slips-past-the-last-hook.md) | fixed | the JVM could halt before emitters had sent their last events |
-| [N3902](N3902-two-tests-failed-on-crowded-cores.md) | open | two tests failed once on crowded cores |
-| [N3904](N3904-slow-upload-blinds-another-team.md) | open | one slow upload puts another team's rules in doubt |
-| [N3905](N3905-killed-worker-that-is-a-zombie.md) | open | a killed worker that nobody waits for keeps its unsent events |
+| [N3901](N3901-jvm-slips-past-the-last-hook.md) | partly fixed | the JVM could halt before emitters had sent their last events |
+| [N3902](N3902-two-tests-failed-on-crowded-cores.md) | fixed | two tests counted on a quick machine |
+| [N3904](N3904-slow-upload-blinds-another-team.md) | fixed | one slow upload puts another team's rules in doubt |
+| [N3905](N3905-killed-worker-that-is-a-zombie.md) | fixed | a killed worker that nobody waits for keeps its unsent events |
 | [N3930](N3930-renamed-optional-field.md) | fixed | a renamed optional field read as absent, and gave false violations |
 | [N3931](N3931-slow-unmute-lengthens-a-mute.md) | fixed | a slow `unmute` could lengthen a mute that had ended |
-| [N3940](N3940-window-sum-overflows-in-one-order.md) | open | a window's sum overflows in one order, and a certain failure is only a suspect |
+| [N3940](N3940-window-sum-overflows-in-one-order.md) | partly fixed | a window's sum overflows in one order, and a certain failure is only a suspect |
 | [N3961](N3961-releases-could-not-read-each-others-probes.md) | fixed | a node of 0.2.0 never started while a node of 0.3.0 led |
-| [N3962](N3962-restore-forgets-what-senders-rely-on.md) | open | `restore` forgets what running senders rely on |
-| [N3963](N3963-twins-differ-after-finalize.md) | open | twins differ after all nodes are killed inside `upgrade finalize` |
-| [N3971](N3971-send-omits-debeziums-gap.md) | open | `send --debezium` leaves out the gap of a snapshot |
-| [N3972](N3972-wall-step-blames-otlp-records.md) | open | A step of the wall clocks blames relayed records |
-| [N3973](N3973-suspended-receiver-cuts-a-gap-short.md) | open | A suspended receiver cuts the gap of missing numbers short |
-| [N3974](N3974-second-receiver-discards-its-types.md) | open | A second numbered receiver answers 200 and discards its types |
-| [N3975](N3975-next-agent-forgets-a-suspension.md) | open | The next agent forgets a suspension |
-| [N3976](N3976-timeout-inside-emit-is-no-gap.md) | open | A `TimeoutError` inside Python's `emit` is a drop with no gap |
-| [N3977](N3977-bound-of-one-second-is-a-gap.md) | open | Every change of MariaDB is a `clock` gap |
-| [N3978](N3978-kafka-refused-once-blinds-rules.md) | open | One refused start of `kafka` leaves a gap open |
-| [N3979](N3979-kafka-alerts-refuses-a-read-token.md) | open | `kafka-alerts` refuses `read.credentials` |
-| [N3980](N3980-limited-tokens-hold-a-dead-spool.md) | open | Emitters lock a dead spool that their tokens may not send |
-| [N3981](N3981-wrapped-float-passes-for-a-key.md) | open | A float passes for a key in wrapped JSON |
-| [N3991](N3991-dismissed-mass-loss-reports-suspects.md) | open | dismissing the mass loss of a source that was cut off reports its suspects as violations |
-| [N3992](N3992-joined-gaps-stop-a-withdrawal.md) | open | after 33 gaps, a late event no longer withdraws a false violation |
-| [N3993](N3993-dismissing-a-race-forgets-a-drop.md) | open | dismissing a race's `unsure` gap also ends the doubt from drops that nobody dismissed |
+| [N3962](N3962-restore-forgets-what-senders-rely-on.md) | fixed | `restore` forgets what running senders rely on |
+| [N3963](N3963-twins-differ-after-finalize.md) | fixed | twins differ after all nodes are killed inside `upgrade finalize` |
+| [N3971](N3971-send-omits-debeziums-gap.md) | fixed | `send --debezium` leaves out the gap of a snapshot |
+| [N3972](N3972-wall-step-blames-otlp-records.md) | partly fixed | A step of the wall clocks blames relayed records |
+| [N3973](N3973-suspended-receiver-cuts-a-gap-short.md) | fixed | A suspended receiver cuts the gap of missing numbers short |
+| [N3974](N3974-second-receiver-discards-its-types.md) | fixed | A second numbered receiver answers 200 and discards its types |
+| [N3975](N3975-next-agent-forgets-a-suspension.md) | fixed | The next agent forgets a suspension |
+| [N3976](N3976-timeout-inside-emit-is-no-gap.md) | fixed | A `TimeoutError` inside Python's `emit` is a drop with no gap |
+| [N3977](N3977-bound-of-one-second-is-a-gap.md) | fixed | Every change of MariaDB is a `clock` gap |
+| [N3978](N3978-kafka-refused-once-blinds-rules.md) | fixed | One refused start of `kafka` leaves a gap open |
+| [N3979](N3979-kafka-alerts-refuses-a-read-token.md) | fixed | `kafka-alerts` refuses `read.credentials` |
+| [N3980](N3980-limited-tokens-hold-a-dead-spool.md) | fixed | Emitters lock a dead spool that their tokens may not send |
+| [N3981](N3981-wrapped-float-passes-for-a-key.md) | fixed | A float passes for a key in wrapped JSON |
+| [N3991](N3991-dismissed-mass-loss-reports-suspects.md) | fixed | dismissing the mass loss of a source that was cut off reports its suspects as violations |
+| [N3992](N3992-joined-gaps-stop-a-withdrawal.md) | fixed | after 33 gaps, a late event no longer withdraws a false violation |
+| [N3993](N3993-dismissing-a-race-forgets-a-drop.md) | fixed | dismissing a race's `unsure` gap also ends the doubt from drops that nobody dismissed |
+| [N4020](N4020-retried-batch-repeats-its-gap.md) | fixed | A retried batch repeats its gap |
+| [N4060](N4060-rename-requires-an-added-field.md) | partly fixed | renaming an event made its added fields required |
+| [N4080](N4080-count-after-a-delayed-gap.md) | open | after a `delayed` gap, a count gives only suspects, even for a key that breaks it afterwards |
+| [N4081](N4081-post-to-a-node-that-was-long-cut-off.md) | open | a post without a time is blamed if it reached only a node that was long cut off, and that node is then lost |
+| [N4082](N4082-new-node-withdraws-all-the-past.md) | open | a new node that reboots before it is ready withdraws every violation on posted types |
+| [N4083](N4083-feed-went-on-past-a-cut-entry.md) | fixed. It was in no release, and needs less memory than a real node may have. | below level 2, a feed with almost no memory skipped the rest of an entry |
+| [N4084](N4084-suspension-alert-names-no-cluster.md) | fixed | the Prometheus alert for a suspended rule did not say which cluster had it |
+| [N4085](N4085-look-up-just-before-a-gap.md) | open | a look-up at the edge of a gap stays a suspect though the gap held nothing |
+| [N4086](N4086-twins-name-joined-drops-differently.md) | open | twins can give a suspect's joined drops different IDs |
+| [N4100](N4100-reused-name-misleads-an-old-text.md) | fixed | a rename that frees a name for another spelling gives the old text false violations |
+| [N4101](N4101-third-team-loses-its-field.md) | partly fixed | a field that one team lacks costs other teams the fields that were sent |
+| [N4102](N4102-optional-field-looks-absent.md) | partly fixed | an optional field that was sent reads as absent |
+| [N4103](N4103-unread-field-refuses-a-backlog.md) | fixed | a backlog is refused for a field that no rule read at its time |
+| [N4104](N4104-new-case-refuses-anothers-records.md) | partly fixed | a new case of a record gets the posts for another team's rule refused |
+| [N4105](N4105-rule-in-doubt-stops-all-checking.md) | fixed | failures of one large rule in doubt hold up all other rules |
+| [N4106](N4106-resumed-rule-calls-its-gap-judged.md) | fixed | `inspect` calls the time of a suspension judged, once the rule is resumed |
+| [N4107](N4107-console-calls-a-sent-withdrawal-muted.md) | fixed | the console says that a mute kept back a withdrawal which was sent |
+| [N4120](N4120-lone-secured-node-names-no-others.md) | open | a secured node that is cut off names no other nodes |
+| [N4121](N4121-trace-that-starts-with-null.md) | open | `check` refuses a trace whose first line is `null` |
+| [N4122](N4122-mistyped-gap-is-dismissed.md) | open | dismissing a mistyped gap exits with 0 while a rule waits for a stated delay |
+| [N4123](N4123-replaced-node-exits-with-3.md) | open | a replaced node exits with 3 while its successor runs |
+| [N4124](N4124-suspension-forgets-held-violations.md) | open | a suspension forgets the violations that a gap held back |
+| [N4125](N4125-scenarios-failed-on-starved-cores.md) | open | four fault scenarios failed on starved cores |
+| [N4141](N4141-large-post-before-finalize.md) | partly fixed | a large post before `upgrade finalize` stops checking, and `status` does not say why |
+| [N4160](N4160-unread-field-becomes-required.md) | fixed | a second case makes an unread field required |
+| [N4161](N4161-moved-start-ignores-a-bound.md) | fixed. It was in no release. | an event just before a `clock` gap was ignored, though its bound reached into the gap |
+| [N4162](N4162-old-text-keeps-a-dead-spelling.md) | fixed | an old text keeps a spelling that senders have left |
+| [N4163](N4163-resumed-rule-without-keys.md) | fixed | a resumed rule without keys calls its gap judged |
+| [N4164](N4164-dismissal-releases-a-lookups-suspect.md) | open | dismissing a late match reports a look-up's suspect as a violation |
+| [N4165](N4165-drain-beside-a-slow-disk.md) | open | a drain does not end if a node that stays has a slow disk |
+| [N4180](N4180-whole-second-hides-later-failures.md) | partly fixed | One precise change on a whole second hides later failures |
+| [N4181](N4181-shared-topic-hides-a-transaction.md) | fixed | A second connector in a topic hides a transaction |
+| [N4182](N4182-files-take-whole-seconds-for-exact.md) | open | A file's changes in whole seconds are taken for exact |
+| [N4200](N4200-a-pause-between-two-clocks-shifts-cluster-time.md) | fixed | a pause between the readings of two clocks shifted cluster time |
