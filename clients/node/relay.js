@@ -109,7 +109,12 @@ class Relay {
     this.promiseNs = latest(this.promiseNs, limits.reduce((a, b) => (a < b ? a : b)));
     const triesAgain = owesOthers && this.collectedNs < this.closedNs + 2n * SECOND_NS;
     const lingers = isLast && (triesAgain || awaited.some((momentNs) => momentNs < this.closedNs));
-    const closes = isClosed && !next && !lingers;
+    // A dead emitter's last batch may yet bring these events, and this one then counts for nothing.
+    const mayBeRepeat = Boolean(this.spool.isLeft) && records.length > 0;
+    if (mayBeRepeat) {
+      Atomics.store(words, WORDS.toldNs, toldNs);
+    }
+    const closes = isClosed && !next && !lingers && !mayBeRepeat;
     if (copyFolder) {
       saveProgress(copyFolder, { reading: oldest, promiseNs: this.promiseNs, toldNs, isWatched }, this.position);
     }
@@ -228,6 +233,8 @@ class Relay {
       if (receipt?.position === next) {
         this.position = next;
         return this.warnOf(receipt);
+      } else if (this.spool.isLeft && receipt?.position > from) {
+        throw new Error("the dead emitter's last batch has arrived meanwhile");
       } else if (receipt) {
         // The lane was restored from an old copy, and what it lacks is not kept here.
         from = receipt.position;

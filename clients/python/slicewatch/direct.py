@@ -211,6 +211,7 @@ class _Relay:
         self._promise_ns = 0
         self._collected_ns = 0
         self._closed_ns = 0
+        self._is_left = False
 
     def run(self, deadline_s: float = float("inf")) -> None:
         self._deadline_s = deadline_s
@@ -245,6 +246,9 @@ class _Relay:
         lingers = is_last and any(moment_ns < self._closed_ns for moment_ns in awaited)
         lingers |= is_last and owes_others and self._collected_ns < self._closed_ns + 2 * _SECOND_NS
         closes = is_closed and not self._backlog and not lingers
+        if self._is_left and records:
+            # The dead one's last batch may yet bring these, and this one then counts for nothing.
+            closes, self.told_ns = False, told_ns
         copy = self._spool.copy
         if copy and oldest:
             progress = copies.Progress(*oldest, self._promise_ns, told_ns, self.is_watched)
@@ -281,7 +285,7 @@ class _Relay:
             self._position, events = left.read(position)
             self._spool.events.extend(map(_Event._make, events))
             self._spool.drops, self._spool.suspended_ns = left.drops, left.suspended_ns
-            self._spool.is_closed = True
+            self._spool.is_closed = self._is_left = True
             self._reading = Reading(*saved[:3]) if saved.reading_moment_ns else None
             self._promise_ns, self.told_ns = saved.promise_ns, saved.told_ns
             self.run(0)
@@ -393,6 +397,8 @@ class _Relay:
             else:
                 if receipt["position"] == end:
                     break
+                if self._is_left and receipt["position"] > start:
+                    raise Unanswered("the dead emitter's last batch has arrived meanwhile", 0)
                 # The lane was restored from an old copy, and what it lacks is not kept here.
                 start = receipt["position"]
             now_ns = time.monotonic_ns() + self._spool.cluster.offset_ns

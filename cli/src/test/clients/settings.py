@@ -139,6 +139,7 @@ class Node(http.server.BaseHTTPRequestHandler):
     headers_taken = []
     spans = []
     positions = {}
+    stale_positions = []
 
     def do_GET(self):
         Node.refused_readings += Node.is_down
@@ -148,8 +149,13 @@ class Node(http.server.BaseHTTPRequestHandler):
         body = self.rfile.read(int(self.headers["Content-Length"]))
         end = 4 + struct.unpack_from(">i", body)[0]
         header = json.loads(body[4:end])
+        known = Node.positions.get(header["log"]["incarnation"], -1)
+        if header["from"] < 0 and Node.stale_positions:
+            return self.answer({"position": Node.stale_positions.pop()})
+        if 0 <= header["from"] < known:
+            return self.answer({"position": known})
         Node.headers_taken.append(header)
-        is_repeat = header["next"] <= Node.positions.get(header["log"]["incarnation"], -1)
+        is_repeat = header["next"] <= known
         while end < len(body) and not is_repeat:
             time_ns, length = struct.unpack_from(">qi", body, end)
             Node.spans.append((time_ns - header["errorNs"], time_ns + header["errorNs"]))
@@ -238,6 +244,17 @@ def killed_process_that_nobody_waits_for():
     def kill(child):
         child.kill()
         os.waitid(os.P_PID, child.pid, os.WEXITED | os.WNOWAIT)
+
+    check_successor(kill)
+
+
+def batch_that_outlives_its_process():
+    """The dead one's last batch arrives just after its successor has asked for the position."""
+
+    def kill(child):
+        child.kill()
+        child.wait()
+        Node.stale_positions.append(499)
 
     check_successor(kill)
 

@@ -53,6 +53,7 @@ class ClientSettingsTest {
         "suspension_while_cut_off",
         "second_close",
         "killed_process",
+        "batch_that_outlives_its_process",
         "killed_process_that_nobody_waits_for",
         "certificate_of_the_future",
         "preloaded_module"
