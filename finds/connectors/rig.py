@@ -91,7 +91,7 @@ class Rig:
         (self.folder / "test.rules").write_text(rules)
         return self.command("rules", "apply", self.folder / "test.rules", *options)
 
-    def node(self, index, *options):
+    def node(self, index, *options, **variables):
         """The nodes have another spool folder than the applications, as on other hosts."""
         self.nodes[index] = self.start(
             "./slicewatch",
@@ -107,6 +107,7 @@ class Rig:
             *options,
             group=6000 + index,
             SLICEWATCH_SPOOL_DIR=str(self.shm / "n"),
+            **variables,
         )
 
     def is_ready(self, index):
