@@ -646,4 +646,6 @@ fix is possible, but nobody else has checked that.
 | [N4180](N4180-whole-second-hides-later-failures.md) | partly fixed | One precise change on a whole second hides later failures |
 | [N4181](N4181-shared-topic-hides-a-transaction.md) | fixed | A second connector in a topic hides a transaction |
 | [N4182](N4182-files-take-whole-seconds-for-exact.md) | open | A file's changes in whole seconds are taken for exact |
+| [N4183](N4183-dead-emitters-last-batch.md) | fixed | a dead emitter's last batch made its adopter discard the rest |
+| [N4184](N4184-one-wrong-clock-founds-the-time.md) | open | one wrong wall clock founds the cluster's time |
 | [N4200](N4200-a-pause-between-two-clocks-shifts-cluster-time.md) | fixed | a pause between the readings of two clocks shifted cluster time |
