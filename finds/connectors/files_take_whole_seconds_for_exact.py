@@ -3,6 +3,7 @@
 
 MariaDB gives only the second of a change. A hold at 0.95 s is captured at 2.05 s, and the rule
 allows 1.5 s. The cases are `send` and `check`. With `control` the changes have milliseconds.
+Only the file in whole seconds may be refused, with no verdict, and with advice that works.
 """
 
 import json
@@ -21,19 +22,32 @@ def change(ms, op, key):
     return json.dumps({"op": op, "after": {"id": key}, "source": source})
 
 
+def judge(rig, trace, *options):
+    if CASE == "check":
+        done = subprocess.run(
+            ["./slicewatch", "check", rig.folder / "test.rules", "--events", trace, "--debezium",
+             "--json", *options], capture_output=True, text=True)
+        if done.returncode == 2 and not done.stdout:
+            raise RuntimeError(done.stderr)
+        return short(map(json.loads, done.stdout.splitlines()))
+    rig.command("send", trace, "--live", "--debezium", *options)
+    eventually(lambda: "violation planted" in short(rig.verdicts()), 20)
+    return short(rig.verdicts())
+
+
 def test(rig):
     rig.up(RULES)
     trace = rig.folder / "changes.jsonl"
     trace.write_text("\n".join([change(950, "c", "h1"), change(2050, "u", "h1"),
                                 change(3500, "c", "planted"), change(9500, "u", "planted")]))
-    if CASE == "check":
-        got = short(map(json.loads, subprocess.run(
-            ["./slicewatch", "check", rig.folder / "test.rules", "--events", trace, "--debezium",
-             "--json"], capture_output=True, text=True).stdout.splitlines()))
-    else:
-        rig.command("send", trace, "--live", "--debezium")
-        eventually(lambda: "violation planted" in short(rig.verdicts()), 20)
-        got = short(rig.verdicts())
+    try:
+        got = judge(rig, trace)
+    except RuntimeError as refusal:
+        if CONTROL or "whole seconds" not in str(refusal) or "--time-unit s" not in str(refusal):
+            raise
+        assert not eventually(rig.verdicts, 6), "refused, so there must be no verdict"
+        got = judge(rig, trace, "--time-unit", "s")
+        return "violation planted" in got, f"refused, and then taken for exact: {got}"
     assert "violation planted" in got, got
     return "violation h1" not in got, got
 

@@ -15,6 +15,7 @@ final class ChangeExport {
   private static final int MOST_STRETCHES = 1000;
 
   private final String eventColumn;
+  private final WholeSecondChanges wholeSeconds;
   private final Repeats repeats = new Repeats(WINDOW);
   private final List<TraceSummary.Missed> missed = new ArrayList<>();
   private long changes;
@@ -22,12 +23,13 @@ final class ChangeExport {
   private long lastChangeNs;
   private long firstChangeNs = Long.MAX_VALUE;
 
-  ChangeExport(String eventColumn) {
-    this.eventColumn = eventColumn;
+  ChangeExport(TraceOptions options) {
+    this.eventColumn = options.eventColumn();
+    this.wholeSeconds = new WholeSecondChanges(options);
   }
 
   /** Gives the next change as an event, or null if it does not count. */
-  @Nullable JsonNode eventOf(JsonNode value) {
+  @Nullable JsonNode eventOf(JsonNode value, long line) {
     RowChange change = new RowChange(value);
     ObjectNode event = change.toEvent();
     change.markType(event, eventColumn);
@@ -41,10 +43,16 @@ final class ChangeExport {
       // A connector misses nothing that is earlier than a change which it has sent.
       miss(lastChangeNs <= timeNs ? lastChangeNs : 0, timeNs);
     } else if (!change.isSnapshot()) {
+      wholeSeconds.add(change, line);
       lastChangeNs = timeNs;
       firstChangeNs = Math.min(firstChangeNs, timeNs);
     }
     return seen == Repeats.Seen.NO ? event : null;
+  }
+
+  /** Call this after the last change. It throws if their times cannot be judged as exact. */
+  void checkTimes() {
+    wholeSeconds.requireNone();
   }
 
   private void miss(long fromNs, long untilNs) {

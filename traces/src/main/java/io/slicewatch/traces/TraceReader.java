@@ -70,7 +70,7 @@ public final class TraceReader {
     this.sources = sources;
     this.guesses = guesses;
     this.ignored = new Ignored(guesses);
-    this.changes = new ChangeExport(declared.options().eventColumn());
+    this.changes = new ChangeExport(declared.options());
     try {
       this.pieces =
           new Pieces(
@@ -114,6 +114,7 @@ public final class TraceReader {
     try (NewestFirstLines falling = new NewestFirstLines(declared.options(), resources)) {
       readAll(resources.threads(), new InOrder(sink, falling));
       tableKeys.checkAllSeen();
+      changes.checkTimes();
       return new TraceSummary(
           clocks.lines,
           clocks.lost,

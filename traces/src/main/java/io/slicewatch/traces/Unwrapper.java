@@ -53,8 +53,7 @@ public final class Unwrapper extends ChunkedInput {
    */
   public static List<byte[]> eventsOf(byte[] record, TraceOptions options) {
     Unwrapper unwrapper =
-        new Unwrapper(
-            new ByteArrayInputStream(record), options, new ChangeExport(options.eventColumn()));
+        new Unwrapper(new ByteArrayInputStream(record), options, new ChangeExport(options));
     List<byte[]> events = new ArrayList<>();
     try {
       for (byte[] event = unwrapper.nextEvent(); event != null; event = unwrapper.nextEvent()) {
@@ -75,7 +74,7 @@ public final class Unwrapper extends ChunkedInput {
       while (findEvent(parser)) {
         eventLine = parser.currentTokenLocation().getLineNr();
         JsonNode value = TREES.readTree(parser);
-        JsonNode event = changes != null ? changes.eventOf(value) : value;
+        JsonNode event = changes != null ? changes.eventOf(value, eventLine) : value;
         if (event != null) {
           return ExactJson.MAPPER.writeValueAsBytes(event);
         }

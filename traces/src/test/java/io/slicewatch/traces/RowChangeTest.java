@@ -5,6 +5,7 @@ import static io.slicewatch.traces.Repeats.Seen.PERHAPS;
 import static io.slicewatch.traces.Repeats.Seen.YES;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.traces.check.TraceCheck;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +28,9 @@ class RowChangeTest {
       event made from "t"(id: key from "row.id", op: text) if op == "c"
       event changed from "t"(id: key from "row.id", op: text) if op == "u"
       """;
+
+  private static final String DEADLINE =
+      EVENTS + "rule r per id { expect made followed by changed within 1500ms }";
 
   private final Repeats repeats = new Repeats(10);
 
@@ -83,6 +88,50 @@ class RowChangeTest {
     assertThat(check(rules, "event", change("c", 1, "{'id':1}"), change("r", 9, "{'id':2}"), last))
         .containsExactly("inconclusive", "inconclusive");
     assertThat(check(rules, "event", change("r", 0, "{'id':2}"), change("c", 1, "{'id':1}"), last))
+        .containsExactly("violation");
+  }
+
+  @Test
+  void aFileInWholeSecondsIsRefused() {
+    String made = timed("mariadb", "c", 0);
+    String changed = timed("mariadb", "u", 2000);
+    for (List<String> file :
+        List.of(
+            List.of(made, changed),
+            List.of(made, timed("postgresql", "u", 2050)),
+            List.of(made, changed, timed("mariadb", "u", 3050)))) {
+      assertThatThrownBy(() -> check(DEADLINE, "event", file.toArray(String[]::new)))
+          .isInstanceOf(TraceException.class)
+          .hasMessageContainingAll("line 1:", "whole seconds", "--time-unit s");
+    }
+  }
+
+  @Test
+  void wholeSecondsAreExactIfAnOptionSaysSo() {
+    String[] file = {timed("mariadb", "c", 0), timed("mariadb", "u", 2000)};
+
+    assertThat(check(DEADLINE, options("event", "time", TimeParser.Unit.S), file))
+        .containsExactly("violation");
+    assertThat(check(DEADLINE, options("event", "row.at", null), file))
+        .containsExactly("violation");
+    assertThatThrownBy(() -> check(DEADLINE, options("event", "source.ts_ms", null), file))
+        .hasMessageContaining("whole seconds");
+  }
+
+  @Test
+  void aPreciseTimeMayFallOnAWholeSecond() {
+    assertThat(
+            check(
+                DEADLINE,
+                "event",
+                timed("mysql", "r", 0),
+                timed("mysql", "c", 1000),
+                timed("mysql", "d", 1000),
+                timed("mysql", "u", 3050),
+                timed("mysql", "u", 4000)))
+        .containsExactly("violation");
+    assertThat(
+            check(DEADLINE, "event", timed("postgresql", "c", 0), timed("postgresql", "u", 2000)))
         .containsExactly("violation");
   }
 
@@ -164,10 +213,25 @@ class RowChangeTest {
         .formatted(op, after, 1_799_056_800_000L + second * 1000L);
   }
 
+  private static String timed(String connector, String op, long ms) {
+    return """
+    {'op':'%1$s','after':{'id':1,'at':%3$d},\
+    'source':{'connector':'%2$s','name':'%2$s','table':'t','ts_ms':%3$d}}\
+    """
+        .formatted(op, connector, 1_799_056_800_000L + ms);
+  }
+
+  private static TraceOptions options(
+      String eventColumn, String timeColumn, TimeParser.@Nullable Unit unit) {
+    return new TraceOptions(
+        eventColumn, timeColumn, null, null, null, unit, null, false, null, null, true);
+  }
+
   private List<String> check(String rules, String eventColumn, String... changes) {
-    TraceOptions options =
-        new TraceOptions(
-            eventColumn, "time", null, null, null, null, null, false, null, null, true);
+    return check(rules, options(eventColumn, "time", null), changes);
+  }
+
+  private List<String> check(String rules, TraceOptions options, String... changes) {
     byte[] file = String.join("\n", changes).replace('\'', '"').getBytes(UTF_8);
     List<String> verdicts = new CopyOnWriteArrayList<>();
     new TraceCheck(
