@@ -30,7 +30,7 @@ final class JsonScanner extends Format.Scanner {
   }
 
   /** Whether the rest of the line is {@code null}, as a Kafka export gives a deletion. */
-  private boolean isTombstone() {
+  static boolean isTombstone(byte[] bytes, int at, int end) {
     int after = at + TOMBSTONE.length;
     return after <= end
         && Arrays.equals(bytes, at, after, TOMBSTONE, 0, TOMBSTONE.length)
@@ -42,7 +42,7 @@ final class JsonScanner extends Format.Scanner {
     while (at < end && bytes[at] != '{') {
       if (bytes[at] == '\n') {
         lines++;
-      } else if (skipsTombstones && oneLineEach && isTombstone()) {
+      } else if (skipsTombstones && oneLineEach && isTombstone(bytes, at, end)) {
         at += TOMBSTONE.length - 1;
       } else if (bytes[at] != ' ' && bytes[at] != '\r' && bytes[at] != '\t') {
         recordLine = lines;

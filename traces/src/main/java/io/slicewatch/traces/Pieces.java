@@ -97,7 +97,10 @@ final class Pieces {
   }
 
   private Format detect(byte[] bytes, int first, int length, int linesBefore) {
-    if (jsonOnly || bytes[first] == '{' || bytes[first] == '[') {
+    if (jsonOnly
+        || bytes[first] == '{'
+        || bytes[first] == '['
+        || JsonScanner.isTombstone(bytes, first, length)) {
       return new JsonFormat(bytes, first, length);
     }
     int lineStart = first;

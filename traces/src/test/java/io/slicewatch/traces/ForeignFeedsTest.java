@@ -66,6 +66,15 @@ class ForeignFeedsTest {
   }
 
   @Test
+  void aFileMayStartWithTombstones() {
+    for (String start : List.of("null", "null\r", "\n null\nnull")) {
+      List<String> events = new ArrayList<>(DELIVERED);
+      events.addFirst(start);
+      assertThat(violations(events, byType(null, null))).containsExactly("bad");
+    }
+  }
+
+  @Test
   void eventsInsideOneMemberGetAdvice() {
     List<String> wrapped = List.of("{'Records':[" + String.join(",", DELIVERED) + "]}");
 
