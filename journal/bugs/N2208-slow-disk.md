@@ -1,6 +1,6 @@
 # N2208: logs keep returning to a slow disk
 
-State: fixed
+State: partly fixed
 
 **Found by** a tester, which is a model, at commit c0e276ff, with `finds/durability/logs_keep_returning_to_a_slow_disk.py`.
 
@@ -17,6 +17,8 @@ two seconds for ever. Each move of the verdict log adds a segment to the map for
 It gets no minutes of doubt, as a slow node does, since a probe shows a slow disk even when it is idle.
 
 **Test.** `SlowAnswersTest.logsStayOffASlowDiskUntilItHasRecovered` failed before. The script and its control pass: the slow disk held no log, and p99 was 0.8 s.
+
+The test first ended by wanting a log back on the recovered disk. That failed after a merge: the three logs lay evenly on the other three nodes, so nothing had a reason to move. It now slows a second disk, and wants the recovered node to take both a primary and a backup.
 
 **Cost.** The balancer avoids such a node for shards too.
 
