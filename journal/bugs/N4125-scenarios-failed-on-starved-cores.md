@@ -18,12 +18,17 @@ All but `new-zones` had not caught up 90 s after the last fault, like H10. Both 
 **Cause.** Not established. The runs' records were not kept, so a second look had only their summary lines and the checker's code. That shows:
 
 - The checker waits for the cluster to catch up, and lists the verdicts even if it has not. "Never delivered" means absent from that one list, and a false violation
-  "stands" if that list has no withdrawal of it. Both runs with such counts had failed to catch up, so the counts cannot tell a late verdict from a lost one.
+  "stands" if that list has no withdrawal of it. Both runs with such counts had failed one such wait, though it is unknown whether it was the last.
+  So the counts cannot tell a late verdict from a lost one.
 - In `born-in-outage` the checker on purpose does not excuse sources that the cluster has yet to hear of. [The limits](../../docs/limits.md) allow their violations, if withdrawn.
 - `unsure` is a [documented cause](../../docs/inconclusive.md) that no scenario's list of allowed causes names. That complaint, 600 times in `new-zones`, does not
   show that a gap was needless.
 
-**Left.** A lost alert and a standing false violation are neither shown nor ruled out. Nobody knows whether the 21 and the 505 violations would have come, or whether
+`born-in-outage` ran once more, at 0af2ae5d, with the same seed, at a load of about 20 to 70. It failed. It was 45 s behind 90 s after the faults, but caught up before the list.
+Of 22,108 true violations the checker found none undelivered, though some were left in doubt, and no false one of a new source stood. **One false violation stood**, of `untimed_orders`:
+an order that was settled after 1.5 s, by a post without a time, before any fault. It is not traced.
+
+**Left.** That false violation. A lost alert is neither shown nor ruled out. Nobody knows whether the 21 and the 505 violations would have come, or whether
 each of the 94 was withdrawn. Starved cores and open gaps are guesses. The needless suspects and `late` verdicts, the backtests' differences and the story's missing events
 are not traced. To settle it, keep the records, and list the verdicts again once the cluster has caught up.
 
