@@ -17,4 +17,4 @@ Reading each line once for each text would not help emitters, which go by names.
 **Cost.** The refusal does not ask whether the old text reads the field.
 
 **Variants (N4162).** A second tester, also a model, got false violations by renaming an event and then changing its `from`, and by removing a field and bringing its name back with another `from`. Both second edits are now refused while an old text would get the event.
-`TeamRulesTest.norDoesASecondEditTakeItsRecordsOrGiveItAnotherField` was not run without the fix. The three cases of `old_text_keeps_a_dead_spelling.py` and their controls pass.
+`TeamRulesTest.norDoesASecondEditTakeItsRecordsOrGiveItAnotherField` found a hole in that fix: a node that did not know the first edit's time yet took no text for old. Every text but the newest now counts. The three cases of `old_text_keeps_a_dead_spelling.py` and their controls pass.

@@ -78,7 +78,7 @@ class ConsoleTest {
     assertThat(page.locator("tbody tr")).hasCount(1);
     page.getByLabel("Filter").fill("hold=hold-3012 account=other");
     assertThat(page.getByText("No stored verdict matches")).isVisible();
-    page.getByLabel("Filter").fill("3012");
+    page.getByLabel("Filter").fill("d-3012");
     assertThat(page.locator("tbody tr")).hasCount(1);
     page.locator("tbody a").click();
     page.reload();

@@ -75,9 +75,11 @@ record ChangeHazard(List<String> rules, String harm, String remedy) {
     List<RuleChange> changes = present.changes(present.latest(), after);
     List<String> rules = new ArrayList<>();
     for (RuleChange change : changes.subList(0, after.rules().size())) {
-      if (present.rulesNamed(change.rule()).stream()
-          .filter(version ->
-              change.kind() == RuleChange.Kind.CHANGED || version.drainFromNs() != Long.MAX_VALUE)
+      // The last edit may not have its time yet, so a text that it replaced does not drain yet.
+      List<RuleVersion> versions = present.rulesNamed(change.rule());
+      int staying = change.kind() == RuleChange.Kind.CHANGED ? 0 : 1;
+      if (versions.stream()
+          .limit(Math.max(0, versions.size() - staying))
           .flatMap(version -> version.arrivals().stream())
           .filter(route -> route.appliesAt(Long.MAX_VALUE - 1))
           .map(route -> route.type().declaration())
