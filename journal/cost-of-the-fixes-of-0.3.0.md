@@ -38,3 +38,16 @@ The same job ran on c0e276ff and on a7cce519 in turn, four times each.
 The host was busy in runs 1 to 5, and both commits fell far behind. In the three calm runs they are alike, and garbage
 collection took under 0.1 cores. So these runs show no cost. They do not rule one out under overload, where a7cce519 took
 about 40 s longer to catch up.
+
+## With nearly all the fixes
+
+| Run | Commit | Every verdict right | CPU-s a million events | Alerts, p50 | p99 | The machine's CPUs waited for the host's |
+|---|---|---|---|---|---|---|
+| 1 | c0e276ff | Yes | 3.83 | 13.0 s | 17.8 s | 69 s |
+| 2 | a615605d | Yes | 3.18 | 0.76 s | 4.8 s | 3 s |
+| 3 | c0e276ff | Yes | 3.13 | 0.77 s | 4.1 s | 7 s |
+| 4 | a615605d | Yes | 2.82 | 0.75 s | 1.8 s | 2 s |
+| 5 | c0e276ff | Yes | 2.82 | 0.74 s | 1.9 s | 1 s |
+| 6 | a615605d | Yes | 2.91 | 0.73 s | 3.3 s | 2 s |
+
+The ranges overlap again. In half of the calm runs of both commits, or more, the kill took p99 over 2 s (N1060).

@@ -33,6 +33,8 @@ It ran only what it added itself, so those additions have had no second reader.
 | `LeadersDriftTest` | Stricter. One known failure must now pass |
 | `IndirectDoubtTest`, a drop from before level 2 | Yes. It dismisses the drop's own ID, and a new case shows that `unsure` no longer ends it |
 | `ClientTimesTest`, `PartitionTest`, `RenamesTest`, `RelayedEventsTest`, `UnawaitedPostsTest`, `killed_process` in `settings.py` | Yes. Helpers and signatures changed, and no assertion did |
+| `EntryPiecesTest` (N4141) | As strict on pieces below level 2, and stricter on progress: all 512 ranges get the entry, at most half at once. It lost one check. It no longer shows that an entry which waits at level 1 is released by the change of level, though that path remains |
+| `VerdictLogTest` (N3105) | As strict on what readers see. **Looser on the disk:** the trim is demanded 18 minutes later. That is the fix's stated cost, and a new case shows that expired verdicts give way when room is needed. Accepted |
 
 An earlier reader's judgements of `BalancerTest`, `ThrowingRuleTest`, `SameFileNameTest`, `RuleEditsTest`, `ClientRelayTest`, `ProcessTest`, `EveryHistoryTest` and the clients' tests were not repeated.
 It found `settings.py` and `ProcessTest` slightly looser, and they have not been tightened.

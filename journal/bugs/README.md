@@ -15,20 +15,21 @@ N was found while those were being fixed, and some of those came from a fix. Mos
 | A find's own script, on real processes | Passed for most, once each, on crowded cores. All scripts have not been run together on one commit. Not run or could not run: N3101, N2716, N2307, N3703, N3701 and the chart's `helm_chart.py` |
 | Its control | Passed for the engine's verdicts, renames, teams, clients, OTLP and Kafka's backlogs, and for most fixes from N3904 on. Not run for the earlier fixes of restores, stores, backtests, mutes or Kafka's formats |
 | The suite's test fails without the fix | Shown for the engine's verdicts, N2801, N3041, N3401, and most fixes of clients, clocks and feeds from N3905 on. Where a bug's file does not say so, it is not shown |
-| Another tester tried to break it | Done for most groups of fixes, and each tester found new bugs, the last ones too. Three of the last came from a fix: N4161, N4180 and N3904. No tester has tried the fixes of N3904, N4141, N4200, N4120 to N4123, N4161 to N4163, or N4180 to N4183 |
-| The main job | At a7cce519, every verdict was right in three runs of four. In the other the host starved the machine, and events were dropped with gaps ([all runs](../cost-of-the-fixes-of-0.3.0.md)). Later fixes have not met it |
+| Another tester tried to break it | Done for most groups of fixes, and each tester found new bugs, the last ones too. Three of the last came from a fix: N4161, N4180 and N3904. No tester has tried the fixes of N3904, N4141, N4200, N4121, N4161 to N4163, or N4180 to N4183 |
+| The main job | At a615605d, every verdict was right in three runs of three. One earlier run, on a starved machine, dropped events with gaps ([all runs](../cost-of-the-fixes-of-0.3.0.md)) |
 | `bench/targets pile-up` | Had not ended after 840 s, in three runs of three (N2901) |
 | New seeds | 2,395 of 2,400 [mixed seeds](../mixed-seeds.md) passed. They draw no renames, small retention limits or injected exceptions |
-| `faultcheck/run all` | Not run |
+| `faultcheck/run all` | Stopped after 21 of its 45 minutes, at a615605d. Of its eight clusters, 3 had passed and 0 had failed |
 | Promises | 389 of 530 have [a result](../promises-checked-later.md), most for one or two clauses, once |
-| The upgrade from 0.2.0 | [Live verdicts were exact](../upgrade-checked.md), also when going back and with kills and cuts inside the finalize. The last fixes have not been taken through it |
+| The upgrade from 0.2.0 | [Live verdicts were exact](../upgrade-checked.md), also when going back and with kills and cuts inside the finalize. `finds/upgrade/rolling_upgrade.py` passed at a615605d |
 | Checks that had been loosened | [Most are restored](../checks-restored.md) |
 
 [A second reader](../second-reading.md) judged most of the checks that were changed. Any that it does not name has been
 read only by its author.
 
-**Fixes left to try.** N4164, N4182 and N4184 each give a false violation or a refusal in plain use, and no fix has been
-tried. Nor has one for N1204, N3690, N4080, N4082, N4085, N4086, N4124 or N4165 in this release. V37's file argues that no
+**Fixes left to try.** N4164 is a false violation, and its file has a fix that lacks some checks. No fix has been tried in
+this release for N4184, which gets timely posts refused, or for N1204, N3690, N4080, N4082, N4085, N4086, N4120,
+N4122 to N4124 or N4165. V37's file argues that no
 fix is possible, but nobody else has checked that.
 
 **Untried leads**
@@ -631,7 +632,7 @@ fix is possible, but nobody else has checked that.
 | [N4106](N4106-resumed-rule-calls-its-gap-judged.md) | fixed | `inspect` calls the time of a suspension judged, once the rule is resumed |
 | [N4107](N4107-console-calls-a-sent-withdrawal-muted.md) | fixed | the console says that a mute kept back a withdrawal which was sent |
 | [N4120](N4120-lone-secured-node-names-no-others.md) | open | a secured node that is cut off names no other nodes |
-| [N4121](N4121-trace-that-starts-with-null.md) | open | `check` refuses a trace whose first line is `null` |
+| [N4121](N4121-trace-that-starts-with-null.md) | fixed | `check` refuses a trace whose first line is `null` |
 | [N4122](N4122-mistyped-gap-is-dismissed.md) | open | dismissing a mistyped gap exits with 0 while a rule waits for a stated delay |
 | [N4123](N4123-replaced-node-exits-with-3.md) | open | a replaced node exits with 3 while its successor runs |
 | [N4124](N4124-suspension-forgets-held-violations.md) | open | a suspension forgets the violations that a gap held back |
@@ -645,7 +646,8 @@ fix is possible, but nobody else has checked that.
 | [N4165](N4165-drain-beside-a-slow-disk.md) | open | a drain does not end if a node that stays has a slow disk |
 | [N4180](N4180-whole-second-hides-later-failures.md) | partly fixed | One precise change on a whole second hides later failures |
 | [N4181](N4181-shared-topic-hides-a-transaction.md) | fixed | A second connector in a topic hides a transaction |
-| [N4182](N4182-files-take-whole-seconds-for-exact.md) | open | A file's changes in whole seconds are taken for exact |
+| [N4182](N4182-files-take-whole-seconds-for-exact.md) | fixed | A file's changes in whole seconds are taken for exact |
 | [N4183](N4183-dead-emitters-last-batch.md) | fixed | a dead emitter's last batch made its adopter discard the rest |
 | [N4184](N4184-one-wrong-clock-founds-the-time.md) | open | one wrong wall clock founds the cluster's time |
 | [N4200](N4200-a-pause-between-two-clocks-shifts-cluster-time.md) | fixed | a pause between the readings of two clocks shifted cluster time |
+| [N4201](N4201-a-filter-kept-two-verdicts.md) | open | the console's filter once kept a verdict too many |
