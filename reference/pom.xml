@@ -6,7 +6,7 @@
   <parent>
     <groupId>io.slicewatch</groupId>
     <artifactId>slicewatch-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>slicewatch-reference</artifactId>
   <description>Test support: a naive interpreter of the rule language, a brute force for gaps and races, and random rules and traces.</description>

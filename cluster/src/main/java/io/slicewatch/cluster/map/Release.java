@@ -23,8 +23,11 @@ public final class Release {
   /** The level that release 0.3.0 added. Its changelog lists what waits for it. */
   public static final int SECOND_LEVEL = 2;
 
+  /** The level that release 0.4.0 added. Its changelog lists what waits for it. */
+  public static final int THIRD_LEVEL = 3;
+
   private static final int LOWEST_LEVEL = FIRST_LEVEL;
-  private static final int HIGHEST_LEVEL = SECOND_LEVEL;
+  private static final int HIGHEST_LEVEL = THIRD_LEVEL;
 
   private static final String NAME = readName();
 
