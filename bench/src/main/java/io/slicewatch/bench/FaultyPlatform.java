@@ -160,6 +160,11 @@ final class FaultyPlatform implements Platform {
   }
 
   @Override
+  public int unseenSlewPpm() {
+    return real.unseenSlewPpm();
+  }
+
+  @Override
   public long randomLong() {
     return real.randomLong();
   }

@@ -292,7 +292,7 @@ class TimeTest {
 
   @Test
   void aReadingThatWasSlowBothWaysIsRetriedBeforeItBoundsAnEvent() {
-    ClockReadings readings = new ClockReadings(UnslewedClock::nowNs);
+    ClockReadings readings = new ClockReadings(UnslewedClock::nowNs, () -> 0);
     readings.add(0, MS, MS / 2, 0);
     readings.add(100 * MS, 9000 * MS, 3000 * MS, 0);
     assertThat(readings.confirms(50 * MS)).isFalse();

@@ -23,7 +23,7 @@ public final class ClusterTimes {
   private static final int FIRST_READINGS = 5;
 
   private final Nodes nodes;
-  private final ClockReadings readings = new ClockReadings(UnslewedClock::nowNs);
+  private final ClockReadings readings = new ClockReadings(UnslewedClock::nowNs, UnslewedClock::unseenSlewPpm);
   private final Semaphore wanted = new Semaphore(0);
   private final RareWarning unreachable = new RareWarning(LOG);
 
@@ -41,7 +41,8 @@ public final class ClusterTimes {
   public static ClusterTimes start(Nodes nodes, ClockReadings.@Nullable Summary earlier)
       throws InterruptedException {
     ClusterTimes times = new ClusterTimes(nodes);
-    ClockReadings first = new ClockReadings(UnslewedClock::nowNs);
+    Thread.ofPlatform().daemon().name("slews").start(times::keepWatching);
+    ClockReadings first = new ClockReadings(UnslewedClock::nowNs, UnslewedClock::unseenSlewPpm);
     for (int taken = 0; taken < FIRST_READINGS; ) {
       if (times.read(first)) {
         taken++;
@@ -57,7 +58,6 @@ public final class ClusterTimes {
       times.readings.resume(earlier, best);
     }
     Thread.ofPlatform().daemon().name("cluster-clock").start(times::keepReading);
-    Thread.ofPlatform().daemon().name("slews").start(times::keepWatching);
     return times;
   }
 

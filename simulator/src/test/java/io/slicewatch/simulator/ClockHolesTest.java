@@ -411,21 +411,47 @@ class ClockHolesTest {
     slewWhileCutOff(connect("lock"), connect("open"));
   }
 
-  /** With no unslewed clock nothing can show a faster slew that is undone, so this is the limit. */
   @Test
   void andItCannotReadAnUnslewedOneButKeepsToTheStatedDrift() {
     slewUnseenAndBack(1000);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2000, 10_000, 83_333})
+  void orIsSlewedFaster(int partsPerMillion) {
+    slewUnseenAndBack(partsPerMillion);
+  }
+
   @Test
-  @KnownBug("V16")
-  void butNotIfItIsSlewedFaster() {
-    slewUnseenAndBack(83_333);
+  void evenIfItCannotMeasureThat() {
+    slewUnseenAndBack(83_333, Host::hideCpuTime);
+  }
+
+  @Test
+  void withNoSlewSuchACutHidesNoViolation() {
+    Application guard = connect("lock");
+    Application visitor = connect("open");
+    visitor.host().hideUnslewedClock();
+    run(3000);
+    world.network().isolate(visitor.host().id());
+    run(12_000);
+    guard.emit("lock", Map.of("id", "k"));
+    run(40);
+    visitor.emit("open", Map.of("id", "k"));
+    run(12_000);
+    world.network().healAll();
+    run(15_000);
+    assertThat(subscriber.violations()).hasSize(1);
   }
 
   private void slewUnseenAndBack(int partsPerMillion) {
+    slewUnseenAndBack(partsPerMillion, _ -> {});
+  }
+
+  private void slewUnseenAndBack(int partsPerMillion, Consumer<Host> prepare) {
     Application guard = connect("lock");
     Application visitor = connect("open");
+    prepare.accept(visitor.host());
     visitor.host().hideUnslewedClock();
     run(3000);
     world.network().isolate(visitor.host().id());

@@ -8,7 +8,6 @@ import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.Host;
-import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -27,10 +26,40 @@ class LeadersDriftTest extends ClusterScenario {
         """);
   }
 
+  @ParameterizedTest
+  @CsvSource({"500, 59000, 500", "100, 59000, 10", "1200, 59000, 10", "1200, 3000, 10"})
+  void whatItGainsUntilThatIsProvedShortensNoTimer(int ppm, int forMs, int earlyUs) {
+    settleEarly(0, ppm, forMs, earlyUs);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 2000, 3000, 5000, 8000})
+  void norIfItBeginsJustBeforeTheDeadline(int beforeMs) {
+    Application shop = connect("shop", "order", "settle");
+    run(3000);
+    shop.emit("order", Map.of("id", "k"));
+    long dueNs = world.trueTimeNs() + Duration.ofMinutes(1).toNanos();
+    run(60_000 - beforeMs);
+    leader().setDrift(1200);
+    world.runFor(Duration.ofNanos(dueNs - 10_000 - world.trueTimeNs()));
+    shop.emit("settle", Map.of("id", "k"));
+    run(5000);
+
+    assertThat(subscriber.violations()).isEmpty();
+  }
+
   @Test
-  @KnownBug("N105")
-  void whatItGainsUntilThatIsProvedShortensNoTimer() {
-    settleEarly(0, 500, 59_000, 500);
+  void anOrderThatIsSettled20MsLateIsStillAViolation() {
+    Application shop = connect("shop", "order", "settle");
+    run(3000);
+    shop.emit("order", Map.of("id", "k"));
+    run(55_000);
+    leader().setDrift(1200);
+    run(5020);
+    shop.emit("settle", Map.of("id", "k"));
+    run(5000);
+
+    assertThat(subscriber.violations()).hasSize(1);
   }
 
   @ParameterizedTest

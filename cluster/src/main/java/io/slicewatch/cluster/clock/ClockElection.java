@@ -1,6 +1,7 @@
 package io.slicewatch.cluster.clock;
 
 import io.slicewatch.cluster.clock.ClockVote.Basis;
+import io.slicewatch.wire.Protocol;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -31,6 +32,9 @@ final class ClockElection {
   private static final long UNSURE_NS = Duration.ofMillis(250).toNanos();
   private static final long NEAR_NS = Duration.ofMinutes(1).toNanos();
   private static final long WALL_VOTE_LASTS_NS = Duration.ofSeconds(10).toNanos();
+
+  /** Two wall clocks that differ by less than a gap would give a third this long to be heard. */
+  private static final long THIRD_CLOCK_WAIT_NS = Duration.ofSeconds(5).toNanos();
 
   /** A vote may take this long to come, and on a slow network ever longer. */
   private static final long PROMPT_NS = Duration.ofMillis(10).toNanos();
@@ -64,7 +68,7 @@ final class ClockElection {
   private final long startedNs;
   private final Map<Integer, Counted> votes = new TreeMap<>();
 
-  /** Since when there have been enough votes, but no good one of a running clock. */
+  /** Since when there have been enough votes, but no good one of a running clock, or no third. */
   private @Nullable Long wantingSinceNs;
 
   private boolean isProvisional;
@@ -123,6 +127,9 @@ final class ClockElection {
     if (heard < voters.size() && (heard <= voters.size() / 2 || waitedNs <= VOTING_NS)) {
       return null;
     }
+    if (!remembersTime() && !wallClocksSuffice(nowNs)) {
+      return null;
+    }
     List<Counted> running = with(Basis.RUNNING, votes.values());
     if (!running.isEmpty()) {
       return byRunningClocks(running, nowNs);
@@ -160,6 +167,30 @@ final class ClockElection {
     return waitedNs < ClockMemory.OLDEST_SAVE_NS
         ? null
         : new Result(floorNs + waitedNs - nowNs, ClockMemory.ERROR_NS, true);
+  }
+
+  /**
+   * Whether the wall clocks are enough to found the time on, though any one of them is wrong. That
+   * takes three, or two that agree, since a third could not move their median far.
+   */
+  private boolean wallClocksSuffice(long nowNs) {
+    if (votes.size() != 2) {
+      return votes.size() > 2;
+    }
+    wantingSinceNs = Objects.requireNonNullElse(wantingSinceNs, nowNs);
+    return !CalendarSkew.matters(twoWallClocksApartNs())
+        || (twoWallClocksApartNs() <= Protocol.MAX_ERROR_NS
+            && nowNs - wantingSinceNs > THIRD_CLOCK_WAIT_NS);
+  }
+
+  /** How far apart the votes provably are, if they are two bare wall clocks, and otherwise 0. */
+  long twoWallClocksApartNs() {
+    if (votes.size() != 2 || remembersTime()) {
+      return 0;
+    }
+    List<Counted> two = List.copyOf(votes.values());
+    long apartNs = Math.abs(two.getFirst().offsetNs() - two.getLast().offsetNs());
+    return Math.max(0, apartNs - two.getFirst().halfTripNs() - two.getLast().halfTripNs());
   }
 
   /**

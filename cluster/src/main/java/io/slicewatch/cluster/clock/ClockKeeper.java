@@ -2,12 +2,14 @@ package io.slicewatch.cluster.clock;
 
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.map.Segment;
 import io.slicewatch.cluster.runtime.Uptime;
 import io.slicewatch.wire.Protocol;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -18,7 +20,8 @@ import org.slf4j.LoggerFactory;
  * follower runs on, and states the error that it had until the others have come over to its clock.
  * One that has only now started holds a {@link ClockElection}.
  *
- * <p>Time runs at the {@linkplain ClockRates median rate} of the nodes' monotonic clocks. If the
+ * <p>Time runs at the {@linkplain ClockRates median rate} of the nodes' monotonic clocks, and
+ * takes back what it {@linkplain UnprovedDrift gains before that is proved}. If the
  * leader's clock stops, the others' probes show it to be behind, and it catches up. If it may have
  * jumped, there is a {@link LeapCheck}. No wall clock is believed: time has only a slow {@link
  * SkewCorrection} towards their median.
@@ -63,6 +66,7 @@ public final class ClockKeeper {
   private ClockElection election;
   private final Map<Integer, Claim> claims = new TreeMap<>();
   private final ClockRates rates = new ClockRates();
+  private final UnprovedDrift drift;
   private final LeapCheck leapCheck;
   private final SkewCorrection correction;
   private final UnconfirmedClock lone;
@@ -93,6 +97,7 @@ public final class ClockKeeper {
     this.self = self;
     this.upsets = clock.upsets();
     this.upsetAtNs = nowNs;
+    this.drift = new UnprovedDrift(clock, self, nowNs);
     this.leapCheck = new LeapCheck(clock);
     this.election = new ClockElection(self, nowNs);
     this.lone = new UnconfirmedClock(clock);
@@ -122,8 +127,7 @@ public final class ClockKeeper {
     election.count(node, vote, notBeforeNs, nowNs, witnessSetNs);
     ClockElection.Result result = clock.isSet() ? null : election.result(map.voters(), nowNs);
     if (result != null && !doubtsLoneClock(nowNs + result.offsetNs(), nowNs, map)) {
-      // Rules that were applied show that there was a time before, which every node has forgotten.
-      boolean isReset = !election.remembersTime() && map.inForce().number() > 0;
+      boolean isReset = !election.remembersTime() && hasRunRules(map);
       if (result.isGuess() || isReset) {
         clock.noteGuess(
             clock.guess().nextAfterOutage(nowNs + result.offsetNs(), election.floorNs()));
@@ -160,6 +164,22 @@ public final class ClockKeeper {
     }
   }
 
+  /** Whether rules have run on a time that came before this election's. */
+  private static boolean hasRunRules(ClusterMap map) {
+    return map.inForce().number() > 0
+        && map.logs().stream().anyMatch(log -> log.open().epoch() != Segment.FOUNDING);
+  }
+
+  /** Tells an operator why the cluster has no time, if that will not end by itself. */
+  public Optional<String> whyNoTime() {
+    long apartNs = clock.isSet() ? 0 : election.twoWallClocksApartNs();
+    return apartNs <= Protocol.MAX_ERROR_NS
+        ? Optional.empty()
+        : Optional.of(
+            "the cluster has no time yet, because two nodes' wall clocks are %d s apart. Set the wrong one, or start a third node"
+                .formatted(Math.round(apartNs / 1e9)));
+  }
+
   private boolean doubtsLoneClock(long timeNs, long nowNs, ClusterMap map) {
     ClockVote own = election.ownVoteBesideARunningOne();
     return own != null && lone.holdsBack(self, machineOf(self, map), 0, own, timeNs, nowNs);
@@ -184,7 +204,7 @@ public final class ClockKeeper {
     boolean steps =
         heldBack.areMost() && offsetNs - clock.targetOffsetNs() > SlewedClock.AGREEING_NS;
     if (steps) {
-      clock.aimAt(offsetNs);
+      putRight(offsetNs);
       errorNs = Math.max(errorNs, ClockMemory.ERROR_NS);
       keep(nowNs, 0);
     }
@@ -227,6 +247,7 @@ public final class ClockKeeper {
       upsets = clock.upsets();
       upsetAtNs = nowNs;
       claims.clear();
+      drift.startAnew();
       errorNs =
           Math.max(errorNs, clock.isSet() ? clock.highOffsetNs() - clock.targetOffsetNs() : 0);
       election = new ClockElection(self, nowNs);
@@ -237,7 +258,7 @@ public final class ClockKeeper {
   private void goBack(long aheadNs, long nowNs) {
     if (aheadNs > 0) {
       keep(nowNs, 0);
-      clock.aimAt(clock.targetOffsetNs() - aheadNs);
+      putRight(clock.targetOffsetNs() - aheadNs);
       clock.confirm(nowNs + clock.targetOffsetNs());
       errorNs = Math.max(errorNs, ERROR_AFTER_CATCHING_UP_NS);
       keep(nowNs, 0);
@@ -257,7 +278,7 @@ public final class ClockKeeper {
     long offsetNs = vote.witnessedNs() - (nowNs - halfTripNs);
     long shiftNs = Math.abs(offsetNs - clock.targetOffsetNs());
     if (shiftNs > ClockElection.NEGLIGIBLE_NS + halfTripNs && shiftNs <= 2 * uncheckedShiftNs) {
-      clock.aimAt(offsetNs);
+      putRight(offsetNs);
       errorNs = Math.max(errorNs, shiftNs);
     }
     uncheckedShiftNs = 0;
@@ -272,11 +293,16 @@ public final class ClockKeeper {
     if (vote.basis() == ClockVote.Basis.RUNNING
         && halfTripNs <= ClockElection.NEGLIGIBLE_NS
         && shiftNs <= 2 * uncheckedShiftNs + Protocol.driftNs(nowNs - electedNs)) {
-      clock.aimAt(offsetNs);
+      putRight(offsetNs);
       errorNs = Math.max(errorNs, shiftNs);
       uncheckedShiftNs = 0;
       isProvisional = false;
     }
+  }
+
+  private void putRight(long offsetNs) {
+    clock.aimAt(offsetNs);
+    drift.startAnew();
   }
 
   /** Answers another node's probe, or returns null while this one is not sure of the time. */
@@ -311,17 +337,24 @@ public final class ClockKeeper {
       if (probe.earliestNs() - nowNs > clock.targetOffsetNs()) {
         catchUp(nowNs, PROBES_THAT_A_CLAIM_LASTS * periodNs);
       }
+      drift.hear(node, probe, nowNs, periodNs);
     }
     keep(nowNs, periodNs);
+    clock.setLeanError(leanErrorNs());
     long slewingNs = clock.farAheadNs();
     return new ClockMessage.Reading(
         probe.bootId(),
         probe.sentNs(),
         clock.nowNs() - slewingNs,
         Math.max(errorNs, clock.ownErrorNs() - slewingNs),
-        correction.errorNs(),
+        leanErrorNs(),
         clock.calendarSkewNs(),
         clock.guess());
+  }
+
+  /** How wrong a duration may be, though every node's clock agrees with this one. */
+  private long leanErrorNs() {
+    return correction.errorNs() + Math.abs(drift.aheadNs());
   }
 
   /** Probes come often, so these steps are small. None is made up after an absence. */
@@ -370,10 +403,8 @@ public final class ClockKeeper {
     gain = rates.medianGain(nowNs);
     measureSkew(nowNs);
     long leanNs = correction.tick(clock.calendarSkewNs(), clock.longestDurationNs(), nowNs);
-    clock.setLeanError(correction.errorNs());
-    if (leanNs != 0) {
-      clock.aimAt(clock.targetOffsetNs() + leanNs);
-    }
+    clock.setLeanError(leanErrorNs());
+    drift.move(leanNs);
     if (!leapCheck.isOpen(nowNs) && nowNs - probedNs > SURELY_LEADING_NS) {
       keep(nowNs, ABSENCE_NS / 2);
     }

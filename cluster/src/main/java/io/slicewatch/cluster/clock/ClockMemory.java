@@ -104,7 +104,7 @@ public final class ClockMemory {
               if (saved != null) {
                 clock.remember(
                     saved.clusterNs, Objects.requireNonNullElse(saved.guess, TimeGuess.NONE));
-                clock.skews.recall(Objects.requireNonNullElse(saved.skews, List.of()));
+                clock.skews.merge(Objects.requireNonNullElse(saved.skews, List.of()));
               }
               done.run();
             });
@@ -147,7 +147,7 @@ public final class ClockMemory {
     long wallNs = context.wallNs();
     long clusterNs = monotonicNs + clock.offsetNs();
     return new Saved(
-        clusterNs, clusterNs - wallNs, uptime, monotonicNs, clock.guess(), clock.skews.toSave());
+        clusterNs, clusterNs - wallNs, uptime, monotonicNs, clock.guess(), clock.skews.largerThan(0));
   }
 
   /** A vote, and when the cluster last set the witness that it rests on, or 0 if it has none. */

@@ -4,6 +4,14 @@ import io.slicewatch.wire.ClockReading;
 
 /** A node's view of cluster time. Any of the node's actors may read it. */
 public interface ClusterClock {
+  /**
+   * Until it is set, this clock has no meaning. A node runs no log and no shard before that, but
+   * one that is still alone answers requests.
+   */
+  default boolean isSet() {
+    return true;
+  }
+
   /** Nanoseconds since the Unix epoch. Never goes back. */
   long nowNs();
 
@@ -56,8 +64,8 @@ public interface ClusterClock {
   }
 
   /**
-   * How far this node's wall clock has just moved without the measured skew. The other wall clocks
-   * may have done the same.
+   * The furthest that this node's wall clock has moved without the measured skew, since the node
+   * last heard from the leader. The other wall clocks may have done the same.
    */
   default long unmeasuredSkewNs() {
     return 0;

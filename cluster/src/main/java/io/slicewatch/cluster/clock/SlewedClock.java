@@ -7,8 +7,10 @@ import io.slicewatch.wire.ClockReading;
 import io.slicewatch.wire.Protocol;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -81,6 +83,7 @@ public final class SlewedClock implements ClusterClock {
   private boolean mayHaveStopped;
   private long stopNoticedNs;
   private volatile long calendarSkewNs;
+  private long mostUnmeasuredNs;
   private volatile long leanErrorNs;
 
   /** The longest duration that rules measure, by the time at which they are removed. */
@@ -101,7 +104,7 @@ public final class SlewedClock implements ClusterClock {
     this.upsetAtNs = lookedNs;
   }
 
-  /** Until it is set, this clock has no meaning, and the agent gives it to nobody. */
+  @Override
   public synchronized boolean isSet() {
     return set;
   }
@@ -195,13 +198,29 @@ public final class SlewedClock implements ClusterClock {
     return Math.max(Math.abs(calendarSkewNs), skews.mostSinceNs(dateNs));
   }
 
+  /** What another node needs, besides the present skew, to answer {@link #mostSkewSinceNs}. */
+  public List<SkewHistory.PastSkew> pastSkews() {
+    return skews.largerThan(Math.abs(calendarSkewNs));
+  }
+
+  /** Takes a node's {@link #pastSkews}, which are null from release 0.3.0. */
+  public void hearOfSkews(@Nullable List<SkewHistory.PastSkew> past) {
+    skews.merge(Objects.requireNonNullElse(past, List.of()));
+  }
+
+  /** Takes the leader's, which stand for all that this node has missed. */
+  public synchronized void hearOfAllSkews(@Nullable List<SkewHistory.PastSkew> past) {
+    hearOfSkews(past);
+    mostUnmeasuredNs = 0;
+  }
+
   /** It reads this clock before and after the wall clock, so that a delay looks like no step. */
   @Override
   public synchronized long unmeasuredSkewNs() {
     long beforeNs = look() + targetOffsetNs;
     long byWallNs = wallNs.getAsLong() - skews.usualBiasNs() + calendarSkewNs;
     long afterNs = look() + targetOffsetNs;
-    return Math.max(0, Math.max(beforeNs - byWallNs, byWallNs - afterNs));
+    return Math.max(mostUnmeasuredNs, Math.max(beforeNs - byWallNs, byWallNs - afterNs));
   }
 
   @Override
@@ -232,7 +251,8 @@ public final class SlewedClock implements ClusterClock {
 
   synchronized void setCalendarSkew(long skewNs) {
     calendarSkewNs = skewNs;
-    if (set) {
+    // After a leap, this clock may be what is wrong, and other nodes must not hear of it as a skew.
+    if (set && leapNs() == 0) {
       long nowNs = look() + targetOffsetNs;
       skews.add(skewNs, nowNs - wallNs.getAsLong(), nowNs);
     }
@@ -342,6 +362,7 @@ public final class SlewedClock implements ClusterClock {
       compareWithWall();
     }
     stoppedBeforeNs = stoppedNs();
+    mostUnmeasuredNs = set ? unmeasuredSkewNs() : 0;
   }
 
   /** Call this on becoming the leader: no probe before that has told against a stop. */

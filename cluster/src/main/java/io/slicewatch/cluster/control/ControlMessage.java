@@ -1,6 +1,7 @@
 package io.slicewatch.cluster.control;
 
 import io.slicewatch.cluster.clock.ClockVote;
+import io.slicewatch.cluster.clock.SkewHistory.PastSkew;
 import io.slicewatch.cluster.map.Ancestry;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LaneLoad;
@@ -42,6 +43,7 @@ public sealed interface ControlMessage extends Message {
    * @param sentNs on the sender's monotonic clock
    * @param echo null if the node has had no pulse yet
    * @param witnessSetNs when the witness of the vote in {@code clock} was last set. 0 from 0.2.0
+   * @param skews the wall clocks' past skews that the node knows of. Null from 0.3.0 and earlier
    */
   record Heartbeat(
       Member node,
@@ -54,7 +56,8 @@ public sealed interface ControlMessage extends Message {
       List<CopyCheckpointed> checkpoints,
       List<ShardLoad> shards,
       List<LaneLoad> lanes,
-      long witnessSetNs)
+      long witnessSetNs,
+      @Nullable List<PastSkew> skews)
       implements ControlMessage {}
 
   /**
@@ -114,6 +117,7 @@ public sealed interface ControlMessage extends Message {
    * @param bootId the heartbeat's, since its time means nothing to a later process
    * @param leaderNs the leader's monotonic clock
    * @param clusterNs 0 if the leader does not know the time yet
+   * @param skews as in a heartbeat, of all the nodes that the leader has heard
    */
   record Pulse(
       Leadership leadership,
@@ -124,7 +128,8 @@ public sealed interface ControlMessage extends Message {
       long clusterNs,
       boolean disksAreLow,
       List<MapDelta> deltas,
-      @Nullable PackedMap whole)
+      @Nullable PackedMap whole,
+      @Nullable List<PastSkew> skews)
       implements ControlMessage {}
 
   /** The leader's answer to a process whose node ID has passed to a new folder, at this address. */

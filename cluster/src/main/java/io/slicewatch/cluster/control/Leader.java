@@ -71,7 +71,7 @@ final class Leader {
     this.fitness = new FitnessReview(map, self, context.monotonicNs());
     this.upkeep = new Upkeep(self, liveness, checkpoints, history);
     this.requests =
-        new Requests(context, draft, liveness, shunning, checkpoints, history, changes, upkeep);
+        new Requests(context, draft, liveness, shunning, checkpoints, history, changes, upkeep, keeper);
     LOG.info("node {} leads the controller, at map {}", self, map.version());
   }
 
@@ -167,6 +167,7 @@ final class Leader {
     if (member != null && (echoes || !member.hasOtherFolderThan(heartbeat.node()))) {
       liveness.heard(member.id(), nowNs);
       consensus.heardFrom(member.id());
+      clock.hearOfSkews(heartbeat.skews());
       if (echo != null && echoes) {
         RoundTrip trip = new RoundTrip(echo.leaderNs(), echo.receivedNs(), echo.sentNs(), nowNs);
         keeper.count(member.id(), heartbeat.clock(), heartbeat.witnessSetNs(), trip, feed.map());
@@ -186,9 +187,8 @@ final class Leader {
       history.recordRoom(member.id(), heartbeat.health().roomBytes());
       history.recordDiskSpeed(member.id(), heartbeat.health().diskIsSlow());
     }
-    long clusterNs = clock.isSet() ? clock.nowNs() : 0;
     context.send(
-        from, feed.pulse(leadership(), heartbeat, clusterNs, !history.lowDisks().isEmpty()));
+        from, feed.pulse(leadership(), heartbeat, clock, !history.lowDisks().isEmpty()));
   }
 
   private void hear(RouteSample sample) {
@@ -246,7 +246,7 @@ final class Leader {
     if (history.lowDisks().isEmpty()) {
       checkpoints.forgiveLaggards();
     }
-    draft.set(upkeep.run(shunning.review(reviewed, checkpoints.laggards(reviewed))));
+    draft.set(upkeep.run(shunning.review(reviewed, checkpoints.laggards(reviewed)), clock.isSet()));
     draft.set(fitness.giveWay(shunning.giveWay(draft.map()), nowNs));
     for (LaneLeveller.Order order : lanes.advance(feed.map())) {
       context.send(feed.map().log(order.lane()).primary(), order.shed());

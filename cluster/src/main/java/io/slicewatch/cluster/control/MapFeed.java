@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.control;
 
+import io.slicewatch.cluster.clock.SlewedClock;
 import io.slicewatch.cluster.control.ControlMessage.Heartbeat;
 import io.slicewatch.cluster.control.ControlMessage.Leadership;
 import io.slicewatch.cluster.control.ControlMessage.Pulse;
@@ -106,7 +107,7 @@ final class MapFeed {
     return new Ancestry(lineage.resumedAt(resumedNs), map.version());
   }
 
-  Pulse pulse(Leadership leadership, Heartbeat heartbeat, long clusterNs, boolean disksAreLow) {
+  Pulse pulse(Leadership leadership, Heartbeat heartbeat, SlewedClock clock, boolean disksAreLow) {
     long theirVersion = heartbeat.mapVersion();
     long bootId = heartbeat.node().bootId();
     List<MapDelta> missed =
@@ -123,9 +124,10 @@ final class MapFeed {
         bootId,
         heartbeat.sentNs(),
         context.monotonicNs(),
-        clusterNs,
+        clock.isSet() ? clock.nowNs() : 0,
         disksAreLow,
         missed,
-        needsWholeMap ? packed : null);
+        needsWholeMap ? packed : null,
+        clock.pastSkews());
   }
 }

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.control;
 
+import io.slicewatch.cluster.clock.ClockKeeper;
 import io.slicewatch.cluster.control.ControlMessage.Answer;
 import io.slicewatch.cluster.control.ControlMessage.Forward;
 import io.slicewatch.cluster.control.ControlMessage.Parcel;
@@ -54,6 +55,7 @@ final class Requests {
   private final LoadHistory history;
   private final Changes changes;
   private final Upkeep upkeep;
+  private final ClockKeeper keeper;
   private final List<Waiting> waiting = new ArrayList<>();
 
   /** By request ID, oldest first. The answer is null until there is one. */
@@ -67,7 +69,8 @@ final class Requests {
       LaneTrimmer checkpoints,
       LoadHistory history,
       Changes changes,
-      Upkeep upkeep) {
+      Upkeep upkeep,
+      ClockKeeper keeper) {
     this.context = context;
     this.draft = draft;
     this.liveness = liveness;
@@ -76,6 +79,7 @@ final class Requests {
     this.history = history;
     this.changes = changes;
     this.upkeep = upkeep;
+    this.keeper = keeper;
   }
 
   void take(Address from, Forward forward, int term) {
@@ -415,6 +419,7 @@ final class Requests {
       }
     }
     List<ControllerStatus.Wait> waits = new ArrayList<>(shunning.waits(map));
+    keeper.whyNoTime().ifPresent(why -> waits.add(new ControllerStatus.Wait(List.of(), why, "")));
     liveness.parted().stream().map(ControllerWaits::ofParted).forEach(waits::add);
     waits.addAll(
         ControllerWaits.of(

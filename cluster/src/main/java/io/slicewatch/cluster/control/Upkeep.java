@@ -64,9 +64,9 @@ final class Upkeep {
     healths.put(node, health);
   }
 
-  ClusterMap run(ClusterMap before) {
+  ClusterMap run(ClusterMap before, boolean hasTime) {
     round++;
-    ClusterMap map = before.logs().isEmpty() ? layOutOnceJoined(before) : before;
+    ClusterMap map = before.logs().isEmpty() ? layOutOnceJoined(before, hasTime) : before;
     if (!map.logs().isEmpty()) {
       history.advance(map);
       map = placeShards(tendLogs(map));
@@ -82,10 +82,10 @@ final class Upkeep {
    * Nodes that start together join over a second or two. Laid out on the first two, the lanes would
    * draw all the early sources there, and those would push all the shards onto the others.
    */
-  private ClusterMap layOutOnceJoined(ClusterMap map) {
+  private ClusterMap layOutOnceJoined(ClusterMap map, boolean hasTime) {
     boolean joining = map.members().size() > membersLastRound;
     membersLastRound = map.members().size();
-    return joining && ++roundsOfJoining <= MOST_ROUNDS_OF_JOINING ? map : Sizing.layOut(map);
+    return !hasTime || (joining && ++roundsOfJoining <= MOST_ROUNDS_OF_JOINING) ? map : Sizing.layOut(map);
   }
 
   /** The one decision that cannot wait for the next second. Gives null if there is none. */

@@ -248,7 +248,8 @@ public final class NodeAgent implements Actor {
             List.copyOf(checkpoints.values()),
             List.copyOf(shardLoads.values()),
             List.copyOf(laneLoads.values()),
-            dated.witnessSetNs());
+            dated.witnessSetNs(),
+ clock.pastSkews());
     checkpoints.clear();
     shardLoads.clear();
     laneLoads.clear();
@@ -279,6 +280,7 @@ public final class NodeAgent implements Actor {
     if (pulse.leadership().equals(link.leadership())) {
       link.answered();
       services.diskBudget().setClusterIsLow(pulse.disksAreLow());
+      clock.hearOfAllSkews(pulse.skews());
       lastPulse = pulse;
       lastPulseNs = context.monotonicNs();
       if (pulse.clusterNs() != 0 && !clock.isSet()) {
@@ -288,7 +290,8 @@ public final class NodeAgent implements Actor {
     boolean newer =
         pulse.whole() != null && (map == null || pulse.whole().version() > map.version());
     learn(newer && pulse.whole() != null ? pulse.whole().unpack() : map, pulse.deltas());
-    if (!clock.isSet() || pulse.clusterNs() == 0) {
+    boolean isAlone = map != null && map.members().size() == 1;
+    if (!isAlone && (!clock.isSet() || pulse.clusterNs() == 0)) {
       link.hurry();
     }
   }
@@ -357,7 +360,8 @@ public final class NodeAgent implements Actor {
     if (map == null || !admitted || rivalController.hasStoodDown() || preparing) {
       return;
     }
-    if (!memory.remembers()) {
+    // A new cluster gets its logs once it has a time, and until then runs nothing that needs one.
+    if (!memory.remembers() && !map.logs().isEmpty()) {
       supervisor.tidy(map);
     } else if (!map.changes().getLast().equals(prepared)) {
       preparing = true;
@@ -514,7 +518,9 @@ public final class NodeAgent implements Actor {
           : "this node is waiting for the controller";
     }
     if (running.logs().isEmpty()) {
-      return "the cluster needs a second node";
+      return running.members().size() > 1 && !clock.isSet()
+          ? "the cluster has no time yet"
+          : "the cluster needs a second node";
     }
     boolean opening =
         running.logs().stream()
@@ -525,7 +531,7 @@ public final class NodeAgent implements Actor {
   /** What emitters are told. A node that has left would tell them of an ever older cluster. */
   private @Nullable ClusterMap served() {
     ClusterMap running = supervisor.map();
-    return running == null || running.member(self.id()) == null || rivalController.hasStoodDown()
+    return running == null || !memory.remembers() || running.member(self.id()) == null || rivalController.hasStoodDown()
         ? null
         : running;
   }

@@ -62,6 +62,11 @@ final class HostPlatform implements Platform {
   }
 
   @Override
+  public int unseenSlewPpm() {
+    return UnslewedClock.unseenSlewPpm();
+  }
+
+  @Override
   public long randomLong() {
     return RANDOM.nextLong();
   }

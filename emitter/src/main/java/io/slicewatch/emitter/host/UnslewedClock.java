@@ -12,18 +12,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * Linux's CLOCK_MONOTONIC_RAW, which no time daemon can speed up or slow down. Reading it takes
  * Java 22 and native access, which the application must have enabled. Without those this is the
- * monotonic clock.
+ * monotonic clock, and slews must be {@linkplain #unseenSlewPpm measured}.
  */
 public final class UnslewedClock {
   private static final int CLOCK_MONOTONIC_RAW = 4;
   private static final int TIMESPEC_BYTES = 16;
   private static final int FIRST_JAVA = 22;
 
+  private static final boolean IS_LINUX = System.getProperty("os.name", "").equals("Linux");
+
   private static volatile @Nullable UnslewedClock linked;
 
   static {
-    if (Runtime.version().feature() >= FIRST_JAVA
-        && System.getProperty("os.name", "").equals("Linux")) {
+    if (Runtime.version().feature() >= FIRST_JAVA && IS_LINUX) {
       // Linking takes a tenth of a second, for which no sender should stand still.
       Thread linking = new Thread(UnslewedClock::link, "slicewatch-link");
       linking.setDaemon(true);
@@ -46,6 +47,14 @@ public final class UnslewedClock {
   public static long nowNs() {
     UnslewedClock clock = linked;
     return clock == null ? System.nanoTime() : clock.readNs() - clock.originNs;
+  }
+
+  /**
+   * Returns how fast the monotonic clock is being slewed in a way that {@link #nowNs} does not show,
+   * in parts in a million. It may spin for a few milliseconds. Only Linux slews that clock.
+   */
+  public static int unseenSlewPpm() {
+    return IS_LINUX && linked == null ? SlewGauge.ofThisHostPpm() : 0;
   }
 
   private synchronized long readNs() {

@@ -4,7 +4,6 @@ import static io.slicewatch.wire.Protocol.driftNs;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongSupplier;
 
 /**
  * Readings of the cluster's clock, from which any moment on the host's monotonic clock gets an
@@ -38,6 +37,12 @@ final class ClockHistory {
   private static final long WIDE_NS = 500_000_000;
 
   private static final long LONGEST_RETRY_NS = 10_000_000_000L;
+
+  /** A failover takes less than this, and its alerts are still due in time. */
+  private static final long SHORTEST_STALL_NS = 2_000_000_000L;
+
+  /** After a stall, the cluster is taken to be slow to answer for at most this long. */
+  private static final long LONGEST_RUSH_NS = 3_000_000_000L;
 
   /**
    * A reading that is {@linkplain #WIDE_NS wide} can make a gap, so it is used only after this many
@@ -117,13 +122,16 @@ final class ClockHistory {
   private long stopSeenNs = Long.MIN_VALUE;
   private final Slews slews;
 
-  ClockHistory(LongSupplier monotonicNs, LongSupplier unslewedNs) {
-    this.slews = new Slews(monotonicNs, unslewedNs);
+  /** The total of {@link #slews} before any moment that these readings are to place. */
+  private long slewedAtStartNs;
+
+  ClockHistory(Slews slews) {
+    this.slews = slews;
   }
 
   /** Call this several times a second, also while no reading comes. */
   void watchForSlews() {
-    long unused = slews.look();
+    slews.watch();
   }
 
   /** Returns whether the clock has been seen to slew since the last reading. */
@@ -145,6 +153,7 @@ final class ClockHistory {
     confirmedNs = Long.MIN_VALUE;
     stoppedNs = 0;
     movedBeforeNs = 0;
+    slewedAtStartNs = slews.look();
   }
 
   /** Keeps only the last reading, which sums up the others. */
@@ -213,7 +222,7 @@ final class ClockHistory {
             agrees ? Math.min(highNs, likelyHighAt(askedNs)) : Math.max(lowNs, highNs),
             ranOn ? Math.min(highNs, last().highAt(askedNs)) : highNs);
     reading.followsStop = mayHaveStopped;
-    reading.slewedNs = slews.look();
+    reading.slewedNs = slews.atReading();
     int count = readings.size();
     if (agrees
         && !last().followsStop
@@ -250,12 +259,23 @@ final class ClockHistory {
       boolean wasRetried =
           i + leastRetries < readings.size()
               && lastAskedNs() >= readings.get(i).answeredNs
-              && nowNs - readings.get(i).askedNs >= retryNs;
+              && nowNs - readings.get(i).askedNs >= retryNs
+              && nowNs - readings.get(i).answeredNs >= rushNs(readings.get(i));
       if (retryNs == 0 || wasRetried) {
         confirmedNs = readings.get(i).askedNs;
         confirmedHighNs = readings.get(i).highNs;
       }
     }
+  }
+
+  /**
+   * Returns for how long after a loose reading's answer to hope for a better one. The first readings
+   * after a stall meet everybody's backlog, and one that is used bounds the whole of this one's. So
+   * the longer nothing has been confirmed, the longer it is worth waiting.
+   */
+  private long rushNs(Reading loose) {
+    long stallNs = loose.answeredNs - Math.max(confirmedNs, readings.get(0).askedNs);
+    return Math.min((stallNs - SHORTEST_STALL_NS) / 2, LONGEST_RUSH_NS);
   }
 
   /**
@@ -353,7 +373,9 @@ final class ClockHistory {
   }
 
   private long slewBeforeAnyNs(long movedNs, int index, long monotonicNs) {
-    return beyondDriftNs(movedNs, 0, Math.max(0, readings.get(index).askedNs - monotonicNs));
+    Reading after = readings.get(index);
+    return beyondDriftNs(
+        movedNs, after.slewedNs - slewedAtStartNs, Math.max(0, after.askedNs - monotonicNs));
   }
 
   /** Returns the first reading that was asked for from a moment on, or else the last. */

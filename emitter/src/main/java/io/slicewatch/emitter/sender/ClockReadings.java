@@ -3,6 +3,7 @@ package io.slicewatch.emitter.sender;
 import io.slicewatch.wire.Protocol;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -41,9 +42,9 @@ public final class ClockReadings {
   private final ClockHistory.Interval interval = new ClockHistory.Interval();
   private List<ClockShift> earlierShifts = List.of();
 
-  /** Takes a clock that no time daemon speeds up or slows down, by which it notices slews. */
-  public ClockReadings(LongSupplier unslewedNs) {
-    history = new ClockHistory(System::nanoTime, unslewedNs);
+  /** Takes what shows slews, as {@link Platform#unslewedNs} and {@link Platform#unseenSlewPpm}. */
+  public ClockReadings(LongSupplier unslewedNs, IntSupplier unseenSlewPpm) {
+    history = new ClockHistory(new Slews(System::nanoTime, unslewedNs, unseenSlewPpm));
   }
 
   /** Call this several times a second, also while no reading comes. */

@@ -66,6 +66,14 @@ public interface Platform extends Spool.Allocator {
     return monotonicNs();
   }
 
+  /**
+   * Returns the most that the monotonic clock is being slewed by right now, either way, that {@link
+   * #unslewedNs} does not show. It is in parts in a million, and may take milliseconds to measure.
+   */
+  default int unseenSlewPpm() {
+    return 0;
+  }
+
   /** Any thread. */
   long randomLong();
 

@@ -1,12 +1,16 @@
 package io.slicewatch.emitter.sender;
 
 import io.slicewatch.wire.Protocol;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 
 /**
  * Adds up how far a time daemon has sped up or slowed down the monotonic clock, beyond what the
  * error bounds already allow for its drift. It compares that clock with one that no daemon adjusts.
  * Nothing else would show a slew that is undone between two readings of the cluster's clock.
+ *
+ * <p>A process may be unable to read such a clock. It then measures the monotonic clock's rate, which
+ * costs CPU, and so only while readings are overdue.
  */
 final class Slews {
   private static final long SHORTEST_NS = 50_000_000;
@@ -14,19 +18,50 @@ final class Slews {
   /** A look that takes longer was interrupted. */
   private static final long PROMPT_NS = 10_000;
 
+  /** Readings come about once a second, and chrony spreads a slew over at least that long. */
+  private static final long OVERDUE_NS = 1_500_000_000;
+
+  private static final long MEASURES_APART_NS = 200_000_000;
+
   private final LongSupplier monotonicNs;
   private final LongSupplier unslewedNs;
+  private final IntSupplier unseenPpm;
+  private long readNs;
+  private long measuredNs;
   private boolean hasLooked;
   private long lookedNs;
   private long leadNs;
   private long totalNs;
 
-  Slews(LongSupplier monotonicNs, LongSupplier unslewedNs) {
+  Slews(LongSupplier monotonicNs, LongSupplier unslewedNs, IntSupplier unseenPpm) {
     this.monotonicNs = monotonicNs;
     this.unslewedNs = unslewedNs;
+    this.unseenPpm = unseenPpm;
+    this.readNs = monotonicNs.getAsLong();
+    this.measuredNs = readNs;
   }
 
-  /** Returns the total so far. Call it several times a second. */
+  /** Call this several times a second. */
+  void watch() {
+    long unused = look();
+    long nowNs = monotonicNs.getAsLong();
+    long sinceNs = nowNs - measuredNs;
+    if (nowNs - readNs > OVERDUE_NS && sinceNs >= MEASURES_APART_NS) {
+      long movedNs = (long) (unseenPpm.getAsInt() / 1e6 * sinceNs);
+      totalNs += Math.max(0, movedNs - Protocol.driftNs(sinceNs) / 2);
+      measuredNs = nowNs;
+    }
+  }
+
+  /** Returns the total at a reading of the cluster's clock, which has just come. */
+  long atReading() {
+    watch();
+    readNs = monotonicNs.getAsLong();
+    measuredNs = readNs;
+    return totalNs;
+  }
+
+  /** Returns the total so far. */
   long look() {
     long startNs = monotonicNs.getAsLong();
     if (hasLooked && startNs - lookedNs < SHORTEST_NS) {

@@ -13,7 +13,7 @@ final class OldReadingsTest {
   @ParameterizedTest
   @ValueSource(ints = {10, 30, 100})
   void aRecordThatHasWaitedInABacklogStillGetsNarrowBounds(int seconds) {
-    ClockHistory history = new ClockHistory(() -> 0, () -> 0);
+    ClockHistory history = new ClockHistory(new Slews(() -> 0, () -> 0, () -> 0));
     for (long askedNs = 0; askedNs < END_NS; askedNs += 11 * MS) {
       history.add(askedNs, askedNs + 2 * MS, -MS, MS);
     }

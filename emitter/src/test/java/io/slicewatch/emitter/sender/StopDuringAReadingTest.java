@@ -11,7 +11,7 @@ final class StopDuringAReadingTest {
 
   @Test
   void theBoundsOfAMomentJustAfterItHoldTheTrueTime() {
-    ClockHistory history = new ClockHistory(() -> 0, () -> 0);
+    ClockHistory history = new ClockHistory(new Slews(() -> 0, () -> 0, () -> 0));
     history.add(0, 8 * MS, OFFSET_NS - 4 * MS, OFFSET_NS + 4 * MS);
     history.expectStop(1005 * MS);
     history.add(1000 * MS, 1005 * MS, OFFSET_NS - MS, OFFSET_NS + 4 * MS);

@@ -115,6 +115,11 @@ public final class EmitterHost implements Platform {
   }
 
   @Override
+  public int unseenSlewPpm() {
+    return host.unseenSlewPpm();
+  }
+
+  @Override
   public long randomLong() {
     return random.nextLong();
   }

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One process with its own disk and clocks: a node, or an application with emitters. */
 public final class Host {
+  private static final int FASTEST_SLEW_PPM = 100_000;
+
   private static final long AWAKE = -1;
 
   /** Null on a host that follows no map, such as a subscriber's. */
@@ -45,6 +47,7 @@ public final class Host {
   private boolean running = true;
   private boolean paused;
   private boolean hidesUnslewedClock;
+  private boolean hidesCpuTime;
 
   Host(SimulatedWorld world, int id, String endpoint) {
     this.world = world;
@@ -86,9 +89,18 @@ public final class Host {
     monotonicOriginNs += beforeNs - monotonicNs();
   }
 
-  /** Leaves its emitters only the monotonic clock, as a JVM without native access does. */
+  /** Leaves its emitters no unslewed clock, as a JVM without native access does. */
   public void hideUnslewedClock() {
     hidesUnslewedClock = true;
+  }
+
+  /** Leaves them no exact CPU time either, as some sandboxes do, so they cannot measure a slew. */
+  public void hideCpuTime() {
+    hidesCpuTime = true;
+  }
+
+  int unseenSlewPpm() {
+    return !hidesUnslewedClock ? 0 : hidesCpuTime ? FASTEST_SLEW_PPM : Math.abs(driftPpm);
   }
 
   long unslewedNs() {

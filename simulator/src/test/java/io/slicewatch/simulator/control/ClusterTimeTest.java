@@ -2,10 +2,12 @@ package io.slicewatch.simulator.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.simulator.world.FakeDisk;
 import io.slicewatch.simulator.world.Host;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -35,6 +37,60 @@ class ClusterTimeTest {
       NODES.forEach(rig::boot);
       rig.await("the cluster is back", 5, rig::allReady);
       assertClose(rig);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,120000", "0,-120000", "1,120000", "1,-120000", "0,-800", "1,-800"})
+  void norDoesItWhenNodesJoinOneByOne(int wrong, int byMs) {
+    try (ControlRig rig = new ControlRig(1, 1, 1)) {
+      for (int node : NODES) {
+        if (node > 0) {
+          assertThat(rig.join(0, "m" + node)).isEqualTo(node);
+        }
+        rig.host(node).setWallError(Duration.ofMillis(node == wrong ? byMs : 0));
+        rig.run(Math.abs(byMs) > 1000 ? 60 : 2);
+      }
+      rig.await("the cluster is ready", 20, rig::allReady);
+      assertClose(rig);
+    }
+  }
+
+  @Test
+  void twoWallClocksThatDisagreeFoundNoTimeUntilOneIsSet() {
+    try (ControlRig rig = new ControlRig(1, 2, 2)) {
+      rig.host(1).setWallError(Duration.ofMinutes(-2));
+      rig.run(60);
+      assertThat(rig.allReady()).isFalse();
+      assertThat(rig.status(0).waits().toString()).contains("wall clocks", "120 s apart");
+
+      rig.host(1).setWallError(Duration.ZERO);
+      rig.await("the cluster is ready", 20, rig::allReady);
+      assertThat(rig.clockError(1).abs()).isLessThan(CLOSE);
+      assertThat(rig.status(0).waits().toString()).doesNotContain("wall clocks");
+    }
+  }
+
+  @Test
+  void twoThatAreUnderASecondApartFoundItOnTheEarlier() {
+    try (ControlRig rig = new ControlRig(1, 2, 2)) {
+      rig.host(0).setWallError(Duration.ofMillis(800));
+      rig.await("the cluster is ready", 20, rig::allReady);
+      assertThat(rig.clockError(0).abs()).isLessThan(CLOSE);
+    }
+  }
+
+  @Test
+  void rulesThatALoneNodeTookMakeNoGuessOfTheFirstTime() {
+    try (ControlRig rig = new ControlRig(1, 1, 1)) {
+      rig.await("the node runs", 20, () -> rig.mapOrNull(0) != null);
+      var rules = Map.of("all", "event a(id: key) rule r per id { expect no a after a for 1s }");
+      var _ = rig.ask(0, new OperatorRequest.ApplyRules(rules, true, false));
+      rig.await("the rules are in force", 20, () -> rig.map(0).inForce().number() == 1);
+      var _ = rig.join(0, "m1");
+      rig.await("the cluster is ready", 20, () -> !rig.map(0).logs().isEmpty() && rig.allReady());
+
+      assertThat(Objects.requireNonNull(rig.agent(0)).services().clock().guess().atNs()).isZero();
     }
   }
 
@@ -273,6 +329,27 @@ class ClusterTimeTest {
       Duration before = rig.clockError(leader);
       rig.run(30);
       assertThat(rig.clockError(leader).minus(before).abs()).isLessThan(Duration.ofMillis(1));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1200,false", "-1200,false", "300,false", "1200,true", "-1200,true"})
+  void whatALeaderGainsBeforeItsRateIsProvedIsTakenBack(int ppm, boolean isReplaced) {
+    try (ControlRig rig = ControlRig.started(1, 5, 5)) {
+      rig.run(20);
+      int leader = rig.status(0).leader();
+      int other = (leader + 1) % 5;
+      Duration before = rig.clockError(other);
+      rig.host(leader).setDrift(ppm);
+      for (int step = 0; step < 900; step++) {
+        if (isReplaced && step == 80) {
+          rig.host(leader).kill();
+        }
+        rig.run(0.1);
+        assertThat(rig.clockError(other).minus(before).abs())
+            .isLessThan(rig.clockBound(other).plusMillis(1));
+      }
+      assertThat(rig.clockBound(other)).isLessThan(Duration.ofMillis(1));
     }
   }
 
