@@ -141,7 +141,7 @@ Every node follows the leader's monotonic clock, steered to the median of the no
 
 | When | The time comes from |
 |---|---|
-| At the founding | The median of the voters' wall clocks |
+| At the founding | The median of three wall clocks or more, or two that agree ([N4184](bugs/N4184-one-wrong-clock-founds-the-time.md)) |
 | The leader changes | The new leader's clock, which was following already |
 | Every node was down | The wall clocks, and how far each was from cluster time. They are overruled by the machines' uptime if those did not restart, and by emitters that ran on, which get 1.5 s to be heard. A time that may be over 2 ms off is a [gap](../docs/faults.md). The leader logs each node's vote |
 

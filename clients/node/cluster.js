@@ -7,12 +7,16 @@ const fs = require('node:fs');
 const http = require('node:http');
 const https = require('node:https');
 const { json } = require('node:stream/consumers');
+const { Slews } = require('./slews');
+const { latest } = require('./tags');
 
 const ADDRESS = /^(?:\[([0-9A-Za-z:.%]+)]|([^\s:/[\]]+)):([0-9]{1,5})$/;
 const TIME_TIMEOUT_MS = 500;
 const BATCH_TIMEOUT_MS = 1500;
 // A monotonic clock may gain or lose one part in this many against the cluster's.
 const DRIFT = 800n;
+// Linux lets a time daemon slew it by at most one part in this many.
+const FASTEST_SLEW = 10n;
 
 function parseAddresses(text) {
   const addresses = String(text).split(',').map((address) => address.trim());
@@ -32,13 +36,17 @@ function readCredentials(file) {
   return { token, ca: text.slice(certificateAt) };
 }
 
+const least = (a, b) => (a < b ? a : b);
+
 /** Gives the earliest and the latest time of a moment between two readings of the clock. */
 function span(readings, momentNs) {
   const [a, b] = readings.map(({ atNs, lowNs, highNs }) => {
-    const driftNs = (momentNs > atNs ? momentNs - atNs : atNs - momentNs) / DRIFT;
-    return [momentNs + lowNs - driftNs, momentNs + highNs + driftNs];
+    const awayNs = momentNs > atNs ? momentNs - atNs : atNs - momentNs;
+    return { awayNs, fromNs: momentNs + lowNs - awayNs / DRIFT, untilNs: momentNs + highNs + awayNs / DRIFT };
   });
-  return [a[0] < b[0] ? a[0] : b[0], a[1] > b[1] ? a[1] : b[1]];
+  const [before, after] = readings.map(({ slewedNs = 0n }) => slewedNs);
+  const slewNs = least(after - before, least(a.awayNs, b.awayNs) / FASTEST_SLEW);
+  return [least(a.fromNs, b.fromNs) - slewNs, latest(a.untilNs, b.untilNs) + slewNs];
 }
 
 /** Trusts the cluster's own certificate. That proves more than a name does, and needs no wall clock. */
@@ -68,6 +76,7 @@ class Caller {
     this.node = seeds[0];
     this.credentials = credentials;
     this.failures = 0;
+    this.slews = new Slews();
   }
 
   /** Gives the least and the most by which the cluster's time was ahead of a monotonic moment. */
@@ -77,7 +86,8 @@ class Caller {
     const timeNs = BigInt(answer.time_ns);
     // A time has lost up to 512 ns by being read as a number.
     const errorNs = BigInt(answer.error_ns) + 512n + (answeredNs - askedNs) / DRIFT;
-    return { atNs: askedNs, lowNs: timeNs - errorNs - answeredNs, highNs: timeNs + errorNs - askedNs };
+    const slewedNs = this.slews.atReading();
+    return { atNs: askedNs, lowNs: timeNs - errorNs - answeredNs, highNs: timeNs + errorNs - askedNs, slewedNs };
   }
 
   async relay(batch) {
@@ -132,4 +142,4 @@ class Caller {
   }
 }
 
-module.exports = { Caller, parseAddresses, readCredentials, span };
+module.exports = { Caller, DRIFT, least, parseAddresses, readCredentials, span };

@@ -5,7 +5,7 @@
 const os = require('node:os');
 const { setTimeout: sleep } = require('node:timers/promises');
 const { receiveMessageOnPort, workerData } = require('node:worker_threads');
-const { Caller, span } = require('./cluster');
+const { Caller, DRIFT, least, span } = require('./cluster');
 const { finishLeftOnes, removeCopy, saveProgress } = require('./copies');
 const { FIRST_ANSWER_WAIT_MS, WORDS, sizeOf, suspendedNs } = require('./shared');
 const { latest } = require('./tags');
@@ -22,6 +22,10 @@ const SECOND_NS = 1000000000n;
 const SHARED_ERROR_NS = 5000000n;
 const WIDE_READING_NS = 250000000n;
 const MOST_READINGS = 8;
+// After a stall that is longer than a failover, the cluster is slow to answer for a while.
+const SHORTEST_STALL_NS = 2n * SECOND_NS;
+const LONGEST_RUSH_NS = 3n * SECOND_NS;
+const NARROW_READING_NS = 40000000n;
 const LEAST_SUSPENSION_NS = 20000000n;
 
 const { seeds, credentials, offset, port } = workerData;
@@ -50,8 +54,11 @@ function encode(header, records) {
 /** Gives what a reading would have said at the source's start. */
 function beforeFirst(first, suspendedAtStartNs) {
   const sleptNs = suspendedNs() - suspendedAtStartNs;
-  return sleptNs > LEAST_SUSPENSION_NS ? { ...first, lowNs: first.lowNs - sleptNs - LEAST_SUSPENSION_NS } : first;
+  const stopNs = sleptNs > LEAST_SUSPENSION_NS ? sleptNs + LEAST_SUSPENSION_NS : 0n;
+  return { ...first, lowNs: first.lowNs - stopNs, slewedNs: 0n };
 }
+
+const widthOf = (reading) => reading.highNs - reading.lowNs;
 
 class Relay {
   /** Each event has the readings of the clock that were taken before and after it. */
@@ -61,6 +68,10 @@ class Relay {
   collectedNs = 0n;
   /** The moment by which the last reading was answered. */
   answeredNs = 0n;
+  /** When the cluster last told the time. After a stall, how narrow a reading is worth waiting for, and until when. */
+  heardNs = process.hrtime.bigint();
+  narrowNs = 0n;
+  rushEndsNs = 0n;
   closedNs = 0n;
   problem = '';
 
@@ -106,7 +117,7 @@ class Relay {
     const patienceMs = isLast ? FIRST_ANSWER_WAIT_MS : UNHEARD_WAIT_MS;
     const awaited = (await this.notes?.settle(patienceMs, (loss) => this.tellOf(loss))) ?? [];
     const limits = [allAfterNs, restAfterNs, ...awaited.map((momentNs) => this.spanOf(momentNs)[0] - 1n)];
-    this.promiseNs = latest(this.promiseNs, limits.reduce((a, b) => (a < b ? a : b)));
+    this.promiseNs = latest(this.promiseNs, limits.reduce(least));
     const triesAgain = owesOthers && this.collectedNs < this.closedNs + 2n * SECOND_NS;
     const lingers = isLast && (triesAgain || awaited.some((momentNs) => momentNs < this.closedNs));
     // A dead emitter's last batch may yet bring these events, and this one then counts for nothing.
@@ -258,19 +269,37 @@ class Relay {
   /** A wide reading would make a gap, so other nodes are asked before one is used. */
   async readClock() {
     let reading = await this.untilAnswered(() => this.caller.readClock());
-    for (let taken = 1; taken < MOST_READINGS && reading.highNs - reading.lowNs > WIDE_READING_NS; taken++) {
+    for (let taken = 1; taken < MOST_READINGS && widthOf(reading) > WIDE_READING_NS; taken++) {
       // A node's first reading also spans the making of the connection.
       if (taken % 2 === 0) {
         this.caller.turnToNext();
       }
       reading = await this.untilAnswered(() => this.caller.readClock());
     }
+    reading = await this.outwaitRush(reading);
     const offsetNs = Atomics.load(offset, 0);
     if (offsetNs < reading.lowNs || offsetNs > reading.highNs) {
       Atomics.store(offset, 0, (reading.lowNs + reading.highNs) / 2n);
     }
     Atomics.store(offset, 1, 1n);
     return reading;
+  }
+
+  /** The first readings after a stall are loose, and one would bound its whole backlog. */
+  async outwaitRush(first) {
+    const stallNs = process.hrtime.bigint() - this.heardNs;
+    if (stallNs > SHORTEST_STALL_NS) {
+      this.rushEndsNs = this.heardNs + stallNs + least((stallNs - SHORTEST_STALL_NS) / 2n, LONGEST_RUSH_NS);
+      this.narrowNs = NARROW_READING_NS + (2n * stallNs) / DRIFT;
+    }
+    let best = first;
+    while (widthOf(best) > this.narrowNs && process.hrtime.bigint() < this.rushEndsNs) {
+      await sleep(RETRY_PAUSE_MS);
+      const next = await this.untilAnswered(() => this.caller.readClock());
+      best = widthOf(next) < widthOf(best) ? next : best;
+    }
+    this.heardNs = process.hrtime.bigint();
+    return best;
   }
 
   /** Gives null after a refusal with the status `final`. */

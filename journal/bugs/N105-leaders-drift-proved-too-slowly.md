@@ -1,6 +1,6 @@
 # N105: a leader's drifting clock still shortened timers
 
-State: partly fixed
+State: fixed
 
 **Found by** a model that checked the promises on real processes. The leader's monotonic clock ran 400 parts in a million fast, and the others as slow. 83 to 152 orders that were settled just inside 20 s were violations.
 
@@ -32,9 +32,24 @@ Followers now add up pushes that come in a row. While the sum grows the leader g
 
 Having the leader cancel its slews by the unslewed clock was weighed. Where that clock is itself wrong, and the daemon is correcting it, this would make time wrong after every election.
 
-**Left.** A drift of under 1,250 in a million pushes nobody. Until it is proved, time gains a few milliseconds, which is in no bound. At 500 an event 0.5 ms inside its deadline is blamed:
-`LeadersDriftTest.whatItGainsUntilThatIsProvedShortensNoTimer` is expected to fail. There is no proof that this cannot be fixed.
+## What is gained before a rate is proved
 
-**Tried.** With 6 ms added to every node's bound at all times, that case passed. But healthy events 12 ms apart then race, and three cases of `ClusterTimeTest` that limit the bounds failed. It was undone.
+A drift of under 1,250 in a million pushes nobody. Until it was proved, time gained a few milliseconds, which were in no bound. At 500 an event 0.5 ms inside its deadline was blamed.
 
-Not built: following the median clock's offset, and not only its rate, would give back what was gained, but not for a timer that ends meanwhile. A gap when a drift is proved would follow every election, since all clocks drift.
+**Fix.** The leader follows the median clock's offset too, and not only its rate (`UnprovedDrift`). Each probe already holds an interval for how far cluster time is ahead of that node's monotonic clock. When an interval
+leaves those before it, the difference is a proved gain on that clock. The median of these gains, the leader's own included, is taken back at once, at up to 1,250 in a million. Until then it is part of every node's bound.
+So the error no longer adds up. What stays unproved is about one round trip and 200 ms of drift, and every deadline is allowed 2 ms. No message changed, so nodes of 0.3.0 follow such a leader.
+
+| Option | Result |
+|---|---|
+| Add 6 ms to every node's bound at all times | The case passed, but healthy events 12 ms apart raced, and three cases of `ClusterTimeTest` failed |
+| A gap when a drift is proved | It would follow every election, since all clocks drift |
+| State the gain, and give it back at the 150 in a million that the allowance for drift has to spare | Built first. No violation was false, but with clocks at 500, 0 and -500, bounds were still 2.9 ms ten seconds after an election, where a test allows 1 ms. The debt also had to be passed to the next leader |
+| **Take it back as fast as it is gained** | Chosen. That only brings time to the median's rate, which the allowance covers |
+
+**Test.** `LeadersDriftTest.whatItGainsUntilThatIsProvedShortensNoTimer` and `norIfItBeginsJustBeforeTheDeadline` settle as little as 10 µs early, at up to 1,200 in a million. Five of their nine cases failed before.
+`ClusterTimeTest.whatALeaderGainsBeforeItsRateIsProvedIsTakenBack` holds time to within 1 ms of its bound, either way and through a change of leader. All its cases failed before.
+
+**Cost.** None for clocks that run alike, of which no gain is ever proved. [The bounds were measured](../clock-bounds-after-a-stall.md).
+
+With only two nodes running there is no median, and time follows the leader.

@@ -29,32 +29,33 @@ Watching for slews costs the agent a thread. The simulator's emitters have the u
 
 My first version let any proven slew take an event back behind its source's promise. Plain drift then did that too, so only a slew that was seen does.
 
-**Left.** A Java emitter reads the unslewed clock only on Java 22 and later, with native access enabled. Without that it misses a slew that is undone before the next reading, and a forward one in the 1.5 s after its last reading, for which it has made promises.
-Since [W27](W27-clocks-at-the-first-upgrade.md) the README states the drift that is assumed as a limit.
-The agent, which serves Python and Node, misses a slew that is done and undone while it is not running. Bounds also miss the lift of a lone event by an emitter of 0.1.0.
+## With no unslewed clock
 
-## Why no design can know
+Java reads that clock only from version 22, with native access enabled, and Node cannot. Python and Node without an agent watched for no slew at all. And no emitter allowed for a slew before its first reading.
 
-This holds for part of what is left: an emitter that can read no unslewed clock, during a long outage of the cluster.
+**Fix.** Python now looks at the unslewed clock at each event and reading. Java and Node measure the monotonic clock's rate against their thread's CPU time, which Linux does not slew (`SlewGauge`, `slews.js`).
+They do so four times a second, and only once no reading has come for 1.5 s, so healthy bounds and CPU do not change. Where there is no exact CPU time they assume a tenth, the most that Linux allows. Go always has an agent.
 
-It has a reading before the outage and one after. In one history its clock runs true. In another it runs a twelfth fast for the first half and as slow for the second, and an event in the middle happens that much sooner. The kernel slews the monotonic clock,
-the wall clock and the uptime alike, so it reads the same values and gets the same messages in both. Linux slews by at most about a tenth. A bound that allows for that passes 1 s after some 10 s, which is a gap, and a fault of the cluster's own must make none.
-An oscillator that truly wavers shows in no clock at all.
+An earlier attempt gave up on CPU time, since half of its spins showed a false slew. Two things made it work. Each end of a spin takes the quickest of three readings of both clocks. And an interruption can only make the monotonic clock seem fast,
+so one clean spin settles it.
 
-An emitter of 0.1.0 sends only the lifted time. A lone event that a tag lifted by 500 ms and that was 500 ms on its way is the same bytes, at the same moment, as one that happened 500 ms later.
+| Measured on cores with a load of 40 | Result |
+|---|---|
+| Java, single spins of 0.2 ms, no slew | -617 to 180,000 in a million. Four fifths within 175 |
+| Java, `SlewGauge`, no slew | 0 in all of 2,000 measures, which took 0.4 ms each. The first took 50 ms, to load classes |
+| Java, `SlewGauge`, with a preloaded library that slews by 83,333 | 82,498 to 83,729 in 200 measures, of 3.5 ms each |
+| Node, spins of 1 ms, no slew | One within 400 after at most 3 spins, in all of 200 measures |
 
-## What could be known, and was not built
+| Option | Why not |
+|---|---|
+| Assume a tenth wherever there is no unslewed clock | That is every Java application without a flag. A stall of 10 s would give bounds of 500 ms, and one of over 20 s a gap |
+| Link the native call without leave | The JVM prints a warning, and Java 17 has no such call |
+| Measure at all times | It would add noise to healthy bounds, for slews that are undone within 1.5 s |
 
-Where only the emitter is cut off, a bound of a tenth of the time to the nearest reading would need no unslewed clock. But the emitter cannot tell that from an outage of the cluster. It would make races of events 200 ms apart after any cut of a few seconds,
-which the simulator's oracle counts as needless doubt.
+**Test.** `ClockHolesTest.orIsSlewedFaster`, which was expected to fail, `evenIfItCannotMeasureThat` and `withNoSlewSuchACutHidesNoViolation`. The simulator only models the measure, which `SlewGaugeTest` checks.
+`ClientSettingsTest.aSlewThatIsUndoneDuringACutIsWithinTheBounds` slews real Python and Node processes, and both failed before by 160 ms.
 
-The product allows 1,250 parts in a million. The kernel's own discipline stays within 500. chrony goes up to 83,333, unless it is given `maxslewrate 500`.
+**Left.** A slew that is done and undone while nothing watches: between two agents, or between the death of an emitter and the adoption of its events. Assuming a tenth there would be sound. But every restart of an agent that took 5 s would give bounds of 250 ms,
+and one of over 20 s a gap, against a fault that needs a misled time daemon in just those seconds. `ClientTimesTest.andForOneThatIsUndoneBeforeItStarts` is expected to fail.
 
-With no agent running, Node has no unslewed clock, so the argument above holds for it. Python has one, and could write it into each line, for a second reading of a clock for each event and a new format. That was not built.
-
-A thread's CPU time is not slewed, so a short spin could measure the monotonic clock's rate without native access. The argument above overlooks that. It was measured in Java, on busy cores, with no slew applied.
-Of 400 spins of 0.1 ms, 193 showed a rate beyond the 625 parts in a million that count as a slew, and of 400 spins of 1 ms, 305 did. A tenth were beyond 2,600.
-So as it stands it would widen healthy bounds. Filtered, it might show chrony's fastest slews, but not those of a few thousand. It was not built, and the argument is no full proof.
-Python and Node emitters that send without an agent watch for no slew either. Their bounds cover a one-way slew between two readings, but not one that is undone.
-
-`ClockHolesTest.butNotIfItIsSlewedFaster` shows what is left, and is expected to fail.
+Without an unslewed clock, a slew that is undone within 1.5 s of a reading is missed too. Bounds also miss the lift of a lone event by an emitter of 0.1.0, which sends only the lifted time.

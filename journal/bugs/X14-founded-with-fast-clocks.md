@@ -16,4 +16,6 @@ No alert is false or missing: the first test also demands the deadline's verdict
 
 **Cause.** It is what is left of [V14](V14-rules-that-read-dates.md), which has the two attempts that failed. A verdict does not record enough to judge a deadline on another date. That takes a second run of the rule with `time` shifted, which was not built.
 
+Since [N4184](N4184-one-wrong-clock-founds-the-time.md), one fast clock no longer brings this about. It takes most of them, as in these tests, and then no founding can know better.
+
 **Meanwhile.** Check the clocks before founding a cluster, or [reset cluster time](../../docs/operations.md#cluster-time).

@@ -16,8 +16,17 @@ _TIME_TIMEOUT_S = 0.5
 _BATCH_TIMEOUT_S = 1.5
 # A monotonic clock may gain or lose one part in this many against the cluster's.
 _DRIFT = 800
+# Linux lets a time daemon slew it by at most one part in this many.
+_FASTEST_SLEW = 10
+_LOOKS_APART_NS = 50_000_000
+# A look at two clocks that takes longer was interrupted.
+_PROMPT_NS = 20_000
 # OpenSSL's flag to ignore a certificate's dates, which module ssl does not name.
 _NO_CHECK_TIME = 0x200000
+
+
+def drift_ns(passed_ns: int) -> int:
+    return abs(passed_ns) // _DRIFT
 
 
 class Reading(NamedTuple):
@@ -26,15 +35,48 @@ class Reading(NamedTuple):
     moment_ns: int
     low_ns: int
     high_ns: int
+    # The total of Slews by then.
+    slewed_ns: int = 0
+
+    def width_ns(self) -> int:
+        return self.high_ns - self.low_ns
 
     def span(self, later: Reading, moment_ns: int) -> tuple[int, int]:
         """Gives the earliest and latest time of a moment between two readings."""
         lows, highs = [], []
         for reading in (self, later):
-            drift_ns = abs(moment_ns - reading.moment_ns) // _DRIFT
-            lows.append(reading.low_ns - drift_ns)
-            highs.append(reading.high_ns + drift_ns)
-        return moment_ns + min(lows), moment_ns + max(highs)
+            moved_ns = drift_ns(moment_ns - reading.moment_ns)
+            lows.append(reading.low_ns - moved_ns)
+            highs.append(reading.high_ns + moved_ns)
+        nearest_ns = min(abs(moment_ns - reading.moment_ns) for reading in (self, later))
+        slew_ns = min(abs(later.slewed_ns - self.slewed_ns), nearest_ns // _FASTEST_SLEW)
+        return moment_ns + min(lows) - slew_ns, moment_ns + max(highs) + slew_ns
+
+
+class Slews:
+    """Adds up how far a time daemon has moved the monotonic clock, beyond its allowed drift.
+
+    Nothing else would show a slew that is undone between two readings.
+    """
+
+    def __init__(self) -> None:
+        # The last look's moment and lead on the unslewed clock, and the total. They are one value,
+        # so that any thread may look without a lock.
+        self._last = (0, 0, 0)
+        self.look(time.monotonic_ns())
+
+    def look(self, moment_ns: int) -> int:
+        """Gives the total. Call it at every event and reading, with the moment."""
+        looked_ns, lead_ns, total_ns = self._last
+        if moment_ns - looked_ns < _LOOKS_APART_NS:
+            return total_ns
+        start_ns = time.monotonic_ns()
+        new_lead_ns = start_ns - time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
+        if time.monotonic_ns() - start_ns <= _PROMPT_NS:
+            allowed_ns = drift_ns(start_ns - looked_ns) // 2 + _PROMPT_NS
+            total_ns += max(0, abs(new_lead_ns - lead_ns) - allowed_ns) if looked_ns else 0
+            self._last = (start_ns, new_lead_ns, total_ns)
+        return total_ns
 
 
 class Unanswered(Exception):
@@ -56,6 +98,7 @@ class Cluster:
         self.node = self.seeds[0]
         self.offset_ns = time.time_ns() - time.monotonic_ns()
         self.knows_time = False
+        self.slews = Slews()
         chosen = credentials or os.environ.get("SLICEWATCH_CREDENTIALS")
         self.credentials = Path(chosen).absolute() if chosen else None
         self.login()
@@ -91,9 +134,12 @@ class Caller:
     def read_clock(self) -> Reading:
         asked_ns, now = self._call("/v1/time", None, _TIME_TIMEOUT_S)
         answered_ns = time.monotonic_ns()
-        error_ns = now["error_ns"] + (answered_ns - asked_ns) // _DRIFT
+        error_ns = now["error_ns"] + drift_ns(answered_ns - asked_ns)
         return Reading(
-            asked_ns, now["time_ns"] - error_ns - answered_ns, now["time_ns"] + error_ns - asked_ns
+            asked_ns,
+            now["time_ns"] - error_ns - answered_ns,
+            now["time_ns"] + error_ns - asked_ns,
+            self._cluster.slews.look(answered_ns),
         )
 
     def relay(self, batch: bytes) -> dict[str, Any]:

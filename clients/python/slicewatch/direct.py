@@ -16,7 +16,7 @@ from pathlib import Path
 from typing import NamedTuple, TypeVar
 
 from . import copies, unheard
-from .cluster import Caller, Cluster, Reading, Unanswered
+from .cluster import Caller, Cluster, Reading, Unanswered, drift_ns
 from .spool import SpoolFolder
 
 _PROMISE_EVERY_S = 0.2
@@ -33,6 +33,10 @@ _SECOND_NS = 1_000_000_000
 _SHARED_ERROR_NS = 5_000_000
 _WIDE_READING_NS = 250_000_000
 _MOST_READINGS = 8
+# After a stall that is longer than a failover, the cluster is slow to answer for a while.
+_SHORTEST_STALL_NS = 2 * _SECOND_NS
+_LONGEST_RUSH_NS = 3 * _SECOND_NS
+_NARROW_READING_NS = 40_000_000
 _LEAST_SUSPENSION_NS = 20_000_000
 
 _Answer = TypeVar("_Answer")
@@ -132,6 +136,7 @@ class DirectSpool(_Buffer):
         return moment_ns + self.cluster.offset_ns
 
     def append(self, moment_ns: int, time_ns: int, event: bytes) -> bool:
+        self.cluster.slews.look(moment_ns)
         if self._note and not self.is_watched():
             self._note.cover(moment_ns)
         if self._written_bytes - self._relay.sent_bytes >= self._buffer_bytes:
@@ -205,6 +210,10 @@ class _Relay:
         self._reading: Reading | None = None
         self._answered_ns = 0
         self._earlier: Reading | None = None
+        # When the cluster last told the time. After a stall, how narrow a reading is worth
+        # waiting for, and until when.
+        self._heard_ns = time.monotonic_ns()
+        self._narrow_ns = self._rush_ends_ns = 0
         # Each event has the readings that were taken before and after it.
         self._backlog: deque[tuple[_Event, Reading, Reading]] = deque()
         self._position = 0
@@ -251,7 +260,7 @@ class _Relay:
             closes, self.told_ns = False, told_ns
         copy = self._spool.copy
         if copy and oldest:
-            progress = copies.Progress(*oldest, self._promise_ns, told_ns, self.is_watched)
+            progress = copies.Progress(*oldest[:3], self._promise_ns, told_ns, self.is_watched)
             copy.save(progress, self._position)
         self._deliver(records, error_ns, losses, closes)
         if self._spool.notes:
@@ -342,8 +351,8 @@ class _Relay:
     def _before_first(self, first: Reading) -> Reading:
         """Gives what a reading would have said at the source's start."""
         slept_ns = _suspended_ns() - self._spool.suspended_ns
-        is_stop = slept_ns > _LEAST_SUSPENSION_NS
-        return first._replace(low_ns=first.low_ns - slept_ns) if is_stop else first
+        stop_ns = slept_ns if slept_ns > _LEAST_SUSPENSION_NS else 0
+        return first._replace(low_ns=first.low_ns - stop_ns, slewed_ns=0)
 
     def _take_batch(self) -> tuple[list[tuple[int, bytes]], int, int]:
         """Gives times and events, their error bound, and their size in the buffer."""
@@ -413,14 +422,28 @@ class _Relay:
         """A wide reading would make a gap, so other nodes are asked before one is used."""
         for _ in range(_MOST_READINGS):
             reading = self._until_answered(self._caller.read_clock)
-            if reading.high_ns - reading.low_ns <= _WIDE_READING_NS:
+            if reading.width_ns() <= _WIDE_READING_NS:
                 break
             self._caller.turn_to_next()
+        reading = self._outwait_rush(reading)
         cluster = self._spool.cluster
         if not reading.low_ns <= cluster.offset_ns <= reading.high_ns:
             cluster.offset_ns = (reading.low_ns + reading.high_ns) // 2
         cluster.knows_time = True
         return reading
+
+    def _outwait_rush(self, best: Reading) -> Reading:
+        """The first readings after a stall are loose, and one would bound its whole backlog."""
+        stall_ns = time.monotonic_ns() - self._heard_ns
+        if stall_ns > _SHORTEST_STALL_NS:
+            rush_ns = min((stall_ns - _SHORTEST_STALL_NS) // 2, _LONGEST_RUSH_NS)
+            self._rush_ends_ns = self._heard_ns + stall_ns + rush_ns
+            self._narrow_ns = _NARROW_READING_NS + 2 * drift_ns(stall_ns)
+        while best.width_ns() > self._narrow_ns and time.monotonic_ns() < self._rush_ends_ns:
+            time.sleep(_RETRY_PAUSE_S)
+            best = min(best, self._until_answered(self._caller.read_clock), key=Reading.width_ns)
+        self._heard_ns = time.monotonic_ns()
+        return best
 
     def _until_answered(self, call: Callable[[], _Answer], final: int | None = None) -> _Answer:
         """Calls until there is an answer, or a refusal with the status `final`."""

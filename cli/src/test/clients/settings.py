@@ -135,6 +135,8 @@ class Node(http.server.BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
     offset_ns = time.time_ns() - time.monotonic_ns()
     is_down = False
+    # The errors that it states in its next readings.
+    errors_ns = []
     requests = refused_readings = 0
     headers_taken = []
     spans = []
@@ -143,7 +145,8 @@ class Node(http.server.BaseHTTPRequestHandler):
 
     def do_GET(self):
         Node.refused_readings += Node.is_down
-        self.answer({"time_ns": time.monotonic_ns() + Node.offset_ns, "error_ns": 0})
+        error_ns = Node.errors_ns.pop() if Node.errors_ns and not Node.is_down else 0
+        self.answer({"time_ns": time.monotonic_ns() + Node.offset_ns, "error_ns": error_ns})
 
     def do_POST(self):
         body = self.rfile.read(int(self.headers["Content-Length"]))
@@ -192,8 +195,8 @@ def await_that(condition):
         time.sleep(0.01)
 
 
-def start_and_cut_off():
-    ask = start(SCRIPTED_CLUSTER=serve())
+def start_and_cut_off(**environment):
+    ask = start(SCRIPTED_CLUSTER=serve(), **environment)
     await_that(lambda: Node.headers_taken)
     Node.is_down = True
     await_that(lambda: Node.refused_readings)
@@ -209,6 +212,39 @@ def suspension_while_cut_off():
     Node.is_down = False
     await_that(lambda: Node.spans)
     assert Node.spans[0][0] <= after_ns and Node.spans[0][1] >= before_ns
+
+
+def slew_while_cut_off():
+    shim, moments = folder / "slew.so", folder / "moments"
+    source = Path(__file__).with_name("slew.c")
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", shim, source], check=True)
+    moments.write_bytes(bytes(16))
+    ask = start_and_cut_off(LD_PRELOAD=str(shim), SLEW_FILE=str(moments))
+    with moments.open("r+b", buffering=0) as file:
+        began_ns = time.monotonic_ns()
+        file.write(struct.pack("q", began_ns))
+        time.sleep(2.5)
+        before_ns = time.monotonic_ns()
+        ask("hold slewed")
+        after_ns = time.monotonic_ns()
+        file.write(struct.pack("q", after_ns))
+    time.sleep((after_ns - began_ns) / SECOND)
+    Node.is_down = False
+    await_that(lambda: Node.spans)
+    earliest_ns, latest_ns = (ns - Node.offset_ns for ns in Node.spans[0])
+    assert earliest_ns <= after_ns and latest_ns >= before_ns, (earliest_ns, after_ns)
+
+
+def rush_after_a_stall():
+    ask = start_and_cut_off()
+    ask("hold stalled")
+    time.sleep(8)
+    Node.errors_ns = [110_000_000] * 4
+    ended_s = time.monotonic()
+    Node.is_down = False
+    await_that(lambda: Node.spans)
+    has_given_up = time.monotonic() - ended_s > 3
+    assert Node.spans[0][1] - Node.spans[0][0] < 200_000_000 or has_given_up
 
 
 def second_close():

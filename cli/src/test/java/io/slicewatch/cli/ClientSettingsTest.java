@@ -51,6 +51,7 @@ class ClientSettingsTest {
   @ValueSource(
       strings = {
         "suspension_while_cut_off",
+        "rush_after_a_stall",
         "second_close",
         "killed_process",
         "batch_that_outlives_its_process",
@@ -70,6 +71,12 @@ class ClientSettingsTest {
   void inAContainerWithoutAnAgent(String setting) throws IOException, InterruptedException {
     assumeTrue(new ProcessBuilder("unshare", "-pf", "--mount-proc", "true").start().waitFor() == 0);
     withoutAnAgent(setting);
+  }
+
+  @Test
+  void aSlewThatIsUndoneDuringACutIsWithinTheBounds() throws IOException {
+    assumeTrue(Processes.isInstalled("cc"));
+    withoutAnAgent("slew_while_cut_off");
   }
 
   @Test

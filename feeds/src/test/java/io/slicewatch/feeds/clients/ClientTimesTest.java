@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.slicewatch.emitter.sender.ClockReadings;
 import io.slicewatch.feeds.ClusterTimes;
 import io.slicewatch.feeds.Nodes;
+import io.slicewatch.testing.KnownBug;
 import io.slicewatch.traces.relay.RelayBatch;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -83,6 +84,20 @@ class ClientTimesTest {
       assertThat(momentNs + OFFSET).isBetween(span.earliestNs(), span.latestNs());
       assertThat(span.latestNs() - span.earliestNs()).isLessThan(Math.abs(slewNs) + 300 * MS);
     }
+  }
+
+  @Test
+  @KnownBug("V16")
+  void andForOneThatIsUndoneBeforeItStarts() throws InterruptedException {
+    // The clock ran a twelfth fast for the 6 s before the event, and as slow for the 6 s since.
+    long momentNs = System.nanoTime() - 6 * SECOND;
+    ClockReadings.Summary saved =
+        new ClockReadings.Summary(
+            momentNs - 6 * SECOND, new ClockReadings.Span(OFFSET - MS, OFFSET + MS));
+
+    ClockReadings.Span span = ClusterTimes.start(slowAtFirst(0), saved).readings().find(momentNs);
+
+    assertThat(momentNs + OFFSET - 500 * MS).isBetween(span.earliestNs(), span.latestNs());
   }
 
   /** A cluster whose first answer is uncertain by 5 s, and which is ahead of the old offset. */

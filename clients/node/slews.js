@@ -1,0 +1,84 @@
+// Adds up how far a time daemon has moved the monotonic clock, beyond its allowed drift. Nothing else
+// would show a slew that is undone between two readings of the cluster's clock.
+//
+// Node has no unslewed clock, but Linux does not slew a thread's CPU time. So a short spin shows the
+// monotonic clock's rate. That costs CPU, and is done only while readings are overdue.
+'use strict';
+
+const fs = require('node:fs');
+
+const OVERDUE_NS = 1.5e9;
+const MEASURE_EVERY_MS = 250;
+const SPIN_NS = 1e6;
+const MOST_SPINS = 8;
+const TRIES_OF_A_READING = 3;
+// Rates are shares of the time that passes. The fastest is assumed where none can be measured.
+const FASTEST = 0.1;
+const ALLOWED = 625e-6;
+const NOISE = 400e-6;
+
+const nowNs = () => Number(process.hrtime.bigint());
+
+/** Gives the monotonic time and this thread's CPU time at one moment. */
+function readBoth() {
+  let best = { tookNs: Infinity };
+  for (let tries = 0; tries < TRIES_OF_A_READING; tries++) {
+    const beforeNs = nowNs();
+    // This brings the kernel's count up to date. Its own answer includes the other threads.
+    process.cpuUsage();
+    const tookNs = nowNs() - beforeNs;
+    const cpuNs = parseInt(fs.readFileSync('/proc/thread-self/schedstat', 'ascii'), 10);
+    best = tookNs < best.tookNs ? { tookNs, monotonicNs: beforeNs + tookNs / 2, cpuNs } : best;
+  }
+  return best;
+}
+
+function spin() {
+  const start = readBoth();
+  while (nowNs() - start.monotonicNs < SPIN_NS);
+  const end = readBoth();
+  return (end.monotonicNs - start.monotonicNs) / (end.cpuNs - start.cpuNs) - 1;
+}
+
+/** Gives the size of the slew. An interrupted spin makes the clock seem fast, so the slowest counts. */
+function measure() {
+  const rates = [];
+  try {
+    while (rates.length < MOST_SPINS) {
+      rates.push(spin());
+      if (Math.abs(rates.at(-1)) <= NOISE) {
+        return 0;
+      }
+    }
+  } catch {
+    return FASTEST;
+  }
+  return Math.min(Math.abs(Math.min(...rates)) + NOISE, FASTEST) || FASTEST;
+}
+
+class Slews {
+  totalNs = 0;
+  readNs = nowNs();
+  measuredNs = this.readNs;
+
+  constructor() {
+    setInterval(() => this.watch(), MEASURE_EVERY_MS).unref();
+  }
+
+  watch() {
+    const atNs = nowNs();
+    if (atNs - this.readNs > OVERDUE_NS) {
+      this.totalNs += Math.max(0, measure() - ALLOWED) * (atNs - this.measuredNs);
+      this.measuredNs = atNs;
+    }
+  }
+
+  /** Gives the total at a reading that has just come. */
+  atReading() {
+    this.watch();
+    this.measuredNs = this.readNs = nowNs();
+    return BigInt(Math.ceil(this.totalNs));
+  }
+}
+
+module.exports = { Slews };

@@ -1,0 +1,1 @@
+# Clock bounds after a stall
