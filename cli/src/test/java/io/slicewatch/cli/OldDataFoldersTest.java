@@ -87,7 +87,7 @@ class OldDataFoldersTest {
 
   /** If this machine has restarted since the archive was made, the outage is a gap. */
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0", "baf7057", "8f41992a", "c0e276ff"})
+  @ValueSource(strings = {"0.1.0", "baf7057", "8f41992a", "c0e276ff", "18d8358e"})
   void opensWithItsOwnMemoryOfTheTime(String version) throws IOException {
     unpack(ARCHIVES.resolve(version + ".zip"));
     try (LocalCluster cluster = LocalCluster.start(folder, NODES, LocalCluster.freePorts(NODES))) {
@@ -139,7 +139,7 @@ class OldDataFoldersTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0-forms", "baf7057", "8f41992a", "c0e276ff"})
+  @ValueSource(strings = {"0.1.0-forms", "baf7057", "8f41992a", "c0e276ff", "18d8358e"})
   void everyOneLineFormKeepsItsInstances(String version) throws IOException {
     try (LocalCluster cluster = open(ARCHIVES.resolve(version + ".zip"))) {
       new StoredForms(new ClusterClient(cluster.endpoints(), null), isFirstRelease(version))
@@ -256,7 +256,7 @@ class OldDataFoldersTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"baf7057", "8f41992a", "c0e276ff"})
+  @ValueSource(strings = {"baf7057", "8f41992a", "c0e276ff", "18d8358e"})
   void keepsItsRacesDoubtsEditsAndReceipts(String version) throws Exception {
     try (LocalCluster cluster = open(ARCHIVES.resolve(version + ".zip"))) {
       List<String> endpoints = cluster.endpoints();
@@ -265,7 +265,7 @@ class OldDataFoldersTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"8f41992a", "c0e276ff"})
+  @ValueSource(strings = {"8f41992a", "c0e276ff", "18d8358e"})
   void keepsEveryVerdictUnderItsIdAndDeliversWhatWasOwed(String version) throws IOException {
     try (LocalCluster cluster = open(ARCHIVES.resolve(version + ".zip"))) {
       ClusterClient client = new ClusterClient(cluster.endpoints(), null);
@@ -286,7 +286,7 @@ class OldDataFoldersTest {
 
   /** Its mute, windows and kept events last 30 days, so it is opened as if on the next day. */
   @ParameterizedTest
-  @CsvSource({"c0e276ff, 2027-01-10T00:00:00Z, false", "c0e276ff, 2027-01-10T00:00:00Z, true"})
+  @CsvSource({"c0e276ff, 2027-01-10T00:00:00Z, false", "c0e276ff, 2027-01-10T00:00:00Z, true", "18d8358e, 2027-01-10T00:00:00Z, false", "18d8358e, 2027-01-10T00:00:00Z, true"})
   void keepsItsTeamWithSievedKeysWindowsAndKeptEvents(
       String version, Instant date, boolean isFinalized) throws IOException {
     try (LocalCluster cluster =

@@ -3,7 +3,10 @@ package io.slicewatch.cli;
 import static io.slicewatch.cli.Processes.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.cluster.kept.EventRetention;
 import java.io.IOException;
+import java.util.Set;
+import java.util.TreeSet;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -126,7 +129,7 @@ class StopAndRestoreTest {
 
   /** {@link OldDataFoldersTest} writes these backups. Never replace one. */
   @ParameterizedTest
-  @ValueSource(strings = "c0e276ff")
+  @ValueSource(strings = {"c0e276ff", "18d8358e"})
   void theBackupOfAnEarlierReleaseGivesItsRulesTeamsAndDestinations(String release)
       throws IOException {
     try (WebhookInbox inbox = new WebhookInbox();
@@ -149,8 +152,10 @@ class StopAndRestoreTest {
       for (String member : List.of("rule_files", "source_wait_ns", "verdict_retention_ns")) {
         assertThat(after.required(member)).as(member).isEqualTo(before.required(member));
       }
-      assertThat(after.path("values").propertyNames())
-          .containsAll(before.path("values").propertyNames());
+      // That value is a time on the old cluster's clock, so a restore leaves it out.
+      Set<String> saved = new TreeSet<>(before.path("values").propertyNames());
+      saved.remove(EventRetention.CHANGED_KEY);
+      assertThat(after.path("values").propertyNames()).containsAll(saved);
     }
   }
 

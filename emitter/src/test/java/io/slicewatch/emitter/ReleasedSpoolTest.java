@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReleasedSpoolTest {
   /** Its emitter was cut off, emitted at 300 ms and twice at 600 ms, and was killed. */
   @ParameterizedTest
-  @ValueSource(strings = {"baf7057", "8f41992a", "c0e276ff"})
+  @ValueSource(strings = {"baf7057", "8f41992a", "c0e276ff", "18d8358e"})
   void whatAReleaseLeftIsSentWithItsTimes(String release) throws IOException {
     VirtualHost host = new VirtualHost(1);
     try (InputStream in =
