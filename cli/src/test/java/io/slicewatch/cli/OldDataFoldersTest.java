@@ -286,7 +286,12 @@ class OldDataFoldersTest {
 
   /** Its mute, windows and kept events last 30 days, so it is opened as if on the next day. */
   @ParameterizedTest
-  @CsvSource({"c0e276ff, 2027-01-10T00:00:00Z, false", "c0e276ff, 2027-01-10T00:00:00Z, true", "18d8358e, 2027-01-10T00:00:00Z, false", "18d8358e, 2027-01-10T00:00:00Z, true"})
+  @CsvSource({
+    "c0e276ff, 2027-01-10T00:00:00Z, false",
+    "c0e276ff, 2027-01-10T00:00:00Z, true",
+    "18d8358e, 2027-01-10T00:00:00Z, false",
+    "18d8358e, 2027-01-10T00:00:00Z, true"
+  })
   void keepsItsTeamWithSievedKeysWindowsAndKeptEvents(
       String version, Instant date, boolean isFinalized) throws IOException {
     try (LocalCluster cluster =

@@ -19,7 +19,10 @@ class ReleasedFoldersTest {
         "8f41992a-node",
         "c0e276ff-python",
         "c0e276ff-node",
-        "c0e276ff-go", "18d8358e-python", "18d8358e-node", "18d8358e-go"
+        "c0e276ff-go",
+        "18d8358e-python",
+        "18d8358e-node",
+        "18d8358e-go"
       })
   void theAgentReadsEveryEvent(String name) throws IOException {
     ClientFolder folder = new ClientFolder(Path.of("src/test/client-folders", name));
