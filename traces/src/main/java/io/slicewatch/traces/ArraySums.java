@@ -1,7 +1,6 @@
 package io.slicewatch.traces;
 
 import io.slicewatch.rules.ast.EventDeclaration;
-import io.slicewatch.traces.Members.Kind;
 import io.slicewatch.wire.Values;
 import java.math.BigDecimal;
 import tools.jackson.core.JacksonException;
@@ -31,9 +30,10 @@ final class ArraySums {
     JsonNode array;
     try {
       array =
-          line.kind(member) == Kind.ARRAY || line.kind(member) == Kind.CELL
-              ? JSON.readTree(line.text(member))
-              : MissingNode.getInstance();
+          switch (line.kind(member)) {
+            case ARRAY, STRING, CELL -> JSON.readTree(line.text(member));
+            default -> MissingNode.getInstance();
+          };
     } catch (JacksonException e) {
       throw line.wrong(member, "which is not a JSON array: " + e.getOriginalMessage());
     }

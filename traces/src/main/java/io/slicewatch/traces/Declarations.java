@@ -27,6 +27,9 @@ public final class Declarations {
   /** The members that a name with dots leads into, such as {@code a} and {@code a.b} for a.b.c. */
   final BitSet parents = new BitSet();
 
+  /** By member, those that its name leads through, the outermost first. */
+  final int[][] parentsById;
+
   final int event;
   final int time;
   final int trace;
@@ -141,6 +144,18 @@ public final class Declarations {
         parents.set(members.add(members.name(id).substring(0, dot)));
       }
     }
+    this.parentsById =
+        IntStream.range(0, members.size()).mapToObj(this::parentsOf).toArray(int[][]::new);
+  }
+
+  /** The type and the time are never objects, so {@code event.id} can only be a name of its own. */
+  private int[] parentsOf(int id) {
+    String name = members.name(id);
+    return IntStream.range(1, name.length())
+        .filter(at -> name.charAt(at) == '.')
+        .map(dot -> members.add(name.substring(0, dot)))
+        .filter(parent -> parent != event && parent != time)
+        .toArray();
   }
 
   /** Declares a rule set's types, for a trace in the usual layout. */

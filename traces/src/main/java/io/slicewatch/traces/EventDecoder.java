@@ -144,14 +144,16 @@ final class EventDecoder {
   /** Whether part of a condition is surely false. Of a dropped event, only keys can show that. */
   private boolean fails(Selector.Test test, boolean keysOnly, int offset) {
     FieldLayout read = test.fields();
-    if (!read.isIn(line, false)
-        || (keysOnly && Arrays.stream(read.types).anyMatch(type -> type != FieldType.KEY))) {
+    if (keysOnly && Arrays.stream(read.types).anyMatch(type -> type != FieldType.KEY)) {
       return false;
     }
     Frame scratch = frame == null ? new Frame() : frame;
     frame = scratch;
     long ignoredBefore = ignored.fields;
     try {
+      if (!read.isIn(line, false)) {
+        return false;
+      }
       fields(read, false, offset);
     } catch (TraceException misfit) {
       // Reading the event refuses the line, unless no rule needs that field.
@@ -354,11 +356,12 @@ final class EventDecoder {
     int offset = start;
     int used = 0;
     for (int field = 0; field < ids.length; field++) {
-      int member = line.find(ids[field]);
-      boolean given = line.hasValue(member);
+      boolean isSkipped = keysOnly && types[field] != FieldType.KEY;
+      int member = isSkipped ? Members.ABSENT : line.find(ids[field]);
+      boolean given = isSkipped ? line.isGiven(ids[field]) : line.hasValue(member);
       Role role = layout.roles[field];
       used += given && role != Role.PRESENCE && !line.isReserved(ids[field]) ? 1 : 0;
-      if (keysOnly && types[field] != FieldType.KEY) {
+      if (isSkipped) {
         continue;
       } else if (role == Role.PRESENCE || (role == Role.OPTIONAL && !given)) {
         byte[] value = given ? PRESENT : Values.filler(types[field]);

@@ -11,6 +11,7 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.core.json.JsonFactory;
 
@@ -19,6 +20,7 @@ final class GeneralJson {
   private static final int MAX_NESTING = 500;
   private static final JsonFactory JSON =
       JsonFactory.builder()
+          .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
           .streamReadConstraints(
               StreamReadConstraints.builder()
                   .maxNestingDepth(MAX_NESTING)
@@ -55,8 +57,7 @@ final class GeneralJson {
       while (json.nextToken() == JsonToken.PROPERTY_NAME) {
         member(json, Declarations.NONE, 0);
       }
-      nested.forEach(
-          one -> line.addNested(one.id(), one.depth(), one.kind(), one.start(), one.end()));
+      addNested();
       return start + (int) json.currentLocation().getByteOffset();
     } catch (StreamConstraintsException e) {
       throw new TraceException(
@@ -66,6 +67,40 @@ final class GeneralJson {
       String cause = e.getOriginalMessage().replaceAll(" \\(start marker.*|: enable `.*", "");
       throw new TraceException(lineInObject, "", "this is not valid JSON: " + cause);
     }
+  }
+
+  /**
+   * Adds the members of the JSON object that a member's text is, and returns false if it is none.
+   * Text that is blank or {@code null} has no members.
+   */
+  boolean readInside(int member, int depth) {
+    input = Arrays.copyOfRange(line.bytes, line.starts[member], line.ends[member]);
+    inputStart = 0;
+    nested.clear();
+    if (line.bytes != unescaped) {
+      // The line still lies in the input, which has no room for more.
+      unescaped = line.copyOut();
+      size = unescaped.length - Pieces.PADDING;
+    }
+    try (JsonParser json = JSON.createParser(ObjectReadContext.empty(), input)) {
+      JsonToken first = json.nextToken();
+      while (first == JsonToken.START_OBJECT && json.nextToken() == JsonToken.PROPERTY_NAME) {
+        member(json, line.id(member), depth);
+      }
+      boolean isObject = first == JsonToken.START_OBJECT;
+      if (!(isObject || first == null || first == JsonToken.VALUE_NULL) || json.nextToken() != null) {
+        return false;
+      }
+    } catch (JacksonException notJson) {
+      return false;
+    }
+    addNested();
+    return true;
+  }
+
+  private void addNested() {
+    nested.forEach(
+        one -> line.addNested(one.id(), one.depth(), one.kind(), one.start(), one.end()));
   }
 
   /**

@@ -4,7 +4,6 @@ import static io.slicewatch.traces.JsonText.UNUSUAL;
 
 import io.slicewatch.traces.Members.Kind;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads JSON objects, and takes a short cut for those that are plainly valid.
@@ -19,7 +18,6 @@ final class JsonScanner extends Format.Scanner {
 
   private final Members line;
   private final boolean oneLineEach;
-  private @Nullable GeneralJson general;
 
   /** What {@link #endOfValue} passed last. */
   private Kind kind = Kind.NULL;
@@ -64,10 +62,7 @@ final class JsonScanner extends Format.Scanner {
     while (limit < end && bytes[limit] != '\n') {
       limit++;
     }
-    if (general == null) {
-      general = new GeneralJson(line);
-    }
-    int after = general.read(bytes, at, limit);
+    int after = line.general().read(bytes, at, limit);
     lines = recordLine;
     for (int i = at; !oneLineEach && i < after; i++) {
       lines += bytes[i] == '\n' ? 1 : 0;

@@ -3,8 +3,11 @@ package io.slicewatch.traces;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.rules.ast.RuleText;
+import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One line of a trace, whatever its format, as named slices of UTF-8. A scanner fills it and the
@@ -34,6 +37,7 @@ final class Members {
   private static final int REPEATED = -2;
   private static final int SHOWN_BYTES = 60;
   private static final int MAX_MEMBERS = 1 << 16;
+  private static final Pattern EMPTY_ARRAY = Pattern.compile("\\[\\s*]");
 
   /** Holds the values. */
   byte[] bytes = {};
@@ -59,6 +63,7 @@ final class Members {
   private final int reservedCount;
   private final int[] memberById;
   private final BitSet parents;
+  private final int[][] parentsById;
 
   /** How deep in nested objects the member with each name lies, if it is in one. */
   private final int[] depthById;
@@ -66,13 +71,18 @@ final class Members {
   /** The members that are an {@link UnknownValue}, and have a declared name or lead to one. */
   private final BitSet unknown = new BitSet();
 
+  /** The members that are no objects, and whose content has been added as if they were. */
+  private final BitSet opened = new BitSet();
+
   private byte[] path = new byte[64];
+  private @Nullable GeneralJson general;
 
   Members(Declarations declared) {
     this.names = declared.members;
     this.reservedCount = declared.reservedCount;
     this.memberById = new int[names.size()];
     this.parents = declared.parents;
+    this.parentsById = declared.parentsById;
     this.hasPaths = !parents.isEmpty();
     this.depthById = new int[names.size()];
     Arrays.fill(memberById, ABSENT);
@@ -90,10 +100,35 @@ final class Members {
       }
     }
     unknown.clear();
+    opened.clear();
     this.count = 0;
     this.values = 0;
     this.nameBytes = nameBytes;
     this.bytes = bytes;
+  }
+
+  /** The reader for what {@link JsonScanner} leaves. Jackson is loaded only once it is needed. */
+  GeneralJson general() {
+    general = general != null ? general : new GeneralJson(this);
+    return general;
+  }
+
+  /** Copies all names and values to a new array, which has only padding after them, and returns it. */
+  byte[] copyOut() {
+    ByteArrayOutputStream copy = new ByteArrayOutputStream();
+    for (int member = 0; member < count; member++) {
+      int nameStart = copy.size();
+      copy.write(nameBytes, nameStarts[member], nameEnds[member] - nameStarts[member]);
+      int start = copy.size();
+      copy.write(bytes, starts[member], ends[member] - starts[member]);
+      nameStarts[member] = nameStart;
+      nameEnds[member] = start;
+      starts[member] = start;
+      ends[member] = copy.size();
+    }
+    bytes = Arrays.copyOf(copy.toByteArray(), copy.size() + Pieces.PADDING);
+    nameBytes = bytes;
+    return bytes;
   }
 
   /** The number of a name that is declared or reserved, or -1. */
@@ -165,25 +200,57 @@ final class Members {
     ids = Arrays.copyOf(ids, 2 * count);
   }
 
-  /** The member with a name, or {@link #ABSENT}. */
+  /**
+   * The member with a name, or {@link #ABSENT}. This may move {@link #bytes}.
+   *
+   * @throws TraceException if the line may have it, but it cannot be read
+   */
   int find(int id) {
-    int member = id == Declarations.NONE ? ABSENT : memberById[id];
-    if (member == REPEATED) {
+    if (id == Declarations.NONE) {
+      return ABSENT;
+    }
+    for (int i = 0; hasPaths && memberById[id] == ABSENT && i < parentsById[id].length; i++) {
+      open(givenOnce(parentsById[id][i]), id);
+    }
+    return givenOnce(id);
+  }
+
+  private int givenOnce(int id) {
+    if (memberById[id] == REPEATED) {
       throw new TraceException(1, names.name(id), "is given twice");
     }
-    return member == ABSENT && id != Declarations.NONE && hasUnknown() ? unknownAround(id) : member;
+    return memberById[id];
+  }
+
+  /** Adds the members of a JSON object that is written in a string or a cell. */
+  private void open(int parent, int wantedId) {
+    if (!hasValue(parent) || kind(parent) == Kind.OBJECT || opened.get(parent)) {
+      return;
+    }
+    boolean isOpen =
+        switch (kind(parent)) {
+          case STRING, CELL -> general().readInside(parent, depthById[ids[parent]] + 1);
+          // Some languages write an empty map so.
+          case ARRAY -> EMPTY_ARRAY.matcher(text(parent)).matches();
+          default -> false;
+        };
+    if (!isOpen) {
+      throw new TraceException(
+          1,
+          names.name(wantedId),
+          "cannot be read, since '%s' is %s. Dots lead only into an object, or a string that holds one as JSON"
+              .formatted(name(parent), shown(parent, "an array")));
+    }
+    opened.set(parent);
+  }
+
+  /** Whether a name has a value among the members that have been found so far. */
+  boolean isGiven(int id) {
+    return memberById[id] >= 0 && hasValue(memberById[id]);
   }
 
   boolean hasUnknown() {
     return !unknown.isEmpty();
-  }
-
-  /** The unknown value that a path leads into, or {@link #ABSENT}. */
-  private int unknownAround(int id) {
-    return unknown.stream()
-        .filter(member -> names.name(id).startsWith(name(member) + "."))
-        .findFirst()
-        .orElse(ABSENT);
   }
 
   /** Whether a member is there, and is neither null nor an empty cell. */
@@ -213,19 +280,20 @@ final class Members {
 
   /** An error that shows a member's value and goes on with {@code problem}. */
   TraceException wrong(int member, String problem) {
+    return new TraceException(
+        1, name(member), "is " + shown(member, "an object or an array") + ", " + problem);
+  }
+
+  private String shown(int member, String ifNested) {
     int length = ends[member] - starts[member];
     String text = new String(bytes, starts[member], Math.min(length, SHOWN_BYTES), UTF_8);
     text += length > SHOWN_BYTES ? "..." : "";
-    String shown =
-        switch (kind(member)) {
-          case STRING, CELL -> RuleText.quote(text);
-          case OBJECT, ARRAY ->
-              unknown.get(member)
-                  ? "a value that its feed left out or cannot read"
-                  : "an object or an array";
-          case BROKEN -> "a string with half of a surrogate pair";
-          default -> text;
-        };
-    return new TraceException(1, name(member), "is " + shown + ", " + problem);
+    return switch (kind(member)) {
+      case STRING, CELL -> RuleText.quote(text);
+      case OBJECT, ARRAY ->
+          unknown.get(member) ? "a value that its feed left out or cannot read" : ifNested;
+      case BROKEN -> "a string with half of a surrogate pair";
+      default -> text;
+    };
   }
 }

@@ -65,7 +65,7 @@ class SpellingsTest {
       textBlock =
           """
           "caller":null                        | is missing
-          "caller":[{"name":"ann"}]            | is missing
+          "caller":[{"name":"ann"}]            | cannot be read, since 'caller' is an array
           "name":"ann"                         | is missing
           "caller":{"name":null}               | is null
           "caller":{"name":{"first":"ann"}}    | is an object or an array
