@@ -27,6 +27,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -40,6 +41,9 @@ final class ExportReader {
   private static final JsonNodeFactory JSON = JsonNodeFactory.instance;
   private static final long MAX_SEQUENCE = 1L << 60;
   private static final int MAX_TYPE_CHARS = 4096;
+
+  /** OpenTelemetry's conventions make these arrays, since a header may be given several times. */
+  private static final Pattern CAPTURED_HEADER = Pattern.compile("\\.(header|metadata)\\.");
 
   private final boolean isJson;
   private final long arrivedNs;
@@ -145,7 +149,14 @@ final class ExportReader {
 
   private static ObjectNode members(List<KeyValue> attributes) {
     ObjectNode object = JSON.objectNode();
-    attributes.forEach(attribute -> object.set(attribute.getKey(), json(attribute.getValue())));
+    for (KeyValue attribute : attributes) {
+      List<AnyValue> values = attribute.getValue().getArrayValue().getValuesList();
+      boolean isOneHeader =
+          !values.isEmpty()
+              && CAPTURED_HEADER.matcher(attribute.getKey()).find()
+              && values.stream().allMatch(values.getFirst()::equals);
+      object.set(attribute.getKey(), json(isOneHeader ? values.getFirst() : attribute.getValue()));
+    }
     return object;
   }
 

@@ -73,6 +73,26 @@ class ExportHandlerTest {
   }
 
   @Test
+  void aCapturedHeaderWithOneValueIsThatValue() throws Exception {
+    String attribute = "{'key':'%s','value':{'arrayValue':{'values':[%s]}}}";
+    String one = "{'stringValue':'o1'}";
+    String attributes =
+        String.join(
+            ",",
+            attribute.formatted("http.request.header.x-order", one),
+            attribute.formatted("rpc.grpc.request.metadata.order", one + "," + one),
+            attribute.formatted("http.response.header.via", one + ",{'stringValue':'o2'}"),
+            attribute.formatted("amounts", "{'intValue':'5'}"));
+    String span = "{'name':'pay','endTimeUnixNano':'5','attributes':[" + attributes + "]}";
+    String body = "{'resourceSpans':[{'scopeSpans':[{'spans':[" + span + "]}]}]}";
+
+    assertThat(post("traces", body.replace('\'', '"').getBytes(UTF_8), "Accept", "*/*")).isEqualTo(200);
+
+    assertThat(new String(relayed.getFirst().entry().value(), UTF_8).replace('"', '\''))
+        .contains("x-order':'o1'", "metadata.order':'o1'", "via':['o1','o2']", "'amounts':[5]");
+  }
+
+  @Test
   void theRecordsOfARetryAreNeverNew() throws Exception {
     for (int i = 0; i < 2; i++) {
       assertThat(post("logs", TWO_ALIKE, "Accept", "*/*")).isEqualTo(200);
