@@ -1,12 +1,17 @@
 package io.slicewatch.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.syntax.RuleException;
+import io.slicewatch.rules.syntax.RuleFile;
 import io.slicewatch.traces.ruletest.Coverage;
 import io.slicewatch.traces.ruletest.Script;
 import io.slicewatch.traces.ruletest.ScriptParser;
 import io.slicewatch.traces.ruletest.ScriptRunner;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -37,7 +42,8 @@ final class TestCommand implements Callable<Integer> {
       arity = "1..*",
       description = {
         "Rule files, which are one scope, and .tests files. With only one kind given, NAME.rules"
-            + " and NAME.tests find each other. A folder stands for the .tests files in it."
+            + " and NAME.tests find each other. A folder stands for all such files in it and its"
+            + " subfolders."
       })
   List<Path> paths = List.of();
 
@@ -54,7 +60,9 @@ final class TestCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     for (Map.Entry<List<Path>, List<Path>> suite : suites().entrySet()) {
-      run(RuleFiles.compile(suite.getKey()), suite.getValue());
+      List<Path> rules = suite.getKey();
+      // A file with no tests may only declare events.
+      run(suite.getValue().isEmpty() ? RuleFiles.declarations(rules) : RuleFiles.compile(rules), suite.getValue());
     }
     if (passed + failed == 0) {
       throw CommandFailure.badInput("there are no tests. Put them in NAME.tests beside NAME.rules");
@@ -71,18 +79,20 @@ final class TestCommand implements Callable<Integer> {
 
   /** The test files for each scope of rule files. */
   private Map<List<Path>, List<Path>> suites() throws IOException {
-    List<Path> rules = new ArrayList<>();
-    List<Path> tests = new ArrayList<>();
-    for (Path path : paths) {
-      if (Files.isDirectory(path)) {
-        try (Stream<Path> inside = Files.list(path)) {
-          inside.filter(TestCommand::isTests).sorted().forEach(tests::add);
-        }
+    List<Path> folders = paths.stream().filter(Files::isDirectory).toList();
+    List<Path> files = paths.stream().filter(path -> !folders.contains(path)).toList();
+    List<Path> rules = files.stream().filter(file -> !has(file, TESTS)).toList();
+    List<Path> tests = new ArrayList<>(files.stream().filter(file -> has(file, TESTS)).toList());
+    Map<List<Path>, List<Path>> suites = new LinkedHashMap<>();
+    for (Path folder : folders) {
+      List<Path> inside = rules.isEmpty() ? filesIn(folder, RULES) : List.of();
+      if (compileAlone(inside)) {
+        inside.forEach(file -> suites.put(List.of(file), List.of()));
+        tests.addAll(filesIn(folder, TESTS));
       } else {
-        (isTests(path) ? tests : rules).add(path);
+        suites.put(inside, filesIn(folder, TESTS));
       }
     }
-    Map<List<Path>, List<Path>> suites = new LinkedHashMap<>();
     if (rules.isEmpty()) {
       tests.forEach(test -> suites.put(List.of(sibling(test, RULES)), List.of(test)));
     } else if (tests.isEmpty()) {
@@ -94,8 +104,33 @@ final class TestCommand implements Callable<Integer> {
     return suites;
   }
 
-  private static boolean isTests(Path file) {
-    return file.toString().toLowerCase(Locale.ROOT).endsWith(TESTS);
+  /** Leaves out what is hidden, such as an editor's copies, or those of a mounted ConfigMap. */
+  private static List<Path> filesIn(Path folder, String extension) throws IOException {
+    try (Stream<Path> inside = Files.walk(folder, FileVisitOption.FOLLOW_LINKS)) {
+      return inside
+          .filter(file -> has(file, extension) && !Files.isDirectory(file))
+          .filter(file -> !("/" + folder.relativize(file)).contains("/."))
+          .sorted()
+          .toList();
+    } catch (UncheckedIOException e) {
+      throw requireNonNull(e.getCause());
+    }
+  }
+
+  /** Files that do may be unrelated, and declare one event in different ways. */
+  private static boolean compileAlone(List<Path> files) throws IOException {
+    try {
+      for (RuleFile file : RuleFiles.read(files)) {
+        var _ = RuleSet.compile(List.of(file));
+      }
+      return true;
+    } catch (RuleException needsOthersOrIsWrong) {
+      return false;
+    }
+  }
+
+  private static boolean has(Path file, String extension) {
+    return file.toString().toLowerCase(Locale.ROOT).endsWith(extension);
   }
 
   private static Path sibling(Path file, String extension) {
