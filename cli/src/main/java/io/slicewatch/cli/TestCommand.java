@@ -62,7 +62,9 @@ final class TestCommand implements Callable<Integer> {
     for (Map.Entry<List<Path>, List<Path>> suite : suites().entrySet()) {
       List<Path> rules = suite.getKey();
       // A file with no tests may only declare events.
-      run(suite.getValue().isEmpty() ? RuleFiles.declarations(rules) : RuleFiles.compile(rules), suite.getValue());
+      run(
+          suite.getValue().isEmpty() ? RuleFiles.declarations(rules) : RuleFiles.compile(rules),
+          suite.getValue());
     }
     if (passed + failed == 0) {
       throw CommandFailure.badInput("there are no tests. Put them in NAME.tests beside NAME.rules");

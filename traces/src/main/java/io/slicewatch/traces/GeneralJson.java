@@ -88,7 +88,8 @@ final class GeneralJson {
         member(json, line.id(member), depth);
       }
       boolean isObject = first == JsonToken.START_OBJECT;
-      if (!(isObject || first == null || first == JsonToken.VALUE_NULL) || json.nextToken() != null) {
+      if (!(isObject || first == null || first == JsonToken.VALUE_NULL)
+          || json.nextToken() != null) {
         return false;
       }
     } catch (JacksonException notJson) {

@@ -113,7 +113,9 @@ final class Members {
     return general;
   }
 
-  /** Copies all names and values to a new array, which has only padding after them, and returns it. */
+  /**
+   * Copies all names and values to a new array, which has only padding after them, and returns it.
+   */
   byte[] copyOut() {
     ByteArrayOutputStream copy = new ByteArrayOutputStream();
     for (int member = 0; member < count; member++) {

@@ -64,7 +64,8 @@ class PathsIntoTextTest {
     RecordDecoder decoder = new RecordDecoder(new Declarations(RULES), new Sources());
     for (String line : bothScanners("changed", "'details':" + details)) {
       assertThatThrownBy(() -> decoder.decode(line.getBytes(UTF_8), 0))
-          .hasMessageStartingWith("line 1: field 'details.state.status' cannot be read, since 'det");
+          .hasMessageStartingWith(
+              "line 1: field 'details.state.status' cannot be read, since 'det");
       assertThat(decoder.salvageKeys()).isTrue();
     }
   }

@@ -86,7 +86,8 @@ class ExportHandlerTest {
     String span = "{'name':'pay','endTimeUnixNano':'5','attributes':[" + attributes + "]}";
     String body = "{'resourceSpans':[{'scopeSpans':[{'spans':[" + span + "]}]}]}";
 
-    assertThat(post("traces", body.replace('\'', '"').getBytes(UTF_8), "Accept", "*/*")).isEqualTo(200);
+    assertThat(post("traces", body.replace('\'', '"').getBytes(UTF_8), "Accept", "*/*"))
+        .isEqualTo(200);
 
     assertThat(new String(relayed.getFirst().entry().value(), UTF_8).replace('"', '\''))
         .contains("x-order':'o1'", "metadata.order':'o1'", "via':['o1','o2']", "'amounts':[5]");
