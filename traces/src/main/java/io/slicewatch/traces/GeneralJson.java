@@ -77,11 +77,9 @@ final class GeneralJson {
     input = Arrays.copyOfRange(line.bytes, line.starts[member], line.ends[member]);
     inputStart = 0;
     nested.clear();
-    if (line.bytes != unescaped) {
-      // The line still lies in the input, which has no room for more.
-      unescaped = line.copyOut();
-      size = unescaped.length - Pieces.PADDING;
-    }
+    // The line may still lie in the input, which has no room for more.
+    unescaped = line.copyOut();
+    size = unescaped.length - Pieces.PADDING;
     try (JsonParser json = JSON.createParser(ObjectReadContext.empty(), input)) {
       JsonToken first = json.nextToken();
       while (first == JsonToken.START_OBJECT && json.nextToken() == JsonToken.PROPERTY_NAME) {
