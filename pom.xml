@@ -242,6 +242,10 @@
         <version>3.5.4</version>
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED -Xmx3g -XX:ErrorFile=${java.io.tmpdir}/slicewatch-test-crash-%p.log</argLine>
+          <!-- No test emits before its cluster is founded. -->
+          <environmentVariables>
+            <SLICEWATCH_NO_PAST>1</SLICEWATCH_NO_PAST>
+          </environmentVariables>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
         </configuration>
       </plugin>

@@ -8,6 +8,7 @@ A default is the choice that cannot give a wrong verdict, lose data or hide a fa
 | The user says | Switch | If that is untrue |
 |---|---|---|
 | No earlier event matters | `rules apply --fresh`, `rules backtest --fresh`, `new key` | False violations |
+| No event came before this cluster | `--no-past`, `SLICEWATCH_NO_PAST=1` | False violations |
 | Only Java emitters send this type | `rules backtest --emitted` | False violations, for want of what was posted |
 | These are all the cluster's files | `rules apply --prune` | The rules in the team's other files go, with their instances |
 | The topic has only these types | `kafka --types` | Nothing waits for the others, which gives false violations |

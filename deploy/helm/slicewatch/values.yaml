@@ -20,6 +20,9 @@ node:
   storage: 50Gi
   storageClass: ""
   port: 7400
+  # True only if no application ran before this cluster, as in a trial. Its first rules are then
+  # exact at once, and otherwise their past is a gap. It counts only when the cluster is founded.
+  noPast: false
   # More options, such as --source-wait=60s.
   args: []
   nodeSelector: {}

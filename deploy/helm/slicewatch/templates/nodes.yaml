@@ -82,6 +82,7 @@ spec:
             - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: NODE_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
             - {name: ZONE, value: {{ quote $zone }}}
+            - {name: SLICEWATCH_NO_PAST, value: {{ quote (.Values.node.noPast | default false) }}}
           ports: [{name: https, containerPort: {{ .Values.node.port }}}]
           readinessProbe:
             httpGet: {path: /readyz, port: https, scheme: HTTPS}

@@ -6,6 +6,7 @@ import io.slicewatch.cluster.node.NodeConfig;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -46,6 +47,17 @@ final class FoundingOptions {
       description = "For a new cluster: how many shards to start with. Default: by its cores.")
   int shards;
 
+  // Makes the first rules exact at once. It is off because applications usually ran before their
+  // cluster, and an event from then may excuse a failure. Set it for tests and trials, whose
+  // applications start later. See journal/past-of-new-rules.md.
+  @Option(
+      names = "--no-past",
+      description =
+          "For a new cluster: no event came before it, so a rule has no past to doubt until its events arrive. SLICEWATCH_NO_PAST=1 says the same.")
+  boolean noPast;
+
+  static final String NO_PAST_VARIABLE = "SLICEWATCH_NO_PAST";
+
   static final String HOW_TO_CHANGE =
       "For another source wait, found a new cluster with it, and restore a backup there";
 
@@ -58,12 +70,24 @@ final class FoundingOptions {
             clusterId,
             sourceWait == null ? defaults.sourceWaitNs() : sourceWait.toNanos(),
             keepVerdicts == null ? defaults.verdictRetentionNs() : keepVerdicts.toNanos(),
-            defaults.values());
+            noPast || isNoPastInEnvironment() ? Map.of(Settings.NO_PAST, "") : defaults.values());
     return new NodeConfig.Founding(settings, members, Map.of(), lanes, shards);
   }
 
-  /** The same options, as words for a node's command line. */
+  /** Nodes inherit the variable. Unlike the option, it may also be set for those that join. */
+  private static boolean isNoPastInEnvironment() {
+    String value = System.getenv().getOrDefault(NO_PAST_VARIABLE, "").strip();
+    return switch (value.toLowerCase(Locale.ROOT)) {
+      case "1", "true" -> true;
+      case "", "0", "false" -> false;
+      default ->
+          throw CommandFailure.badInput(NO_PAST_VARIABLE + " must be 1 or 0, and not " + value);
+    };
+  }
+
+  /** The same options, as words for a node's command line. Bad ones are refused. */
   List<String> arguments() {
+    var _ = isNoPastInEnvironment();
     if (Math.min(lanes, shards) < 0 || Math.max(lanes, shards) > MAX_PARTS) {
       throw CommandFailure.badInput("--lanes and --shards go up to " + MAX_PARTS);
     }
@@ -75,6 +99,9 @@ final class FoundingOptions {
     }
     if (shards > 0) {
       words.add("--shards=" + shards);
+    }
+    if (noPast) {
+      words.add("--no-past");
     }
     return words;
   }

@@ -216,7 +216,7 @@ final class NodeCommand implements Callable<Integer> {
     }
     if (!foundingOptions.arguments().isEmpty() && !init && bootstrap == null) {
       throw CommandFailure.badInput(
-          "--source-wait, --keep-verdicts, --lanes and --shards go with --init. "
+          "--source-wait, --keep-verdicts, --no-past, --lanes and --shards go with --init. "
               + FoundingOptions.HOW_TO_CHANGE);
     }
     if (port != null && (port < 1 || port > 65_535)) {

@@ -13,7 +13,7 @@ class DemoTest {
   void showsTheReadmesAlertAndTakesItsNodesAlongWhenStopped() throws IOException {
     String port = "" + LocalCluster.freePorts(3);
     Process demo =
-        Processes.command("demo", "--port", port, "--seconds", "300")
+        Processes.commandAsTyped("demo", "--port", port, "--seconds", "300")
             .redirectError(ProcessBuilder.Redirect.DISCARD)
             .start();
     List<ProcessHandle> nodes;

@@ -68,7 +68,7 @@ class KubernetesTest {
     api = kubernetes.client;
     port = LocalCluster.freePorts(1);
     String values =
-        "image=slicewatch,kubernetesName=test,node.cores=1,node.memory=512Mi,node.port=";
+        "image=slicewatch,kubernetesName=test,node.noPast=true,node.cores=1,node.memory=512Mi,node.port=";
     kubernetes.helm("install", "sw", CHART, "--set", values + port).outIfOk();
 
     Path secrets = folder.resolve("secrets");

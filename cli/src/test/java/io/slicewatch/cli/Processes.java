@@ -42,6 +42,14 @@ final class Processes {
     command.addAll(List.of(words));
     ProcessBuilder builder = new ProcessBuilder(command);
     builder.environment().keySet().removeIf(name -> name.startsWith("SLICEWATCH_"));
+    builder.environment().put(FoundingOptions.NO_PAST_VARIABLE, "1");
+    return builder;
+  }
+
+  /** Runs with the product's defaults, where {@link #command} founds clusters with no past. */
+  static ProcessBuilder commandAsTyped(String... words) {
+    ProcessBuilder builder = command(words);
+    builder.environment().remove(FoundingOptions.NO_PAST_VARIABLE);
     return builder;
   }
 

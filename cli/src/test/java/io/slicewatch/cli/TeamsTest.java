@@ -226,7 +226,7 @@ class TeamsTest {
   }
 
   private ProcessBuilder inShell(String command) {
-    ProcessBuilder builder = Processes.command().directory(folder.toFile());
+    ProcessBuilder builder = Processes.commandAsTyped().directory(folder.toFile());
     String program = builder.command().stream().collect(Collectors.joining("' '", "'", "'"));
     builder.environment().putAll(exported);
     builder.environment().put("no_proxy", "*");

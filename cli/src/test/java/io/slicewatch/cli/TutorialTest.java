@@ -64,7 +64,7 @@ class TutorialTest {
   }
 
   private Process start(String command) throws IOException {
-    return Processes.command(command.split(" ", -1))
+    return Processes.commandAsTyped(command.split(" ", -1))
         .directory(folder.toFile())
         .redirectError(ProcessBuilder.Redirect.INHERIT)
         .start();

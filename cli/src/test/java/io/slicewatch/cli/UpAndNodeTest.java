@@ -261,6 +261,32 @@ class UpAndNodeTest {
         .containsIgnoringCase("Retry-After: 0");
   }
 
+  @Test
+  @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void byDefaultTheFirstRulesHaveAPastAndWaitForASecondNode() throws IOException {
+    int port = LocalCluster.freePorts(2);
+    String first = "127.0.0.1:" + port;
+    String data = "--data=" + folder.resolve("first");
+    ProcessBuilder founder =
+        Processes.commandAsTyped("node", data, "--port=" + port, "--memory=512m", "--init");
+    founder.environment().put(FoundingOptions.NO_PAST_VARIABLE, "perhaps");
+    assertRefused(Processes.run(founder, ""), "SLICEWATCH_NO_PAST must be 1 or 0");
+    founder.environment().remove(FoundingOptions.NO_PAST_VARIABLE);
+    started.add(founder.redirectError(ProcessBuilder.Redirect.DISCARD).start());
+    String rules = "event a(k: key) rule r per k { expect a at most once }";
+    String body = "{\"files\":{\"r\":\"" + rules + "\"}}";
+    String put = "PUT /v1/rules HTTP/1.0\r\nContent-Length: " + body.length() + "\r\n\r\n" + body;
+
+    String alone = eventually(() -> answerTo(port, put), text -> text.matches("(?s).*(second|past).*"));
+    assertThat(alone).contains(" 503 ", "needs a second node");
+    startNode("second", port + 1, "--join=" + first);
+    ClusterClient client = new ClusterClient(List.of(first), null);
+    eventually(() -> client.isReady(first), ready -> ready);
+
+    JsonNode applied = client.applyRules(Map.of("r", rules), false, false);
+    assertThat(applied.at("/rules/0/past_is_gap").asBoolean()).isTrue();
+  }
+
   private static String answerTo(int port, String request) {
     try (Socket client = connectAtOnce(port)) {
       client.getOutputStream().write(request.getBytes(UTF_8));

@@ -8,6 +8,7 @@ import io.slicewatch.cluster.map.Command.LaneMarked;
 import io.slicewatch.cluster.map.Command.LanePast;
 import io.slicewatch.cluster.map.FileHistory;
 import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.map.PastTypes;
 import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.map.Revision;
 import io.slicewatch.cluster.map.RuleEdit;
@@ -228,7 +229,9 @@ final class Changes {
     boolean sameRules =
         RuleEdit.NONE.equals(change.edit())
             && change.suspended().keySet().containsAll(map.inForce().suspended().keySet());
-    Change done = change.putInForce(sameRules ? Set.of() : Collections.unmodifiableSet(types));
+    Change done =
+        change.putInForce(
+            sameRules ? Set.of() : PastTypes.forChange(map, Collections.unmodifiableSet(types)));
     return plan.map().with(done).withNewLanes(0);
   }
 

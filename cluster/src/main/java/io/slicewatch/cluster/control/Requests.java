@@ -15,6 +15,7 @@ import io.slicewatch.cluster.map.LaneLoad;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.LogCommand;
 import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.map.PastTypes;
 import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.map.Revision;
 import io.slicewatch.cluster.map.Settings;
@@ -164,6 +165,10 @@ final class Requests {
       return new OperatorReply.InForce(change.number(), change.effectiveNs(), past);
     } else if (change.number() > rules.after() || Changes.suspendsSince(map, rules.after())) {
       return new OperatorReply.Overtaken();
+    } else if (map.logs().isEmpty() && !rules.fresh() && PastTypes.areAll(map)) {
+      // Only lanes can give a change the time at which its past ends.
+      return new OperatorReply.Refused(
+          "nothing was changed: the cluster needs a second node first", true);
     }
     for (String file : rules.ruleFiles().keySet()) {
       String team = TeamNames.teamOfFile(file);

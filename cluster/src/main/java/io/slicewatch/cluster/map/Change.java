@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param suspended by name, why each of these files' rules does not run from this change on
  * @param fresh whether the operator declared that new and changed rules have no past
  * @param effectiveNs 1 ns after the greatest marker, or {@link #UNDECIDED}
- * @param typesBefore the event types that any lane accepted with an earlier time
+ * @param typesBefore the event types that {@linkplain PastTypes#forChange have a past}
  * @param adjusts whether an edit of only messages and limits applies in place. A change that
  *     release 0.1.0 stored lacks this, and must link to the versions that it did then
  * @param placesByOwnKey see {@link io.slicewatch.rules.program.AppliedRules#placesByOwnKey}. A

@@ -29,6 +29,20 @@ public final class PastTypes {
 
   private PastTypes() {}
 
+  /**
+   * Whether every type has a past, because applications may have run before the cluster did. Nodes
+   * below level 3 do not know {@link AppliedRules#EVERY_TYPE}.
+   */
+  public static boolean areAll(ClusterMap map) {
+    return map.level() >= Release.THIRD_LEVEL
+        && !map.settings().values().containsKey(Settings.NO_PAST);
+  }
+
+  /** The types that have a past for the next change of rules, given those that lanes have used. */
+  public static Set<String> forChange(ClusterMap map, Set<String> used) {
+    return areAll(map) ? Set.of(AppliedRules.EVERY_TYPE) : used;
+  }
+
   /** Stands for a spelling that cannot be logged as it is. It must never change. */
   public static String hashed(String spelling) {
     long hash = Hashing.komihash5_0().hashBytesToLong(spelling.getBytes(UTF_8));

@@ -24,6 +24,9 @@ public record Settings(
   /** Among the values: that backup's {@link FormerDeclarations}, as JSON. It never changes. */
   public static final String FORMER_DECLARATIONS = "restored-declarations";
 
+  /** Among the values: the founder stated that no event came before this cluster. */
+  public static final String NO_PAST = "no-past";
+
   /** Among the values: another {@link #crowd}, with which tests crowd a lane with few sources. */
   public static final String CROWD = "lane.crowd";
 

@@ -349,7 +349,8 @@ public final class RuleDesk implements Actor {
     Set<String> past =
         done.apply.request.fresh()
             ? Set.of()
-            : PastTypes.of(done.firstUseNs, programs.latest(done.base), done.rules);
+            : PastTypes.forChange(
+                done.base, PastTypes.of(done.firstUseNs, programs.latest(done.base), done.rules));
     return applied(done, done.base.changes().getLast().number() + 1, 0, past);
   }
 
@@ -362,7 +363,7 @@ public final class RuleDesk implements Actor {
     Program present = programs.of(done.base, done.base.inForce().number());
     Map<String, Boolean> hasPast = new HashMap<>();
     for (Rule rule : done.rules.rules()) {
-      hasPast.put(rule.name(), rule.eventNames().stream().anyMatch(typesBefore::contains));
+      hasPast.put(rule.name(), !AppliedRules.eventsWithAPast(rule, typesBefore).isEmpty());
     }
     List<RuleChange> changes = changes(done);
     List<RuleOutcome> outcomes =

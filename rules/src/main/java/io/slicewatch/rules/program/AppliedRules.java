@@ -1,17 +1,20 @@
 package io.slicewatch.rules.program;
 
 import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.ast.Rule;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One entry in the history of a cluster's rules.
  *
  * @param fromNs the effective time of the change, or {@link #PENDING}
- * @param acceptedTypes the names of the event types that the cluster accepted before that time. For
- *     a new or changed rule that uses one, the past is a gap. Empty for {@code --fresh}.
+ * @param pastTypes the names of the event types that may have had events before that time, or
+ *     {@link #EVERY_TYPE}. For a new or changed rule that uses one, the past is a gap. Empty for
+ *     {@code --fresh}.
  * @param retired the indexes of replaced versions that have no instance left, and stop here
  * @param earlyStopsNs by index, versions of removed rules that are to stop at an earlier time than
  *     that of their removal
@@ -30,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 public record AppliedRules(
     RuleSet rules,
     long fromNs,
-    Set<String> acceptedTypes,
+    Set<String> pastTypes,
     Set<Integer> retired,
     Map<Integer, Long> earlyStopsNs,
     Map<String, String> suspended,
@@ -42,18 +45,28 @@ public record AppliedRules(
   /** The time of a change that lanes already route for, but whose time is not yet fixed. */
   public static final long PENDING = Long.MAX_VALUE;
 
+  /** Among the {@link #pastTypes}, it stands for all of them. No event can have this name. */
+  public static final String EVERY_TYPE = "*";
+
+  /** Those of a rule's events that have a past, given a change's {@link #pastTypes}. */
+  public static Set<String> eventsWithAPast(Rule rule, Set<String> pastTypes) {
+    return rule.eventNames().stream()
+        .filter(event -> pastTypes.contains(EVERY_TYPE) || pastTypes.contains(event))
+        .collect(Collectors.toUnmodifiableSet());
+  }
+
   /** A change that stops nothing early. */
   public AppliedRules(
       RuleSet rules,
       long fromNs,
-      Set<String> acceptedTypes,
+      Set<String> pastTypes,
       Set<Integer> retired,
       @Nullable List<String> removed,
       boolean adjusts) {
     this(
         rules,
         fromNs,
-        acceptedTypes,
+        pastTypes,
         retired,
         Map.of(),
         Map.of(),
@@ -65,8 +78,8 @@ public record AppliedRules(
   }
 
   /** A whole set of rules. */
-  public AppliedRules(RuleSet rules, long fromNs, Set<String> acceptedTypes) {
-    this(rules, fromNs, acceptedTypes, Set.of(), null, true);
+  public AppliedRules(RuleSet rules, long fromNs, Set<String> pastTypes) {
+    this(rules, fromNs, pastTypes, Set.of(), null, true);
   }
 
   /** Returns this change with another {@link #placesByOwnKey}. */
@@ -74,7 +87,7 @@ public record AppliedRules(
     return new AppliedRules(
         rules,
         fromNs,
-        acceptedTypes,
+        pastTypes,
         retired,
         earlyStopsNs,
         suspended,
@@ -90,7 +103,7 @@ public record AppliedRules(
     return new AppliedRules(
         rules,
         fromNs,
-        acceptedTypes,
+        pastTypes,
         retired,
         earlyStopsNs,
         suspended,
@@ -103,7 +116,7 @@ public record AppliedRules(
 
   /** The history of rules that start at a time, before which any of their events may be unseen. */
   public static List<AppliedRules> startingAt(RuleSet rules, long fromNs, boolean isPastAGap) {
-    Set<String> unseen = isPastAGap ? rules.events().keySet() : Set.of();
+    Set<String> unseen = isPastAGap ? Set.of(EVERY_TYPE) : Set.of();
     return List.of(
         always(RuleSet.EMPTY), new AppliedRules(rules, fromNs, unseen).placingByOwnKey(true));
   }

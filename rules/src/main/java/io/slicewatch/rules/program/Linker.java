@@ -255,10 +255,9 @@ final class Linker {
   }
 
   private VersionHistory add(Rule rule, AppliedRules change) {
-    Set<String> accepted = new HashSet<>(rule.eventNames());
-    accepted.retainAll(change.acceptedTypes());
+    Set<String> past = AppliedRules.eventsWithAPast(rule, change.pastTypes());
     VersionHistory version =
-        new VersionHistory(versions.size(), RuleKey.of(rule), rule, change, accepted);
+        new VersionHistory(versions.size(), RuleKey.of(rule), rule, change, past);
     versions.add(version);
     versionsByName.computeIfAbsent(rule.name(), _ -> new ArrayList<>()).add(version);
     current.put(rule.name(), version);

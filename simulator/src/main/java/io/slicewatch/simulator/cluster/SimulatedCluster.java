@@ -55,12 +55,12 @@ public final class SimulatedCluster {
     this.shape = shape;
     this.clusterId = world.newRandom().nextLong();
     long retentionNs = Settings.defaults(clusterId).verdictRetentionNs();
-    Settings settings =
-        new Settings(
-            clusterId,
-            shape.sourceWait().toNanos(),
-            retentionNs,
-            shape.isCrowded() ? Map.of(Settings.CROWD, "1") : Map.of());
+    // No simulated application runs before its cluster does.
+    Map<String, String> values = new TreeMap<>(Map.of(Settings.NO_PAST, ""));
+    if (shape.isCrowded()) {
+      values.put(Settings.CROWD, "1");
+    }
+    Settings settings = new Settings(clusterId, shape.sourceWait().toNanos(), retentionNs, values);
     this.map = ClusterMap.empty(settings).withVersion(-1);
     world.network().addObserver(this::observe);
     for (int node = 0; node < shape.nodes(); node++) {

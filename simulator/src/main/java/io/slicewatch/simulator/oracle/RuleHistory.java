@@ -11,6 +11,7 @@ import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.Deadline;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -173,8 +174,9 @@ final class RuleHistory {
       if (rule != null) {
         boolean hasPast =
             !change.fresh()
-                && rule.triggers().stream()
-                    .anyMatch(on -> change.typesBefore().contains(on.event()));
+                && (change.typesBefore().contains(AppliedRules.EVERY_TYPE)
+                    || rule.triggers().stream()
+                        .anyMatch(on -> change.typesBefore().contains(on.event())));
         version.successors.add(new Successor(fromNs, rule, hasPast));
       }
       version.removedNs = Math.min(version.removedNs, rule == null ? fromNs : Long.MAX_VALUE);

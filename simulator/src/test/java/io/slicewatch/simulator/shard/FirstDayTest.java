@@ -1,0 +1,80 @@
+package io.slicewatch.simulator.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.cluster.control.OperatorReply;
+import io.slicewatch.cluster.control.OperatorReply.RuleOutcome;
+import io.slicewatch.cluster.control.OperatorRequest;
+import io.slicewatch.cluster.map.Author;
+import io.slicewatch.cluster.map.Settings;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A rule whose events the cluster has never accepted, beside applications that ran before it. */
+class FirstDayTest {
+  private static final String EVENTS = "event charged(order: key) event refunded(order: key) ";
+  private static final Map<String, String> RULES =
+      Map.of(
+          "all", EVENTS + "rule paid per order { expect refunded only after charged within 20s }");
+
+  @ParameterizedTest
+  @CsvSource({"false, false, true", "false, true, false", "true, false, false"})
+  void aRefundOfAnEarlierChargeIsASuspectUnlessThePastIsDenied(
+      boolean noPast, boolean fresh, boolean isGap) {
+    try (ShardRig rig = cluster(noPast)) {
+      for (boolean dryRun : List.of(true, false)) {
+        assertThat(apply(rig, fresh, dryRun).rules())
+            .containsExactly(new RuleOutcome("paid", RuleOutcome.Kind.ADDED, isGap));
+      }
+      var shop = rig.source("shop", "refunded");
+      rig.run(1);
+      shop.emit("refunded", Map.of("order", "early"));
+      rig.run(25);
+      shop.emit("refunded", Map.of("order", "late"));
+      rig.run(3);
+
+      assertThat(rig.violated("paid", "order"))
+          .isEqualTo(isGap ? List.of("late") : List.of("early", "late"));
+      assertThat(suspects(rig)).isEqualTo(isGap ? List.of("early") : List.of());
+    }
+  }
+
+  @Test
+  void aResumedRuleHasAPastToo() {
+    try (ShardRig rig = cluster(false)) {
+      apply(rig, true, false);
+      for (boolean resume : List.of(false, true)) {
+        rig.operator.await(
+            new OperatorRequest.SuspendRules(
+                List.of("paid"), resume, new Author("", "")));
+      }
+      var shop = rig.source("shop", "refunded");
+      rig.run(1);
+      shop.emit("refunded", Map.of("order", "early"));
+      rig.run(3);
+
+      assertThat(suspects(rig)).containsExactly("early");
+    }
+  }
+
+  private static ShardRig cluster(boolean noPast) {
+    ShardRig rig = new ShardRig(EVENTS);
+    rig.operator.await(OperatorRequest.SetValue.of(Settings.NO_PAST, noPast ? "" : null));
+    rig.run(1);
+    return rig;
+  }
+
+  private static OperatorReply.Applied apply(ShardRig rig, boolean fresh, boolean dryRun) {
+    return (OperatorReply.Applied)
+        rig.operator.await(new OperatorRequest.ApplyRules(RULES, fresh, dryRun)).orElseThrow();
+  }
+
+  private static List<String> suspects(ShardRig rig) {
+    return rig.inconclusive().stream()
+        .flatMap(verdict -> verdict.binding().values().stream())
+        .toList();
+  }
+}
