@@ -1,0 +1,21 @@
+# N5200: on a cluster's first day, a refund of last week's charge was a violation
+
+State: fixed
+
+**Found by** a model that adopted Slicewatch for a small shop, by the manual.
+
+**How it showed.** Rules are applied first, as the manual says, and the applications then begin to emit. Under `refunded only after charged within 90d`, each refund of a charge from
+before that was a violation. The README promised a suspect.
+
+**Cause.** A new rule's past was a gap only for the event types that the cluster had accepted. That takes the cluster to be as old as the applications.
+
+**Fix.** From level 3 the leader stores "every type" as the past of a change, unless the cluster was founded with `--no-past` or `SLICEWATCH_NO_PAST=1`. That covers added, changed and resumed rules,
+and `--dry-run`. [The journal](../past-of-new-rules.md) has the options.
+
+My first version missed a cluster of one node. It has no lanes to give a change a time, so the change took effect at the beginning of time, and its gap had ended long ago. Such a cluster now answers 503 to a change that has a past.
+
+**Test.** `FirstDayTest`, and `UpAndNodeTest.byDefaultTheFirstRulesHaveAPastAndWaitForASecondNode`. `TutorialTest`, `TeamsTest` and `DemoTest` run without the variable, which all other tests have.
+
+**Cost.** The first rules of a cluster give suspects for as long as they remember, unless their keys are `new key`. A cluster that is upgraded has no way to state `--no-past`, so there only `--fresh` avoids that.
+
+**Left.** Before `upgrade finalize`, a rule of new types still has no past. The gap ends when the rule takes effect, so an application that begins to emit days later has a past that nobody knows of.
