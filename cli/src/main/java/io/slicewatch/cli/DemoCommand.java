@@ -49,7 +49,8 @@ final class DemoCommand implements Callable<Integer> {
     say(rules.substring(start, rules.indexOf("\n}", start) + 2).indent(4));
     say("Starting a cluster of three nodes...");
 
-    try (ScratchCluster scratch = new ScratchCluster(NODES, port != null ? port : choosePorts(), "--no-past")) {
+    try (ScratchCluster scratch =
+        new ScratchCluster(NODES, port != null ? port : choosePorts(), "--no-past")) {
       LocalCluster cluster = scratch.cluster();
       ClusterClient client = new ClusterClient(cluster.endpoints(), null);
       client.applyRules(Map.of(RULES, rules), false, false);

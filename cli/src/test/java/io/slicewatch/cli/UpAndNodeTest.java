@@ -277,7 +277,8 @@ class UpAndNodeTest {
     String body = "{\"files\":{\"r\":\"" + rules + "\"}}";
     String put = "PUT /v1/rules HTTP/1.0\r\nContent-Length: " + body.length() + "\r\n\r\n" + body;
 
-    String alone = eventually(() -> answerTo(port, put), text -> text.matches("(?s).*(second|past).*"));
+    String alone =
+        eventually(() -> answerTo(port, put), text -> text.matches("(?s).*(second|past).*"));
     assertThat(alone).contains(" 503 ", "needs a second node");
     startNode("second", port + 1, "--join=" + first);
     ClusterClient client = new ClusterClient(List.of(first), null);

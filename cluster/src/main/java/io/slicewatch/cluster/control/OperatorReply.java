@@ -86,7 +86,8 @@ public interface OperatorReply extends Message {
   /**
    * What a change does to one rule.
    *
-   * @param pastIsGap whether the rule starts in doubt, because events of its types may have come before it
+   * @param pastIsGap whether the rule starts in doubt, because events of its types may have come
+   *     before it
    */
   record RuleOutcome(String rule, Kind kind, boolean pastIsGap) {
     /**

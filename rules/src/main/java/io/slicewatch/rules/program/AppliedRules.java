@@ -64,16 +64,7 @@ public record AppliedRules(
       @Nullable List<String> removed,
       boolean adjusts) {
     this(
-        rules,
-        fromNs,
-        pastTypes,
-        retired,
-        Map.of(),
-        Map.of(),
-        removed,
-        adjusts,
-        false,
-        false,
+        rules, fromNs, pastTypes, retired, Map.of(), Map.of(), removed, adjusts, false, false,
         true);
   }
 

@@ -48,8 +48,7 @@ class FirstDayTest {
       apply(rig, true, false);
       for (boolean resume : List.of(false, true)) {
         rig.operator.await(
-            new OperatorRequest.SuspendRules(
-                List.of("paid"), resume, new Author("", "")));
+            new OperatorRequest.SuspendRules(List.of("paid"), resume, new Author("", "")));
       }
       var shop = rig.source("shop", "refunded");
       rig.run(1);
