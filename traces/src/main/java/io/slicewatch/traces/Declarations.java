@@ -1,5 +1,7 @@
 package io.slicewatch.traces;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.wire.EventSchema;
@@ -180,6 +182,11 @@ public final class Declarations {
 
   public boolean hasTypeNamed(String name) {
     return names.contains(name);
+  }
+
+  public boolean hasTypeSpelt(String spelling) {
+    byte[] utf8 = spelling.getBytes(UTF_8);
+    return events.find(utf8, 0, utf8.length) >= 0;
   }
 
   /** A type's name as traces spell it. */

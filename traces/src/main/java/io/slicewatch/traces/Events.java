@@ -166,7 +166,7 @@ public final class Events {
   }
 
   /**
-   * The effective time. From {@link TraceReader#decodeJson} it is the line's own time instead, or
+   * The effective time. From a {@link RecordDecoder} it is the line's own time instead, or
    * {@link #ABSENT}.
    */
   public long timeNs(int event) {
@@ -183,7 +183,7 @@ public final class Events {
     return tagGivers[event];
   }
 
-  /** How many lines of its source came before it. {@link TraceReader#decodeJson} leaves it 0. */
+  /** How many lines of its source came before it. A {@link RecordDecoder} leaves it 0. */
   public long sequence(int event) {
     return sequences[event];
   }

@@ -26,9 +26,6 @@ interface Format {
     /** The line breaks before the record that is being read, or was read last. */
     int recordLine;
 
-    /** In a post, a line of {@code null} may be an event that its sender failed to write. */
-    boolean skipsTombstones;
-
     byte[] bytes = {};
     int at;
     int end;

@@ -54,7 +54,7 @@ final class JsonFormat implements Format {
   }
 
   /** A line break ends a string too, so that one missing quote cannot swallow the file. */
-  private static int endOfString(byte[] bytes, int start, int length) {
+  static int endOfString(byte[] bytes, int start, int length) {
     int at = start;
     while (at < length && bytes[at] != '"' && bytes[at] != '\n') {
       at += bytes[at] == '\\' ? 2 : 1;

@@ -40,7 +40,7 @@ final class JsonScanner extends Format.Scanner {
     while (at < end && bytes[at] != '{') {
       if (bytes[at] == '\n') {
         lines++;
-      } else if (skipsTombstones && oneLineEach && isTombstone(bytes, at, end)) {
+      } else if (oneLineEach && isTombstone(bytes, at, end)) {
         at += TOMBSTONE.length - 1;
       } else if (bytes[at] != ' ' && bytes[at] != '\r' && bytes[at] != '\t') {
         recordLine = lines;

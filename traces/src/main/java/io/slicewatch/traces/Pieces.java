@@ -22,16 +22,14 @@ final class Pieces {
   private final InputStream input;
   private final Declarations declared;
   private final int pieceBytes;
-  private final boolean jsonOnly;
   private @Nullable Format format;
   private byte[] rest = {};
   private boolean ended;
 
-  Pieces(InputStream input, Declarations declared, int pieceBytes, boolean jsonOnly) {
+  Pieces(InputStream input, Declarations declared, int pieceBytes) {
     this.input = input;
     this.declared = declared;
     this.pieceBytes = pieceBytes;
-    this.jsonOnly = jsonOnly;
   }
 
   /** The format, or null if the input has been blank so far. */
@@ -60,7 +58,7 @@ final class Pieces {
       }
       if (length > MAX_RECORD_BYTES) {
         boolean mayWrap =
-            isFirst && !jsonOnly && piece.bytes[0] == '{' && !declared.options().wrapsEvents();
+            isFirst && piece.bytes[0] == '{' && !declared.options().wrapsEvents();
         String advice = mayWrap ? ". If one member holds the events, name it with --events-in" : "";
         throw new TraceException(
             "this record is over the limit of " + (MAX_RECORD_BYTES >> 20) + " MiB" + advice);
@@ -97,8 +95,7 @@ final class Pieces {
   }
 
   private Format detect(byte[] bytes, int first, int length, int linesBefore) {
-    if (jsonOnly
-        || bytes[first] == '{'
+    if (bytes[first] == '{'
         || bytes[first] == '['
         || JsonScanner.isTombstone(bytes, first, length)) {
       return new JsonFormat(bytes, first, length);

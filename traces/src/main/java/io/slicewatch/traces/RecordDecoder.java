@@ -38,6 +38,11 @@ public final class RecordDecoder {
     return decoder.events;
   }
 
+  /** Appends the events of a record that has no date but its own. */
+  public void decode(byte[] value) {
+    decode(value, declared.untimedNs);
+  }
+
   /**
    * Appends a record's events.
    *
@@ -80,6 +85,11 @@ public final class RecordDecoder {
     } catch (TraceException unreadable) {
       return false;
     }
+  }
+
+  /** Whether the last record was one valid JSON object, whatever else was wrong with it. */
+  public boolean lastWasObject() {
+    return scanned;
   }
 
   /** The last record's own time, or {@link Events#ABSENT} if it has none that can be read. */

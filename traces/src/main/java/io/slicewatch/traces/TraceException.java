@@ -19,7 +19,8 @@ public final class TraceException extends RuntimeException {
 
   private TraceException(
       long line, String field, String problem, boolean needsOption, boolean isPlaced) {
-    super("line " + line + ": " + (field.isEmpty() ? "" : "field '" + field + "' ") + problem);
+    // A feed may have one for every record, so it has no stack trace.
+    super("line " + line + ": " + (field.isEmpty() ? "" : "field '" + field + "' ") + problem, null, true, false);
     this.line = line;
     this.field = field;
     this.problem = problem;
@@ -45,7 +46,8 @@ public final class TraceException extends RuntimeException {
     return new TraceException(line, "", problem, false, true);
   }
 
-  TraceException movedBy(long lines) {
+  /** The same error, of a text that has this many lines before it. */
+  public TraceException movedBy(long lines) {
     return isPlaced ? this : new TraceException(line + lines, field, problem, needsOption, false);
   }
 

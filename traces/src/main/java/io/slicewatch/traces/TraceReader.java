@@ -3,7 +3,6 @@ package io.slicewatch.traces;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.engine.Sources;
-import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -74,35 +73,10 @@ public final class TraceReader {
     try {
       this.pieces =
           new Pieces(
-              Unwrapper.of(input.open(), declared.options(), changes), declared, pieceBytes, false);
+              Unwrapper.of(input.open(), declared.options(), changes), declared, pieceBytes);
     } catch (IOException e) {
       throw explain(e);
     }
-  }
-
-  /**
-   * Decodes a request's body: JSON lines, or one array. Times may be left out, and are not made
-   * effective.
-   *
-   * @throws TraceException at the first line that is wrong
-   */
-  public static Events decodeJson(byte[] body, Declarations declared, Sources sources) {
-    EventDecoder decoder = new EventDecoder(declared, sources, new Ignored(false), false);
-    Pieces.Piece piece = new Pieces.Piece();
-    int lines = 0;
-    try {
-      var input = new ByteArrayInputStream(body, TraceInput.markLength(body), body.length);
-      Pieces pieces = new Pieces(input, declared, body.length + 1, true);
-      while (pieces.hasMore()) {
-        pieces.next(piece);
-        lines += decode(pieces.format(), piece, decoder);
-      }
-    } catch (TraceException e) {
-      throw e.movedBy(lines);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return decoder.events;
   }
 
   /**
@@ -177,7 +151,6 @@ public final class TraceReader {
       return 0;
     }
     Format.Scanner scanner = format.scanner(decoder.line);
-    scanner.skipsTombstones = decoder.needsTime;
     scanner.start(piece.bytes, piece.length);
     try {
       while (scanner.next()) {

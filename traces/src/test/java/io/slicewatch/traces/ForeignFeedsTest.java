@@ -54,15 +54,11 @@ class ForeignFeedsTest {
   }
 
   @Test
-  void aTombstoneIsSkippedInAFileAndRefusedInAPost() {
+  void aTombstoneIsSkippedInAFile() {
     List<String> events = new ArrayList<>(DELIVERED);
     events.add(1, "null");
     events.add("null");
     assertThat(violations(events, byType(null, null))).containsExactly("bad");
-
-    byte[] post = "{\"event\":\"other\"}\nnull\n".getBytes(UTF_8);
-    assertThatThrownBy(() -> TraceReader.decodeJson(post, new Declarations(RULES), new Sources()))
-        .hasMessageContaining("line 2");
   }
 
   @Test

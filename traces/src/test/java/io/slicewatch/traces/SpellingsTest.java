@@ -95,9 +95,10 @@ class SpellingsTest {
     Declarations declared = new Declarations(RULES);
     String body = "{" + CALL + "\"caller\":{\"name\":7},\"reply\":{\"status\":{\"code\":\"200\"}}}";
 
-    Events events = TraceReader.decodeJson(body.getBytes(UTF_8), declared, new Sources());
+    RecordDecoder decoder = new RecordDecoder(declared, new Sources());
+    decoder.decode(body.getBytes(UTF_8));
 
-    assertThat(Reading.describe(events, 0, declared)).isEqualTo("2027-01-04T10:00:00Z call(7|200)");
+    assertThat(Reading.describe(decoder.events(), 0, declared)).isEqualTo("2027-01-04T10:00:00Z call(7|200)");
   }
 
   /** An escape in a name sends a line to Jackson. */

@@ -209,22 +209,6 @@ class TraceReaderTest {
         .containsExactly("h1 2027-01-04T10:00:00Z ping(k)");
   }
 
-  @Test
-  void aRequestMayLeaveOutTimes() {
-    String id = "4bf92f3577b34da6a3ce929d0e0e4736";
-    String body =
-        "\uFEFF[{\"event\":\"ping\",\"id\":1,\"trace\":\"00-" + id + "-00f067aa0ba902b7-01\"},\n";
-    Declarations declared = new Declarations(Reading.RULES);
-    Events events =
-        TraceReader.decodeJson((body + PING + "]").getBytes(UTF_8), declared, new Sources());
-    assertThat(events.timeNs(0)).isEqualTo(Events.ABSENT);
-    assertThat(events.line(1)).isEqualTo(2);
-    int trace = events.traceOffset(0);
-    assertThat(HexFormat.of().formatHex(events.bytes(), trace, trace + 16)).isEqualTo(id);
-    assertThatThrownBy(() -> TraceReader.decodeJson(body.getBytes(UTF_8), declared, new Sources()))
-        .hasMessageContaining("no closing");
-  }
-
   private static byte[] gzip(String text) throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (GZIPOutputStream zip = new GZIPOutputStream(bytes)) {

@@ -85,8 +85,16 @@ public final class PostDesk implements Actor {
    */
   public record Reread(long id, int change) implements Message {}
 
-  /** The lane did not answer in time. It has taken all of the post or none. */
-  public record Unanswered(int lane) implements Message {}
+  /**
+   * The lane did not answer in time. It has taken all of the post or none.
+   *
+   * @param mayBeTaken false if the post was never sent to it
+   */
+  public record Unanswered(int lane, boolean mayBeTaken) implements Message {
+    Unanswered(int lane) {
+      this(lane, true);
+    }
+  }
 
   /** The node reaches no lane, and has passed nothing on. The client should turn to another. */
   public record CutOff() implements Message {}
@@ -319,7 +327,7 @@ public final class PostDesk implements Actor {
     if (timedByArrival && before == null && reach.hasLost(lane)) {
       unlogged.add(new KeptOut(arrival.earliestNs() - arrival.errorNs(), clock.nowNs()));
       renewLease();
-      Message refusal = reach.hasLostAll() ? new CutOff() : new Unanswered(lane);
+      Message refusal = reach.hasLostAll() ? new CutOff() : new Unanswered(lane, false);
       unlogged.whenSaved(() -> context.send(caller, refusal));
       return;
     }

@@ -18,25 +18,39 @@ import io.slicewatch.server.http.HttpFailure;
 import io.slicewatch.server.http.HttpRoute;
 import io.slicewatch.server.security.Role;
 import io.slicewatch.traces.Declarations;
+import io.slicewatch.traces.TraceException;
 import io.slicewatch.traces.TraceOptions;
+import io.slicewatch.traces.TypeReading;
+import io.slicewatch.wire.DropReason;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Tags;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Takes events as JSON. The node decodes them, and its {@link PostDesk} passes them to a lane. That
  * removes repeats, so a client may retry on any node. A post that is refused goes there too, to
  * become a gap.
+ *
+ * <p>Many senders read only the status, and retry after any error. So a post with no key or numbers
+ * gets an error only if none of its events was taken, nor ever will be.
  */
 final class EventRoutes {
-  record Refusal(long line, String reason) {}
+  record Refusal(long line, String reason, @Nullable String field, @Nullable String problem) {
+    static Refusal of(TraceException wrong) {
+      String field = wrong.field().isEmpty() ? null : wrong.field();
+      return new Refusal(wrong.line(), AnswerText.of(DropReason.MALFORMED), field, wrong.getMessage());
+    }
+  }
 
   /**
    * What became of a request's events.
@@ -117,26 +131,26 @@ final class EventRoutes {
     } catch (HttpFailure refusal) {
       RefusedBody body = refusedBody(call, options, rules);
       if (!body.linesBySource().isEmpty()) {
-        passOn(call, options, rules, submission(call, options, body, rules.change(), again));
+        passOn(call, options, rules, body, again);
       }
       throw refusal;
     }
     if (events.size() == 0 && options.ownTimes() == null && options.types() == null) {
-      return Answer.json(new Outcome(null, 0, 0, 0, 0, null, null, null, null));
+      return Answer.json(new Outcome(null, events.ignored(), 0, events.ignored(), 0, null, null, null, null));
     }
-    Message reply =
-        passOn(call, options, rules, submission(call, options, events, rules.change(), again));
+    Message reply = passOn(call, options, rules, events, again);
     if (reply instanceof Post.Conflict conflict) {
       return explain(conflict);
     }
     Post.Taken taken = (Post.Taken) reply;
     call.arrival().awaitBacklog();
-    boolean numbered = options.incarnation() != null;
-    return answer(
-        events,
-        taken,
-        numbered || options.key() != null ? taken.repeated() : 0,
-        numbered ? options.sequence() + events.size() : null);
+    // A record that is several events is listed if any of them is refused.
+    boolean isAllRefused = !taken.refused().isEmpty() && taken.refused().size() == events.wanted();
+    boolean hasRefusals = !taken.refused().isEmpty() || taken.repeatsMayBeRefused();
+    call.setMayHaveHadEffect(false);
+    return Answer.json(
+        (options.isSafeToRetry() ? hasRefusals : isAllRefused) ? 422 : 200,
+        outcome(events, taken, options));
   }
 
   /** The time by which a post's lines are read if they have none. */
@@ -148,7 +162,8 @@ final class EventRoutes {
 
   private PostedEvents read(Call call, PostOptions options, Readings rules) {
     Declarations declared = rules.posted.untimedAt(untimedNs(call, options, rules));
-    PostedEvents events = new PostedEvents(call.body(), declared, options);
+    PostedEvents events =
+        new PostedEvents(call.body(), declared, options, () -> newGap(call, options, rules, declared));
     if (options.ownTimes() != null || options.types() != null) {
       if (options.ownTimes() != null) {
         String name = requireNonNull(options.source());
@@ -169,8 +184,7 @@ final class EventRoutes {
 
   private RefusedBody refusedBody(Call call, PostOptions options, Readings rules) {
     Declarations declared = rules.posted.untimedAt(untimedNs(call, options, rules));
-    RefusedBody body =
-        new RefusedBody(declared, options.source(), type -> call.mayEmit(type, rules.renames()));
+    RefusedBody body = newGap(call, options, rules, declared);
     List<String> types = options.types();
     String encoding = call.headers().get("Content-Encoding", "identity");
     return call.hasBody()
@@ -183,35 +197,64 @@ final class EventRoutes {
                 .toList());
   }
 
-  /** Lines that an old version needs under another name are, for it, refused. */
-  private List<CompletableFuture<Message>> leaveGapsForOutspelt(
-      Call call, PostOptions options, Readings rules) {
-    return rules.outspelt.stream()
-        .map(others -> Declarations.of(others, TraceOptions.DEFAULT))
-        .map(declared -> declared.untimedAt(untimedNs(call, options, rules)))
-        .map(declared ->
-            new RefusedBody(declared, options.source(), type -> call.mayEmit(type, rules.renames()))
-                .read(call.body()))
-        .filter(body -> !body.linesBySource().isEmpty())
-        .map(body -> submit(submission(call, options, body, Integer.MAX_VALUE, null)))
-        .toList();
+  private static RefusedBody newGap(
+      Call call, PostOptions options, Readings rules, Declarations declared) {
+    return new RefusedBody(declared, options.source(), type -> call.mayEmit(type, rules.renames()));
   }
 
-  /** Passes a post on, with the gaps that it is for old versions, and gives the post's answer. */
-  private Message passOn(Call call, PostOptions options, Readings rules, PostDesk.Submit post)
+  /**
+   * Puts on record what a post is a gap for: the records that were left out of it, and those that an
+   * old version needs under another name.
+   */
+  private void leaveGaps(Call call, PostOptions options, Readings rules, PostLines lines)
       throws Outdated {
-    List<CompletableFuture<Message>> gaps = leaveGapsForOutspelt(call, options, rules);
-    CompletableFuture<Message> reply = submit(post);
-    call.arrival().passedOn();
-    Message answer = answerOf(reply);
+    List<CompletableFuture<Message>> gaps = new ArrayList<>();
+    BiConsumer<PostOptions, @Nullable RefusedBody> leave =
+        (sender, body) -> {
+          if (body != null && !body.linesBySource().isEmpty()) {
+            gaps.add(submit(submission(call, sender, body, Integer.MAX_VALUE, null)));
+          }
+        };
+    if (lines instanceof PostedEvents events) {
+      leave.accept(options.withoutKey(), events.gap());
+    }
+    for (List<TypeReading> others : rules.outspelt) {
+      Declarations declared =
+          Declarations.of(others, TraceOptions.DEFAULT).untimedAt(untimedNs(call, options, rules));
+      leave.accept(options, newGap(call, options, rules, declared).read(call.body()));
+    }
     for (CompletableFuture<Message> gap : gaps) {
-      // A 429 would say that nothing was taken.
-      if (answer instanceof Post.Taken && ClusterAccess.await(gap) instanceof Post.Busy busy) {
-        throw HttpFailure.unavailable(busy.reason());
-      }
       answerOf(gap);
     }
-    return answer;
+  }
+
+  /** Passes a post on, and gives its answer. Its gaps go first, so that no error can follow it. */
+  private Message passOn(
+      Call call, PostOptions options, Readings rules, PostLines lines, PostDesk.@Nullable Reread again)
+      throws Outdated {
+    try {
+      leaveGaps(call, options, rules, lines);
+    } catch (HttpFailure refusal) {
+      // A 429 would say that nothing was taken, which an earlier reading may have been.
+      throw again == null ? refusal : HttpFailure.unavailable(String.valueOf(refusal.getMessage()));
+    }
+    if (lines instanceof PostedEvents events && events.wanted() > 0 && !options.isSafeToRetry()) {
+      call.setMayHaveHadEffect(true);
+    }
+    CompletableFuture<Message> reply = submit(submission(call, options, lines, rules.change(), again));
+    call.arrival().passedOn();
+    if (saysNothingWasTaken(ClusterAccess.await(reply))) {
+      call.setMayHaveHadEffect(false);
+    }
+    return answerOf(reply);
+  }
+
+  private static boolean saysNothingWasTaken(@Nullable Message answer) {
+    return switch (answer) {
+      case Post.Busy _, Post.Conflict _, Post.Noted _, PostDesk.CutOff _ -> true;
+      case PostDesk.Unanswered silent -> !silent.mayBeTaken();
+      case null, default -> false;
+    };
   }
 
   private static PostDesk.Submit submission(
@@ -269,37 +312,37 @@ final class EventRoutes {
     };
   }
 
-  private static Answer answer(
-      PostedEvents events, Post.Taken taken, int repeated, @Nullable Long nextSequence) {
+  private static Outcome outcome(PostedEvents events, Post.Taken taken, PostOptions options) {
     List<Refusal> refused =
-        new TreeMap<>(taken.refused())
-            .entrySet().stream()
-                .map(refusal ->
-                    new Refusal(events.lineOf(refusal.getKey()), AnswerText.of(refusal.getValue())))
-                .toList();
+        Stream.concat(
+                events.problems().stream().map(Refusal::of),
+                taken.refused().entrySet().stream()
+                    .map(each ->
+                        new Refusal(events.lineOf(each.getKey()), AnswerText.of(each.getValue()), null, null)))
+            .sorted(Comparator.comparingLong(Refusal::line))
+            .toList();
     String error = null;
     if (!refused.isEmpty()) {
       error =
-          taken.refused().size()
+          (taken.refused().size() + events.malformed())
               + " of the events were refused, and are now a gap. Do not send them again";
     } else if (taken.repeatsMayBeRefused()) {
       error =
           "these events had arrived before, and any of them may have been refused then."
               + " Do not send them again";
     }
-    int accepted = Math.max(0, events.size() - events.lost() - taken.refused().size());
-    return Answer.json(
-        error == null ? 200 : 422,
-        new Outcome(
-            error,
-            taken.repeatsMayBeRefused() ? null : Integer.valueOf(accepted),
-            repeated,
-            events.ignored(),
-            events.lost(),
-            refused.isEmpty() ? null : refused,
-            nextSequence,
-            AnswerText.time(taken.tag().timeNs()),
-            Tags.format(taken.tag())));
+    int accepted =
+        events.typeless() + Math.max(0, events.size() - events.lost() - taken.refused().size());
+    return new Outcome(
+        error,
+        taken.repeatsMayBeRefused() ? null : Integer.valueOf(accepted),
+        options.isSafeToRetry() ? taken.repeated() : 0,
+        events.ignored(),
+        events.lost(),
+        refused.isEmpty() ? null : refused,
+        options.incarnation() != null ? options.sequence() + events.size() : null,
+        AnswerText.time(taken.tag().timeNs()),
+        Tags.format(taken.tag()));
   }
 
   private static void declareTypes(

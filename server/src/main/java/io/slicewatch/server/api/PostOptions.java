@@ -133,6 +133,26 @@ record PostOptions(
     return new Post.Batching(MILLISECONDS.toNanos(maxDelayMs), Math.max(1, errorNs));
   }
 
+  /** Whether a retry is known for one, by its numbers or its key. */
+  boolean isSafeToRetry() {
+    return incarnation != null || key != null;
+  }
+
+  /** Whether the sender says that it may hold an event for a while. */
+  boolean holdsEvents() {
+    return batching != null && batching.maxDelayNs() > 0;
+  }
+
+  /** Whether the sender batches events and does no more, so that it may not read answers. */
+  boolean mayBeShipped() {
+    return batching != null && !isSafeToRetry();
+  }
+
+  /** For records that are left out of a post, which must not pass for an earlier try of it. */
+  PostOptions withoutKey() {
+    return new PostOptions(source, incarnation, sequence, null, ownTimes, batching, onArrival, types);
+  }
+
   /** Numbers a body's events as these options say. */
   Post toPost(PostLines events, byte[] body) {
     List<Post.Part> parts = new ArrayList<>();

@@ -1,82 +1,196 @@
 package io.slicewatch.server.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.engine.Sources;
-import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.HttpFailure;
 import io.slicewatch.traces.Declarations;
 import io.slicewatch.traces.Events;
+import io.slicewatch.traces.JsonRecords;
+import io.slicewatch.traces.RecordDecoder;
 import io.slicewatch.traces.TraceException;
-import io.slicewatch.traces.TraceReader;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.Protocol;
+import io.slicewatch.wire.Tags;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
+import org.jspecify.annotations.Nullable;
 
-/** The events in a request's body, checked against the rules' declarations. */
+/**
+ * The events in a request's body, checked against the rules' declarations.
+ *
+ * <p>A log shipper sends whatever its files hold, and can mend nothing. So unless a post numbers its
+ * records, one that is no event is left out, and the others are taken. So is a wrong event, if its
+ * sender {@linkplain PostOptions#mayBeShipped may be a shipper}.
+ */
 final class PostedEvents implements PostLines {
   static final Pattern NAME = Pattern.compile("[A-Za-z]\\w{0,511}");
   private static final int MAX_SOURCES = 1000;
 
+  /** An answer says what is wrong with this many records. */
+  private static final int MAX_PROBLEMS = 100;
+
+  private final Declarations declared;
+  private final PostOptions options;
+  private final Supplier<RefusedBody> newGap;
+  private final Sources names = new Sources();
+  private final RecordDecoder decoder;
   private final Events events;
   private final Map<EventSchema, Integer> schemas = new LinkedHashMap<>();
   private final Map<String, List<Post.Line>> linesBySource = new LinkedHashMap<>();
   private final UndeclaredTypes undeclared = new UndeclaredTypes();
 
-  /** The line on which each record starts. */
+  /** The line on which each record starts, for those that are passed on. */
   private final List<Long> recordLines = new ArrayList<>();
 
-  private int ignored;
+  /** What is wrong with the first {@link #malformed} records. */
+  private final List<TraceException> problems = new ArrayList<>();
+
+  private @Nullable RefusedBody gap;
+  private @Nullable TraceException firstTypeless;
+  private boolean hasObject;
+  private int malformed;
+  private int typeless;
+  private int unwanted;
+  private int wanted;
   private int lost;
 
-  /** Decodes a body, or refuses it. */
-  PostedEvents(byte[] body, Declarations declared, PostOptions options) {
-    String source = options.source();
-    Sources names = new Sources();
-    try {
-      events = TraceReader.decodeJson(body, declared, names);
-    } catch (TraceException e) {
-      throw refusal(e);
+  /**
+   * Decodes a body, or refuses it.
+   *
+   * @param newGap makes what is to hold the records that are left out, and may have been events
+   */
+  PostedEvents(byte[] body, Declarations declared, PostOptions options, Supplier<RefusedBody> newGap) {
+    this.declared = declared;
+    this.options = options;
+    this.newGap = newGap;
+    this.decoder = new RecordDecoder(declared, names);
+    this.events = decoder.events();
+    JsonRecords records = new JsonRecords(body);
+    while (records.next()) {
+      read(records.text(), records.line());
     }
-    List<String> eventNames = List.of();
-    for (int i = 0; i < events.size(); i++) {
-      String own = names.name(events.source(i));
-      check(i, own, options);
-      if (!events.isSequel(i)) {
-        recordLines.add(events.line(i));
+    if (records.isCutShort()) {
+      throw refusal(new TraceException(records.line(), "", "the array has no closing ']'"));
+    } else if (malformed + typeless > 0 && RefusedBody.isBinary(body)) {
+      throw refusal(new TraceException(1, "", "this is not JSON in UTF-8. The only compression is gzip or deflate"));
+    } else if (malformed > 0 && wanted == 0) {
+      throw refusal(problems.getFirst());
+    } else if (firstTypeless != null && size() == 0 && !(hasObject && options.mayBeShipped())) {
+      throw refusal(firstTypeless);
+    }
+    if (unwanted > 0 && options.holdsEvents()) {
+      dateUntimedNames();
+    }
+  }
+
+  private void read(byte[] record, long line) {
+    int first = events.size();
+    try {
+      decoder.decode(record);
+      for (int event = first; event < events.size(); event++) {
+        check(event);
       }
-      int number = recordLines.size() - 1;
-      EventSchema schema;
-      if (events.type(i) == Events.UNDECLARED) {
-        eventNames = eventNames.isEmpty() ? eventNames(body) : eventNames;
-        schema = undeclaredType(number < eventNames.size() ? eventNames.get(number) : "", declared);
+    } catch (TraceException wrong) {
+      boolean isUnwanted =
+          first < events.size()
+              ? events.type(first) == Events.UNDECLARED
+              : decoder.lastType() == Events.UNDECLARED && !wrong.field().equals("event");
+      if (options.incarnation() != null) {
+        throw refusal(wrong.movedBy(line - 1));
+      } else if (isUnwanted) {
+        recordLines.add(line);
+        addUnwanted("", Post.ABSENT, Post.ABSENT, Tags.NOBODY);
       } else {
-        schema = declared.schemas().get(events.type(i));
-        lost += events.isLost(i) && !events.isSequel(i) ? 1 : 0;
+        leaveOut(record, wrong.movedBy(line - 1));
       }
-      boolean known = events.type(i) != Events.UNDECLARED;
-      Post.Line line =
-          new Post.Line(
-              number,
-              declare(schema),
-              events.timeNs(i),
-              events.tagNs(i),
-              known && events.isLost(i),
-              known ? events.traceOffset(i) : -1,
-              known ? events.offset(i) : 0,
-              known ? events.length(i) : 0,
-              events.tagGiver(i));
-      linesBySource
-          .computeIfAbsent(source != null ? source : own, _ -> new ArrayList<>())
-          .add(line);
+      return;
+    }
+    recordLines.add(line);
+    for (int event = first; event < events.size(); event++) {
+      add(event);
+    }
+  }
+
+  private void leaveOut(byte[] record, TraceException problem) {
+    boolean isObject = decoder.lastWasObject();
+    String text = isObject ? "" : new String(record, UTF_8).strip();
+    boolean isEvent = decoder.lastType() != RecordDecoder.ANY_TYPE || text.contains("\"event\"");
+    if (isEvent && !options.mayBeShipped()) {
+      throw refusal(problem);
+    }
+    // Broken JSON, or a null, may be an event that its sender failed to write.
+    if (isEvent || text.startsWith("{") || text.equals("null") || RefusedBody.mayHoldEvent(record, declared)) {
+      gap = gap != null ? gap : newGap.get();
+      gap.readRecord(record);
+      if (malformed++ < MAX_PROBLEMS) {
+        problems.add(problem);
+      }
+    } else {
+      typeless++;
+      hasObject |= isObject;
+      firstTypeless = firstTypeless != null ? firstTypeless : problem;
+    }
+  }
+
+  private void add(int event) {
+    String source = names.name(events.source(event));
+    if (events.type(event) == Events.UNDECLARED) {
+      addUnwanted(source, events.timeNs(event), events.tagNs(event), events.tagGiver(event));
+      return;
+    }
+    wanted++;
+    lost += events.isLost(event) && !events.isSequel(event) ? 1 : 0;
+    linesOf(source)
+        .add(
+            new Post.Line(
+                size() - 1,
+                declare(declared.schemas().get(events.type(event))),
+                events.timeNs(event),
+                events.tagNs(event),
+                events.isLost(event),
+                events.traceOffset(event),
+                events.offset(event),
+                events.length(event),
+                events.tagGiver(event)));
+  }
+
+  /** An undeclared event is logged by its name alone, so that a later rule knows it has a past. */
+  private void addUnwanted(String source, long timeNs, long tagNs, long tagGiver) {
+    unwanted++;
+    String spelling = decoder.lastSpelling();
+    // A type that JSON spells otherwise is not meant by its own name.
+    int schema = declare(EventSchema.of(undeclared.nameFor(spelling, !declared.hasTypeNamed(spelling))));
+    linesOf(source).add(new Post.Line(size() - 1, schema, timeNs, tagNs, false, -1, 0, 0, tagGiver));
+  }
+
+  private List<Post.Line> linesOf(String own) {
+    return linesBySource.computeIfAbsent(requireNonNullElse(options.source(), own), _ -> new ArrayList<>());
+  }
+
+  /**
+   * Gives undeclared events that have no time the post's earliest. If they were stamped on arrival,
+   * they would move their source's later events to that time too.
+   */
+  private void dateUntimedNames() {
+    long earliestNs =
+        linesBySource.values().stream()
+            .flatMap(List::stream)
+            .mapToLong(Post.Line::timeNs)
+            .filter(timeNs -> timeNs != Post.ABSENT)
+            .min()
+            .orElse(Post.ABSENT);
+    for (List<Post.Line> lines : linesBySource.values()) {
+      lines.replaceAll(line ->
+          line.timeNs() != Post.ABSENT
+              ? line
+              : new Post.Line(line.number(), line.schema(), earliestNs, line.tagNs(), false, -1, 0, 0, line.tagGiver()));
     }
   }
 
@@ -100,16 +214,27 @@ final class PostedEvents implements PostLines {
     return events.bytes();
   }
 
-  /** How many records there are. One may be several events. */
+  /** How many records are passed on. One may be several events. */
   int size() {
     return recordLines.size();
   }
 
+  /** How many events of declared types are passed on. */
+  int wanted() {
+    return wanted;
+  }
+
+  /** The records that have no type, and are not passed on. */
+  int typeless() {
+    return typeless;
+  }
+
   /**
-   * The events of types that no rule file declares, or that fail their declarations' conditions.
+   * Those, and the events of types that no rule file declares, or that fail their declarations'
+   * conditions.
    */
   int ignored() {
-    return ignored;
+    return typeless + unwanted;
   }
 
   /** The events that rehearse a drop. */
@@ -117,73 +242,52 @@ final class PostedEvents implements PostLines {
     return lost;
   }
 
+  /** How many records are left out as wrong. */
+  int malformed() {
+    return malformed;
+  }
+
+  /** What is wrong with the first of those. */
+  List<TraceException> problems() {
+    return problems;
+  }
+
+  /** What can be read of those, or null if there are none. */
+  @Nullable RefusedBody gap() {
+    return gap;
+  }
+
   long lineOf(int number) {
     return recordLines.get(number);
   }
 
-  private void check(int event, String own, PostOptions options) {
+  private void check(int event) {
     String source = options.source();
+    String own = names.name(events.source(event));
     boolean promises = options.ownTimes() != null;
     boolean timed = events.timeNs(event) != Events.ABSENT;
+    boolean isDeclared = events.type(event) != Events.UNDECLARED;
     if (timed && !promises && options.batching() == null) {
-      throw refusal(
-          event,
+      throw wrong(
           "time",
           "needs the parameter max_delay_ms, which is how long the sender may hold an event. Or give source, incarnation, sequence and promise");
     } else if (!timed && promises) {
-      throw refusal(
-          event, "time", "is missing, and a source that gives promises gives every event a time");
+      throw wrong("time", "is missing, and a source that gives promises gives every event a time");
+    } else if (!timed && isDeclared && options.holdsEvents()) {
+      throw wrong(
+          "time",
+          "is missing, and with max_delay_ms the post's arrival cannot stand for it. If the sender calls it 'date' or '@timestamp', have it rename that");
     } else if (source != null && !own.isEmpty() && !own.equals(source)) {
-      throw refusal(event, "source", "differs from the parameter source");
-    } else if (own.getBytes(UTF_8).length > Protocol.MAX_NAME_BYTES) {
-      throw refusal(event, "source", "is over " + Protocol.MAX_NAME_BYTES + " bytes");
+      throw wrong("source", "differs from the parameter source");
     } else if (linesBySource.size() >= MAX_SOURCES && !linesBySource.containsKey(own)) {
-      throw refusal(
-          event, "source", "is one too many: a request takes " + MAX_SOURCES + " sources");
-    } else if (events.type(event) != Events.UNDECLARED
-        && events.length(event) > Protocol.MAX_EVENT_BYTES) {
-      throw refusal(
-          event, "", "the event's values are over " + Protocol.MAX_EVENT_BYTES + " bytes");
+      throw wrong("source", "is one too many: a request takes " + MAX_SOURCES + " sources");
+    } else if (isDeclared && events.length(event) > Protocol.MAX_EVENT_BYTES) {
+      throw wrong("", "the event's values are over " + Protocol.MAX_EVENT_BYTES + " bytes");
     }
   }
 
-  /** An undeclared event is logged by its name alone, so that a later rule knows it has a past. */
-  private EventSchema undeclaredType(String spelling, Declarations declared) {
-    ignored++;
-    // A type that JSON spells otherwise is not meant by its own name.
-    return EventSchema.of(undeclared.nameFor(spelling, !declared.hasTypeNamed(spelling)));
-  }
-
-  private static List<String> eventNames(byte[] body) {
-    List<String> names = new ArrayList<>();
-    try (JsonParser json = Answer.JSON.createParser(body)) {
-      for (JsonToken token = json.nextToken(); token != null; token = json.nextToken()) {
-        if (token == JsonToken.START_OBJECT) {
-          names.add(eventName(json));
-        }
-      }
-    } catch (JacksonException e) {
-      throw refusal(
-          new TraceException(
-              Math.max(1, e.getLocation() == null ? 1 : e.getLocation().getLineNr()),
-              "",
-              "this is not valid JSON"));
-    }
-    return names;
-  }
-
-  private static String eventName(JsonParser json) {
-    String name = "";
-    for (String member = json.nextName(); member != null; member = json.nextName()) {
-      json.nextToken();
-      name = member.equals("event") ? json.getValueAsString("") : name;
-      json.skipChildren();
-    }
-    return name;
-  }
-
-  private HttpFailure refusal(int event, String field, String problem) {
-    return refusal(new TraceException(events.line(event), field, problem));
+  private static TraceException wrong(String field, String problem) {
+    return new TraceException(1, field, problem);
   }
 
   private static HttpFailure refusal(TraceException e) {

@@ -5,11 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.engine.Sources;
-import io.slicewatch.server.http.Answer;
 import io.slicewatch.traces.Declarations;
 import io.slicewatch.traces.Events;
+import io.slicewatch.traces.JsonRecords;
+import io.slicewatch.traces.RecordDecoder;
 import io.slicewatch.traces.TraceException;
-import io.slicewatch.traces.TraceReader;
 import io.slicewatch.wire.EventSchema;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
@@ -25,10 +25,8 @@ import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
 
 /**
  * What can be read of a post that is refused, so that its gap is as narrow as possible.
@@ -39,10 +37,11 @@ import tools.jackson.core.JsonToken;
 final class RefusedBody implements PostLines {
   private static final Pattern EVENT = Pattern.compile("\"event\"\\s*:\\s*\"([^\"\\\\]*)\"");
 
-  private static final Pattern ONE_OBJECT_A_LINE = Pattern.compile("\\A[^{\\[]*\\{ *[^\\r\\n]");
+  /** As in logfmt, or in a dictionary that Python has printed. */
+  private static final Pattern OTHER_SYNTAX = Pattern.compile("event'?\\s*[=:]\\s*'?([\\w.-]+)");
 
-  /** Compressed data and UTF-16 have a control character among their first bytes, or many. */
-  private static final Pattern CONTROL = Pattern.compile("[\\x00-\\x08\\x0e-\\x1f]");
+  /** Leaves out the escape character, with which logs are coloured. */
+  private static final Pattern CONTROL = Pattern.compile("[\\x00-\\x08\\x0e-\\x1a\\x1c-\\x1f]");
 
   private static final int FIRST_BYTES = 16;
   private static final int SAMPLE_BYTES = 1024;
@@ -60,6 +59,8 @@ final class RefusedBody implements PostLines {
   private final Map<String, List<Post.Line>> linesBySource = new LinkedHashMap<>();
   private final ByteArrayOutputStream values = new ByteArrayOutputStream();
   private final Predicate<String> mayEmit;
+  private final Sources names = new Sources();
+  private final RecordDecoder decoder;
   private int size;
 
   /**
@@ -72,25 +73,40 @@ final class RefusedBody implements PostLines {
     this.declared = declared;
     this.mayEmit = mayEmit;
     this.source = source;
+    this.decoder = new RecordDecoder(declared, names);
   }
 
   /** Adds a body's events. */
   RefusedBody read(byte[] body) {
-    // This character set maps bytes one to one, so pieces can be cut out and put back exactly.
-    String text = new String(body, ISO_8859_1);
-    if (controlsIn(text, FIRST_BYTES) > 0 || controlsIn(text, SAMPLE_BYTES) > MOST_CONTROLS) {
+    if (isBinary(body)) {
       return unread(declared.schemas());
     }
-    if (ONE_OBJECT_A_LINE.matcher(text).find()) {
-      text.lines().filter(line -> !line.isBlank()).forEach(this::readPiece);
-    } else {
-      readObjects(body, text);
+    for (JsonRecords records = new JsonRecords(body); records.next(); ) {
+      readRecord(records.text());
     }
     return this;
   }
 
-  private static long controlsIn(String text, int bytes) {
-    return CONTROL.matcher(text).region(0, Math.min(bytes, text.length())).results().count();
+  /** Compressed data and UTF-16 have a control character among their first bytes, or many. */
+  static boolean isBinary(byte[] body) {
+    return controlsIn(body, FIRST_BYTES) > 0 || controlsIn(body, SAMPLE_BYTES) > MOST_CONTROLS;
+  }
+
+  private static long controlsIn(byte[] body, int bytes) {
+    String head = new String(body, 0, Math.min(bytes, body.length), ISO_8859_1);
+    return CONTROL.matcher(head).results().count();
+  }
+
+  /**
+   * Whether a record that has no type may be an event all the same, wrapped or spelt wrongly. A
+   * type's name within a sentence, as a log has them, does not make it one.
+   */
+  static boolean mayHoldEvent(byte[] record, Declarations declared) {
+    String text = unescaped(record);
+    return Stream.concat(
+            Stream.of(text.split("\"", -1)),
+            OTHER_SYNTAX.matcher(text).results().map(match -> match.group(1)))
+        .anyMatch(declared::hasTypeSpelt);
   }
 
   /** Adds any number of events of these types, of which nothing else is known. */
@@ -114,41 +130,18 @@ final class RefusedBody implements PostLines {
     return values.toByteArray();
   }
 
-  private void readObjects(byte[] body, String text) {
-    int end = 0;
-    try (JsonParser json = Answer.JSON.createParser(body)) {
-      for (JsonToken token = json.nextToken(); token != null; token = json.nextToken()) {
-        if (token == JsonToken.START_OBJECT) {
-          int start = (int) json.currentTokenLocation().getByteOffset();
-          json.skipChildren();
-          end = (int) json.currentTokenLocation().getByteOffset() + 1;
-          readPiece(text.substring(start, end).replaceAll("[\\r\\n]", " "));
-        } else if (token == JsonToken.VALUE_STRING) {
-          // An event that was encoded twice.
-          skim(json.getString());
-        }
-      }
-    } catch (JacksonException notJson) {
-      skim(utf8(text.substring(end)));
-    }
-  }
-
-  private void readPiece(String piece) {
-    // A line that rehearses a drop is read for its keys alone.
-    if (!decode(piece) && !decode(piece.replaceFirst("\\{", "{\"lost\":true,"))) {
-      skim(utf8(piece));
-    }
-  }
-
-  private boolean decode(String piece) {
-    Sources names = new Sources();
-    Events events;
+  /** Adds one record's events. */
+  void readRecord(byte[] record) {
+    Events events = decoder.events();
+    int first = events.size();
     try {
-      events = TraceReader.decodeJson(piece.getBytes(ISO_8859_1), declared, names);
+      decoder.decode(record);
     } catch (TraceException wrong) {
-      return false;
+      if (!decoder.salvageKeys()) {
+        skim(unescaped(record));
+      }
     }
-    for (int i = 0; i < events.size(); i++) {
+    for (int i = first; i < events.size(); i++) {
       if (events.type(i) != Events.UNDECLARED
           && mayEmit.test(declared.schemas().get(events.type(i)).name())) {
         int schema = indexOf(declared.schemas().get(events.type(i)));
@@ -167,12 +160,10 @@ final class RefusedBody implements PostLines {
         values.write(events.bytes(), events.offset(i), length);
       }
     }
-    return true;
   }
 
   /** Adds events of the types that a text names, which a tag in it may have moved ahead. */
-  private void skim(String escaped) {
-    String text = ESCAPE.matcher(escaped).replaceAll(RefusedBody::unescape);
+  private void skim(String text) {
     addKeyless(typesNamedIn(text), text.contains("after") ? ANY_TAG : Post.ABSENT);
   }
 
@@ -205,14 +196,14 @@ final class RefusedBody implements PostLines {
         hex == null ? escape.group(2) : String.valueOf((char) HexFormat.fromHexDigits(hex)));
   }
 
-  private static String utf8(String bytes) {
-    return new String(bytes.getBytes(ISO_8859_1), UTF_8);
+  private static String unescaped(byte[] record) {
+    return ESCAPE.matcher(new String(record, UTF_8)).replaceAll(RefusedBody::unescape);
   }
 
   private void addKeyless(Collection<EventSchema> types, long tagNs) {
-    Set<String> names = new HashSet<>();
+    Set<String> added = new HashSet<>();
     for (EventSchema type : types) {
-      if (mayEmit.test(type.name()) && names.add(type.name())) {
+      if (mayEmit.test(type.name()) && added.add(type.name())) {
         add("", new Post.Line(size++, indexOf(type), Post.ABSENT, tagNs, true, -1, -1, 0));
       }
     }

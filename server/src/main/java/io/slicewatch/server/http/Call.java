@@ -21,6 +21,7 @@ public final class Call {
   private @Nullable HttpFailure flaw;
   private boolean hasBody = true;
   private @Nullable AccessToken token;
+  private boolean mayHaveHadEffect;
 
   Call(Map<String, List<String>> query, HttpHeaders headers, byte[] body, HttpBudget.Lease memory) {
     this.query = query;
@@ -74,6 +75,18 @@ public final class Call {
     if (flaw != null) {
       throw flaw;
     }
+  }
+
+  /**
+   * Says whether the request may have had an effect that a retry would repeat. An error status
+   * promises that it had none, so while that is so, an error closes the connection with no answer.
+   */
+  public void setMayHaveHadEffect(boolean isSo) {
+    mayHaveHadEffect = isSo;
+  }
+
+  boolean mustNotGet(Answer answer) {
+    return mayHaveHadEffect && answer.status() >= 400;
   }
 
   public Map<String, List<String>> query() {

@@ -266,9 +266,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       HttpRequest head, byte[] bytes, Arrivals.@Nullable Arrival arrival, Consumer<Answer> done) {
     if (refusal == null) {
       try {
+        if (isPostOfEvents()) {
+          bytes = Compression.undo(bytes, head.headers(), requireNonNull(route).maxBodyBytes());
+        }
         lease = leaseFor(bytes);
-      } catch (HttpFailure noRoom) {
-        refusal = noRoom;
+      } catch (HttpFailure refused) {
+        refusal = refused;
       }
     }
     if (refusal != null) {
@@ -283,7 +286,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     service.run(
         requireNonNull(route),
         call.arrived(arrival, refusal != null ? refusal : flaw, refusal == null),
-        done);
+        answer -> {
+          if (call.mustNotGet(answer)) {
+            Sockets.abort(channel);
+          }
+          done.accept(answer);
+        });
   }
 
   private HttpBudget.Lease leaseFor(byte[] bytes) {

@@ -10,7 +10,8 @@ import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.traces.Events;
-import io.slicewatch.traces.TraceReader;
+import io.slicewatch.traces.RecordDecoder;
+import io.slicewatch.traces.Declarations;
 import io.slicewatch.wire.EventSchema;
 import java.util.ArrayList;
 import java.util.List;
@@ -181,13 +182,19 @@ class ReadingsTest {
         new Readings(program, new Change(last, Map.of(), false, last, Set.of(), true), NOW_NS);
     byte[] line = "{\"event\":\"pay\",\"id\":\"a\"%s}".formatted(members).getBytes(UTF_8);
     var declared = rules.posted.untimedAt(timeNs);
-    return declared.schemas().get(TraceReader.decodeJson(line, declared, new Sources()).type(0));
+    return declared.schemas().get(typeOf(line, declared));
   }
 
   private static boolean reads(Readings rules, String spelling, long arrivalNs) {
     byte[] line = "{\"event\":\"%s\",\"id\":\"a\"}".formatted(spelling).getBytes(UTF_8);
     var declared = rules.posted.untimedAt(rules.untimedNs(arrivalNs));
-    return TraceReader.decodeJson(line, declared, new Sources()).type(0) != Events.UNDECLARED;
+    return typeOf(line, declared) != Events.UNDECLARED;
+  }
+
+  private static int typeOf(byte[] line, Declarations declared) {
+    RecordDecoder decoder = new RecordDecoder(declared, new Sources());
+    decoder.decode(line);
+    return decoder.events().type(0);
   }
 
   private static Readings pending(String after, long effectiveNs) {

@@ -1,0 +1,94 @@
+package io.slicewatch.traces;
+
+import java.util.Arrays;
+
+/**
+ * Cuts a request's body into records without parsing them, so that a wrong one spoils no other.
+ *
+ * <p>The body is one array, objects that span lines, or lines. A record is an object up to its
+ * closing brace, an array's other member, or any other text up to the end of its line.
+ */
+public final class JsonRecords {
+  private final byte[] body;
+  private final boolean isArray;
+  private final boolean objectsSpanLines;
+  private boolean arrayIsOpen;
+  private int start;
+  private int end;
+  private long line = 1;
+
+  public JsonRecords(byte[] body) {
+    this.body = body;
+    this.end = TraceInput.markLength(body);
+    int first = skipBlanks(end);
+    // A line of a log may start with a bracket too, as in "[INFO]".
+    this.isArray = at(first) == '[' && "{]\"".indexOf(at(skipBlanks(first + 1))) >= 0;
+    int second = at(ValueParser.skipSpaces(body, first + 1, body.length));
+    this.objectsSpanLines = isArray || (at(first) == '{' && (second == '\n' || second == '\r'));
+  }
+
+  /** Moves to the next record, or returns false at the end of the body. */
+  public boolean next() {
+    int next = skipBlanks(end);
+    while (isArray && (arrayIsOpen ? at(next) == ',' || at(next) == ']' : at(next) == '[')) {
+      arrayIsOpen = at(next) != ']';
+      next = skipBlanks(next + 1);
+    }
+    for (; start < next; start++) {
+      line += body[start] == '\n' ? 1 : 0;
+    }
+    end = at(start) == '{' ? endOfObject() : endOfText();
+    return start < body.length;
+  }
+
+  public byte[] text() {
+    return Arrays.copyOfRange(body, start, end);
+  }
+
+  /** The line on which the record starts, counted from 1. */
+  public long line() {
+    return line;
+  }
+
+  /** Whether the body ended inside its array. Ask after the last record. */
+  public boolean isCutShort() {
+    return arrayIsOpen;
+  }
+
+  private int endOfObject() {
+    int depth = 0;
+    for (int i = start; i < body.length; i++) {
+      i = body[i] == '"' ? JsonFormat.endOfString(body, i + 1, body.length) : i;
+      int c = at(i);
+      if (c == '\n' && !objectsSpanLines) {
+        return i;
+      }
+      depth += c == '{' ? 1 : c == '}' ? -1 : 0;
+      if (depth == 0) {
+        return i + 1;
+      }
+    }
+    return body.length;
+  }
+
+  private int endOfText() {
+    int i = start;
+    while (i < body.length && body[i] != '\n' && !(arrayIsOpen && (body[i] == ',' || body[i] == ']'))) {
+      i = 1 + (arrayIsOpen && body[i] == '"' ? JsonFormat.endOfString(body, i + 1, body.length) : i);
+    }
+    return Math.min(i, body.length);
+  }
+
+  private int skipBlanks(int from) {
+    int i = from;
+    while (at(i) == ' ' || at(i) == '\n' || at(i) == '\r' || at(i) == '\t') {
+      i++;
+    }
+    return i;
+  }
+
+  /** The byte at an offset, or -1 beyond the end. */
+  private int at(int offset) {
+    return offset < body.length ? body[offset] & 0xFF : -1;
+  }
+}
