@@ -90,8 +90,7 @@ class ShippedPostsTest {
   void linesThatAreNoEventsCostTheOthersNothing() {
     String body = "[INFO] logged in\n" + line("logged", "a", "") + "{\"msg\":\"listening\"}\n";
 
-    assertThat(api.post(ON_ARRIVAL, body).body())
-        .contains("\"accepted\":3", "\"ignored\":2");
+    assertThat(api.post(ON_ARRIVAL, body).body()).contains("\"accepted\":3", "\"ignored\":2");
 
     assertThat(eventually(() -> verdicts(client, "\"logged\""), found -> !found.isEmpty()))
         .map(Processes::kindAndKey)

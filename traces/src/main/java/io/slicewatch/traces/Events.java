@@ -166,8 +166,8 @@ public final class Events {
   }
 
   /**
-   * The effective time. From a {@link RecordDecoder} it is the line's own time instead, or
-   * {@link #ABSENT}.
+   * The effective time. From a {@link RecordDecoder} it is the line's own time instead, or {@link
+   * #ABSENT}.
    */
   public long timeNs(int event) {
     return timesNs[event];

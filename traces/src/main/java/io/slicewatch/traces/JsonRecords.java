@@ -73,8 +73,14 @@ public final class JsonRecords {
 
   private int endOfText() {
     int i = start;
-    while (i < body.length && body[i] != '\n' && !(arrayIsOpen && (body[i] == ',' || body[i] == ']'))) {
-      i = 1 + (arrayIsOpen && body[i] == '"' ? JsonFormat.endOfString(body, i + 1, body.length) : i);
+    while (i < body.length
+        && body[i] != '\n'
+        && !(arrayIsOpen && (body[i] == ',' || body[i] == ']'))) {
+      i =
+          1
+              + (arrayIsOpen && body[i] == '"'
+                  ? JsonFormat.endOfString(body, i + 1, body.length)
+                  : i);
     }
     return Math.min(i, body.length);
   }

@@ -57,8 +57,7 @@ final class Pieces {
         break;
       }
       if (length > MAX_RECORD_BYTES) {
-        boolean mayWrap =
-            isFirst && piece.bytes[0] == '{' && !declared.options().wrapsEvents();
+        boolean mayWrap = isFirst && piece.bytes[0] == '{' && !declared.options().wrapsEvents();
         String advice = mayWrap ? ". If one member holds the events, name it with --events-in" : "";
         throw new TraceException(
             "this record is over the limit of " + (MAX_RECORD_BYTES >> 20) + " MiB" + advice);

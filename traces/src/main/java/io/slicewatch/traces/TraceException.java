@@ -20,7 +20,11 @@ public final class TraceException extends RuntimeException {
   private TraceException(
       long line, String field, String problem, boolean needsOption, boolean isPlaced) {
     // A feed may have one for every record, so it has no stack trace.
-    super("line " + line + ": " + (field.isEmpty() ? "" : "field '" + field + "' ") + problem, null, true, false);
+    super(
+        "line " + line + ": " + (field.isEmpty() ? "" : "field '" + field + "' ") + problem,
+        null,
+        true,
+        false);
     this.line = line;
     this.field = field;
     this.problem = problem;

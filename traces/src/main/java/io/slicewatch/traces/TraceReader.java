@@ -72,8 +72,7 @@ public final class TraceReader {
     this.changes = new ChangeExport(declared.options());
     try {
       this.pieces =
-          new Pieces(
-              Unwrapper.of(input.open(), declared.options(), changes), declared, pieceBytes);
+          new Pieces(Unwrapper.of(input.open(), declared.options(), changes), declared, pieceBytes);
     } catch (IOException e) {
       throw explain(e);
     }

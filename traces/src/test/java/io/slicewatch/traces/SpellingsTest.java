@@ -98,7 +98,8 @@ class SpellingsTest {
     RecordDecoder decoder = new RecordDecoder(declared, new Sources());
     decoder.decode(body.getBytes(UTF_8));
 
-    assertThat(Reading.describe(decoder.events(), 0, declared)).isEqualTo("2027-01-04T10:00:00Z call(7|200)");
+    assertThat(Reading.describe(decoder.events(), 0, declared))
+        .isEqualTo("2027-01-04T10:00:00Z call(7|200)");
   }
 
   /** An escape in a name sends a line to Jackson. */

@@ -48,7 +48,8 @@ final class EventRoutes {
   record Refusal(long line, String reason, @Nullable String field, @Nullable String problem) {
     static Refusal of(TraceException wrong) {
       String field = wrong.field().isEmpty() ? null : wrong.field();
-      return new Refusal(wrong.line(), AnswerText.of(DropReason.MALFORMED), field, wrong.getMessage());
+      return new Refusal(
+          wrong.line(), AnswerText.of(DropReason.MALFORMED), field, wrong.getMessage());
     }
   }
 
@@ -136,7 +137,8 @@ final class EventRoutes {
       throw refusal;
     }
     if (events.size() == 0 && options.ownTimes() == null && options.types() == null) {
-      return Answer.json(new Outcome(null, events.ignored(), 0, events.ignored(), 0, null, null, null, null));
+      return Answer.json(
+          new Outcome(null, events.ignored(), 0, events.ignored(), 0, null, null, null, null));
     }
     Message reply = passOn(call, options, rules, events, again);
     if (reply instanceof Post.Conflict conflict) {
@@ -163,7 +165,8 @@ final class EventRoutes {
   private PostedEvents read(Call call, PostOptions options, Readings rules) {
     Declarations declared = rules.posted.untimedAt(untimedNs(call, options, rules));
     PostedEvents events =
-        new PostedEvents(call.body(), declared, options, () -> newGap(call, options, rules, declared));
+        new PostedEvents(
+            call.body(), declared, options, () -> newGap(call, options, rules, declared));
     if (options.ownTimes() != null || options.types() != null) {
       if (options.ownTimes() != null) {
         String name = requireNonNull(options.source());
@@ -203,8 +206,8 @@ final class EventRoutes {
   }
 
   /**
-   * Puts on record what a post is a gap for: the records that were left out of it, and those that an
-   * old version needs under another name.
+   * Puts on record what a post is a gap for: the records that were left out of it, and those that
+   * an old version needs under another name.
    */
   private void leaveGaps(Call call, PostOptions options, Readings rules, PostLines lines)
       throws Outdated {
@@ -230,7 +233,11 @@ final class EventRoutes {
 
   /** Passes a post on, and gives its answer. Its gaps go first, so that no error can follow it. */
   private Message passOn(
-      Call call, PostOptions options, Readings rules, PostLines lines, PostDesk.@Nullable Reread again)
+      Call call,
+      PostOptions options,
+      Readings rules,
+      PostLines lines,
+      PostDesk.@Nullable Reread again)
       throws Outdated {
     try {
       leaveGaps(call, options, rules, lines);
@@ -241,7 +248,8 @@ final class EventRoutes {
     if (lines instanceof PostedEvents events && events.wanted() > 0 && !options.isSafeToRetry()) {
       call.setMayHaveHadEffect(true);
     }
-    CompletableFuture<Message> reply = submit(submission(call, options, lines, rules.change(), again));
+    CompletableFuture<Message> reply =
+        submit(submission(call, options, lines, rules.change(), again));
     call.arrival().passedOn();
     if (saysNothingWasTaken(ClusterAccess.await(reply))) {
       call.setMayHaveHadEffect(false);
@@ -318,7 +326,11 @@ final class EventRoutes {
                 events.problems().stream().map(Refusal::of),
                 taken.refused().entrySet().stream()
                     .map(each ->
-                        new Refusal(events.lineOf(each.getKey()), AnswerText.of(each.getValue()), null, null)))
+                        new Refusal(
+                            events.lineOf(each.getKey()),
+                            AnswerText.of(each.getValue()),
+                            null,
+                            null)))
             .sorted(Comparator.comparingLong(Refusal::line))
             .toList();
     String error = null;

@@ -150,7 +150,8 @@ record PostOptions(
 
   /** For records that are left out of a post, which must not pass for an earlier try of it. */
   PostOptions withoutKey() {
-    return new PostOptions(source, incarnation, sequence, null, ownTimes, batching, onArrival, types);
+    return new PostOptions(
+        source, incarnation, sequence, null, ownTimes, batching, onArrival, types);
   }
 
   /** Numbers a body's events as these options say. */

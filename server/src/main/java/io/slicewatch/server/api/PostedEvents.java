@@ -25,9 +25,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The events in a request's body, checked against the rules' declarations.
  *
- * <p>A log shipper sends whatever its files hold, and can mend nothing. So unless a post numbers its
- * records, one that is no event is left out, and the others are taken. So is a wrong event, if its
- * sender {@linkplain PostOptions#mayBeShipped may be a shipper}.
+ * <p>A log shipper sends whatever its files hold, and can mend nothing. So unless a post numbers
+ * its records, one that is no event is left out, and the others are taken. So is a wrong event, if
+ * its sender {@linkplain PostOptions#mayBeShipped may be a shipper}.
  */
 final class PostedEvents implements PostLines {
   static final Pattern NAME = Pattern.compile("[A-Za-z]\\w{0,511}");
@@ -66,7 +66,8 @@ final class PostedEvents implements PostLines {
    *
    * @param newGap makes what is to hold the records that are left out, and may have been events
    */
-  PostedEvents(byte[] body, Declarations declared, PostOptions options, Supplier<RefusedBody> newGap) {
+  PostedEvents(
+      byte[] body, Declarations declared, PostOptions options, Supplier<RefusedBody> newGap) {
     this.declared = declared;
     this.options = options;
     this.newGap = newGap;
@@ -79,7 +80,9 @@ final class PostedEvents implements PostLines {
     if (records.isCutShort()) {
       throw refusal(new TraceException(records.line(), "", "the array has no closing ']'"));
     } else if (malformed + typeless > 0 && RefusedBody.isBinary(body)) {
-      throw refusal(new TraceException(1, "", "this is not JSON in UTF-8. The only compression is gzip or deflate"));
+      throw refusal(
+          new TraceException(
+              1, "", "this is not JSON in UTF-8. The only compression is gzip or deflate"));
     } else if (malformed > 0 && wanted == 0) {
       throw refusal(problems.getFirst());
     } else if (firstTypeless != null && size() == 0 && !(hasObject && options.mayBeShipped())) {
@@ -126,7 +129,10 @@ final class PostedEvents implements PostLines {
       throw refusal(problem);
     }
     // Broken JSON, or a null, may be an event that its sender failed to write.
-    if (isEvent || text.startsWith("{") || text.equals("null") || RefusedBody.mayHoldEvent(record, declared)) {
+    if (isEvent
+        || text.startsWith("{")
+        || text.equals("null")
+        || RefusedBody.mayHoldEvent(record, declared)) {
       gap = gap != null ? gap : newGap.get();
       gap.readRecord(record);
       if (malformed++ < MAX_PROBLEMS) {
@@ -166,12 +172,15 @@ final class PostedEvents implements PostLines {
     unwanted++;
     String spelling = decoder.lastSpelling();
     // A type that JSON spells otherwise is not meant by its own name.
-    int schema = declare(EventSchema.of(undeclared.nameFor(spelling, !declared.hasTypeNamed(spelling))));
-    linesOf(source).add(new Post.Line(size() - 1, schema, timeNs, tagNs, false, -1, 0, 0, tagGiver));
+    int schema =
+        declare(EventSchema.of(undeclared.nameFor(spelling, !declared.hasTypeNamed(spelling))));
+    linesOf(source)
+        .add(new Post.Line(size() - 1, schema, timeNs, tagNs, false, -1, 0, 0, tagGiver));
   }
 
   private List<Post.Line> linesOf(String own) {
-    return linesBySource.computeIfAbsent(requireNonNullElse(options.source(), own), _ -> new ArrayList<>());
+    return linesBySource.computeIfAbsent(
+        requireNonNullElse(options.source(), own), _ -> new ArrayList<>());
   }
 
   /**
@@ -190,7 +199,16 @@ final class PostedEvents implements PostLines {
       lines.replaceAll(line ->
           line.timeNs() != Post.ABSENT
               ? line
-              : new Post.Line(line.number(), line.schema(), earliestNs, line.tagNs(), false, -1, 0, 0, line.tagGiver()));
+              : new Post.Line(
+                  line.number(),
+                  line.schema(),
+                  earliestNs,
+                  line.tagNs(),
+                  false,
+                  -1,
+                  0,
+                  0,
+                  line.tagGiver()));
     }
   }
 

@@ -14,12 +14,14 @@ final class Compression {
   private Compression() {}
 
   /**
-   * Gives a body that is in gzip or deflate as it was, and removes its {@code Content-Encoding}. Any
-   * other body is given as it is, since clients put all sorts of things in that header.
+   * Gives a body that is in gzip or deflate as it was, and removes its {@code Content-Encoding}.
+   * Any other body is given as it is, since clients put all sorts of things in that header.
    */
   static byte[] undo(byte[] body, HttpHeaders headers, int maxBytes) {
     boolean isGzip = GzipCompressorInputStream.matches(body, body.length);
-    if (!isGzip && (body.length == 0 || !headers.contains(HttpHeaderNames.CONTENT_ENCODING, "deflate", true))) {
+    if (!isGzip
+        && (body.length == 0
+            || !headers.contains(HttpHeaderNames.CONTENT_ENCODING, "deflate", true))) {
       return body;
     }
     InputStream packed = new ByteArrayInputStream(body);

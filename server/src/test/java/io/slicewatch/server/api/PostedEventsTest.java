@@ -7,14 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.rules.RuleSet;
+import io.slicewatch.server.http.HttpFailure;
 import io.slicewatch.traces.Declarations;
 import io.slicewatch.traces.TraceException;
 import io.slicewatch.wire.EventSchema;
-import io.slicewatch.server.http.HttpFailure;
 import java.util.ArrayList;
-import java.util.Objects;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -43,7 +43,8 @@ class PostedEventsTest {
   void everyLayoutIsRead(String layout) {
     PostedEvents events = read(layout.replace("@", PAID), PLAIN);
 
-    assertThat(List.of(events.wanted(), events.ignored(), events.malformed())).containsExactly(2, 0, 0);
+    assertThat(List.of(events.wanted(), events.ignored(), events.malformed()))
+        .containsExactly(2, 0, 0);
   }
 
   @ParameterizedTest
@@ -82,13 +83,17 @@ class PostedEventsTest {
 
     assertThat(events.wanted()).isOne();
     assertThat(events.problems()).map(TraceException::line).containsExactly(2L);
-    assertThat(requireNonNull(events.gap()).schemas()).map(EventSchema::name).containsExactly("sent");
+    assertThat(requireNonNull(events.gap()).schemas())
+        .map(EventSchema::name)
+        .containsExactly("sent");
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"null", "{'id':'a','ev"})
   void oneThatWasNotWrittenWholeIsListed(String broken) {
-    assertThat(read(PAID + "\n" + broken, PLAIN).problems()).map(TraceException::line).containsExactly(2L);
+    assertThat(read(PAID + "\n" + broken, PLAIN).problems())
+        .map(TraceException::line)
+        .containsExactly(2L);
   }
 
   @ParameterizedTest
@@ -98,14 +103,18 @@ class PostedEventsTest {
 
     PostedEvents shipped = read(wrong + "\n" + TIMED, SHIPPED);
     assertThat(shipped.wanted()).isOne();
-    assertThat(requireNonNull(shipped.gap()).schemas()).map(EventSchema::name).containsExactly("paid");
+    assertThat(requireNonNull(shipped.gap()).schemas())
+        .map(EventSchema::name)
+        .containsExactly("paid");
   }
 
   @Test
   void aPostOfWhichNoEventCanBeTakenIsRefused() {
-    assertThatThrownBy(() -> read("{'msg':'up'}", PLAIN)).hasMessageContaining("'event' is missing");
+    assertThatThrownBy(() -> read("{'msg':'up'}", PLAIN))
+        .hasMessageContaining("'event' is missing");
     assertThatThrownBy(() -> read("event,id\npaid,a", SHIPPED)).hasMessageContaining("JSON object");
-    assertThatThrownBy(() -> read(PAID + "\n{}", SHIPPED)).hasMessageContaining("'time' is missing");
+    assertThatThrownBy(() -> read(PAID + "\n{}", SHIPPED))
+        .hasMessageContaining("'time' is missing");
     assertThatThrownBy(() -> read("[" + TIMED + ",", SHIPPED)).hasMessageContaining("no closing");
     assertThatThrownBy(() -> read("\1\2\n" + TIMED, SHIPPED)).hasMessageContaining("not JSON");
     assertThat(read("{'msg':'up'}", SHIPPED).ignored()).isOne();
@@ -121,7 +130,9 @@ class PostedEventsTest {
   void anUndeclaredEventWithNoTimeMovesNoOther() {
     PostedEvents events = read("{'event':'started'}\n" + TIMED, SHIPPED);
 
-    assertThat(events.linesBySource().get("shop")).map(Post.Line::timeNs).containsOnly(1799056800_000_000_000L);
+    assertThat(events.linesBySource().get("shop"))
+        .map(Post.Line::timeNs)
+        .containsOnly(1799056800_000_000_000L);
   }
 
   @Test
@@ -132,13 +143,16 @@ class PostedEventsTest {
 
     Post.Line line = requireNonNull(events.linesBySource().get("shop")).getFirst();
     assertThat(line.timeNs()).isEqualTo(Post.ABSENT);
-    assertThat(HexFormat.of().formatHex(events.values(), line.traceOffset(), line.traceOffset() + 16)).isEqualTo(id);
+    assertThat(
+            HexFormat.of().formatHex(events.values(), line.traceOffset(), line.traceOffset() + 16))
+        .isEqualTo(id);
   }
 
   /** Whatever stands around it on other lines, or on its own, an event is taken or is a gap. */
   @Test
   void damageNeverHidesAnEvent() {
-    List<String> pieces = List.of("{", "}", "[", "]", ",", "'", "\\", "\n", "\n", " ", "x", "null", "'a':", TIMED);
+    List<String> pieces =
+        List.of("{", "}", "[", "]", ",", "'", "\\", "\n", "\n", " ", "x", "null", "'a':", TIMED);
     Random random = new Random(1);
     for (int run = 0; run < 20_000; run++) {
       StringBuilder body = new StringBuilder();
@@ -150,7 +164,8 @@ class PostedEventsTest {
       try {
         PostedEvents events = read(body.toString(), SHIPPED);
         seen.addAll(events.schemas());
-        seen.addAll(Objects.requireNonNullElseGet(events.gap(), PostedEventsTest::newGap).schemas());
+        seen.addAll(
+            Objects.requireNonNullElseGet(events.gap(), PostedEventsTest::newGap).schemas());
       } catch (HttpFailure refused) {
         seen.addAll(newGap().read(bytes).schemas());
       }
@@ -158,7 +173,8 @@ class PostedEventsTest {
     }
   }
 
-  private static PostOptions options(@Nullable String incarnation, Post.@Nullable Batching batching) {
+  private static PostOptions options(
+      @Nullable String incarnation, Post.@Nullable Batching batching) {
     return new PostOptions("shop", incarnation, 0, null, null, batching, false, null);
   }
 
