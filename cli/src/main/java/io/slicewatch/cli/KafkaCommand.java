@@ -206,7 +206,8 @@ final class KafkaCommand implements Callable<Integer> {
             false,
             null,
             wrapping.eventsIn,
-            null);
+            null,
+            wrapping.assumed);
     KafkaSettings settings =
         new KafkaSettings(
             topics,
@@ -283,6 +284,7 @@ final class KafkaCommand implements Callable<Integer> {
         wrapping.isDebezium,
         eventsUseMetadata || TopicFormat.isMetadata(idColumn),
         idColumn,
-        idWindow);
+        idWindow,
+        timeError.hasWholeSeconds);
   }
 }

@@ -104,7 +104,8 @@ final class TraceFileOptions {
         exactKeys,
         keepOrder,
         wrapping.eventsIn,
-        wrapping.isDebezium);
+        wrapping.isDebezium,
+        wrapping.assumed);
   }
 
   Resources resources() {

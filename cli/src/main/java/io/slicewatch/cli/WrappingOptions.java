@@ -1,5 +1,7 @@
 package io.slicewatch.cli;
 
+import io.slicewatch.traces.Assumption;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -18,4 +20,14 @@ final class WrappingOptions {
       names = "--debezium",
       description = "Read changes of rows in Debezium's envelope. Each has its table as its type.")
   boolean isDebezium;
+
+  // Lets changes be judged whose database logs too little. Nothing is assumed by default, because a
+  // wrong assumption gives false violations. State what is true. See journal/debezium.md.
+  @Option(
+      names = "--assume",
+      paramLabel = "FACT",
+      split = ",",
+      description =
+          "What Debezium's changes cannot show: ${COMPLETION-CANDIDATES}. The command names those that it needs.")
+  Set<Assumption> assumed = Set.of();
 }

@@ -14,4 +14,14 @@ class TimeErrorOptionTest {
     option.text = "1s";
     assertThatThrownBy(option::value).hasMessageContaining("from 0 to 900ms");
   }
+
+  @Test
+  void wholeSecondsLeaveHalfASecondLess() {
+    TimeErrorOption option = new TimeErrorOption();
+    option.hasWholeSeconds = true;
+    option.text = "400ms";
+    assertThat(option.value()).hasMillis(400);
+    option.text = "401ms";
+    assertThatThrownBy(option::value).hasMessageContaining("from 0 to 400ms");
+  }
 }

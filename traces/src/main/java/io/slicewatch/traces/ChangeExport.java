@@ -14,8 +14,7 @@ final class ChangeExport {
   /** Past this many, stretches are joined even if they do not touch. */
   private static final int MOST_STRETCHES = 1000;
 
-  private final String eventColumn;
-  private final WholeSecondChanges wholeSeconds;
+  private final TraceOptions options;
   private final Repeats repeats = new Repeats(WINDOW);
   private final List<TraceSummary.Missed> missed = new ArrayList<>();
   private long changes;
@@ -24,17 +23,25 @@ final class ChangeExport {
   private long firstChangeNs = Long.MAX_VALUE;
 
   ChangeExport(TraceOptions options) {
-    this.eventColumn = options.eventColumn();
-    this.wholeSeconds = new WholeSecondChanges(options);
+    this.options = options;
   }
 
-  /** Gives the next change as an event, or null if it does not count. */
-  @Nullable JsonNode eventOf(JsonNode value, long line) {
+  /**
+   * Gives the next change as an event, or null if it does not count.
+   *
+   * @throws IllegalArgumentException if it is no change, or one that cannot be judged
+   */
+  @Nullable JsonNode eventOf(JsonNode value) {
     RowChange change = new RowChange(value);
-    ObjectNode event = change.toEvent();
-    change.markType(event, eventColumn);
+    RequiredAssumptions.refusalOf(change, options, false)
+        .ifPresent(refusal -> {
+          throw new IllegalArgumentException(refusal);
+        });
+    ObjectNode event = change.toEvent(options.assumed());
+    change.markType(event, options.eventColumn());
     long timeNs = change.timeNs();
-    Repeats.Seen seen = repeats.add(change.identity(null), changes++);
+    Repeats.Seen seen = repeats.add(ChangeIds.inFile(change, changes), changes);
+    changes++;
     if (seen == Repeats.Seen.PERHAPS) {
       miss(timeNs, timeNs);
     } else if (seen == Repeats.Seen.YES) {
@@ -43,16 +50,10 @@ final class ChangeExport {
       // A connector misses nothing that is earlier than a change which it has sent.
       miss(lastChangeNs <= timeNs ? lastChangeNs : 0, timeNs);
     } else if (!change.isSnapshot()) {
-      wholeSeconds.add(change, line);
       lastChangeNs = timeNs;
       firstChangeNs = Math.min(firstChangeNs, timeNs);
     }
     return seen == Repeats.Seen.NO ? event : null;
-  }
-
-  /** Call this after the last change. It throws if their times cannot be judged as exact. */
-  void checkTimes() {
-    wholeSeconds.requireNone();
   }
 
   private void miss(long fromNs, long untilNs) {

@@ -2,7 +2,6 @@ package io.slicewatch.traces;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.dynatrace.hash4j.hashing.Hashing;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Duration;
@@ -10,6 +9,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -17,10 +17,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.DecimalNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -31,13 +28,12 @@ public final class RowChange {
 
   private static final int MOST_PLACES_KEPT = 40;
 
-  /** The members of {@code source} that may differ when a connector sends a change again. */
-  private static final List<String> OF_THE_CONNECTOR =
-      List.of("version", "sequence", "xmin", "thread", "query");
+  /** The connectors that read the log of MySQL or of a relative. */
+  private static final Set<String> OF_BINLOGS = Set.of("mysql", "mariadb", "vitess");
 
-  /** These databases' logs may have only the second of a change. */
-  private static final Set<String> OF_WHOLE_SECONDS =
-      Set.of("mysql", "mariadb", "mongodb", "oracle", "informix", "vitess");
+  /** The connectors that send a {@code char(n)} with its padding. */
+  private static final Set<String> OF_PADDING =
+      Set.of("postgresql", "sqlserver", "oracle", "db2", "informix");
 
   /** Postgres does not log a large value that an update has left alone. Debezium writes this. */
   private static final String PLACEHOLDER = "__debezium_unavailable_value";
@@ -50,6 +46,7 @@ public final class RowChange {
   private final ObjectNode envelope;
   private final ObjectNode source;
   private final String operation;
+  private final Map<String, ColumnType> columns;
 
   /**
    * Reads an envelope, which may lie beside its schema, as Kafka Connect writes JSON by default.
@@ -57,6 +54,12 @@ public final class RowChange {
    * @throws IllegalArgumentException if the value is anything else
    */
   public RowChange(JsonNode value) {
+    this(value, columnsIn(value.path("schema")));
+  }
+
+  /** The same, for a format whose schema lies elsewhere, and gives the columns these types. */
+  public RowChange(JsonNode value, Map<String, ColumnType> columns) {
+    this.columns = columns;
     JsonNode payload =
         value.has("schema") && value.has("payload")
             ? withDecimals(value.get("payload"), value.get("schema"))
@@ -71,6 +74,23 @@ public final class RowChange {
     envelope = object;
     source = origin;
     operation = object.path("op").asString();
+  }
+
+  private static Map<String, ColumnType> columnsIn(JsonNode schema) {
+    Map<String, ColumnType> columns = new HashMap<>();
+    for (JsonNode member : schema.path("fields")) {
+      if (member.path("field").asString("").equals("after")) {
+        for (JsonNode column : member.path("fields")) {
+          String form = column.path("name").asString("");
+          columns.put(
+              column.path("field").asString(""),
+              new ColumnType(
+                  column.path("parameters").path(ColumnType.SQL_NAME).asString(""),
+                  form.equals(DECIMAL) || form.equals(VARIABLE_DECIMAL)));
+        }
+      }
+    }
+    return columns;
   }
 
   private static Set<String> placeholders() {
@@ -134,7 +154,8 @@ public final class RowChange {
   }
 
   /** The envelope's members, with the table as its type, the database's time, and {@code row}. */
-  public ObjectNode toEvent() {
+  public ObjectNode toEvent(Set<Assumption> assumed) {
+    boolean mayPad = OF_PADDING.contains(database()) && !assumed.contains(Assumption.NO_PADDING);
     ObjectNode event = envelope.objectNode().setAll(envelope);
     String table = source.path(source.has("collection") ? "collection" : "table").asString("");
     event
@@ -142,14 +163,14 @@ public final class RowChange {
         .put("time", time().toString());
     for (String side : List.of("before", "after")) {
       if (envelope.get(side) instanceof ObjectNode row) {
-        event.set(side, withoutPlaceholders(row));
+        event.set(side, readRow(row, mayPad));
       }
     }
     return event.set("row", event.get(operation.equals("d") ? "before" : "after"));
   }
 
   /** A value that an update has left alone is the old row's, if that has it. */
-  private ObjectNode withoutPlaceholders(ObjectNode row) {
+  private ObjectNode readRow(ObjectNode row, boolean mayPad) {
     ObjectNode known = row.objectNode();
     row.forEachEntry((column, value) -> {
       JsonNode old = envelope.path("before").path(column);
@@ -158,7 +179,9 @@ public final class RowChange {
               && !old.isNull()
               && !old.asString("?").isEmpty()
               && !isPlaceholder(old);
-      known.set(column, !isPlaceholder(value) ? value : hasOld ? old : UnknownValue.node());
+      JsonNode sent = !isPlaceholder(value) ? value : hasOld ? old : UnknownValue.node();
+      ColumnType type = columns.getOrDefault(column, ColumnType.UNSTATED);
+      known.set(column, type.read(sent, isOfPostgres(), mayPad));
     });
     return known;
   }
@@ -186,12 +209,6 @@ public final class RowChange {
     return TimeUnit.NANOSECONDS.convert(Duration.between(Instant.EPOCH, time()));
   }
 
-  /** Whether the change may have been made up to a second after its time. */
-  public boolean hasOnlyItsSecond() {
-    return timeNs() % TimeUnit.SECONDS.toNanos(1) == 0
-        && OF_WHOLE_SECONDS.contains(source.path("connector").asString(""));
-  }
-
   private Instant time() {
     return source.path("ts_us").asLong(0) > 0
         ? Instant.EPOCH.plus(source.path("ts_us").asLong(), ChronoUnit.MICROS)
@@ -201,6 +218,24 @@ public final class RowChange {
   /** The name of the connector that wrote it. */
   public String connector() {
     return source.path("name").asString("");
+  }
+
+  /** The kind of its connector, such as {@code mysql}. */
+  String database() {
+    return source.path("connector").asString("");
+  }
+
+  boolean isOfPostgres() {
+    return database().equals("postgresql");
+  }
+
+  boolean isOfBinlog() {
+    return OF_BINLOGS.contains(database());
+  }
+
+  /** Whether its transaction has a name that lasts through a failover. */
+  boolean hasGtid() {
+    return !source.path("gtid").asString("").isEmpty();
   }
 
   /** Whether this row was only read. Its time is then the connector's clock. */
@@ -213,37 +248,16 @@ public final class RowChange {
     return isSnapshot() && !source.path("snapshot").asString("").equals("incremental");
   }
 
-  /**
-   * What is the same each time that a connector sends this change.
-   *
-   * @param key its record's, or null
-   */
-  public Repeats.Id identity(byte @Nullable [] key) {
-    ObjectNode place = source.objectNode().setAll(source);
-    place.remove(OF_THE_CONNECTOR);
-    ArrayNode identity = envelope.arrayNode().add(place).add(operation).add(key);
-    String rows =
-        Stream.of("before", "after", "updateDescription", "message")
-            .map(envelope::path)
-            .toList()
-            .toString();
-    if (key != null
-        && source.path("connector").asString("").equals("postgresql")
-        && !isSnapshot()) {
-      // Rows may read otherwise after a migration. But those of one COPY share a place, and a key
-      // need not be unique.
-      return new Repeats.Id(
-          Repeats.Id.of(identity.toString()).hash(),
-          0,
-          Hashing.komihash5_0().hashCharsToLong(rows));
-    } else if (source.hasNonNull("gtid")) {
-      // After a failover a change is in another file. In one file, it may have been made twice.
-      place.remove(List.of("file", "pos"));
-      return new Repeats.Id(
-          Repeats.Id.of(identity + rows).hash(),
-          source.path("file").asString("").hashCode(),
-          source.path("pos").asLong(0));
-    }
-    return Repeats.Id.of(identity + rows);
+  /** Whether this is an insert, an update or a delete. */
+  public boolean isOfARow() {
+    return suffix().isEmpty();
+  }
+
+  ObjectNode envelope() {
+    return envelope;
+  }
+
+  ObjectNode source() {
+    return source;
   }
 }

@@ -1,6 +1,9 @@
 package io.slicewatch.traces;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.time.ZoneId;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param keepsOrder true if even a file that is newest first is read first line first
  * @param eventsIn the member of each object that holds its events, or null if it is one itself
  * @param isDebezium true if each event is a {@link RowChange}
+ * @param assumed what is stated of the changes' database. Nodes get only events, so it is not sent
  */
 public record TraceOptions(
     String eventColumn,
@@ -29,12 +33,17 @@ public record TraceOptions(
     boolean exactKeys,
     @Nullable Boolean keepsOrder,
     @Nullable String eventsIn,
-    @Nullable Boolean isDebezium) {
+    @Nullable Boolean isDebezium,
+    @JsonIgnore Set<Assumption> assumed) {
   /** In place of a name, says that no member or column is the source, the tag or the mark. */
   public static final String NO_COLUMN = "none";
 
   /** The usual layout. */
   public static final TraceOptions DEFAULT = new TraceOptions("event", "time", null, null, null);
+
+  public TraceOptions {
+    assumed = Objects.requireNonNullElse(assumed, Set.of());
+  }
 
   /** Options that name no column for tags or drops. */
   public TraceOptions(
@@ -68,7 +77,8 @@ public record TraceOptions(
         exactKeys,
         keepsOrder,
         null,
-        null);
+        null,
+        Set.of());
   }
 
   /** Whether the input must go through an {@link Unwrapper}. */

@@ -114,7 +114,6 @@ public final class TraceReader {
     try (NewestFirstLines falling = new NewestFirstLines(declared.options(), resources)) {
       readAll(resources.threads(), new InOrder(sink, falling));
       tableKeys.checkAllSeen();
-      changes.checkTimes();
       return new TraceSummary(
           clocks.lines,
           clocks.lost,

@@ -74,7 +74,7 @@ public final class Unwrapper extends ChunkedInput {
       while (findEvent(parser)) {
         eventLine = parser.currentTokenLocation().getLineNr();
         JsonNode value = TREES.readTree(parser);
-        JsonNode event = changes != null ? changes.eventOf(value, eventLine) : value;
+        JsonNode event = changes != null ? changes.eventOf(value) : value;
         if (event != null) {
           return ExactJson.MAPPER.writeValueAsBytes(event);
         }

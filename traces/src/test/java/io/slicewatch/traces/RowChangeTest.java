@@ -1,8 +1,9 @@
 package io.slicewatch.traces;
 
-import static io.slicewatch.traces.Repeats.Seen.NO;
-import static io.slicewatch.traces.Repeats.Seen.PERHAPS;
-import static io.slicewatch.traces.Repeats.Seen.YES;
+import static io.slicewatch.traces.Assumption.EXACT_TIMES;
+import static io.slicewatch.traces.Assumption.NO_CASCADES;
+import static io.slicewatch.traces.Assumption.NO_XA;
+import static io.slicewatch.traces.Assumption.QUICK_COMMITS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,11 +15,14 @@ import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Debezium's changes, as both {@code kafka} and {@code check} read them. */
@@ -31,8 +35,6 @@ class RowChangeTest {
 
   private static final String DEADLINE =
       EVENTS + "rule r per id { expect made followed by changed within 1500ms }";
-
-  private final Repeats repeats = new Repeats(10);
 
   @TempDir Path folder;
 
@@ -67,7 +69,7 @@ class RowChangeTest {
     RowChange change =
         parse(change("u", 1, "{'big':'__debezium_unavailable_value'},'before':{'big':'x'}"));
 
-    assertThat(change.toEvent().at("/row/big").asString()).isEqualTo("x");
+    assertThat(change.toEvent(Set.of()).at("/row/big").asString()).isEqualTo("x");
   }
 
   @Test
@@ -91,31 +93,56 @@ class RowChangeTest {
         .containsExactly("violation");
   }
 
-  @Test
-  void aFileInWholeSecondsIsRefused() {
-    String made = timed("mariadb", "c", 0);
-    String changed = timed("mariadb", "u", 2000);
-    for (List<String> file :
-        List.of(
-            List.of(made, changed),
-            List.of(made, timed("postgresql", "u", 2050)),
-            List.of(made, changed, timed("mariadb", "u", 3050)))) {
-      assertThatThrownBy(() -> check(DEADLINE, "event", file.toArray(String[]::new)))
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          mysql   | g | no-xa,no-cascades,exact-times
+          mysql   |   | no-xa,no-cascades,quick-commits,exact-times
+          mariadb | g | no-xa,no-cascades,quick-commits,exact-times
+          oracle  |   | quick-commits,exact-times
+          mongodb |   | exact-times
+          """)
+  void whatALogCannotShowMustBeStatedWhateverTheTimesLookLike(
+      String database, @Nullable String gtid, String needed) {
+    for (int fraction : new int[] {0, 50}) {
+      String[] file = {timed(database, gtid, "c", fraction), timed(database, gtid, "u", 2000)};
+      Assumption[] stated =
+          Stream.of(Assumption.values())
+              .filter(each -> needed.contains(each.toString()))
+              .toArray(Assumption[]::new);
+
+      assertThatThrownBy(() -> check(DEADLINE, "event", file))
           .isInstanceOf(TraceException.class)
-          .hasMessageContainingAll("line 1:", "whole seconds", "--time-unit s");
+          .hasMessageContainingAll("line 1:", "--assume " + needed + ".");
+      assertThat(check(DEADLINE, options("event", "time", stated), file))
+          .containsExactly("violation");
     }
   }
 
   @Test
-  void wholeSecondsAreExactIfAnOptionSaysSo() {
-    String[] file = {timed("mariadb", "c", 0), timed("mariadb", "u", 2000)};
+  void onlyTheDatabasesOwnTimesNeedAStatement() {
+    String[] file = {timed("mariadb", "g", "c", 0), timed("mariadb", "g", "u", 2000)};
 
-    assertThat(check(DEADLINE, options("event", "time", TimeParser.Unit.S), file))
+    assertThat(check(DEADLINE, options("event", "row.at", NO_XA, NO_CASCADES), file))
         .containsExactly("violation");
-    assertThat(check(DEADLINE, options("event", "row.at", null), file))
-        .containsExactly("violation");
-    assertThatThrownBy(() -> check(DEADLINE, options("event", "source.ts_ms", null), file))
-        .hasMessageContaining("whole seconds");
+    assertThatThrownBy(
+            () -> check(DEADLINE, options("event", "source.ts_ms", NO_XA, NO_CASCADES), file))
+        .hasMessageContaining("--assume quick-commits,exact-times.");
+  }
+
+  @Test
+  void aGtidWithWholeSecondsHasNoTimeOfCommit() {
+    RowChange change = parse(timed("mysql", "g", "c", 0));
+
+    assertThat(
+            RequiredAssumptions.refusalOf(change, options("event", "time", NO_XA, NO_CASCADES), true))
+        .hasValueSatisfying(why -> assertThat(why).contains("--assume quick-commits."));
+    assertThat(
+            RequiredAssumptions.refusalOf(
+                change, options("event", "time", NO_XA, NO_CASCADES, QUICK_COMMITS), true))
+        .isEmpty();
   }
 
   @Test
@@ -123,15 +150,17 @@ class RowChangeTest {
     assertThat(
             check(
                 DEADLINE,
-                "event",
-                timed("mysql", "r", 0),
-                timed("mysql", "c", 1000),
-                timed("mysql", "d", 1000),
-                timed("mysql", "u", 3050),
-                timed("mysql", "u", 4000)))
+                options("event", "time", NO_XA, NO_CASCADES, EXACT_TIMES),
+                timed("mysql", null, "r", 0),
+                timed("mysql", "g1", "c", 1000),
+                timed("mysql", "g2", "u", 3000)))
         .containsExactly("violation");
     assertThat(
-            check(DEADLINE, "event", timed("postgresql", "c", 0), timed("postgresql", "u", 2000)))
+            check(
+                DEADLINE,
+                "event",
+                timed("postgresql", null, "c", 0),
+                timed("postgresql", null, "u", 2000)))
         .containsExactly("violation");
   }
 
@@ -162,33 +191,46 @@ class RowChangeTest {
         .containsExactly("violation");
   }
 
-  @Test
-  void changesAtOnePlaceAreToldApartByTheirKeys() {
-    assertThat(
-            List.of(
-                seen("1", "'connector':'mongodb'", "null"),
-                seen("2", "'connector':'mongodb'", "null"),
-                seen("1", "'connector':'mongodb'", "null")))
-        .containsExactly(NO, NO, YES);
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          postgresql | BPCHAR  | 'AB12  '            | 'AB12'
+          postgresql | BPCHAR  | ' A\\t '            | ' A\\t'
+          postgresql | VARCHAR | 'AB12  '            | 'AB12  '
+          postgresql | TEXT    | 'AB12  '            | 'AB12  '
+          postgresql | CODE    | 'AB12  '            | ['@unknown']
+          postgresql | ``      | 'AB12  '            | ['@unknown']
+          postgresql | ``      | 'AB12'              | 'AB12'
+          mysql      | ``      | 'AB12  '            | 'AB12  '
+          postgresql | NUMERIC | '1000.00'           | 1000
+          postgresql | NUMERIC | '-12.50'            | -12.5
+          postgresql | NUMERIC | 'NAN'               | ['@unknown']
+          postgresql | NUMERIC | 'POSITIVE_INFINITY' | ['@unknown']
+          postgresql | NUMERIC | null                | null
+          postgresql | TEXT    | '1000.00'           | '1000.00'
+          """)
+  void valuesThatTheDatabaseTakesForEqualReadAlike(
+      String database, String sqlName, String sent, String read) {
+    String column = "'parameters':{'" + ColumnType.SQL_NAME + "':'" + sqlName + "'}";
+
+    assertThat(valueOf(database, column, sent)).isEqualTo(read);
   }
 
   @Test
-  void aChangeOfPostgresThatReadsOtherwiseMayBeARepeat() {
-    assertThat(
-            List.of(
-                seen("1", "'connector':'postgresql'", "{'a':null}"),
-                seen("1", "'connector':'postgresql'", "{'a':1}")))
-        .containsExactly(NO, PERHAPS);
+  void spacesAreTextIfNoColumnIsPadded() {
+    assertThat(valueOf("postgresql", "'type':'string'", "'a '", Assumption.NO_PADDING))
+        .isEqualTo("'a '");
   }
 
   @Test
-  void aChangeIsKnownByItsGtidAfterAFailover() {
-    assertThat(
-            List.of(
-                seen("1", "'gtid':'g','file':'a','pos':1", "{}"),
-                seen("1", "'gtid':'g','file':'b','pos':2", "{}"),
-                seen("1", "'gtid':'g','file':'b','pos':3", "{}")))
-        .containsExactly(NO, YES, PERHAPS);
+  void aNullThatMayStandForNanIsNotAbsent() {
+    String binary = "'name':'org.apache.kafka.connect.data.Decimal'";
+
+    assertThat(valueOf("postgresql", binary, "null")).isEqualTo("['@unknown']");
+    assertThat(valueOf("mysql", binary, "null")).isEqualTo("null");
   }
 
   @Test
@@ -197,11 +239,15 @@ class RowChangeTest {
         .hasToString("1200");
   }
 
-  private Repeats.Seen seen(String key, String source, String after) {
-    return repeats.add(
-        parse("{'op':'u','after':" + after + ",'source':{'ts_ms':1," + source + "}}")
-            .identity(key.getBytes(UTF_8)),
-        0);
+  private static String valueOf(
+      String database, String columnSchema, String value, Assumption... assumed) {
+    String change =
+        """
+        {'schema':{'fields':[{'field':'after','fields':[{'field':'v',%s}]}]},\
+        'payload':{'op':'c','after':{'v':%s},'source':{'connector':'%s','ts_ms':1}}}\
+        """
+            .formatted(columnSchema, value, database);
+    return parse(change).toEvent(Set.of(assumed)).at("/row/v").toString().replace('"', '\'');
   }
 
   private static RowChange parse(String json) {
@@ -213,22 +259,22 @@ class RowChangeTest {
         .formatted(op, after, 1_799_056_800_000L + second * 1000L);
   }
 
-  private static String timed(String connector, String op, long ms) {
+  private static String timed(String connector, @Nullable String gtid, String op, long ms) {
     return """
     {'op':'%1$s','after':{'id':1,'at':%3$d},\
-    'source':{'connector':'%2$s','name':'%2$s','table':'t','ts_ms':%3$d}}\
+    'source':{'connector':'%2$s','name':'%2$s','table':'t','ts_ms':%3$d,'gtid':%4$s}}\
     """
-        .formatted(op, connector, 1_799_056_800_000L + ms);
+        .formatted(op, connector, 1_799_056_800_000L + ms, gtid == null ? "null" : "'" + gtid + "'");
   }
 
   private static TraceOptions options(
-      String eventColumn, String timeColumn, TimeParser.@Nullable Unit unit) {
+      String eventColumn, String timeColumn, Assumption... assumed) {
     return new TraceOptions(
-        eventColumn, timeColumn, null, null, null, unit, null, false, null, null, true);
+        eventColumn, timeColumn, null, null, null, null, null, false, null, null, true, Set.of(assumed));
   }
 
   private List<String> check(String rules, String eventColumn, String... changes) {
-    return check(rules, options(eventColumn, "time", null), changes);
+    return check(rules, options(eventColumn, "time"), changes);
   }
 
   private List<String> check(String rules, TraceOptions options, String... changes) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.slicewatch.rules.RuleSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -99,7 +100,7 @@ class WrappedEventsTest {
   private static List<String> read(String file, @Nullable String member, boolean isDebezium) {
     TraceOptions options =
         new TraceOptions(
-            "event", "time", null, null, null, null, null, false, null, member, isDebezium);
+            "event", "time", null, null, null, null, null, false, null, member, isDebezium, Set.of());
     return Reading.of(RULES, file.replace('\'', '"').getBytes(UTF_8), options, 4096, 2).events();
   }
 }

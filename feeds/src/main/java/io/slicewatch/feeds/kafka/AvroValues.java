@@ -1,5 +1,6 @@
 package io.slicewatch.feeds.kafka;
 
+import io.slicewatch.traces.ColumnType;
 import io.slicewatch.traces.RowChange;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -7,6 +8,8 @@ import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Base64;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.UUID;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.LogicalTypes;
@@ -32,6 +35,7 @@ final class AvroValues implements SchemaRegistry.ValueReader {
   private static final int MAX_VALUES = 1 << 20;
 
   private final Schema root;
+  private final Map<String, ColumnType> columns = new HashMap<>();
 
   AvroValues(SchemaRegistry.Registered registered) {
     try {
@@ -42,6 +46,33 @@ final class AvroValues implements SchemaRegistry.ValueReader {
     } catch (AvroRuntimeException e) {
       throw new IllegalArgumentException(e.getMessage(), e);
     }
+    Schema.Field after = root.getType() == Schema.Type.RECORD ? root.getField("after") : null;
+    Schema row = after == null ? null : unlessNull(after.schema());
+    if (row != null && row.getType() == Schema.Type.RECORD) {
+      row.getFields().forEach(each -> columns.put(each.name(), typeOf(unlessNull(each.schema()))));
+    }
+  }
+
+  /** An optional value is a union of its type and null. */
+  private static Schema unlessNull(Schema schema) {
+    return schema.isUnion()
+        ? schema.getTypes().stream().filter(each -> !each.isNullable()).findFirst().orElse(schema)
+        : schema;
+  }
+
+  private static ColumnType typeOf(Schema column) {
+    return new ColumnType(
+        column.getObjectProp("connect.parameters") instanceof Map<?, ?> parameters
+                && parameters.get(ColumnType.SQL_NAME) instanceof String name
+            ? name
+            : "",
+        column.getLogicalType() instanceof LogicalTypes.Decimal
+            || column.getFullName().equals(VARIABLE_DECIMAL));
+  }
+
+  @Override
+  public Map<String, ColumnType> columns() {
+    return columns;
   }
 
   @Override

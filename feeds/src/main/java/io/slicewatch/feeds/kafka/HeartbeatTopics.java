@@ -149,6 +149,9 @@ final class HeartbeatTopics implements AutoCloseable {
         producer.progress.recalled(timeNs);
         continue;
       }
+      if (change != null) {
+        reader.requireAssumptions(change);
+      }
       long beforeNs = producer.progress.writtenUntilNs();
       producer.progress.heard(timeNs, System.nanoTime(), MILLISECONDS.toNanos(record.timestamp()));
       if (producer.progress.writtenUntilNs() > beforeNs) {

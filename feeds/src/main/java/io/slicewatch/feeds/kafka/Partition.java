@@ -52,7 +52,7 @@ final class Partition {
   record Reading(RecordReader reader, Repeats ids, int producers, Standstill standstill) {}
 
   private record Fetched(
-      Place place, RelayBatch.Entry entry, boolean isSnapshot, boolean hasOnlyItsSecond) {}
+      Place place, RelayBatch.Entry entry, boolean isSnapshot) {}
 
   /** A batch that the cluster has not answered yet, with the position that it will answer. */
   private record Sent(
@@ -178,7 +178,7 @@ final class Partition {
     for (ConsumerRecord<byte[], byte[]> record : records) {
       try {
         if (record.value() != null) {
-          add(record, reading.reader.read(record, reading.ids), nowNs);
+          add(record, read(record), nowNs);
         }
       } catch (SchemaRegistry.Awaited awaited) {
         awaitedSchema = awaited.answer;
@@ -191,6 +191,22 @@ final class Partition {
     }
     passTo(new Place(next.offset(), next.leaderEpoch().orElse(-1)), 0, nowNs);
     return true;
+  }
+
+  private RecordReader.Content read(ConsumerRecord<byte[], byte[]> record)
+      throws SchemaRegistry.Awaited {
+    RecordReader.Content content = reading.reader.read(record, reading.ids);
+    RowChange change = content.change();
+    if (change == null) {
+      return content;
+    }
+    reading.reader.requireAssumptions(change);
+    boolean isScattered = record.key() == null && change.isOfARow() && topic.partitions() > 1;
+    return isScattered && reading.reader.format().dropsRepeats()
+        ? RecordReader.Content.unreadable(
+            "it has no key, so it may repeat a change in another partition. Give its table a primary"
+                + " key, or name columns in the connector's message.key.columns")
+        : content;
   }
 
   private void passTo(Place next, int records, long nowNs) {
@@ -223,8 +239,7 @@ final class Partition {
         new Fetched(
             new Place(record.offset(), record.leaderEpoch().orElse(-1)),
             entry,
-            change != null && change.isSnapshot(),
-            content.hasOnlyItsSecond()));
+            change != null && change.isSnapshot()));
     fetchedBytes += RelayBatch.sizeOf(entry);
   }
 
@@ -360,7 +375,7 @@ final class Partition {
               ? record.entry
               : new RelayBatch.Entry(record.entry.timeNs(), new byte[0]);
       fetched.addFirst(
-          new Fetched(record.place, entry, record.isSnapshot, record.hasOnlyItsSecond));
+          new Fetched(record.place, entry, record.isSnapshot));
       bytes += RelayBatch.sizeOf(entry);
     }
     fetchedBytes += bytes;
@@ -422,21 +437,20 @@ final class Partition {
       backlogNs = RelayBatch.ANY_TIME;
     }
     sentLookNs = lookedNs;
-    boolean hasOnlySeconds = errorNs > 0 && taken.stream().anyMatch(Fetched::hasOnlyItsSecond);
     RelayBatch.Header header =
         new RelayBatch.Header(
             log,
             position,
             next.offset,
-            hasOnlySeconds ? Protocol.MAX_ERROR_NS : errorNs,
+            errorNs,
             followsRecords ? 0 : Math.max(0, readUntilNs - log.delayNs()),
             Math.max(0, vouchedNs - log.delayNs()),
             List.of(),
             false,
             progress.bookmark(next.epoch).pack(),
             backlogNs == 0 ? null : backlogNs,
-            null,
-            hasOnlySeconds ? errorNs : null);
+            null)
+            .inWholeSecondsIf(reading.reader.format().hasWholeSeconds());
     boolean tellsLoss = hasLoss;
     hasLoss = false;
     List<RelayBatch.Entry> entries = taken.stream().map(Fetched::entry).toList();

@@ -2,11 +2,13 @@ package io.slicewatch.feeds.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.slicewatch.traces.ChangeIds;
 import io.slicewatch.traces.Declarations;
 import io.slicewatch.traces.Events;
 import io.slicewatch.traces.ExactJson;
 import io.slicewatch.traces.RecordDecoder;
 import io.slicewatch.traces.Repeats;
+import io.slicewatch.traces.RequiredAssumptions;
 import io.slicewatch.traces.RowChange;
 import io.slicewatch.traces.TraceException;
 import io.slicewatch.traces.TraceOptions;
@@ -17,10 +19,8 @@ import java.io.IOException;
 import java.util.Base64;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
@@ -45,10 +45,9 @@ final class RecordReader {
       byte[] json,
       @Nullable String problem,
       Repetition repetition,
-      @Nullable RowChange change,
-      boolean hasOnlyItsSecond) {
+      @Nullable RowChange change) {
     static Content unreadable(@Nullable String problem) {
-      return new Content(new byte[0], String.valueOf(problem), Repetition.NONE, null, false);
+      return new Content(new byte[0], String.valueOf(problem), Repetition.NONE, null);
     }
   }
 
@@ -61,12 +60,6 @@ final class RecordReader {
 
   /** The bytes of a number and of a UUID, as keys. */
   private static final Set<Integer> BARE_KEY_BYTES = Set.of(8, 16);
-
-  /**
-   * For each connector that gives fractions of seconds, the whole second that it has given since
-   * the last fraction, or 0.
-   */
-  private final Map<String, Long> preciseConnectors = new ConcurrentHashMap<>();
 
   private final TopicFormat format;
   private final TraceOptions layout;
@@ -85,20 +78,14 @@ final class RecordReader {
   }
 
   /**
-   * Call this for each change in turn. A precise time too may fall on a whole second, but hardly
-   * two in a row.
+   * Ends the command unless it may judge a change. No record is lost, so one that is told what is
+   * missing goes on from here.
    */
-  private boolean hasOnlyItsSecond(RowChange change) {
-    if (change.isSnapshot()) {
-      return false;
-    } else if (!change.hasOnlyItsSecond()) {
-      preciseConnectors.put(change.connector(), 0L);
-      return false;
-    }
-    long timeNs = change.timeNs();
-    return preciseConnectors.computeIfPresent(
-            change.connector(), (_, lastNs) -> lastNs == 0 || lastNs == timeNs ? timeNs : null)
-        == null;
+  void requireAssumptions(RowChange change) {
+    RequiredAssumptions.refusalOf(change, layout, format.hasWholeSeconds())
+        .ifPresent(refusal -> {
+          throw new KafkaProblem(refusal, true);
+        });
   }
 
   /** How many questions about a topic's schemas the registry has answered. */
@@ -127,12 +114,12 @@ final class RecordReader {
       throws SchemaRegistry.Awaited {
     boolean isRewritten = format.isDebezium() || format.addsMetadata();
     if (!isRewritten && !format.dropsRepeats() && !SchemaRegistry.namesSchema(record.value())) {
-      return new Content(record.value(), null, Repetition.NONE, null, false);
+      return new Content(record.value(), null, Repetition.NONE, null);
     }
     try {
       JsonNode value = parse(record.topic() + "-value", record.value());
-      RowChange change = format.isDebezium() ? new RowChange(value) : null;
-      if (!((change != null ? change.toEvent() : value) instanceof ObjectNode event)) {
+      RowChange change = format.isDebezium() ? changeIn(record, value) : null;
+      if (!((change != null ? change.toEvent(layout.assumed()) : value) instanceof ObjectNode event)) {
         return Content.unreadable("its value has no members");
       }
       if (format.addsMetadata()) {
@@ -149,8 +136,7 @@ final class RecordReader {
           ExactJson.MAPPER.writeValueAsBytes(event),
           null,
           repetition,
-          change,
-          change != null && hasOnlyItsSecond(change));
+          change);
     } catch (JacksonException e) {
       return Content.unreadable("it is not JSON: " + e.getOriginalMessage());
     } catch (IOException | IllegalArgumentException e) {
@@ -166,7 +152,7 @@ final class RecordReader {
       Repeats repeats)
       throws IOException {
     Repeats.Id own =
-        format.idMember() == null && change != null ? change.identity(record.key()) : idOf(value);
+        format.idMember() == null && change != null ? ChangeIds.ofRecord(change, record.key(), record.offset()) : idOf(value);
     JsonNode wrapped =
         layout.eventsIn() == null ? MissingNode.getInstance() : value.path(layout.eventsIn());
     if (own != null || !(wrapped instanceof ArrayNode events)) {
@@ -239,6 +225,12 @@ final class RecordReader {
     } catch (TraceException notWrapped) {
       return RecordDecoder.timeOf(noTypes, json);
     }
+  }
+
+  private RowChange changeIn(ConsumerRecord<byte[], byte[]> record, JsonNode value) {
+    return registry != null && SchemaRegistry.namesSchema(record.value())
+        ? new RowChange(value, registry.columnsOf(record.topic() + "-value", record.value()))
+        : new RowChange(value);
   }
 
   private JsonNode parse(String subject, byte[] bytes) throws IOException, SchemaRegistry.Awaited {

@@ -3,6 +3,7 @@ package io.slicewatch.feeds.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.feeds.RareWarning;
+import io.slicewatch.traces.ColumnType;
 import io.slicewatch.traces.ExactJson;
 import java.io.EOFException;
 import java.io.IOException;
@@ -76,6 +77,11 @@ final class SchemaRegistry {
   /** Reads the values of one schema. Damaged bytes may make it throw any exception. */
   interface ValueReader {
     JsonNode read(byte[] bytes, int offset) throws IOException;
+
+    /** The types of a table's columns, if its values are that table's changes. */
+    default Map<String, ColumnType> columns() {
+      return Map.of();
+    }
   }
 
   /** A schema, and those that it needs by name, each after the ones that it needs itself. */
@@ -166,6 +172,11 @@ final class SchemaRegistry {
       String why = e instanceof EOFException ? "it is cut short" : e.getMessage();
       throw new IOException("it cannot be read with schema " + id + ": " + why, e);
     }
+  }
+
+  /** Call this for a value that has just been {@link #read}. */
+  Map<String, ColumnType> columnsOf(String subject, byte[] value) {
+    return ask(new Name(subject, idIn(value))).join().columns();
   }
 
   private ValueReader fetch(Name name) {

@@ -12,13 +12,15 @@ import org.jspecify.annotations.Nullable;
  * @param addsMetadata whether a record's topic, key and headers become members
  * @param idMember the member by which a repeat of a record is known, or null
  * @param idWindow how many offsets before a record are searched for its ID
+ * @param hasWholeSeconds whether the operator has said that times are cut to the second
  */
 public record TopicFormat(
     List<URI> registries,
     boolean isDebezium,
     boolean addsMetadata,
     @Nullable String idMember,
-    int idWindow) {
+    int idWindow,
+    boolean hasWholeSeconds) {
   static final String TOPIC = "@topic";
   static final String KEY = "@key";
   static final String HEADER = "@header";

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param token what senders must give as their bearer token, or null
  * @param types the event types whose rules wait for the receiver
  * @param timeError how wrong the records' times may be, either way
+ * @param hasWholeSeconds whether they may also be cut to the second
  * @param maxDelay how long after its time a record may arrive
  * @param isNumbered whether senders number their records, so that a missing one shows
  */
@@ -22,6 +23,7 @@ public record OtlpSettings(
     @Nullable String token,
     List<String> types,
     Duration timeError,
+    boolean hasWholeSeconds,
     Duration maxDelay,
     boolean isNumbered) {
   // The cluster keeps positions under these incarnations, so they may never change.

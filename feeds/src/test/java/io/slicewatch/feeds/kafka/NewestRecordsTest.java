@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 /** A command that reads "holds", and follows the connector "shop". */
 class NewestRecordsTest {
   private static final long NOW_MS = 1_800_000_000_000L;
-  private static final TopicFormat FORMAT = new TopicFormat(List.of(), true, false, null, 0);
+  private static final TopicFormat FORMAT = new TopicFormat(List.of(), true, false, null, 0, false);
 
   private final MockConsumer<byte[], byte[]> consumer = new MockConsumer<>("latest");
   private final Map<String, List<PartitionInfo>> all = new HashMap<>();

@@ -2,6 +2,8 @@ package io.slicewatch.feeds.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.slicewatch.feeds.Nodes;
 import io.slicewatch.feeds.Relay;
@@ -10,7 +12,11 @@ import io.slicewatch.traces.TraceOptions;
 import io.slicewatch.traces.relay.RelayBatch;
 import io.slicewatch.traces.relay.RelayedLog;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import io.slicewatch.traces.Assumption;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
@@ -31,31 +37,76 @@ class PartitionTest implements Nodes {
 
   private long errorNs;
   private long suspendedNs;
+  private int partitions = 1;
 
   /** What the brokers say of the topic. */
   private Brokers.Policy policy = new Brokers.Policy(false, 2);
 
   @Test
-  void oneWholeSecondAmongFractionsIsExact() throws InterruptedException {
+  void precisionIsWhatWasStatedWhateverTheTimesLookLike() throws InterruptedException {
     errorNs = 50;
-    Partition partition = open(false, 0, reader(true));
-    for (long ms : new long[] {900, 1000, 1000, 1100, 2000, 3000}) {
-      long offset = partition.position();
-      String json =
-          "{\"op\":\"c\",\"source\":{\"connector\":\"mysql\",\"ts_ms\":%d}}"
-              .formatted(CHANGE_MS + ms);
-      partition.add(
-          List.of(new ConsumerRecord<>("pay", 0, offset, new byte[0], json.getBytes(UTF_8))),
-          new OffsetAndMetadata(offset + 1),
-          NOW_NS);
-      look(partition);
-      advanceUntil(partition, () -> partition.position() > offset);
+    for (boolean hasWholeSeconds : new boolean[] {false, true}) {
+      taken.clear();
+      Partition partition =
+          open(false, 0, changeReader(hasWholeSeconds, Set.of(Assumption.values())));
+      for (long ms : new long[] {0, 900, 1000, 1000, 1100, 2000, 3000}) {
+        relay(partition, new byte[0], change("mysql", ms));
+      }
+
+      assertThat(taken)
+          .filteredOn(batch -> !batch.records().isEmpty())
+          .hasSize(7)
+          .extracting(batch -> batch.header().errorNs(), batch -> batch.header().errorOfSecondsNs())
+          .containsOnly(hasWholeSeconds ? tuple(1_000_000_000L, 50L) : tuple(50L, null));
+    }
+  }
+
+  @Test
+  void aChangeThatNeedsAnAssumptionEndsTheCommandAndIsNotPassed() {
+    Partition partition = open(false, 0, changeReader(true, Set.of(Assumption.NO_XA)));
+
+    assertThatThrownBy(() -> relay(partition, new byte[0], change("mariadb", 0)))
+        .isInstanceOfSatisfying(KafkaProblem.class, it -> assertThat(it.isBadSetting()).isTrue())
+        .hasMessageContaining("--assume no-cascades,quick-commits.");
+    assertThat(partition.fetchedUntil().offset()).isZero();
+  }
+
+  @Test
+  void aChangeWithNoKeyIsAGapIfItsRepeatMayBeInAnotherPartition() throws InterruptedException {
+    for (int count = 1; count <= 2; count++) {
+      partitions = count;
+      Partition partition = open(false, 0, changeReader(false, Set.of()));
+      relay(partition, null, change("postgresql", 1));
+      relay(partition, new byte[0], change("postgresql", 2));
     }
 
-    assertThat(taken)
-        .filteredOn(batch -> !batch.records().isEmpty())
-        .extracting(batch -> batch.header().errorOfSecondsNs() != null)
-        .containsExactly(false, false, false, false, false, true);
+    assertThat(taken.stream().flatMap(batch -> batch.records().stream()))
+        .extracting(entry -> entry.value().length > 0)
+        .containsExactly(true, true, false, true);
+  }
+
+  private static String change(String database, long ms) {
+    return "{\"op\":\"c\",\"source\":{\"connector\":\"%s\",\"ts_ms\":%d}}"
+        .formatted(database, CHANGE_MS + ms);
+  }
+
+  private static RecordReader changeReader(boolean hasWholeSeconds, Set<Assumption> assumed) {
+    return new RecordReader(
+        new TopicFormat(List.of(), true, false, null, 10, hasWholeSeconds),
+        new TraceOptions(
+            "event", "time", null, null, null, null, null, false, null, null, null, assumed),
+        null);
+  }
+
+  private void relay(Partition partition, byte @Nullable [] key, String json)
+      throws InterruptedException {
+    long offset = partition.position();
+    partition.add(
+        List.of(new ConsumerRecord<>("pay", 0, offset, key, json.getBytes(UTF_8))),
+        new OffsetAndMetadata(offset + 1),
+        NOW_NS);
+    look(partition);
+    advanceUntil(partition, () -> partition.position() > offset);
   }
 
   @Test
@@ -186,18 +237,9 @@ class PartitionTest implements Nodes {
   }
 
   @Test
-  void aChangeThatHasOnlyItsSecondHasABoundOfASecond() throws InterruptedException {
-    errorNs = 50;
-    assertThat(batchOf(false, "c", "mariadb").errorNs()).isEqualTo(1_000_000_000);
-    assertThat(batchOf(false, "c", "postgresql").errorNs()).isEqualTo(50);
-    assertThat(batchOf(false, "c", "mariadb").errorOfSecondsNs()).isEqualTo(50);
-    assertThat(batchOf(false, "c", "postgresql").errorOfSecondsNs()).isNull();
-  }
-
-  @Test
   void aRowOfASnapshotPromisesNothing() throws InterruptedException {
-    assertThat(batchOf(true, "r", "postgresql").mostImpliedNs()).isZero();
-    assertThat(batchOf(true, "c", "postgresql").mostImpliedNs()).isEqualTo(CHANGE_MS * 1_000_000);
+    assertThat(batchOf("r").mostImpliedNs()).isZero();
+    assertThat(batchOf("c").mostImpliedNs()).isEqualTo(CHANGE_MS * 1_000_000);
   }
 
   @Test
@@ -217,12 +259,12 @@ class PartitionTest implements Nodes {
     advanceUntil(partition, () -> partition.noteForSuccessor().equals("300"));
   }
 
-  private RelayBatch.Header batchOf(boolean followsRecords, String op, String connector)
+  private RelayBatch.Header batchOf(String op)
       throws InterruptedException {
-    Partition partition = open(followsRecords, 0, reader(true));
+    Partition partition = open(true, 0, reader(true));
     String json =
-        "{'op':'%s','source':{'connector':'%s','table':'t','ts_ms':%d,'snapshot':'incremental'}}"
-            .formatted(op, connector, CHANGE_MS)
+        "{'op':'%s','source':{'connector':'postgresql','table':'t','ts_ms':%d,'snapshot':'incremental'}}"
+            .formatted(op, CHANGE_MS)
             .replace('\'', '"');
     long nowNs = (CHANGE_MS + 5000) * 1_000_000;
     partition.add(
@@ -277,11 +319,11 @@ class PartitionTest implements Nodes {
 
   private static RecordReader reader(boolean isDebezium) {
     return new RecordReader(
-        new TopicFormat(List.of(), isDebezium, false, null, 0), TraceOptions.DEFAULT, null);
+        new TopicFormat(List.of(), isDebezium, false, null, 0, false), TraceOptions.DEFAULT, null);
   }
 
   Partition open(boolean followsRecords, int producers, RecordReader reader) {
-    Brokers.Topic topic = new Brokers.Topic("pay", Uuid.ONE_UUID, List.of(ALONE));
+    Brokers.Topic topic = new Brokers.Topic("pay", Uuid.ONE_UUID, Collections.nCopies(partitions, ALONE));
     RelayedLog log =
         new RelayedLog(
             "pay-0", 1, null, TraceOptions.DEFAULT, 0, null, null, null, followsRecords, null);

@@ -29,6 +29,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.Set;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
@@ -99,6 +100,38 @@ class RecordReaderTest {
   }
 
   @Test
+  void theTypesOfAChangesColumnsComeFromItsAvroSchema() throws IOException {
+    String envelope =
+        """
+        {"type":"record","name":"Envelope","fields":[
+          {"name":"after","type":["null",{"type":"record","name":"Value","fields":[
+            {"name":"code","type":["null",{"type":"string",
+              "connect.parameters":{"__debezium.source.column.type":"BPCHAR"}}]},
+            {"name":"amount","type":["null",
+              {"type":"bytes","logicalType":"decimal","precision":9,"scale":2}]}]}]},
+          {"name":"source","type":{"type":"record","name":"Source","fields":[
+            {"name":"connector","type":"string"},{"name":"ts_ms","type":"long"}]}},
+          {"name":"op","type":"string"}]}\
+        """;
+    answers.put("/schemas/ids/3", Map.of("schema", envelope));
+    String change =
+        """
+        {"after":{"Value":{"code":{"string":"AB  "},"amount":null}},
+         "source":{"connector":"postgresql","ts_ms":1},"op":"c"}\
+        """;
+    List<URI> urls = List.of(URI.create("http://127.0.0.1:" + server.getAddress().getPort()));
+    RecordReader reader =
+        new RecordReader(
+            new TopicFormat(urls, true, false, null, 0, false),
+            TraceOptions.DEFAULT,
+            new SchemaRegistry(urls, Map.of("basic.auth.user.info", "a:b")));
+    byte[] value = framed(3, avro(new Schema.Parser().parse(envelope), change));
+
+    assertThat(json(reader.readOrWait(record(null, value))))
+        .contains("'row':{'code':'AB','amount':['@unknown']}");
+  }
+
+  @Test
   void protobufFindsANestedMessageAndKeepsDefaultValues() {
     String imported = KeyValue.getDescriptor().getFile().getName();
     answers.put("/schemas/ids/2", Map.of("schemaType", "PROTOBUF", "schema", "syntax = ..."));
@@ -155,7 +188,7 @@ class RecordReaderTest {
         .hasMessageContaining("basic.auth.user.info");
     RecordReader without =
         new RecordReader(
-            new TopicFormat(List.of(), false, false, null, 0), TraceOptions.DEFAULT, null);
+            new TopicFormat(List.of(), false, false, null, 0, false), TraceOptions.DEFAULT, null);
     assertThat(without.readOrWait(record).problem()).contains("--schema-registry");
   }
 
@@ -201,8 +234,8 @@ class RecordReaderTest {
   void eachWrappedEventMayHaveItsOwnId() {
     RecordReader reader =
         new RecordReader(
-            new TopicFormat(List.of(), false, false, "id", 10),
-            new TraceOptions("event", "time", null, null, null, null, null, false, null, "e", null),
+            new TopicFormat(List.of(), false, false, "id", 10, false),
+            new TraceOptions("event", "time", null, null, null, null, null, false, null, "e", null, Set.of()),
             null);
 
     assertThat(search(reader, 0, "{'e':{'id':1}}")).isEqualTo(NONE);
@@ -326,7 +359,7 @@ class RecordReaderTest {
   void aNumberOfEightBytesIsAKeyThoughItSeemsToNameASchema() {
     RecordReader without =
         new RecordReader(
-            new TopicFormat(List.of(), false, true, null, 0), TraceOptions.DEFAULT, null);
+            new TopicFormat(List.of(), false, true, null, 0, false), TraceOptions.DEFAULT, null);
     for (long number : new long[] {42, 99L << 24}) {
       ConsumerRecord<byte[], byte[]> record =
           record(ByteBuffer.allocate(8).putLong(number).array(), utf8("{}"));
@@ -398,12 +431,16 @@ class RecordReaderTest {
         """
         {"id":{"string":"é1"},"time":1799056800000001,"state":"PAID","parts":[{"amount":"\\u0001\\u0002"}],"tags":{"fee":0.1}}\
         """;
-    Object payment =
+    return framed(1, avro(schema, json));
+  }
+
+  private static byte[] avro(Schema schema, String json) throws IOException {
+    Object value =
         new GenericDatumReader<>(schema).read(null, DecoderFactory.get().jsonDecoder(schema, json));
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     new GenericDatumWriter<>(schema)
-        .write(payment, EncoderFactory.get().directBinaryEncoder(bytes, null));
-    return framed(1, bytes.toByteArray());
+        .write(value, EncoderFactory.get().directBinaryEncoder(bytes, null));
+    return bytes.toByteArray();
   }
 
   private static byte[] framed(int id, byte[]... parts) {
@@ -424,7 +461,7 @@ class RecordReaderTest {
   private RecordReader reader(String userInfo, boolean addsMetadata, @Nullable String id) {
     List<URI> urls = List.of(URI.create("http://127.0.0.1:" + server.getAddress().getPort() + "/"));
     return new RecordReader(
-        new TopicFormat(urls, false, addsMetadata, id, 10),
+        new TopicFormat(urls, false, addsMetadata, id, 10, false),
         TraceOptions.DEFAULT,
         new SchemaRegistry(urls, Map.of("basic.auth.user.info", userInfo)));
   }

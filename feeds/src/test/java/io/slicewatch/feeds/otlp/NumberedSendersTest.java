@@ -182,6 +182,7 @@ class NumberedSendersTest implements Nodes {
             null,
             List.of(types),
             Duration.ZERO,
+            false,
             Duration.ofSeconds(5),
             true),
         this,

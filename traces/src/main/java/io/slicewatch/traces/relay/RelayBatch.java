@@ -1,5 +1,6 @@
 package io.slicewatch.traces.relay;
 
+import io.slicewatch.wire.Protocol;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -108,6 +109,25 @@ public record RelayBatch(Header header, List<Entry> records) {
         List<Loss> losses,
         boolean closes) {
       this(log, from, next, errorNs, promiseNs, mostImpliedNs, losses, closes, null);
+    }
+
+    /** The same, for records whose times may be cut to the second, besides their error. */
+    public Header inWholeSecondsIf(boolean areCut) {
+      return !areCut
+          ? this
+          : new Header(
+              log,
+              from,
+              next,
+              Protocol.MAX_ERROR_NS,
+              promiseNs,
+              mostImpliedNs,
+              losses,
+              closes,
+              bookmark,
+              backlogNs,
+              ids,
+              errorNs);
     }
 
     /** The same, with this loss alone. */

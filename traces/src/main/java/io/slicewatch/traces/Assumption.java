@@ -1,0 +1,37 @@
+package io.slicewatch.traces;
+
+import java.util.Locale;
+
+/** What an operator may state about a database, since none of its changes shows it. */
+public enum Assumption {
+  /** The log has a prepared transaction's changes, even if it is then rolled back. */
+  NO_XA("no XA transaction changes these tables"),
+
+  /** InnoDB does not log what a foreign key changes. */
+  NO_CASCADES("no foreign key deletes or updates their rows"),
+
+  /** Some logs date a change by the start of its statement, though it counts from its commit. */
+  QUICK_COMMITS("each change is committed as soon as its statement starts, with no wait for a lock"),
+
+  /** One time cannot show this, since a precise one too may fall on a whole second. */
+  EXACT_TIMES("the times have fractions of a second, or the rules leave 1 s of slack"),
+
+  /** A database pads a {@code char(n)} with spaces, and ignores them when it compares. */
+  NO_PADDING("no column is a char(n)");
+
+  private final String meaning;
+
+  Assumption(String meaning) {
+    this.meaning = meaning;
+  }
+
+  String meaning() {
+    return meaning;
+  }
+
+  /** As {@code --assume} spells it. */
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}
