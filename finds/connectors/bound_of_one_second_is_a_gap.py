@@ -32,7 +32,9 @@ def test(lab):
              "--bootstrap-server", lab.brokers], capture_output=True, text=True)
         if most := re.search(r"--time-error is from 0 to (\w+)", refusal.stderr):
             error = "--time-error=" + most[1]
-    lab.command("kafka", "holds", "--max-delay=4s", "--debezium" if CASE == "mariadb" else error)
+    changes = ["--debezium", "--assume=no-xa,no-cascades,quick-commits"]
+    changes += [] if CONTROL else ["--whole-seconds"]
+    lab.command("kafka", "holds", "--max-delay=4s", *(changes if CASE == "mariadb" else [error]))
     time.sleep(6)
     for n in range(10):
         source = {"connector": "postgresql" if CONTROL else "mariadb", "name": "shop",

@@ -2,7 +2,8 @@
 """Promised: `check` and `send` read Debezium's changes as `kafka` does, and blame no kept rule.
 
 MariaDB gives only the second of a change. A hold at 0.95 s is captured at 2.05 s, and the rule
-allows 1.5 s. The cases are `send` and `check`. With `control` the changes have milliseconds.
+allows 1.5 s. The cases are `send` and `check`. With `control` the changes have milliseconds,
+and an option says so.
 Only the file in whole seconds may be refused, with no verdict, and with advice that works.
 """
 
@@ -22,7 +23,8 @@ def change(ms, op, key):
     return json.dumps({"op": op, "after": {"id": key}, "source": source})
 
 
-def judge(rig, trace, *options):
+def judge(rig, trace, is_exact):
+    options = ["--assume=no-xa,no-cascades,quick-commits" + ",exact-times" * is_exact]
     if CASE == "check":
         done = subprocess.run(
             ["./slicewatch", "check", rig.folder / "test.rules", "--events", trace, "--debezium",
@@ -41,12 +43,12 @@ def test(rig):
     trace.write_text("\n".join([change(950, "c", "h1"), change(2050, "u", "h1"),
                                 change(3500, "c", "planted"), change(9500, "u", "planted")]))
     try:
-        got = judge(rig, trace)
+        got = judge(rig, trace, CONTROL)
     except RuntimeError as refusal:
-        if CONTROL or "whole seconds" not in str(refusal) or "--time-unit s" not in str(refusal):
+        if CONTROL or "whole seconds" not in str(refusal) or "exact-times" not in str(refusal):
             raise
         assert not eventually(rig.verdicts, 6), "refused, so there must be no verdict"
-        got = judge(rig, trace, "--time-unit", "s")
+        got = judge(rig, trace, True)
         return "violation planted" in got, f"refused, and then taken for exact: {got}"
     assert "violation planted" in got, got
     return "violation h1" not in got, got

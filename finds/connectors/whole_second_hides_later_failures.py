@@ -19,13 +19,14 @@ PLACES = itertools.count()
 
 def change(table, key, ms):
     source = {"connector": "mysql", "name": "shop", "table": table, "ts_ms": ms,
-              "pos": next(PLACES)}
+              "gtid": f"g:{next(PLACES)}"}
     return {"op": "c", "after": {"k": key}, "source": source}
 
 
 def test(lab):
     kafka = lab.up(RULES, {"shop": 1, "beats": 1})
-    lab.command("kafka", "shop", "--debezium", "--heartbeats=beats", "--max-delay=2s")
+    lab.command("kafka", "shop", "--debezium", "--heartbeats=beats", "--max-delay=2s",
+                "--assume=no-xa,no-cascades,exact-times")
 
     def beat_until(ms):
         while now_ms() < ms:

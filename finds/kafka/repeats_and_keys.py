@@ -42,8 +42,8 @@ def test(lab):
     )
     options = {
         "inner_id": ["--events-in=e", "--id-column=id"],
-        "failover": ["--debezium"],
-        "mongo": ["--debezium", "--metadata"],
+        "failover": ["--debezium", "--assume=no-xa,no-cascades,exact-times"],
+        "mongo": ["--debezium", "--metadata", "--assume=exact-times"],
         "long_key": ["--metadata", *([] if CONTROL else ["--schema-registry", registry.url])],
         "unset_id": ["--id-column=id", "--schema-registry", registry.url],
     }[CASE]
@@ -55,6 +55,7 @@ def test(lab):
         "op": "c",
         "before": None,
         "after": {"k": "p1"},
+        "transaction": {"data_collection_order": 1},
         "source": {
             "connector": "mysql",
             "name": "shop",

@@ -25,7 +25,7 @@ CASE = CASE or "seconds"
 
 
 def change(table, ms, k, op="c", connector="postgresql"):
-    return {
+    return k, {
         "op": op,
         "after": {"k": k},
         "source": {
@@ -57,7 +57,12 @@ def test(lab):
         "kafka",
         "shop",
         *{
-            "seconds": ["--debezium", "--max-delay=3s"],
+            "seconds": [
+                "--debezium",
+                "--max-delay=3s",
+                "--whole-seconds",
+                "--assume=no-xa,no-cascades,quick-commits",
+            ],
             "incremental": ["--debezium", "--progress=records"],
             "local": ["--max-delay=2s", "--zone=Europe/Berlin", "--schema-registry", registry.url],
         }[CASE],

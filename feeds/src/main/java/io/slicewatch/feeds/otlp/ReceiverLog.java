@@ -155,7 +155,9 @@ final class ReceiverLog {
     }
     // The first batch moves the position, which stops a predecessor.
     long next = position + records.size() + (hasSent ? 0 : 1);
-    long bookmark = (seen.latestNs() | MARK_BITS) + 1 + mark;
+    // The cluster moves a whole second to its middle, and no record may be after the bookmark.
+    long movedNs = settings.hasWholeSeconds() ? Protocol.MAX_ERROR_NS / 2 : 0;
+    long bookmark = ((seen.latestNs() + movedNs) | MARK_BITS) + 1 + mark;
     // Records that were overtaken are out of their order, so equal times must race.
     long errorNs = Math.max(settings.timeError().toNanos(), settings.isNumbered() ? 1 : 0);
     RelayBatch.Header header =

@@ -34,6 +34,7 @@ class ReceiverLogTest implements Nodes {
       new OtlpSettings(
           "otlp", address, null, List.of("tick"), Duration.ZERO, false, Duration.ofSeconds(2), true);
   private final AtomicLong nowNs = new AtomicLong(100 * SECOND);
+  private final List<RelayBatch.Header> headers = new ArrayList<>();
   private final List<Long> promisedSeconds = new ArrayList<>();
 
   @ParameterizedTest
@@ -77,6 +78,17 @@ class ReceiverLogTest implements Nodes {
   }
 
   @Test
+  void theClusterIsToldOfWholeSeconds() throws InterruptedException {
+    OtlpSettings cut =
+        new OtlpSettings(
+            "otlp", address, null, List.of("tick"), Duration.ofNanos(7), true, Duration.ZERO, true);
+    new ReceiverLog(cut, new Relay(this), nowNs::get, new OpenExports(nowNs::get, () -> 0)).step();
+
+    assertThat(headers.getLast().errorOfSecondsNs()).isEqualTo(7);
+    assertThat(headers.getLast().bookmark()).isGreaterThanOrEqualTo(SECOND / 2);
+  }
+
+  @Test
   void aSuspensionIsAPauseToo() {
     OpenExports open = new OpenExports(nowNs::get, () -> 0);
     nowNs.set(112 * SECOND);
@@ -115,6 +127,7 @@ class ReceiverLogTest implements Nodes {
   @Override
   public RelayBatch.Receipt relay(RelayBatch batch) {
     if (batch.header().from() != RelayBatch.NO_POSITION) {
+      headers.add(batch.header());
       promisedSeconds.add(batch.header().promiseNs() / SECOND);
     }
     return new RelayBatch.Receipt(batch.header().next(), 0, 0, 0, 0, null);

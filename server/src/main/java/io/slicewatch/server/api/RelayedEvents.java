@@ -273,7 +273,7 @@ final class RelayedEvents {
       return unread(decoder, entry);
     }
     for (; event < events.size(); event++) {
-      addLine(number, events, event, middleOf(timeNs));
+      addLine(number, events, event, timeNs);
     }
     return timeNs;
   }
@@ -288,7 +288,7 @@ final class RelayedEvents {
         new Post.Line(
             number,
             schemaByType[type],
-            timeNs,
+            middleOf(timeNs),
             events.tagNs(event),
             events.isLost(event),
             events.traceOffset(event),
