@@ -23,7 +23,10 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** From a row to a verdict in a topic, through real Postgres, Debezium, Kafka and nodes. */
+/**
+ * From a row to a verdict in a topic, through real Postgres, Debezium, Kafka and nodes. The
+ * connector has the manual's settings, and the table is partitioned and has a padded key.
+ */
 @Timeout(400)
 @SuppressWarnings("NullAway.Init")
 class DebeziumTest {
@@ -122,7 +125,10 @@ class DebeziumTest {
     postgres = new RealPostgres(folder, port + 5);
     postgres.run(
         """
-        create table holds (id text primary key, amount numeric(12, 2), status text);
+        create table holds (id char(16) primary key, amount numeric(12, 2), status text)
+          partition by hash (id);
+        create table holds_0 partition of holds for values with (modulus 2, remainder 0);
+        create table holds_1 partition of holds for values with (modulus 2, remainder 1);
         create table heartbeat (id int primary key, at timestamptz);
         insert into heartbeat values (1, now());
         """);
@@ -136,7 +142,7 @@ class DebeziumTest {
     try (Admin admin = kafka.admin()) {
       admin
           .createTopics(
-              Stream.of(HOLDS, HEARTBEATS, "verdicts")
+              Stream.of(HOLDS, HEARTBEATS, "shop.transaction", "verdicts")
                   .map(name -> new NewTopic(name, 2, (short) 1))
                   .toList())
           .all()
@@ -168,14 +174,17 @@ class DebeziumTest {
         database.port=%d
         database.user=postgres
         database.dbname=postgres
-        topic.prefix=shop
+        %s
         snapshot.mode=no_data
-        poll.interval.ms=50
         retriable.restart.connector.wait.ms=500
-        heartbeat.interval.ms=200
-        heartbeat.action.query=update heartbeat set at = now()
         """
-            .formatted(databasePort));
+            .formatted(databasePort, manualsSettings()));
+  }
+
+  private static String manualsSettings() throws IOException {
+    String manual = Files.readString(Path.of("../docs/debezium.md"));
+    int start = manual.indexOf("topic.prefix=");
+    return manual.substring(start, manual.indexOf("```", start));
   }
 
   private Process startConnector() throws IOException {
