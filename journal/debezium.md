@@ -34,6 +34,35 @@ A connector that loses its slot goes on from the present. A snapshot's rows show
 
 The command may be down when that row is written. So each topic's first partition notes, with its committed offset, how far it has promised, and a command that starts reads the heartbeats from there. Without a note it reads the last hour.
 
+## What a log cannot show
+
+MySQL's log has XA transactions that were rolled back, lacks what foreign keys changed, and may date a change by its statement. Several logs have only
+seconds. No record shows any of that, and each gave false violations ([N5101](bugs/N5101-mysql-log-leaves-things-out.md), [N4180](bugs/N4180-whole-second-hides-later-failures.md)).
+
+| Option | Why, or why not |
+|---|---|
+| Say so in the manual | The command would still start, and blame a kept rule |
+| Ask the database for its foreign keys and settings | It needs a driver and credentials for each, and cannot see a future XA transaction. A file has no database |
+| Make all such failures suspects | MySQL would never give a violation |
+| Guess precision from the times | It was tried twice. No number of precise times shows that the next is one |
+| **Refuse, until the operator states each fact** | Chosen. What is asked for depends only on the connector's kind and on whether it has GTIDs |
+
+There is one option, `--assume`, with a word for each fact, and the refusal gives the words to add. One word for all would be pasted unread, and MySQL 8 with GTIDs needs fewer than MariaDB.
+A refusal comes before the record's offset is passed, so it loses nothing. Records that are only searched, for IDs or for another connector's progress, are not refused.
+
+## Telling a change from a repeat
+
+A place in the log is not unique ([N5102](bugs/N5102-equal-changes-pass-for-repeats.md)).
+
+| Option | Why, or why not |
+|---|---|
+| Count equal changes as they come | A repeat that directly follows its original, as in any quiet table, looks the same |
+| Doubt every equal change | Each restart of a connector would be a gap. It is kept for the places that can be shared, where there are no numbers |
+| Trust the number in the transaction | The connector counts, and not the database. Debezium 3.7 restores its counters after a restart within a transaction, but it also counts tombstones, and nothing says that other releases do alike. A repeat with another number would count twice |
+| **The number, checked against the place and rows** | Chosen. Both new is a change, and both known is a repeat. One without the other is a gap |
+
+So equal changes in one compressed transaction are a gap, though their numbers differ. The number is the table's own, and not `total_order`, which changes with the list of captured tables.
+
 ## Test
 
 `DebeziumTest` runs Postgres, Debezium 3.7 in Kafka Connect, a broker, three nodes and both commands. It crashes the database, and kills the connector, a node, both commands and the broker, between holds and their captures.

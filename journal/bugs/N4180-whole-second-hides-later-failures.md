@@ -1,15 +1,19 @@
 # N4180: One precise change on a whole second hides later failures
 
-State: partly fixed
+State: fixed
 
 **Found by** a tester, which is a model, with `finds/connectors/whole_second_hides_later_failures.py`. The fix of
 [N3977](N3977-bound-of-one-second-is-a-gap.md) caused it. A deadline that was missed by 0.3 s gave no verdict, or a batch was a `clock` gap.
 
-**Cause.** MySQL 8 gives milliseconds, so one change in 1,000 looks cut to its second. It was moved half a second on, and lifted its source's next changes.
+**Cause.** Precision was guessed from the times. MySQL 8 gives milliseconds, so one change in 1,000 looks cut to its second. It was moved half a second on, and lifted its source's next changes.
 
-**Fix.** A connector that has given a fraction is taken to be precise, until it gives two different whole seconds in a row. Its heartbeats count, and
-so do the records that are read again for their IDs. Snapshots do not, since they have the connector's clock.
+The first fix guessed better: a connector that had given a fraction was precise, until it gave two whole seconds in a row. That still moved a
+command's very first change, left the first whole second after a fraction too narrow, and depended on what each command had happened to read.
+`check` and `send` had a second guesser, for [N4182](N4182-files-take-whole-seconds-for-exact.md).
 
-**Test.** `PartitionTest.oneWholeSecondAmongFractionsIsExact`, which failed without the fix. Both cases of the script pass, and the control of `missed`.
+**Fix.** Both guessers are gone. `kafka` and `otlp` take `--whole-seconds`, for any records. A database that may give only seconds is refused unless
+that or `--assume exact-times` is given, whatever its times look like. See [the decision](../debezium.md#what-a-log-cannot-show).
 
-**Cost.** Nothing tells whether the very first change that a command sees is precise. If it is on a whole second, it is moved.
+**Test.** `PartitionTest.precisionIsWhatWasStatedWhateverTheTimesLookLike`, whose first change is on a whole second, `RowChangeTest` and `ReceiverLogTest`.
+
+**Cost.** Commands for MySQL, MariaDB, Vitess, MongoDB, Oracle and Informix need one more option. `--time-unit s` no longer says that seconds are exact.

@@ -22,3 +22,6 @@ controls, which may not be refused, pass.
 **Cost.** A precise file from such a database is refused too, if by chance it looks the same. `--time-unit s` reads it rightly.
 
 **Left.** `--time-unit s` gives the old verdicts, and so blames the script's hold, whose rule does not leave the 1 s of slack that the message asks for.
+
+**Since then** the fix of [N4180](N4180-whole-second-hides-later-failures.md) has replaced `WholeSecondChanges`, its tests and `--time-unit s`. Such a
+database's file is refused, whatever its times look like, unless `--assume exact-times` is given.
