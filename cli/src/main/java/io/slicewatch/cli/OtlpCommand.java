@@ -85,7 +85,15 @@ final class OtlpCommand implements Callable<Integer> {
     }
     InetSocketAddress address = new InetSocketAddress(bind, port);
     OtlpSettings settings =
-        new OtlpSettings(name, address, token(), types, timeError.value(), timeError.hasWholeSeconds, maxDelay, isNumbered);
+        new OtlpSettings(
+            name,
+            address,
+            token(),
+            types,
+            timeError.value(),
+            timeError.hasWholeSeconds,
+            maxDelay,
+            isNumbered);
     try {
       OtlpReceiver.run(settings, RelayCalls.of(cluster), Terminal::println);
     } catch (BindException e) {

@@ -11,7 +11,8 @@ public enum Assumption {
   NO_CASCADES("no foreign key deletes or updates their rows"),
 
   /** Some logs date a change by the start of its statement, though it counts from its commit. */
-  QUICK_COMMITS("each change is committed as soon as its statement starts, with no wait for a lock"),
+  QUICK_COMMITS(
+      "each change is committed as soon as its statement starts, with no wait for a lock"),
 
   /** One time cannot show this, since a precise one too may fall on a whole second. */
   EXACT_TIMES("the times have fractions of a second, or the rules leave 1 s of slack"),

@@ -105,7 +105,10 @@ class ChangeIdsTest {
     String json =
         "{'op':'%s','after':{'status':'%s'},'source':{'ts_ms':1,%s},'transaction':%s}"
             .formatted(
-                op, status, source, number == 0 ? null : "{'data_collection_order':" + number + "}");
+                op,
+                status,
+                source,
+                number == 0 ? null : "{'data_collection_order':" + number + "}");
     RowChange change = new RowChange(ExactJson.MAPPER.readTree(json.replace('\'', '"')));
     offset++;
     return repeats.add(

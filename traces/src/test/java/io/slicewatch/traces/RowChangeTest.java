@@ -137,7 +137,8 @@ class RowChangeTest {
     RowChange change = parse(timed("mysql", "g", "c", 0));
 
     assertThat(
-            RequiredAssumptions.refusalOf(change, options("event", "time", NO_XA, NO_CASCADES), true))
+            RequiredAssumptions.refusalOf(
+                change, options("event", "time", NO_XA, NO_CASCADES), true))
         .hasValueSatisfying(why -> assertThat(why).contains("--assume quick-commits."));
     assertThat(
             RequiredAssumptions.refusalOf(
@@ -264,13 +265,25 @@ class RowChangeTest {
     {'op':'%1$s','after':{'id':1,'at':%3$d},\
     'source':{'connector':'%2$s','name':'%2$s','table':'t','ts_ms':%3$d,'gtid':%4$s}}\
     """
-        .formatted(op, connector, 1_799_056_800_000L + ms, gtid == null ? "null" : "'" + gtid + "'");
+        .formatted(
+            op, connector, 1_799_056_800_000L + ms, gtid == null ? "null" : "'" + gtid + "'");
   }
 
   private static TraceOptions options(
       String eventColumn, String timeColumn, Assumption... assumed) {
     return new TraceOptions(
-        eventColumn, timeColumn, null, null, null, null, null, false, null, null, true, Set.of(assumed));
+        eventColumn,
+        timeColumn,
+        null,
+        null,
+        null,
+        null,
+        null,
+        false,
+        null,
+        null,
+        true,
+        Set.of(assumed));
   }
 
   private List<String> check(String rules, String eventColumn, String... changes) {

@@ -100,7 +100,18 @@ class WrappedEventsTest {
   private static List<String> read(String file, @Nullable String member, boolean isDebezium) {
     TraceOptions options =
         new TraceOptions(
-            "event", "time", null, null, null, null, null, false, null, member, isDebezium, Set.of());
+            "event",
+            "time",
+            null,
+            null,
+            null,
+            null,
+            null,
+            false,
+            null,
+            member,
+            isDebezium,
+            Set.of());
     return Reading.of(RULES, file.replace('\'', '"').getBytes(UTF_8), options, 4096, 2).events();
   }
 }

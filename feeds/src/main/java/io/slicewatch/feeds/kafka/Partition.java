@@ -51,8 +51,7 @@ final class Partition {
    */
   record Reading(RecordReader reader, Repeats ids, int producers, Standstill standstill) {}
 
-  private record Fetched(
-      Place place, RelayBatch.Entry entry, boolean isSnapshot) {}
+  private record Fetched(Place place, RelayBatch.Entry entry, boolean isSnapshot) {}
 
   /** A batch that the cluster has not answered yet, with the position that it will answer. */
   private record Sent(
@@ -374,8 +373,7 @@ final class Partition {
           refused.records.size() > 1
               ? record.entry
               : new RelayBatch.Entry(record.entry.timeNs(), new byte[0]);
-      fetched.addFirst(
-          new Fetched(record.place, entry, record.isSnapshot));
+      fetched.addFirst(new Fetched(record.place, entry, record.isSnapshot));
       bytes += RelayBatch.sizeOf(entry);
     }
     fetchedBytes += bytes;
@@ -439,17 +437,17 @@ final class Partition {
     sentLookNs = lookedNs;
     RelayBatch.Header header =
         new RelayBatch.Header(
-            log,
-            position,
-            next.offset,
-            errorNs,
-            followsRecords ? 0 : Math.max(0, readUntilNs - log.delayNs()),
-            Math.max(0, vouchedNs - log.delayNs()),
-            List.of(),
-            false,
-            progress.bookmark(next.epoch).pack(),
-            backlogNs == 0 ? null : backlogNs,
-            null)
+                log,
+                position,
+                next.offset,
+                errorNs,
+                followsRecords ? 0 : Math.max(0, readUntilNs - log.delayNs()),
+                Math.max(0, vouchedNs - log.delayNs()),
+                List.of(),
+                false,
+                progress.bookmark(next.epoch).pack(),
+                backlogNs == 0 ? null : backlogNs,
+                null)
             .inWholeSecondsIf(reading.reader.format().hasWholeSeconds());
     boolean tellsLoss = hasLoss;
     hasLoss = false;

@@ -42,10 +42,7 @@ final class RecordReader {
    * @param change null unless it is Debezium's
    */
   record Content(
-      byte[] json,
-      @Nullable String problem,
-      Repetition repetition,
-      @Nullable RowChange change) {
+      byte[] json, @Nullable String problem, Repetition repetition, @Nullable RowChange change) {
     static Content unreadable(@Nullable String problem) {
       return new Content(new byte[0], String.valueOf(problem), Repetition.NONE, null);
     }
@@ -119,7 +116,8 @@ final class RecordReader {
     try {
       JsonNode value = parse(record.topic() + "-value", record.value());
       RowChange change = format.isDebezium() ? changeIn(record, value) : null;
-      if (!((change != null ? change.toEvent(layout.assumed()) : value) instanceof ObjectNode event)) {
+      if (!((change != null ? change.toEvent(layout.assumed()) : value)
+          instanceof ObjectNode event)) {
         return Content.unreadable("its value has no members");
       }
       if (format.addsMetadata()) {
@@ -132,11 +130,7 @@ final class RecordReader {
           repeats == null || !format.dropsRepeats()
               ? Repetition.NONE
               : search(record, event, change, repeats);
-      return new Content(
-          ExactJson.MAPPER.writeValueAsBytes(event),
-          null,
-          repetition,
-          change);
+      return new Content(ExactJson.MAPPER.writeValueAsBytes(event), null, repetition, change);
     } catch (JacksonException e) {
       return Content.unreadable("it is not JSON: " + e.getOriginalMessage());
     } catch (IOException | IllegalArgumentException e) {
@@ -152,7 +146,9 @@ final class RecordReader {
       Repeats repeats)
       throws IOException {
     Repeats.Id own =
-        format.idMember() == null && change != null ? ChangeIds.ofRecord(change, record.key(), record.offset()) : idOf(value);
+        format.idMember() == null && change != null
+            ? ChangeIds.ofRecord(change, record.key(), record.offset())
+            : idOf(value);
     JsonNode wrapped =
         layout.eventsIn() == null ? MissingNode.getInstance() : value.path(layout.eventsIn());
     if (own != null || !(wrapped instanceof ArrayNode events)) {

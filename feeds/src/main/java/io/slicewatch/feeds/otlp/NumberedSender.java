@@ -245,7 +245,10 @@ final class NumberedSender {
             bookmark,
             awaited.isEmpty() ? null : RelayBatch.ANY_TIME,
             RelayBatch.Ids.NONE);
-    RelayBatch batch = new RelayBatch(header.inWholeSecondsIf(shared.settings.hasWholeSeconds()), run.stream().map(OtlpRecord::entry).toList());
+    RelayBatch batch =
+        new RelayBatch(
+            header.inWholeSecondsIf(shared.settings.hasWholeSeconds()),
+            run.stream().map(OtlpRecord::entry).toList());
     RelayBatch.Receipt receipt = relay.receiptOf(batch, index -> run.get(index).describe());
     if (receipt.position() != next
         || Objects.requireNonNullElse(receipt.bookmark(), bookmark) != bookmark) {

@@ -175,7 +175,10 @@ final class ReceiverLog {
             new RelayBatch.Ids(
                 records.stream().map(record -> record.id().getLeastSignificantBits()).toList(),
                 seen.forgottenUntilNs()));
-    RelayBatch batch = new RelayBatch(header.inWholeSecondsIf(settings.hasWholeSeconds()), records.stream().map(OtlpRecord::entry).toList());
+    RelayBatch batch =
+        new RelayBatch(
+            header.inWholeSecondsIf(settings.hasWholeSeconds()),
+            records.stream().map(OtlpRecord::entry).toList());
     RelayBatch.Receipt receipt = relay.receiptOf(batch, index -> records.get(index).describe());
     for (int i = 0; i < unsent.size(); i++) {
       Receipt outcome = Receipt.of(records.get(i), i, receipt);

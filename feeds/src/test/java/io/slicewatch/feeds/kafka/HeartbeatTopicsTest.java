@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.slicewatch.traces.TraceOptions;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.MockConsumer;
@@ -24,8 +24,10 @@ class HeartbeatTopicsTest {
   private static final long NOW_MS = 1_800_000_000_000L;
   private static final long NOW_NS = NOW_MS * 1_000_000;
   private static final TraceOptions LAYOUT =
-      new TraceOptions("event", "time", null, null, null, null, null, false, null, "e", null, Set.of());
-  private static final TopicFormat FORMAT = new TopicFormat(List.of(), false, false, null, 0, false);
+      new TraceOptions(
+          "event", "time", null, null, null, null, null, false, null, "e", null, Set.of());
+  private static final TopicFormat FORMAT =
+      new TopicFormat(List.of(), false, false, null, 0, false);
 
   private final HeartbeatTopics heartbeats =
       new HeartbeatTopics(

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.slicewatch.feeds.Nodes;
 import io.slicewatch.feeds.Relay;
+import io.slicewatch.traces.Assumption;
 import io.slicewatch.traces.Repeats;
 import io.slicewatch.traces.TraceOptions;
 import io.slicewatch.traces.relay.RelayBatch;
@@ -14,15 +15,14 @@ import io.slicewatch.traces.relay.RelayedLog;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
-import io.slicewatch.traces.Assumption;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -259,8 +259,7 @@ class PartitionTest implements Nodes {
     advanceUntil(partition, () -> partition.noteForSuccessor().equals("300"));
   }
 
-  private RelayBatch.Header batchOf(String op)
-      throws InterruptedException {
+  private RelayBatch.Header batchOf(String op) throws InterruptedException {
     Partition partition = open(true, 0, reader(true));
     String json =
         "{'op':'%s','source':{'connector':'postgresql','table':'t','ts_ms':%d,'snapshot':'incremental'}}"
@@ -323,7 +322,8 @@ class PartitionTest implements Nodes {
   }
 
   Partition open(boolean followsRecords, int producers, RecordReader reader) {
-    Brokers.Topic topic = new Brokers.Topic("pay", Uuid.ONE_UUID, Collections.nCopies(partitions, ALONE));
+    Brokers.Topic topic =
+        new Brokers.Topic("pay", Uuid.ONE_UUID, Collections.nCopies(partitions, ALONE));
     RelayedLog log =
         new RelayedLog(
             "pay-0", 1, null, TraceOptions.DEFAULT, 0, null, null, null, followsRecords, null);

@@ -29,9 +29,9 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
-import java.util.Set;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -235,7 +235,8 @@ class RecordReaderTest {
     RecordReader reader =
         new RecordReader(
             new TopicFormat(List.of(), false, false, "id", 10, false),
-            new TraceOptions("event", "time", null, null, null, null, null, false, null, "e", null, Set.of()),
+            new TraceOptions(
+                "event", "time", null, null, null, null, null, false, null, "e", null, Set.of()),
             null);
 
     assertThat(search(reader, 0, "{'e':{'id':1}}")).isEqualTo(NONE);

@@ -32,7 +32,14 @@ class ReceiverLogTest implements Nodes {
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
   private final OtlpSettings settings =
       new OtlpSettings(
-          "otlp", address, null, List.of("tick"), Duration.ZERO, false, Duration.ofSeconds(2), true);
+          "otlp",
+          address,
+          null,
+          List.of("tick"),
+          Duration.ZERO,
+          false,
+          Duration.ofSeconds(2),
+          true);
   private final AtomicLong nowNs = new AtomicLong(100 * SECOND);
   private final List<RelayBatch.Header> headers = new ArrayList<>();
   private final List<Long> promisedSeconds = new ArrayList<>();

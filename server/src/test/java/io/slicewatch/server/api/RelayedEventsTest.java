@@ -87,7 +87,8 @@ class RelayedEventsTest {
   @Test
   void aRecordMayWrapSeveralEventsAndIsAGapIfItLacksThatMember() {
     TraceOptions layout =
-        new TraceOptions("event", "time", null, null, null, null, null, false, null, "all", null, Set.of());
+        new TraceOptions(
+            "event", "time", null, null, null, null, null, false, null, "all", null, Set.of());
     RelayedLog log = new RelayedLog("topic", 1, null, layout, SECOND, null, null);
     String two = "{\"all\":[%1$s,%1$s]}".formatted(new String(record("New", 1).value(), UTF_8));
 
