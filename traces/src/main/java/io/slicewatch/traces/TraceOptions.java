@@ -34,16 +34,12 @@ public record TraceOptions(
     @Nullable Boolean keepsOrder,
     @Nullable String eventsIn,
     @Nullable Boolean isDebezium,
-    @JsonIgnore Set<Assumption> assumed) {
+    @JsonIgnore @Nullable Set<Assumption> assumed) {
   /** In place of a name, says that no member or column is the source, the tag or the mark. */
   public static final String NO_COLUMN = "none";
 
   /** The usual layout. */
   public static final TraceOptions DEFAULT = new TraceOptions("event", "time", null, null, null);
-
-  public TraceOptions {
-    assumed = Objects.requireNonNullElse(assumed, Set.of());
-  }
 
   /** Options that name no column for tags or drops. */
   public TraceOptions(
@@ -78,7 +74,13 @@ public record TraceOptions(
         keepsOrder,
         null,
         null,
-        Set.of());
+        null);
+  }
+
+  @JsonIgnore
+  @Override
+  public Set<Assumption> assumed() {
+    return Objects.requireNonNullElse(assumed, Set.of());
   }
 
   /** Whether the input must go through an {@link Unwrapper}. */
