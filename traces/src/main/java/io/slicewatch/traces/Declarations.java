@@ -1,5 +1,7 @@
 package io.slicewatch.traces;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.wire.EventSchema;
@@ -26,6 +28,9 @@ public final class Declarations {
 
   /** The members that a name with dots leads into, such as {@code a} and {@code a.b} for a.b.c. */
   final BitSet parents = new BitSet();
+
+  /** By member, those that its name leads through, the outermost first. */
+  final int[][] parentsById;
 
   final int event;
   final int time;
@@ -141,6 +146,18 @@ public final class Declarations {
         parents.set(members.add(members.name(id).substring(0, dot)));
       }
     }
+    this.parentsById =
+        IntStream.range(0, members.size()).mapToObj(this::parentsOf).toArray(int[][]::new);
+  }
+
+  /** The type and the time are never objects, so {@code event.id} can only be a name of its own. */
+  private int[] parentsOf(int id) {
+    String name = members.name(id);
+    return IntStream.range(1, name.length())
+        .filter(at -> name.charAt(at) == '.')
+        .map(dot -> members.add(name.substring(0, dot)))
+        .filter(parent -> parent != event && parent != time)
+        .toArray();
   }
 
   /** Declares a rule set's types, for a trace in the usual layout. */
@@ -165,6 +182,11 @@ public final class Declarations {
 
   public boolean hasTypeNamed(String name) {
     return names.contains(name);
+  }
+
+  public boolean hasTypeSpelt(String spelling) {
+    byte[] utf8 = spelling.getBytes(UTF_8);
+    return events.find(utf8, 0, utf8.length) >= 0;
   }
 
   /** A type's name as traces spell it. */
