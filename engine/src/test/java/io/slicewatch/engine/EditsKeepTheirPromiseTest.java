@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.slicewatch.reference.Finding;
 import io.slicewatch.reference.Interpreter;
 import io.slicewatch.reference.TraceEvent;
+import io.slicewatch.rules.LongerTotals;
 import io.slicewatch.rules.LostKeys;
 import io.slicewatch.rules.RuleChange;
 import io.slicewatch.rules.RuleSet;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * What breaks both texts of an edited rule is at least a suspect, and what keeps both is no
@@ -98,6 +100,7 @@ class EditsKeepTheirPromiseTest {
   private record Edit(
       String story,
       boolean needsFresh,
+      boolean isRefusedAsLongerTotal,
       long timeNs,
       List<Verdict> verdicts,
       List<Finding> ofOld,
@@ -173,10 +176,26 @@ class EditsKeepTheirPromiseTest {
         + " }";
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void afterAnEditOfALimitAndItsWindowAKeyThatHadNoInstanceIsToldOf(int form) {
+    List<Edit> taken =
+        IntStream.range(0, SEEDS)
+            .mapToObj(seed -> new RandomCase(seed, 60, start -> busy(start, form)))
+            .flatMap(given -> edits(given, _ -> busy(given, form)))
+            .filter(edit -> !edit.isRefusedAsLongerTotal)
+            .toList();
+
+    assertThat(taken).hasSizeGreaterThan(SEEDS * EDITS_TRIED / 2);
+    taken.forEach(edit -> assertFirstIsTold(edit, Instance.NONE_AT_THE_EDIT));
+  }
+
   @Test
   @KnownBug("V37")
   void aKeyThatHadNoInstanceIsToldOfToo() {
-    allBusyEdits().forEach(edit -> assertFirstIsTold(edit, Instance.NONE_AT_THE_EDIT));
+    allBusyEdits()
+        .filter(edit -> !edit.isRefusedAsLongerTotal)
+        .forEach(edit -> assertFirstIsTold(edit, Instance.NONE_AT_THE_EDIT));
   }
 
   /** So a key whose failure is missed looks like one that is new, and that keeps the new text. */
@@ -276,6 +295,7 @@ class EditsKeepTheirPromiseTest {
         new Edit(
             story,
             LostKeys.arePossible(old, edited.rules().getFirst(), edited),
+            LongerTotals.mayHideFailures(old, edited.rules().getFirst()),
             editNs,
             verdicts,
             ofOld,

@@ -202,10 +202,10 @@ public final class RuleDesk implements Actor {
         new Job(apply, map, merge, before, after, claims, new HashMap<>(), new HashSet<>());
     bounds.check(team, map.settings(), programs.latest(map), before, after);
     memory.check(team, programs.latest(map), after, changes(started));
-    RenamedFields.check(before, after);
     AnalysisBudget.check(team, before, after);
     replaced.checkRoom(programs.latest(map), changes(started));
     Program next = link(programs.latest(map), after);
+    DeclarationEdits.check(programs.latest(map), next);
     OperatorRequest change = changeFor(started);
     if (!apply.request.prune()) {
       ChangeHazard.ofDisplacing(programs.latest(map), merge.displacedRules(before, after)).refuse();
@@ -215,6 +215,7 @@ public final class RuleDesk implements Actor {
       ChangeHazard.ofLosingKeys(programs.latest(map), before, after).refuse();
       ChangeHazard.ofRepeatingTimers(programs.latest(map), before, after).refuse();
       ChangeHazard.ofEndlessTotals(programs.latest(map), before, after).refuse();
+      ChangeHazard.ofLongerTotals(programs.latest(map), before, after).refuse();
     }
     job = started;
     boolean renames = !before.events().keySet().equals(after.events().keySet());
