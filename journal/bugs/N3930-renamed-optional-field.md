@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** Emitters go by names, and not by `from`. A required field that they lack is a gap, but an optional one is absent.
 
-**Fix.** `RenamedFields` refuses that edit. It passes once the new name has been declared beside the old, which is when emitters can be changed. Asking lanes who still sends the old name would not do, since they do not report fields.
+**Fix.** `DeclarationEdits` refuses that edit. It passes once the new name has been declared beside the old, which is when emitters can be changed. Asking lanes who still sends the old name would not do, since they do not report fields.
 The note for a new `from` of an optional field said that other events are refused. It now says that the field reads as absent.
 
 **Test.** `TeamRulesTest.anOptionalFieldIsRenamedOnlyInTwoSteps`. The script failed before the fix. It and its control pass.

@@ -28,7 +28,6 @@ import org.jspecify.annotations.Nullable;
 final class EventDecoder {
   private static final int TRACE_ID_CHARS = 2 * EventBlock.TRACE_ID_BYTES;
   private static final int TRACEPARENT_CHARS = 55;
-  private static final byte[] PRESENT = {1};
 
   final Members line;
   final Ignored ignored;
@@ -355,39 +354,77 @@ final class EventDecoder {
     FieldType[] types = layout.types;
     int offset = start;
     int used = 0;
+    boolean hasFitted = false;
     for (int field = 0; field < ids.length; field++) {
-      boolean isSkipped = keysOnly && types[field] != FieldType.KEY;
-      int member = isSkipped ? Members.ABSENT : line.find(ids[field]);
-      boolean given = isSkipped ? line.isGiven(ids[field]) : line.hasValue(member);
       Role role = layout.roles[field];
-      used += given && role != Role.PRESENCE && !line.isReserved(ids[field]) ? 1 : 0;
-      if (isSkipped) {
-        continue;
-      } else if (role == Role.PRESENCE || (role == Role.OPTIONAL && !given)) {
-        byte[] value = given ? PRESENT : Values.filler(types[field]);
-        System.arraycopy(value, 0, events.bytesUpTo(offset + value.length), offset, value.length);
-        offset += value.length;
-        continue;
+      if (!keysOnly || types[field] == FieldType.KEY) {
+        offset =
+            switch (role) {
+              case REQUIRED, OPTIONAL -> value(layout, field, offset);
+              case PRESENCE -> flag(mayHaveValue(ids[field]), offset);
+              case ATTEMPT -> {
+                int end = attempt(layout, field, offset);
+                hasFitted = end >= 0;
+                yield hasFitted ? end : write(Values.filler(types[field]), offset);
+              }
+              case OUTCOME -> flag(hasFitted, offset);
+            };
       }
-      boolean emptyText =
-          types[field] == FieldType.TEXT && member >= 0 && line.kind(member) == Kind.CELL;
-      if (!given && !emptyText) {
-        throw missing(ids[field], member, "; '" + layout.spelling + "' declares it");
-      }
-      if (checksKeys && types[field] == FieldType.TEXT) {
-        TableKeys.refuseNoValue(line, member);
-      }
-      int room = line.ends[member] - line.starts[member] + ValueParser.MAX_GROWTH;
-      byte[] target = events.bytesUpTo(offset + room);
-      String sumPath = layout.sumPaths[field];
-      if (sumPath == null) {
-        offset = ValueParser.encode(types[field], line, member, target, offset);
-      } else {
-        int places = types[field] == FieldType.INT ? 0 : Values.DECIMAL_PLACES;
-        offset = Varints.writeSigned(ArraySums.sum(line, member, sumPath, places), target, offset);
-      }
+      boolean isRead = role != Role.PRESENCE && role != Role.OUTCOME;
+      used += isRead && line.isGiven(ids[field]) && !line.isReserved(ids[field]) ? 1 : 0;
     }
     ignored.fields += Math.max(0, line.values - used);
     return offset;
+  }
+
+  /** A member that cannot be read must not pass for an absent one. */
+  private boolean mayHaveValue(int id) {
+    try {
+      return line.hasValue(line.find(id));
+    } catch (TraceException unreadable) {
+      return true;
+    }
+  }
+
+  /** Writes a field and gives its end, or gives -1 if the line has no value that fits. */
+  private int attempt(FieldLayout layout, int field, int offset) {
+    try {
+      return mayHaveValue(layout.ids[field]) ? value(layout, field, offset) : -1;
+    } catch (TraceException misfit) {
+      return -1;
+    }
+  }
+
+  private int value(FieldLayout layout, int field, int offset) {
+    FieldType type = layout.types[field];
+    int member = line.find(layout.ids[field]);
+    if (!line.hasValue(member)) {
+      if (layout.roles[field] == Role.OPTIONAL) {
+        return write(Values.filler(type), offset);
+      } else if (type != FieldType.TEXT || member < 0 || line.kind(member) != Kind.CELL) {
+        throw missing(layout.ids[field], member, "; '" + layout.spelling + "' declares it");
+      }
+    }
+    if (checksKeys && type == FieldType.TEXT) {
+      TableKeys.refuseNoValue(line, member);
+    }
+    int room = line.ends[member] - line.starts[member] + ValueParser.MAX_GROWTH;
+    byte[] target = events.bytesUpTo(offset + room);
+    String sumPath = layout.sumPaths[field];
+    if (sumPath == null) {
+      return ValueParser.encode(type, line, member, target, offset);
+    }
+    int places = type == FieldType.INT ? 0 : Values.DECIMAL_PLACES;
+    return Varints.writeSigned(ArraySums.sum(line, member, sumPath, places), target, offset);
+  }
+
+  private int flag(boolean isTrue, int offset) {
+    events.bytesUpTo(offset + 1)[offset] = (byte) (isTrue ? 1 : 0);
+    return offset + 1;
+  }
+
+  private int write(byte[] value, int offset) {
+    System.arraycopy(value, 0, events.bytesUpTo(offset + value.length), offset, value.length);
+    return offset + value.length;
   }
 }

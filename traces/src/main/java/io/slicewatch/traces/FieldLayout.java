@@ -12,7 +12,11 @@ final class FieldLayout {
     REQUIRED,
     OPTIONAL,
     /** It says whether the line has an optional field. */
-    PRESENCE
+    PRESENCE,
+    /** See {@link EventSchema.Field#attempt}. */
+    ATTEMPT,
+    /** It says whether the attempt just before it has a value. */
+    OUTCOME
   }
 
   final String spelling;
@@ -38,11 +42,18 @@ final class FieldLayout {
       int end = event.isSum(field) ? path.indexOf(EventDeclaration.EACH) : path.length();
       ids[field] = members.add(path.substring(0, end));
       sumPaths[field] = event.isSum(field) ? path.substring(end) : null;
-      roles[field] =
-          schema.fields().get(field).isPresence()
-              ? Role.PRESENCE
-              : schema.isOptional(field) ? Role.OPTIONAL : Role.REQUIRED;
+      roles[field] = roleOf(schema, field);
     }
+  }
+
+  private static Role roleOf(EventSchema schema, int index) {
+    EventSchema.Field field = schema.fields().get(index);
+    if (field.isPresence()) {
+      return field.isOfAttempt() ? Role.OUTCOME : Role.PRESENCE;
+    } else if (schema.isOptional(index)) {
+      return field.isOfAttempt() ? Role.ATTEMPT : Role.OPTIONAL;
+    }
+    return Role.REQUIRED;
   }
 
   /** Whether a line has a member for each field that it must have, or for each such key. */

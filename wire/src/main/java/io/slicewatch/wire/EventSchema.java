@@ -9,6 +9,8 @@ import java.util.stream.Collectors;
  * <p>An optional field {@code x} is two: its value, and the bool {@code x?}, which says whether it
  * is present. If it is not, the value is a {@linkplain Values#filler filler}. So no value is
  * reserved, and whatever only moves events about need not know of optional fields.
+ *
+ * <p>A logged JSON event may also have {@linkplain Field#attempt attempts}, such as {@code x?=int}.
  */
 public record EventSchema(String name, List<Field> fields) {
   public EventSchema {
@@ -18,6 +20,7 @@ public record EventSchema(String name, List<Field> fields) {
   /** One field of an event type. */
   public record Field(String name, FieldType type) {
     private static final String PRESENCE_MARK = "?";
+    private static final String ATTEMPT_MARK = "?=";
 
     /** Returns the field that says whether the optional one of this name is present. */
     public static Field presenceOf(String name) {
@@ -29,8 +32,24 @@ public record EventSchema(String name, List<Field> fields) {
       return type == FieldType.BOOL && name.endsWith(PRESENCE_MARK);
     }
 
-    /** Returns the name that a user knows: for a presence, that of its optional field. */
+    /**
+     * Returns the optional field that has this one's value if that fits this type. So rules that
+     * give a JSON member different types can each get it, and a misfit costs the others nothing.
+     */
+    public Field attempt() {
+      return new Field(name + ATTEMPT_MARK + type.keyword(), type);
+    }
+
+    /** Returns whether this is an {@link #attempt}, or the presence of one. */
+    public boolean isOfAttempt() {
+      return name.contains(ATTEMPT_MARK);
+    }
+
+    /** Returns the name that a user knows: for a presence or an attempt, that of its field. */
     public String declaredName() {
+      if (isOfAttempt()) {
+        return name.substring(0, name.indexOf(ATTEMPT_MARK));
+      }
       return isPresence() ? name.substring(0, name.length() - PRESENCE_MARK.length()) : name;
     }
   }
@@ -58,9 +77,9 @@ public record EventSchema(String name, List<Field> fields) {
     return presenceOf(field) >= 0;
   }
 
-  /** Returns the fields that a user declared, without those that say if one is present. */
+  /** Returns the fields that a user declared, without presences and attempts. */
   public List<Field> declaredFields() {
-    return fields.stream().filter(field -> !field.isPresence()).collect(Collectors.toList());
+    return fields.stream().filter(field -> !field.isPresence() && !field.isOfAttempt()).collect(Collectors.toList());
   }
 
   /** Returns a new array of the fields' types. */

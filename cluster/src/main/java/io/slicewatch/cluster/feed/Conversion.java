@@ -43,6 +43,9 @@ public final class Conversion {
 
   private final int[] presencesByField;
 
+  /** By field of the rules, the source's {@linkplain Field#attempt attempt} at it, or -1. */
+  private final int[] attempts;
+
   /** By field of the rules, the optional one whose presence it tells, or -1. */
   private final int[] presenceSubjects;
 
@@ -57,6 +60,7 @@ public final class Conversion {
     this.from = from;
     this.fromTypes = from.types();
     this.fromFields = fields.stream().mapToInt(field -> from.indexOf(field.name())).toArray();
+    this.attempts = fields.stream().map(Field::attempt).mapToInt(from.fields()::indexOf).toArray();
     this.offsets = new int[fromTypes.length];
     this.fromPresences = IntStream.range(0, fromTypes.length).map(from::presenceOf).toArray();
     this.presencesByField =
@@ -138,10 +142,13 @@ public final class Conversion {
         target.writeByte(isWritten[presenceSubjects[field]] ? 1 : 0);
         continue;
       }
-      int given = fromFields[field];
+      int attempt = attempts[field];
+      boolean hasFailed = attempt >= 0 && isAbsent(attempt, bytes);
+      int given = attempt < 0 || hasFailed ? fromFields[field] : attempt;
       boolean isAbsent = given < 0 ? !wasLeftOut(field, bytes) : isAbsent(given, bytes);
       isWritten[field] =
           !isAbsent
+              && !hasFailed
               && given >= 0
               && offsets[given] >= 0
               && write(fromTypes[given], types[field], bytes, offsets[given], target);
@@ -231,7 +238,7 @@ public final class Conversion {
     Field wanted = type.schema().fields().get(field);
     String name = from.name() + "." + wanted.name();
     if (fromFields[field] < 0) {
-      return name + " is missing";
+      return name + (attempts[field] < 0 ? " is missing" : " is missing, or does not fit its type");
     } else if (fromTypes[fromFields[field]] == wanted.type()) {
       return name + " is left out, and the rules do not declare it as optional";
     }

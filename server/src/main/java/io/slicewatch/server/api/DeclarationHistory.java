@@ -1,7 +1,5 @@
 package io.slicewatch.server.api;
 
-import static java.util.Comparator.comparingInt;
-
 import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
@@ -13,6 +11,7 @@ import io.slicewatch.wire.FieldType;
 import io.slicewatch.wire.Protocol;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -34,8 +33,9 @@ import java.util.stream.Stream;
  * <p>The files in force are not enough. A replaced version keeps its declarations until its last
  * instance ends, a pending change gets events before it is in force, and a backlog is judged by the
  * rules of its own time. So each stretch between two changes has, for each spelling, a list of
- * declarations to try: first the fields of all those versions together, and last only what the
- * files of that time require.
+ * declarations to try. The first has the fields of all those versions. In the second, those that
+ * the files of that time do not require are optional. The third takes any value for them, and logs
+ * it for each version whose type it fits.
  */
 final class DeclarationHistory {
 
@@ -55,6 +55,7 @@ final class DeclarationHistory {
   private record Choices(Map<String, List<Try>> read, List<Map<String, List<Try>>> outspelt) {}
 
   private final Program program;
+  private final boolean logsAttempts;
   private final UnaryOperator<EventDeclaration> spelt;
   private final List<Stretch> stretches = new ArrayList<>();
   private final List<Choices> choices = new ArrayList<>();
@@ -64,6 +65,7 @@ final class DeclarationHistory {
    *
    * @param pendingNs the time of its last change if that is pending, as nearly as it is known
    * @param isRecent whether an event that is read now may fall on either side of the last change
+   * @param logsAttempts whether every node can read {@linkplain EventSchema.Field#attempt those}
    * @param spelt gives a declaration the spellings that the input has
    */
   DeclarationHistory(
@@ -71,8 +73,10 @@ final class DeclarationHistory {
       SpellingFamily family,
       long pendingNs,
       boolean isRecent,
+      boolean logsAttempts,
       UnaryOperator<EventDeclaration> spelt) {
     this.program = program;
+    this.logsAttempts = logsAttempts;
     this.spelt = spelt;
     findStretches(family, pendingNs, isRecent);
     for (Stretch stretch : stretches.reversed()) {
@@ -214,26 +218,17 @@ final class DeclarationHistory {
       EventDeclaration event, EventDeclaration required, List<RoutedType> running) {
     List<EventDeclaration> wholes = running.stream().map(RoutedType::declaration).toList();
     List<EventDeclaration> needs = running.stream().map(DeclarationHistory::required).toList();
-    List<EventDeclaration> tries =
-        new ArrayList<>(
-            List.of(
-                together(event, wholes, true),
-                together(required, needs, true),
-                together(required, needs, false)));
-    // A field that is missing, or one that does not fit, is a gap only for those who need it.
-    EventDeclaration lenient = optionalBeyond(required, tries.getLast());
-    tries.add(optionalBeyond(required, tries.get(1)));
-    tries.add(lenient);
-    lenient.schema().declaredFields().stream()
-        .filter(field -> required.schema().indexOf(field.name()) < 0)
-        .forEach(field -> tries.add(lenient.without(Set.of(field.name()))));
-    // A source that suits them no better may still suit one.
-    needs.stream()
-        .map(need -> together(required, List.of(need), true))
-        .filter(type -> !type.equals(required))
-        .sorted(comparingInt(type -> -type.schema().fields().size()))
-        .forEach(tries::add);
-    tries.addAll(List.of(event, required));
+    EventDeclaration all = together(event, wholes, true);
+    Set<String> unneeded = namesBeyond(together(required, needs, false), event);
+    EventDeclaration needed = together(event.without(unneeded), needs, true);
+    EventDeclaration least = together(required, needs, false).without(namesBeyond(required, needed));
+    EventDeclaration noted = notingLeftOut(least, needed);
+    List<EventDeclaration> tries = new ArrayList<>();
+    for (EventDeclaration type : List.of(all, optionalBeyond(required, needed), noted)) {
+      tries.add(logsAttempts ? withAttempts(type, needs) : type);
+    }
+    // Attempts may make too many fields. Without them, one misfit is a gap for several texts.
+    tries.add(noted);
     if (program.history().getLast().fromNs() == AppliedRules.PENDING) {
       // Until a change is in force, what the rules before it took is not refused.
       running.stream()
@@ -254,6 +249,44 @@ final class DeclarationHistory {
             .distinct()
             .toList();
     return fitting.isEmpty() ? tries(event, required, List.of()) : fitting;
+  }
+
+  private static Set<String> namesBeyond(EventDeclaration some, EventDeclaration type) {
+    return type.schema().declaredFields().stream()
+        .map(EventSchema.Field::name)
+        .filter(name -> some.schema().indexOf(name) < 0)
+        .collect(Collectors.toSet());
+  }
+
+  /**
+   * Adds an {@linkplain EventSchema.Field#attempt attempt} at each field that some text needs, and
+   * of which the type has only the presence, or has another type.
+   */
+  private static EventDeclaration withAttempts(EventDeclaration type, List<EventDeclaration> needs) {
+    List<String> names =
+        type.schema().fields().stream().map(EventSchema.Field::declaredName).toList();
+    List<EventSchema.Field> fields = new ArrayList<>(type.schema().fields());
+    List<String> spellings = new ArrayList<>(type.fieldSpellings());
+    for (EventDeclaration need : needs) {
+      for (EventSchema.Field field : need.schema().declaredFields()) {
+        int index = names.indexOf(field.name());
+        boolean isNumber = field.type() == FieldType.INT || field.type() == FieldType.DECIMAL;
+        if (!fields.contains(field)
+            && !fields.contains(field.attempt())
+            && (isNumber || !type.isSum(index))) {
+          fields.add(field.attempt());
+          fields.add(EventSchema.Field.presenceOf(field.attempt().name()));
+          spellings.addAll(Collections.nCopies(2, type.spelling(index)));
+        }
+      }
+    }
+    return new EventDeclaration(
+        new EventSchema(type.name(), fields),
+        type.spelling(),
+        spellings,
+        type.newKeys(),
+        sumsOf(type),
+        type.condition());
   }
 
   private static EventDeclaration optionalPart(EventDeclaration event) {

@@ -1,6 +1,7 @@
 package io.slicewatch.server.api;
 
 import io.slicewatch.cluster.map.Change;
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Renames;
 import io.slicewatch.traces.Declarations;
@@ -48,12 +49,13 @@ final class Readings {
     this.change = change;
     this.isRecent = isRecent(change, nowNs);
     long pendingNs = change.effectiveNs() == Change.UNDECIDED ? nowNs : change.effectiveNs();
+    boolean logsAttempts = change.level() >= Release.THIRD_LEVEL;
     List<SpellingFamily> families = SpellingFamily.allOf(program);
     List<DeclarationHistory> histories =
         families.stream()
             .map(family ->
                 new DeclarationHistory(
-                    program, family, pendingNs, isRecent, UnaryOperator.identity()))
+                    program, family, pendingNs, isRecent, logsAttempts, UnaryOperator.identity()))
             .toList();
     long lastNs =
         histories.stream().mapToLong(DeclarationHistory::respeltNs).max().orElse(Long.MIN_VALUE);
@@ -69,6 +71,7 @@ final class Readings {
                     family,
                     pendingNs,
                     isRecent,
+                    logsAttempts,
                     event -> Declarations.plain(event.schema())))
             .flatMap(history -> history.readings().stream())
             .toList();

@@ -110,7 +110,8 @@ class ReadingsTest {
     Program program = after(old, old.replaceAll(", \\w+: int", "").replaceAll("\\w+ > 0", "false"));
 
     assertThat(read(program, ",\"fee\":1,\"tax\":1" + tip, 1).fields())
-        .extracting(EventSchema.Field::name)
+        .filteredOn(field -> !field.isPresence())
+        .extracting(EventSchema.Field::declaredName)
         .contains("fee", "tax");
   }
 
