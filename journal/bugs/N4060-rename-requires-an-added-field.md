@@ -1,6 +1,6 @@
 # N4060: renaming an event made its added fields required
 
-State: partly fixed
+State: fixed
 
 **Found by** the test for [N3962](N3962-restore-forgets-what-senders-rely-on.md), which was at first taken to be wrong.
 
@@ -12,4 +12,5 @@ State: partly fixed
 
 **Test.** That test failed before the fix. `ReadingsTest.aRenamedEventNeedsNoMoreFieldsThanBefore` has the case alone.
 
-**Left.** A rename that is applied before `upgrade finalize` keeps the old behaviour, since both releases must link one program.
+**Below level 2** both releases must link one program, so the linker cannot do that. `apply` now refuses any new name that would require a field which its spelling's senders may leave out, and which no rule reads
+(`DeclarationEdits`). The message says to declare it optional. `RefusedEditsTest.aRenameBelowLevelTwoThatWouldRequireAnAddedField` failed before.

@@ -1,6 +1,6 @@
 # N4101: a field that one team lacks costs other teams the fields that were sent
 
-State: partly fixed
+State: fixed
 
 **Found by** a tester, which is a model, with `finds/edits/third_team_loses_its_field.py`.
 
@@ -12,4 +12,7 @@ State: partly fixed
 
 **Test.** `ReadingsTest.aFieldThatOneTextLacksCostsNoOtherTextItsOwn` failed before. The script and its control pass.
 
-**Left.** A line with two wrong values is still read for one text alone, and is a gap for the others.
+**Second fix.** A line with two wrong values was still read for one text alone. Now each text gets every value that fits its own type, and the list of readings no longer grows with the fields
+([the design](../fields-as-sent.md)). `FieldsAsSentTest` compares what four old texts get from the log with what each reads from the line by itself. It failed before.
+
+**Cost.** The new readings wait for level 3. Until then, one wrong value is a gap for every text that reads a field which the files do not require.

@@ -1,6 +1,6 @@
 # N4102: an optional field that was sent reads as absent
 
-State: partly fixed
+State: fixed
 
 **Found by** a tester, which is a model, with `finds/edits/old_text_takes_a_field_for_absent.py`.
 
@@ -13,4 +13,5 @@ Or it takes a team's new optional `from sum` field, and a value that does not fi
 
 **Test.** `ReadingsTest.anOptionalFieldThatAnOldTextCannotReadIsNotTakenForAbsent` failed before. The script's three cases and their controls pass.
 
-**Left.** If the declarations together have more fields than an event may, those of old texts are not recorded.
+**Too many fields.** If the declarations together had more fields than an event may, those of old texts were not recorded. `apply` now refuses an edit that would bring that about (`DeclarationEdits`).
+`RefusedEditsTest.moreOldAndNewFieldsThanOneEventCanHave` failed before. A history that an earlier release stored still loads, and is read as before until its old texts end.

@@ -1,6 +1,6 @@
 # N4104: a new case of a record gets the posts for another team's rule refused
 
-State: partly fixed
+State: fixed
 
 **Found by** a tester, which is a model, with `finds/edits/new_case_refuses_anothers_records.py`.
 
@@ -17,4 +17,8 @@ The tester then showed that a wrong value still got 400, since the `if` was trie
 **Variants (N4160).** A second tester, also a model, got 400 with a field that had been optional, had another type in the first case, or was removed and brought back. The first fix compared only spellings, and only for new names. It now compares types and `optional` too, and a field that one event gives up is given up for all of its spelling.
 `ReadingsTest` has the four cases, and failed before. All four of `unread_field_becomes_required.py` and their controls pass.
 
-**Left.** A rename that drops a field in the same edit, and is then undone, requires that field again.
+**Undoing a rename.** A rename that dropped a field, and was then undone, required that field again, since the linker saw a declaration that it knew. The refusal of N4060 covers that too.
+To make the field dispensable instead would change which types a history links to. That needs a level, and the refusal would still be needed below it.
+`RefusedEditsTest.undoingARenameThatDroppedAField` failed before.
+
+**Cost.** `rules rollback` across such a rename is refused, even if every sender still has the field.

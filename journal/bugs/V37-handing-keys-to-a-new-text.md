@@ -54,10 +54,26 @@ A live key that was over the old limit of a total with no reset got suspects for
 
 ## Keys that had no instance
 
-**Left.** A key that had no instance at the edit can break both texts, and only the rule's `past` gap tells of it. `EditsKeepTheirPromiseTest.aKeyThatHadNoInstanceIsToldOfToo` is expected to fail.
+A key that had no instance at the edit can break both texts, and only the rule's `past` gap tells of it.
 
 No design can know which keys those are. Take a limit of 2 in any 5 s that becomes 5 in all. One key had three events last year, and another none. Nothing stored differs. Three events now break both texts for the first, and keep the new
 text for the second. The only way to tell of the first is to have the old text judge every key, for as long as the new text remembers, which here is for ever. That was measured on the test's 2,222 edits. Of 8,053 steps
 that break both texts it would add the 16 that are missed, and also up to 3,122 suspects of steps that keep the new text. A raised limit would never take effect, so the past stays a gap, as it is for a new rule.
 
-`whatBreaksBothTextsWithNoEventFromBeforeTheEditIsToldOf` checks that this is all that is left: each failure that is missed needs an event from before the edit. Refusing such edits would not help, since `--fresh`, or removing the rule and adding it again, misses the same failures.
+`whatBreaksBothTextsWithNoEventFromBeforeTheEditIsToldOf` checks that this is all that is left: each failure that is missed needs an event from before the edit.
+
+**Fix.** `apply` refuses the usual case: a count or total that reaches further back, unless the edit only lengthens it or also lowers a one-line form's limit (`LongerTotals`). `--fresh` misses the same failures, but by the user's choice.
+The message first offers to add the new text under another name, which misses none.
+
+Of 27,253 random edits, 111 that `apply` took had such a failure in their trace. It now refuses 78 of those, and 2,290 more, whose traces had none. Most of the other 33 replace a rule by one of another form, and the two fail at one step by chance.
+
+| Not used | Why |
+|---|---|
+| Refusing whatever cannot be proved safe | `Lockstep` knows nothing of time, so any text with a timer may be out of step with a key that the other has forgotten. That would refuse nearly every edit |
+| The old text follows new keys for a while | Without such a proof it would have to after every edit, and give suspects by a limit that is gone. Some 20 places in the engine take one time for both "replaced" and "starts nothing" |
+
+**Tests.** `RefusedEditsTest.aHigherLimitInALongerWindow` failed before. `EditsKeepTheirPromiseTest.afterAnEditOfALimitAndItsWindow...` shows that the edits of counts which are still taken miss nothing.
+
+**Cost.** Going from 5 in a minute to 100 in an hour needs a new name or `--fresh`. A hand-written total whose limit falls as its timer grows is refused too, since the texts do not show which way a limit moves.
+
+**Left.** Other rewrites, where the new text would have remembered a key that the old one had forgotten. `EditsKeepTheirPromiseTest.aKeyThatHadNoInstanceIsToldOfToo` is expected to fail.
