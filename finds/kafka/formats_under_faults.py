@@ -372,13 +372,12 @@ def test(lab):
     def number(word):
         return Decimal(word) if re.fullmatch(r"\d+(\.\d+)?", word) else word
 
+    def summary(v):
+        numbers = map(number, v["message"].split()) if v["rule"].endswith("total") else ()
+        return (v["rule"], *v["binding"].values(), *numbers)
+
     def seen():
-        return collections.Counter(
-            (v["rule"], *v["binding"].values())
-            + (tuple(map(number, v["message"].split())) if v["rule"].endswith("total") else ())
-            for v in lab.verdicts()
-            if kind(v) == "violation"
-        )
+        return collections.Counter(summary(v) for v in lab.verdicts() if kind(v) == "violation")
 
     time.sleep(8)
     eventually(lambda: not expected - seen(), 70)
@@ -392,6 +391,9 @@ def test(lab):
         if some:
             wrong.append(f"{len(some)} {name}")
             print(name, *[str(one)[:700] for one in some[:8]], sep="\n  ")
+    for v in [v for v in verdicts if kind(v) == "violation" and summary(v) not in expected][:8]:
+        withdrawals = [other for other in verdicts if other.get("withdraws") == v["id"]]
+        print("unexpected:", json.dumps(v), "withdrawn by:", json.dumps(withdrawals))
     written = lambda: {  # noqa: E731
         key.decode(): json.loads(value)
         for p in range(2)
@@ -404,6 +406,7 @@ def test(lab):
     wrong += [f"{name}: {ending(one)}" for name, one in running.items() if one.poll() is not None]
     if wrong:
         print(lab.run("gaps", "list")[:3000], lab.run("status")[:3000])
+        lab.file("verdicts.jsonl", "".join(json.dumps(v) + "\n" for v in verdicts))
         os.environ["KEEP"] = os.environ.get("KEEP_FAILED", "")
     phase[0] = "over"
     return (
