@@ -44,6 +44,10 @@
         <exclude>org.xerial.snappy:snappy-java</exclude>
         <exclude>org.bitbucket.b_c:jose4j</exclude>
         <exclude>org.apache.avro:avro</exclude>
+        <exclude>com.squareup.wire:*</exclude>
+        <exclude>com.squareup.okio:*</exclude>
+        <exclude>org.jetbrains.kotlin:*</exclude>
+        <exclude>org.jetbrains:annotations</exclude>
         <exclude>com.google.api.grpc:*</exclude>
         <exclude>com.google.protobuf:*</exclude>
         <exclude>com.google.code.gson:gson</exclude>
@@ -98,6 +102,10 @@
         <include>org.apache.kafka:kafka-clients</include>
         <include>org.bitbucket.b_c:jose4j</include>
         <include>org.apache.avro:avro</include>
+        <include>com.squareup.wire:*</include>
+        <include>com.squareup.okio:*</include>
+        <include>org.jetbrains.kotlin:*</include>
+        <include>org.jetbrains:annotations</include>
         <include>com.google.api.grpc:*</include>
         <include>com.fasterxml.jackson.core:jackson-databind</include>
         <include>com.fasterxml.jackson.core:jackson-core</include>

@@ -1,5 +1,6 @@
 package io.slicewatch.cli;
 
+import io.slicewatch.feeds.kafka.Consumers;
 import io.slicewatch.feeds.kafka.KafkaProblem;
 import io.slicewatch.feeds.kafka.KafkaRelay;
 import io.slicewatch.feeds.kafka.KafkaSettings;
@@ -146,7 +147,7 @@ final class KafkaCommand implements Callable<Integer> {
   @Option(
       names = "--id-window",
       paramLabel = "N",
-      description = "How many offsets back a repeat is recognized. Default: 100000.")
+      description = "How many offsets back a repeat is recognized. A record that may repeat an earlier one is a gap. Default: 100000.")
   int idWindow = 100_000;
 
   @Option(
@@ -211,8 +212,8 @@ final class KafkaCommand implements Callable<Integer> {
         new KafkaSettings(
             topics,
             group,
-            () -> RelayCalls.awaitClusterId(cluster.client()::clusterId),
-            kafka.settings(),
+            () -> RelayCalls.awaitAnswer(cluster.client()::clusterId),
+            Consumers.withShortWaits(kafka.settings(), () -> RelayCalls.awaitAnswer(cluster.client()::sourceWait)),
             layout,
             types,
             timeError.value(),

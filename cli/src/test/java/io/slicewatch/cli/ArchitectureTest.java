@@ -100,7 +100,7 @@ class ArchitectureTest {
         .resideOutsideOfPackage("io.slicewatch.feeds.kafka")
         .should()
         .dependOnClassesThat()
-        .resideInAnyPackage("org.apache.kafka..", "org.apache.avro..")
+        .resideInAnyPackage("org.apache.kafka..", "org.apache.avro..", "com.squareup..")
         .check(CLASSES);
   }
 

@@ -4,8 +4,12 @@ import io.slicewatch.traces.relay.RelayBatch;
 import io.slicewatch.traces.relay.RelayedLog;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import org.slf4j.Logger;
@@ -22,6 +26,11 @@ public final class Relay {
   private static final Logger LOG = LoggerFactory.getLogger(Relay.class);
   private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
 
+  /** The types that the manual has senders use to show their progress. */
+  private static final Set<String> SIGNS = Set.of("heartbeat", "slicewatch.close");
+
+  private static final int MOST_NAMED_TYPES = 64;
+
   private interface Attempt<T> {
     T make() throws IOException;
   }
@@ -30,7 +39,7 @@ public final class Relay {
   private final RareWarning unreachable = new RareWarning(LOG);
   private final RareWarning malformed = new RareWarning(LOG);
   private final RareWarning refused = new RareWarning(LOG);
-  private final RareWarning ignored = new RareWarning(LOG, Duration.ofHours(1));
+  private final Set<String> namedTypes = ConcurrentHashMap.newKeySet();
   private volatile boolean stopped;
 
   public Relay(Nodes nodes) {
@@ -112,8 +121,21 @@ public final class Relay {
           "%s has events that are late or over 1 s in the future, which are gaps: %d in one batch"
               .formatted(name, receipt.refused()));
     }
-    if (receipt.ignored() > receipt.malformed()) {
-      ignored.warn(name + " has events of types that no rule file declares, which are ignored");
+    List<String> types = newlyIgnored(receipt);
+    if (!types.isEmpty()) {
+      String list = String.join("', '", types).replaceAll("\\p{Cc}+", " ");
+      LOG.info("{} has records that are ignored, since no rule file declares '{}'", name, list);
     }
+  }
+
+  /** A healthy log may have undeclared types, so each is named once and is no warning. */
+  List<String> newlyIgnored(RelayBatch.Receipt receipt) {
+    List<String> types = new ArrayList<>();
+    for (String type : Objects.requireNonNullElse(receipt.undeclared(), Set.<String>of())) {
+      if (!SIGNS.contains(type) && namedTypes.size() < MOST_NAMED_TYPES && namedTypes.add(type)) {
+        types.add(type);
+      }
+    }
+    return types;
   }
 }

@@ -16,7 +16,11 @@ final class ChangeExport {
 
   private final String eventColumn;
   private final WholeSecondChanges wholeSeconds;
-  private final Repeats repeats = new Repeats(WINDOW);
+  private final Repeats repeats;
+
+  /** Partitions follow one another in a file, so a change's time does not show that it is new. */
+  private final Fingerprints everSeen = new Fingerprints();
+
   private final List<TraceSummary.Missed> missed = new ArrayList<>();
   private long changes;
   private long repeated;
@@ -24,6 +28,11 @@ final class ChangeExport {
   private long firstChangeNs = Long.MAX_VALUE;
 
   ChangeExport(TraceOptions options) {
+    this(options, WINDOW);
+  }
+
+  ChangeExport(TraceOptions options, int window) {
+    this.repeats = new Repeats(window);
     this.eventColumn = options.eventColumn();
     this.wholeSeconds = new WholeSecondChanges(options);
   }
@@ -34,7 +43,11 @@ final class ChangeExport {
     ObjectNode event = change.toEvent();
     change.markType(event, eventColumn);
     long timeNs = change.timeNs();
-    Repeats.Seen seen = repeats.add(change.identity(null), changes++);
+    Repeats.Id id = change.identity(null);
+    Repeats.Seen seen = repeats.add(id, changes++);
+    if (seen == Repeats.Seen.NO && !everSeen.add(id.hash().getAsLong())) {
+      seen = Repeats.Seen.PERHAPS;
+    }
     if (seen == Repeats.Seen.PERHAPS) {
       miss(timeNs, timeNs);
     } else if (seen == Repeats.Seen.YES) {

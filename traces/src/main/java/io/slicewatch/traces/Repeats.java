@@ -3,9 +3,15 @@ package io.slicewatch.traces;
 import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.LinkedHashMap;
+import java.util.OptionalLong;
 import java.util.SequencedMap;
 
-/** Tells the records that a producer has sent again, by the IDs at a log's latest offsets. */
+/**
+ * Tells the records that a producer has sent again, by the IDs at a log's latest offsets.
+ *
+ * <p>A repeat has its original's time. So a record whose ID is not here is new only if it is later
+ * than every record that has been forgotten. See journal/repeats.md.
+ */
 public final class Repeats {
   /**
    * What a record's repeats share.
@@ -18,6 +24,20 @@ public final class Repeats {
     }
   }
 
+  /**
+   * When a record happened, which is the same for its repeats.
+   *
+   * @param rank orders the records of one time, such as those of a transaction
+   */
+  public record Moment(long timeNs, long rank) {
+    /** Of a record whose time says nothing of its repeats'. */
+    public static final Moment NONE = new Moment(Long.MIN_VALUE, 0);
+
+    public boolean isAfter(Moment other) {
+      return timeNs != other.timeNs ? timeNs > other.timeNs : rank > other.rank;
+    }
+  }
+
   /** Whether a record has come before. */
   public enum Seen {
     NO,
@@ -25,28 +45,63 @@ public final class Repeats {
     PERHAPS
   }
 
-  private record Last(long offset, int scope, long detail) {}
+  private record Last(long offset, int scope, long detail, Moment moment) {}
 
   private final int window;
 
   /** In order of offset. */
   private final SequencedMap<HashValue128, Last> lasts = new LinkedHashMap<>();
 
+  /** No record that has come, and whose ID is not in {@link #lasts}, is after this. */
+  private Moment forgotten = Moment.NONE;
+
   /** Looks back this many offsets, and this many IDs if records have several. */
   public Repeats(int window) {
     this.window = window;
   }
 
-  /** Notes a record's ID, and tells whether the window before it had that. */
+  /** Does the same as {@link #add(Id, long, Moment)} for a record that has no moment. */
   public Seen add(Id id, long offset) {
+    return add(id, offset, Moment.NONE);
+  }
+
+  /**
+   * Notes a record's ID, and tells whether the window before it had that. If it had not, ask {@link
+   * #mayHaveForgotten}.
+   */
+  public Seen add(Id id, long offset, Moment moment) {
     while (!lasts.isEmpty()
         && (lasts.size() > window || lasts.firstEntry().getValue().offset < offset - window)) {
-      lasts.pollFirstEntry();
+      forgetUntil(lasts.pollFirstEntry().getValue().moment);
     }
-    Last last = lasts.putLast(id.hash, new Last(offset, id.scope, id.detail));
+    Last last = lasts.putLast(id.hash, new Last(offset, id.scope, id.detail, moment));
     if (last == null) {
       return Seen.NO;
     }
     return last.scope == id.scope && last.detail != id.detail ? Seen.PERHAPS : Seen.YES;
+  }
+
+  /** Whether a record of this moment may have come before the window. */
+  public boolean mayHaveForgotten(Moment moment) {
+    return !moment.equals(Moment.NONE) && !moment.isAfter(forgotten);
+  }
+
+  /** Notes that records up to a moment have come whose IDs are not here. */
+  public void forgetUntil(Moment moment) {
+    forgotten = moment.isAfter(forgotten) ? moment : forgotten;
+  }
+
+  public Moment forgotten() {
+    return forgotten;
+  }
+
+  /** The offset of the oldest ID that is here. */
+  public OptionalLong firstOffset() {
+    return lasts.isEmpty() ? OptionalLong.empty() : OptionalLong.of(lasts.firstEntry().getValue().offset);
+  }
+
+  /** Takes back a record that did not count, so that a repeat of it does not pass for accepted. */
+  public void remove(Id id) {
+    lasts.remove(id.hash);
   }
 }

@@ -246,4 +246,11 @@ public final class RowChange {
     }
     return Repeats.Id.of(identity + rows);
   }
+
+  /** A number that rises along the changes of one time, and that a change keeps when it is sent again. */
+  public long rank() {
+    long inBinlog = (source.path("pos").asLong(0) << 24) + source.path("row").asLong(0);
+    long inLog = inBinlog + source.path("lsn").asLong(0) + source.path("ord").asLong(0);
+    return inLog + envelope.path("transaction").path("total_order").asLong(0);
+  }
 }

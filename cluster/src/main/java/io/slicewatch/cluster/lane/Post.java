@@ -278,9 +278,15 @@ public record Post(
      * Gives a line with no tag the ID that its record's repeats share. See {@link RelayedIds}.
      *
      * @param isForgotten whether its relay may have sent that record before
+     * @param version of the way in which the hash was made. Only its lowest bit is kept
      */
-    public Line withId(long hash, boolean isForgotten) {
-      return withGiver((hash << 2) | 2 | (isForgotten ? 1 : 0));
+    public Line withId(long hash, boolean isForgotten, int version) {
+      long marks = version % 2 == 1 ? 2 : Long.MIN_VALUE;
+      return withGiver((hash << 2) | marks | (isForgotten ? 1 : 0));
+    }
+
+    int idVersion() {
+      return (int) (tagGiver >> 1) & 1;
     }
 
     boolean hasId() {

@@ -66,8 +66,10 @@ final class Relays {
    */
   private final SequencedSet<Told> told = new LinkedHashSet<>();
 
-  /** Made for the first batch that has IDs. */
+  /** Made for the first batch that has IDs, and anew for one whose IDs are of another version. */
   private @Nullable RelayedIds ids;
+
+  private int idVersion;
 
   /** The logs that have sent this primary IDs. */
   private final Set<Long> logsWithIds = new HashSet<>();
@@ -188,7 +190,12 @@ final class Relays {
 
   /** Bookmarks say how far the logs of one kind had got before they sent this primary IDs. */
   private RelayedIds idsFor(Post.Part given, long log) {
-    ids = ids != null ? ids : new RelayedIds(RelayedIds.SLOTS);
+    int version = given.lines().getFirst().idVersion();
+    if (ids == null || version != idVersion) {
+      ids = new RelayedIds(RelayedIds.SLOTS);
+      idVersion = version;
+      logsWithIds.clear();
+    }
     if (logsWithIds.add(log)) {
       for (Source source : draft.state().sources()) {
         long other = source.info.incarnation();

@@ -20,6 +20,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.DescribeFeaturesOptions;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
@@ -231,8 +232,9 @@ final class Brokers implements AutoCloseable {
 
   /** The note on a group's offset in a partition, or an empty one. */
   String noteOf(String group, TopicPartition partition) {
+    ListConsumerGroupOffsetsSpec only = new ListConsumerGroupOffsetsSpec().topicPartitions(List.of(partition));
     OffsetAndMetadata kept =
-        of(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata())
+        of(admin.listConsumerGroupOffsets(Map.of(group, only)).partitionsToOffsetAndMetadata())
             .join()
             .get(partition);
     return kept == null ? "" : kept.metadata();

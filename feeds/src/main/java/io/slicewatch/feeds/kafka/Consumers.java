@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.CooperativeStickyAssignor;
@@ -13,14 +14,20 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Makes Kafka's consumers, with the settings that a relay needs. */
-final class Consumers {
+public final class Consumers {
+  private static final Logger LOG = LoggerFactory.getLogger(Consumers.class);
+  static final String SESSION = "session.timeout.ms";
+  private static final String HEARTBEAT = "heartbeat.interval.ms";
+
   /** What a user may change. A dead relay's partitions must move well within the source wait. */
   private static final Map<String, String> DEFAULTS =
       Map.of(
-          "session.timeout.ms", "6000",
-          "heartbeat.interval.ms", "500",
+          SESSION, "6000",
+          HEARTBEAT, "500",
           "partition.assignment.strategy", CooperativeStickyAssignor.class.getName(),
           "metadata.max.age.ms", "5000",
           "request.timeout.ms", "5000",
@@ -46,6 +53,26 @@ final class Consumers {
         throw new KafkaProblem("Kafka's setting " + name + " must be " + value, true);
       }
     });
+  }
+
+  /**
+   * Leaves out of a client's settings the waits that would leave a partition unread for over half
+   * the source wait. Vendors' files have such, since other programs can afford them.
+   *
+   * @param sourceWait is asked only if a wait is longer than the relay's own
+   */
+  public static Map<String, String> withShortWaits(
+      Map<String, String> client, Supplier<Duration> sourceWait) {
+    Map<String, String> kept = new HashMap<>(client);
+    DEFAULTS.forEach((name, own) -> {
+      String given = client.getOrDefault(name, "").strip();
+      long givenMs = name.endsWith(".ms") && given.matches("[0-9]{1,18}") ? Long.parseLong(given) : 0;
+      if (givenMs > 0 && givenMs > Long.parseLong(own) && givenMs > sourceWait.get().toMillis() / 2) {
+        LOG.info("using {}={}, since {} is over half the cluster's source wait", name, own, given);
+        kept.keySet().removeAll(name.equals(SESSION) ? Set.of(name, HEARTBEAT) : Set.of(name));
+      }
+    });
+    return kept;
   }
 
   KafkaConsumer<byte[], byte[]> inGroup(String groupId) {

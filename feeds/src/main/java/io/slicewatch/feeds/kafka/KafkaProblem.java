@@ -5,6 +5,7 @@ import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.InvalidSessionTimeoutException;
 import org.apache.kafka.common.errors.RetriableException;
 
 /** Something about Kafka that ends the relay, and that its operator must put right. */
@@ -23,6 +24,9 @@ public final class KafkaProblem extends RuntimeException {
     Throwable cause = thrown instanceof CompletionException ? thrown.getCause() : thrown;
     if (cause instanceof RetriableException) {
       return new KafkaProblem("Kafka does not answer: " + cause.getMessage(), false);
+    } else if (cause instanceof InvalidSessionTimeoutException) {
+      return new KafkaProblem(
+          "the brokers refuse this command's %s. Put one that they allow in the --config file, and give the cluster a source wait of at least twice that".formatted(Consumers.SESSION), true);
     } else if (cause instanceof KafkaException) {
       String why =
           Stream.iterate(cause, Objects::nonNull, Throwable::getCause)

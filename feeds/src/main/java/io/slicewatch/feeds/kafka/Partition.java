@@ -6,7 +6,6 @@ import io.slicewatch.feeds.Nodes;
 import io.slicewatch.feeds.RareWarning;
 import io.slicewatch.feeds.Relay;
 import io.slicewatch.traces.Events;
-import io.slicewatch.traces.Repeats;
 import io.slicewatch.traces.RowChange;
 import io.slicewatch.traces.relay.RelayBatch;
 import io.slicewatch.traces.relay.RelayedLog;
@@ -49,7 +48,7 @@ final class Partition {
    * @param producers how many producers' heartbeats are followed
    * @param standstill used if those or the records are
    */
-  record Reading(RecordReader reader, Repeats ids, int producers, Standstill standstill) {}
+  record Reading(RecordReader reader, PartitionIds ids, int producers, Standstill standstill) {}
 
   private record Fetched(
       Place place, RelayBatch.Entry entry, boolean isSnapshot, boolean hasOnlyItsSecond) {}
@@ -205,6 +204,12 @@ final class Partition {
     RowChange change = content.change();
     if (content.problem() != null) {
       unreadable.warn(nameOf(record) + " is a gap: " + content.problem());
+    } else if (content.repetition() == RecordReader.Repetition.PERHAPS) {
+      unreadable.warn(nameOf(record) + " is a gap: it may or may not repeat an earlier change");
+    } else if (content.repetition() == RecordReader.Repetition.BEYOND_WINDOW) {
+      unreadable.warn(
+          nameOf(record)
+              + " is a gap, since it may repeat one whose ID has been forgotten. Raise --id-window");
     } else if (content.repetition() == RecordReader.Repetition.NO_ID) {
       lacksId.warn(nameOf(record) + " has no --id-column, so a repeat of it would count again");
     } else if (content.repetition() == RecordReader.Repetition.REPEAT) {
@@ -272,9 +277,9 @@ final class Partition {
     tellingUntilNs = timeNs;
   }
 
-  /** What the partition's next relay must pass to {@link #tellOfMissesAfter}, or else nothing. */
+  /** The time that the next relay must pass to {@link #tellOfMissesAfter}, and then the IDs' note. */
   String noteForSuccessor() {
-    return toldUntilNs == Long.MAX_VALUE ? "" : String.valueOf(toldUntilNs);
+    return (toldUntilNs == Long.MAX_VALUE ? "" : String.valueOf(toldUntilNs)) + reading.ids.noteForSuccessor(position);
   }
 
   /** Takes the latest time before which a producer has missed events, before a look's progress. */

@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -33,6 +34,7 @@ import tools.jackson.databind.node.ObjectNode;
  */
 final class ProtobufValues implements SchemaRegistry.ValueReader {
   private static final JsonNodeFactory JSON = JsonNodeFactory.instance;
+  private static final Pattern BASE64 = Pattern.compile("[A-Za-z0-9+/]*=*");
 
   private final FileDescriptor file;
   private final JsonFormat.Printer printer;
@@ -53,7 +55,11 @@ final class ProtobufValues implements SchemaRegistry.ValueReader {
   /** A field whose type is from an import that is not known does not spoil the others. */
   private static FileDescriptor build(String name, String text, Map<String, FileDescriptor> files) {
     try {
-      FileDescriptorProto proto = FileDescriptorProto.parseFrom(Base64.getDecoder().decode(text));
+      // A registry that does not know format=serialized gives the text.
+      FileDescriptorProto proto =
+          BASE64.matcher(text).matches()
+              ? FileDescriptorProto.parseFrom(Base64.getDecoder().decode(text))
+              : ProtobufText.parse(name, text);
       return FileDescriptor.buildFrom(
           proto.toBuilder().setName(name).build(),
           proto.getDependencyList().stream()
@@ -61,9 +67,7 @@ final class ProtobufValues implements SchemaRegistry.ValueReader {
               .filter(Objects::nonNull)
               .toArray(FileDescriptor[]::new),
           /* allowUnknownDependencies= */ true);
-    } catch (IOException | IllegalArgumentException e) {
-      throw new IllegalArgumentException("the registry must support format=serialized", e);
-    } catch (DescriptorValidationException e) {
+    } catch (IOException | DescriptorValidationException e) {
       throw new IllegalArgumentException(e.getMessage(), e);
     }
   }

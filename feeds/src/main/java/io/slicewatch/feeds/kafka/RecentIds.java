@@ -33,7 +33,7 @@ final class RecentIds {
   private RecentIds() {}
 
   /**
-   * Reads the window before an offset, with a consumer that resets to the earliest. It blocks.
+   * Reads the records between two offsets, with a consumer that resets to the earliest. It blocks.
    *
    * @param moved is run each time that it has got further
    * @throws CancellationException once the partition has been given up
@@ -41,14 +41,14 @@ final class RecentIds {
   static void recall(
       Consumer<byte[], byte[]> consumer,
       TopicPartition id,
+      long from,
       long until,
-      int window,
       java.util.function.Consumer<ConsumerRecord<byte[], byte[]>> note,
       BooleanSupplier isGivenUp,
       Runnable moved) {
     consumer.assign(Set.of(id));
     long end = Math.min(until, consumer.endOffsets(Set.of(id), PATIENCE).getOrDefault(id, 0L));
-    long at = Math.max(0, until - window);
+    long at = from;
     consumer.seek(id, at);
     for (long movedNs = System.nanoTime(); at < end; ) {
       if (isGivenUp.getAsBoolean()) {
@@ -58,7 +58,7 @@ final class RecentIds {
       CompletableFuture.runAsync(
               () ->
                   records.forEach(record -> {
-                    if (record.value() != null && record.offset() < until) {
+                    if (record.offset() < until) {
                       note.accept(record);
                     }
                   }),

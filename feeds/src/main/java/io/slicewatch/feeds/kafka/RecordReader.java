@@ -6,7 +6,6 @@ import io.slicewatch.traces.Declarations;
 import io.slicewatch.traces.Events;
 import io.slicewatch.traces.ExactJson;
 import io.slicewatch.traces.RecordDecoder;
-import io.slicewatch.traces.Repeats;
 import io.slicewatch.traces.RowChange;
 import io.slicewatch.traces.TraceException;
 import io.slicewatch.traces.TraceOptions;
@@ -15,19 +14,16 @@ import io.slicewatch.traces.Unwrapper;
 import io.slicewatch.wire.Utf8;
 import java.io.IOException;
 import java.util.Base64;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ArrayNode;
-import tools.jackson.databind.node.MissingNode;
 import tools.jackson.databind.node.NullNode;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.node.StringNode;
@@ -52,11 +48,13 @@ final class RecordReader {
     }
   }
 
-  /** What the search for a record's ID has found. */
+  /** What the search for a record's ID has found. Of the last two, only a gap is left. */
   enum Repetition {
     NONE,
     NO_ID,
-    REPEAT
+    REPEAT,
+    PERHAPS,
+    BEYOND_WINDOW
   }
 
   /** The bytes of a number and of a UUID, as keys. */
@@ -78,6 +76,11 @@ final class RecordReader {
     this.noTypes = new Declarations(List.of(), layout);
     this.format = format;
     this.registry = registry;
+  }
+
+  /** Makes what {@link #read} needs to find the repeats of one partition. */
+  PartitionIds newIds(long delayNs, LongSupplier clock) {
+    return new PartitionIds(format, layout, delayNs, clock);
   }
 
   TopicFormat format() {
@@ -123,7 +126,7 @@ final class RecordReader {
    *
    * @param repeats its partition's, or null if it is not to be searched for
    */
-  Content read(ConsumerRecord<byte[], byte[]> record, @Nullable Repeats repeats)
+  Content read(ConsumerRecord<byte[], byte[]> record, @Nullable PartitionIds repeats)
       throws SchemaRegistry.Awaited {
     boolean isRewritten = format.isDebezium() || format.addsMetadata();
     if (!isRewritten && !format.dropsRepeats() && !SchemaRegistry.namesSchema(record.value())) {
@@ -144,7 +147,7 @@ final class RecordReader {
       Repetition repetition =
           repeats == null || !format.dropsRepeats()
               ? Repetition.NONE
-              : search(record, event, change, repeats);
+              : repeats.search(record, event, change);
       return new Content(
           ExactJson.MAPPER.writeValueAsBytes(event),
           null,
@@ -158,66 +161,12 @@ final class RecordReader {
     }
   }
 
-  /** A record's own ID counts first. Otherwise each event that it wraps has one. */
-  private Repetition search(
-      ConsumerRecord<byte[], byte[]> record,
-      ObjectNode value,
-      @Nullable RowChange change,
-      Repeats repeats)
-      throws IOException {
-    Repeats.Id own =
-        format.idMember() == null && change != null ? change.identity(record.key()) : idOf(value);
-    JsonNode wrapped =
-        layout.eventsIn() == null ? MissingNode.getInstance() : value.path(layout.eventsIn());
-    if (own != null || !(wrapped instanceof ArrayNode events)) {
-      return search(own != null ? own : idOf(wrapped), record.offset(), repeats);
-    }
-    Repetition ofAll = Repetition.NONE;
-    for (Iterator<JsonNode> each = events.iterator(); each.hasNext(); ) {
-      switch (search(idOf(each.next()), record.offset(), repeats)) {
-        case REPEAT -> each.remove();
-        case NO_ID -> ofAll = Repetition.NO_ID;
-        case NONE -> {}
-      }
-    }
-    return ofAll;
-  }
-
-  private static Repetition search(Repeats.@Nullable Id id, long offset, Repeats repeats)
-      throws IOException {
-    return id == null
-        ? Repetition.NO_ID
-        : switch (repeats.add(id, offset)) {
-          case NO -> Repetition.NONE;
-          case YES -> Repetition.REPEAT;
-          case PERHAPS -> throw new IOException("it may or may not repeat an earlier change");
-        };
-  }
-
-  /** An empty text is no ID, and nor is what Protobuf gives for a field that was not set. */
-  private Repeats.@Nullable Id idOf(JsonNode event) {
-    String member = Objects.requireNonNullElse(format.idMember(), "");
-    JsonNode id = ExactJson.find(event, member);
-    String text =
-        id.isContainer() ? id.toString() : id.isNull() || id.isPojo() ? "" : id.asString("");
-    // A CloudEvent's ID is unique only within its source.
-    String source =
-        switch (member) {
-          case "id" -> event.has("specversion") ? event.path("source").asString("") : "";
-          case "@header.ce_id" -> event.path(TopicFormat.HEADER).path("ce_source").asString("");
-          default -> "";
-        };
-    return text.isEmpty() || id.equals(UnknownValue.node())
-        ? null
-        : Repeats.Id.of(source + "\n" + text);
-  }
-
   /** Does as {@link #read}, for a thread that may wait for the registry. */
   Content readOrWait(ConsumerRecord<byte[], byte[]> record) {
     return readOrWait(record, null);
   }
 
-  Content readOrWait(ConsumerRecord<byte[], byte[]> record, @Nullable Repeats repeats) {
+  Content readOrWait(ConsumerRecord<byte[], byte[]> record, @Nullable PartitionIds repeats) {
     while (true) {
       try {
         return read(record, repeats);

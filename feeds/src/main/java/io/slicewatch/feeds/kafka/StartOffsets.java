@@ -8,7 +8,6 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.feeds.ClusterTimes;
 import io.slicewatch.feeds.Nodes;
 import io.slicewatch.feeds.Relay;
-import io.slicewatch.traces.Repeats;
 import io.slicewatch.traces.relay.RelayBatch;
 import io.slicewatch.traces.relay.RelayedLog;
 import java.time.Duration;
@@ -24,6 +23,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
@@ -148,7 +148,7 @@ final class StartOffsets {
   }
 
   private long missesToldUntilNs(String topic) {
-    String note = brokers.noteOf(groupId(), new TopicPartition(topic, 0));
+    String note = brokers.noteOf(groupId(), new TopicPartition(topic, 0)).split(" ", 2)[0];
     return note.matches("[1-8][0-9]{18}")
         ? Long.parseLong(note)
         : Math.max(startedNs.getOrDefault(topic, 0L), nowNs() - UNNOTED_NS);
@@ -273,7 +273,8 @@ final class StartOffsets {
     }
     LOG.info("{} goes on from offset {}", id, kept.position());
     brokers.connectTo(topic.copiesOf(id));
-    Repeats ids = new Repeats(settings.format().idWindow());
+    Brokers.Policy policy = brokers.policy(id.topic());
+    PartitionIds ids = reader.newIds(log.delayNs(), this::nowNs);
     if (settings.format().dropsRepeats() && kept.position() > 0) {
       RelayBatch.Header catchingUp =
           new RelayBatch.Header(
@@ -288,21 +289,34 @@ final class StartOffsets {
               kept.bookmark(),
               RelayBatch.ANY_TIME,
               null);
+      long from = ids.beginRecall(brokers.noteOf(groupId(), id), kept.position());
+      if (brokers.start(id) > from) {
+        ids.missRecords();
+      }
+      AtomicLong next = new AtomicLong(from);
       try (KafkaConsumer<byte[], byte[]> consumer = consumers.alone("earliest")) {
         RecentIds.recall(
             consumer,
             id,
+            from,
             kept.position(),
-            settings.format().idWindow(),
-            record -> reader.readOrWait(record, ids),
+            record -> {
+              if (next.getAndSet(record.offset() + 1) < record.offset() && policy.mayBeCompacted()) {
+                ids.missRecords();
+              }
+              if (record.value() != null) {
+                reader.readOrWait(record, ids);
+              }
+            },
             relay::isStopped,
             () -> relay.send(new RelayBatch(catchingUp, List.of()), _ -> ""));
       }
+      ids.endRecall();
     }
     Partition partition =
         new Partition(
             topic,
-            brokers.policy(id.topic()),
+            policy,
             log,
             errorNs,
             relay,

@@ -80,6 +80,9 @@ final class ExportHandler implements HttpHandler {
       open.add(exchange);
       answer(exchange, 200, responseTo(relay(read(exchange, body, isJson)), exchange, isJson));
     } catch (Refusal refusal) {
+      if (refusal.status == 503) {
+        open.turnAway(exchange);
+      }
       String why = String.valueOf(refusal.getMessage());
       warningsByStatus
           .computeIfAbsent(refusal.status, _ -> new RareWarning(LOG))

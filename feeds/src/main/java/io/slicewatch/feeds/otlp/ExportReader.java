@@ -2,8 +2,6 @@ package io.slicewatch.feeds.otlp;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.dynatrace.hash4j.hashing.HashValue128;
-import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.opentelemetry.proto.common.v1.AnyValue;
@@ -17,6 +15,7 @@ import io.opentelemetry.proto.trace.v1.Span;
 import io.opentelemetry.proto.trace.v1.Status;
 import io.opentelemetry.proto.trace.v1.TracesData;
 import io.slicewatch.traces.ExactJson;
+import io.slicewatch.traces.Repeats;
 import io.slicewatch.traces.relay.RelayBatch;
 import io.slicewatch.wire.Protocol;
 import java.io.IOException;
@@ -25,8 +24,10 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -35,16 +36,27 @@ import tools.jackson.databind.node.ObjectNode;
 final class ExportReader {
   static final String SOURCE = "slicewatch.source";
   static final String SEQUENCE = "slicewatch.sequence";
+  static final String SERVICE = "@service";
 
   private static final String START = "slicewatch.start_ms";
+  private static final String LOG_ID = "log.record.uid";
   private static final JsonNodeFactory JSON = JsonNodeFactory.instance;
   private static final long MAX_SEQUENCE = 1L << 60;
   private static final int MAX_TYPE_CHARS = 4096;
 
+  /**
+   * What tells a record from others, besides its members.
+   *
+   * @param identity what its sender has given to it alone, or null
+   * @param context the IDs of its trace and span
+   * @param ownTimeNs 0 if it has only been observed
+   */
+  private record Origin(@Nullable String identity, String context, long ownTimeNs) {}
+
   private final boolean isJson;
   private final long arrivedNs;
   private final List<OtlpRecord> records = new ArrayList<>();
-  private final Map<HashValue128, Integer> copies = new HashMap<>();
+  private final Map<Repeats.Id, Integer> copies = new HashMap<>();
   private long resourceHash;
   private JsonNode service = JSON.nullNode();
 
@@ -79,9 +91,9 @@ final class ExportReader {
   }
 
   private void enter(Resource resource) {
-    resourceHash = Hashing.komihash5_0().hashBytesToLong(resource.toByteArray());
-    service =
-        members(resource.getAttributesList()).optional("service.name").orElse(JSON.nullNode());
+    ObjectNode attributes = members(resource.getAttributesList());
+    resourceHash = OtlpIds.hashOf(attributes);
+    service = attributes.optional("service.name").orElse(JSON.nullNode());
   }
 
   private void addLog(LogRecord log) {
@@ -93,26 +105,38 @@ final class ExportReader {
             : log.getEventName();
     long timeNs =
         log.getTimeUnixNano() != 0 ? log.getTimeUnixNano() : log.getObservedTimeUnixNano();
-    add(log, type, timeNs, log.getTraceId(), event);
+    String uid = event.path(LOG_ID).asString("");
+    String context = contextOf(log.getTraceId(), log.getSpanId());
+    Origin origin = new Origin(uid.isEmpty() ? null : "log " + uid, context, log.getTimeUnixNano());
+    add(origin, type, timeNs, log.getTraceId(), event);
   }
 
   private void addSpan(Span span) {
     ObjectNode event = members(span.getAttributesList());
     event.put("@duration_ns", span.getEndTimeUnixNano() - span.getStartTimeUnixNano());
     event.put("@failed", span.getStatus().getCode() == Status.StatusCode.STATUS_CODE_ERROR);
-    add(span, span.getName(), span.getEndTimeUnixNano(), span.getTraceId(), event);
+    // In Zipkin's model, a client and its server share a span's ID.
+    String context = contextOf(span.getTraceId(), span.getSpanId()) + " " + span.getKindValue();
+    boolean hasId = !hex(span.getSpanId()).chars().allMatch(digit -> digit == '0');
+    long timeNs = span.getEndTimeUnixNano();
+    Origin origin = new Origin(hasId ? "span " + context : null, context, timeNs);
+    add(origin, span.getName(), timeNs, span.getTraceId(), event);
   }
 
-  private void add(Message sent, String name, long timeNs, ByteString traceId, ObjectNode event) {
+  private String contextOf(ByteString traceId, ByteString spanId) {
+    return (hex(traceId) + " " + hex(spanId)).toLowerCase(Locale.ROOT);
+  }
+
+  /** OTLP's JSON has IDs in hex, which Protobuf's parser has taken for Base64. */
+  private String hex(ByteString id) {
+    byte[] bytes = id.toByteArray();
+    return isJson ? Base64.getEncoder().encodeToString(bytes) : HexFormat.of().formatHex(bytes);
+  }
+
+  private void add(Origin origin, String name, long timeNs, ByteString traceId, ObjectNode event) {
     String type = name.substring(0, Math.min(name.length(), MAX_TYPE_CHARS));
-    event.put(OtlpRecord.TYPE, type).set("@service", service);
+    event.put(OtlpRecord.TYPE, type).set(SERVICE, service);
     event.put(OtlpRecord.LAYOUT.timeColumn(), timeNs);
-    if (!traceId.isEmpty()) {
-      // OTLP's JSON has IDs in hex, which Protobuf's parser has taken for Base64.
-      byte[] id = traceId.toByteArray();
-      String hex = isJson ? Base64.getEncoder().encodeToString(id) : HexFormat.of().formatHex(id);
-      event.putIfAbsent("trace", JSON.stringNode(hex));
-    }
     String sender = event.path(SOURCE).asString("");
     long sequence = event.hasNonNull(SEQUENCE) ? event.path(SEQUENCE).asLong(-1) : -1;
     boolean isNumbered =
@@ -120,17 +144,23 @@ final class ExportReader {
             && sender.getBytes(UTF_8).length <= Protocol.MAX_NAME_BYTES
             && sequence >= 0
             && sequence < MAX_SEQUENCE;
-    byte[] json = ExactJson.MAPPER.writeValueAsBytes(event);
-    RelayBatch.Entry entry = new RelayBatch.Entry(timeNs > 0 ? timeNs : arrivedNs, json);
-    HashValue128 hash =
-        Hashing.murmur3_128().hashStream().putLong(resourceHash).putBytes(sent.toByteArray()).get();
-    int copy = copies.merge(hash, 1, Integer::sum);
-    if (copy > 1 && sent instanceof Span span && !span.getSpanId().isEmpty()) {
+    String identity = isNumbered ? sequence + " " + timeNs + " " + sender : origin.identity;
+    Repeats.Id id =
+        identity != null
+            ? OtlpIds.ofNamed(identity, type, origin.ownTimeNs)
+            : OtlpIds.ofContent(event, origin.context, origin.ownTimeNs == 0, resourceHash);
+    int copy = copies.merge(id, 1, Integer::sum);
+    if (copy > 1 && identity != null) {
       return;
+    } else if (copy > 1) {
+      id = Repeats.Id.of(id + " " + copy);
     }
 
-    HashValue128 id =
-        new HashValue128(hash.getMostSignificantBits(), hash.getLeastSignificantBits() + copy);
+    if (!traceId.isEmpty()) {
+      event.putIfAbsent("trace", JSON.stringNode(hex(traceId)));
+    }
+    byte[] json = ExactJson.MAPPER.writeValueAsBytes(event);
+    RelayBatch.Entry entry = new RelayBatch.Entry(timeNs > 0 ? timeNs : arrivedNs, json);
     long startNs = TimeUnit.MILLISECONDS.toNanos(event.path(START).asLong(0));
     OtlpRecord record =
         new OtlpRecord(type, entry, id, isNumbered ? sender : null, sequence, startNs);

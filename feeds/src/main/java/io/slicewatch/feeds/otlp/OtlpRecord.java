@@ -1,7 +1,7 @@
 package io.slicewatch.feeds.otlp;
 
-import com.dynatrace.hash4j.hashing.HashValue128;
 import io.slicewatch.traces.ExactJson;
+import io.slicewatch.traces.Repeats;
 import io.slicewatch.traces.TimeParser;
 import io.slicewatch.traces.TraceOptions;
 import io.slicewatch.traces.relay.RelayBatch;
@@ -11,14 +11,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * A log record or a span, as an event.
  *
- * @param id a hash that is the same when the record is sent again
+ * @param id what it keeps when it is sent again
  * @param sender the process that numbered it, or null if it has no number
  * @param startNs when that process says that it started, or 0
  */
 record OtlpRecord(
     String type,
     RelayBatch.Entry entry,
-    HashValue128 id,
+    Repeats.Id id,
     @Nullable String sender,
     long sequence,
     long startNs) {

@@ -1,8 +1,10 @@
 package io.slicewatch.feeds.otlp;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.slicewatch.feeds.Relay;
+import io.slicewatch.traces.Repeats;
 import io.slicewatch.traces.relay.RelayBatch;
 import io.slicewatch.traces.relay.RelayedLog;
 import io.slicewatch.wire.Protocol;
@@ -45,18 +47,28 @@ final class ReceiverLog {
     }
   }
 
-  private record Unsent(OtlpRecord record, Export export) {}
+  private record Unsent(OtlpRecord record, Export export, boolean isFirstOfItsId) {}
 
   private final OtlpSettings settings;
   private final RelayedLog log;
   private final Relay relay;
   private final LongSupplier clock;
   private final OpenExports open;
-  private final SeenRecords seen;
+  private final Repeats seen = new Repeats(REMEMBERED_RECORDS);
   private final BlockingQueue<Export> waiting = new LinkedBlockingQueue<>();
   private final long mark = ThreadLocalRandom.current().nextLong() & MARK_BITS;
+
+  /**
+   * It rises by one for each record, and to the time in microseconds before which every request has
+   * been dealt with. So a successor learns for how long senders have been turned away.
+   */
   private long position;
+
   private boolean hasSent;
+  private long received;
+
+  /** No record that this receiver or a predecessor has relayed is later. */
+  private long latestNs;
 
   /** Whether the cluster can decide about the records that {@link #seen} cannot. */
   private boolean clusterComparesIds;
@@ -74,13 +86,18 @@ final class ReceiverLog {
     this.clock = clock;
     this.open = open;
     RelayBatch.Receipt kept = relay.ask(log);
-    position = Math.max(0, kept.position());
-    seen = new SeenRecords(REMEMBERED_RECORDS, Objects.requireNonNullElse(kept.bookmark(), 0L));
     boolean isNew = kept.position() == RelayBatch.NO_POSITION;
     if (!isNew) {
-      open.followPredecessor();
+      follow(kept);
     }
     gapUntilNs = isNew ? clock.getAsLong() - log.delayNs() - Protocol.MAX_ERROR_NS : 0;
+  }
+
+  private void follow(RelayBatch.Receipt predecessor) {
+    position = predecessor.position();
+    latestNs = Objects.requireNonNullElse(predecessor.bookmark(), 0L);
+    seen.forgetUntil(new Repeats.Moment(latestNs, 0));
+    open.followPredecessor(MICROSECONDS.toNanos(position));
   }
 
   /** Returns once the cluster has the records. Any thread may call it. */
@@ -109,21 +126,26 @@ final class ReceiverLog {
     if (first != null) {
       exports.add(first);
     }
-    long promiseNs = Math.max(0, open.settledUntilNs() - log.delayNs());
+    long settledUntilNs = open.settledUntilNs();
     waiting.drainTo(exports);
     Deque<Unsent> unsent = new ArrayDeque<>();
     long aheadNs = clock.getAsLong() + Protocol.MAX_AHEAD_NS;
     for (Export export : exports) {
       for (OtlpRecord record : export.records) {
-        switch (seen.add(record.id(), Math.min(record.timeNs(), aheadNs))) {
-          case NO -> unsent.add(new Unsent(record, export));
+        Repeats.Moment moment = new Repeats.Moment(Math.min(record.timeNs(), aheadNs), 0);
+        latestNs = Math.max(latestNs, moment.timeNs());
+        switch (seen.add(record.id(), received++, moment)) {
+          case NO -> {
+            boolean isInDoubt = !clusterComparesIds && seen.mayHaveForgotten(moment);
+            unsent.add(
+                new Unsent(
+                    isInDoubt ? record.asGap("it may repeat one that has been forgotten") : record,
+                    export,
+                    true));
+          }
           case PERHAPS ->
               unsent.add(
-                  new Unsent(
-                      clusterComparesIds
-                          ? record
-                          : record.asGap("it may repeat one that has been forgotten"),
-                      export));
+                  new Unsent(record.asGap("it may repeat one that differs a little"), export, false));
           case YES -> {}
         }
       }
@@ -136,7 +158,7 @@ final class ReceiverLog {
         batch.add(unsent.remove());
         bytes += RelayBatch.sizeOf(batch.getLast().record.entry());
       }
-      if (!send(batch, gaps, unsent.isEmpty() ? promiseNs : 0)) {
+      if (!send(batch, gaps, unsent.isEmpty() ? settledUntilNs : 0)) {
         return false;
       }
       gaps = List.of();
@@ -145,7 +167,7 @@ final class ReceiverLog {
     return true;
   }
 
-  private boolean send(List<Unsent> unsent, List<RelayBatch.Loss> gaps, long promiseNs) {
+  private boolean send(List<Unsent> unsent, List<RelayBatch.Loss> gaps, long settledUntilNs) {
     List<OtlpRecord> records = unsent.stream().map(Unsent::record).toList();
     long nowNs = clock.getAsLong();
     if (!settings.isNumbered() && nowNs > gapUntilNs - RENEW_BEFORE_NS) {
@@ -154,8 +176,8 @@ final class ReceiverLog {
       losses = List.of(new RelayBatch.Loss(RelayBatch.Cause.SAMPLED, fromNs, gapUntilNs));
     }
     // The first batch moves the position, which stops a predecessor.
-    long next = position + records.size() + (hasSent ? 0 : 1);
-    long bookmark = (seen.latestNs() | MARK_BITS) + 1 + mark;
+    long next = Math.max(position + records.size() + (hasSent ? 0 : 1), NANOSECONDS.toMicros(settledUntilNs));
+    long bookmark = (latestNs | MARK_BITS) + 1 + mark;
     // Records that were overtaken are out of their order, so equal times must race.
     long errorNs = Math.max(settings.timeError().toNanos(), settings.isNumbered() ? 1 : 0);
     RelayBatch.Header header =
@@ -164,20 +186,25 @@ final class ReceiverLog {
             position,
             next,
             errorNs,
-            promiseNs,
+            Math.max(0, settledUntilNs - log.delayNs()),
             0,
             Stream.concat(losses.stream(), gaps.stream()).toList(),
             false,
             bookmark,
             open.isInGrace() ? RelayBatch.ANY_TIME : null,
             new RelayBatch.Ids(
-                records.stream().map(record -> record.id().getLeastSignificantBits()).toList(),
-                seen.forgottenUntilNs()));
+                records.stream().map(record -> record.id().hash().getLeastSignificantBits()).toList(),
+                seen.forgotten().timeNs(), RelayBatch.Ids.VERSION));
     RelayBatch batch = new RelayBatch(header, records.stream().map(OtlpRecord::entry).toList());
     RelayBatch.Receipt receipt = relay.receiptOf(batch, index -> records.get(index).describe());
+    if (!hasSent && records.isEmpty() && receipt.position() != next) {
+      // The predecessor still runs, and has moved on since it was asked.
+      follow(receipt);
+      return send(unsent, gaps, 0);
+    }
     for (int i = 0; i < unsent.size(); i++) {
       Receipt outcome = Receipt.of(records.get(i), i, receipt);
-      if (outcome.rejected() > 0) {
+      if (outcome.rejected() > 0 && unsent.get(i).isFirstOfItsId) {
         seen.remove(records.get(i).id());
       }
       Export export = unsent.get(i).export;

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.feeds.Nodes;
 import io.slicewatch.feeds.Relay;
-import io.slicewatch.traces.Repeats;
 import io.slicewatch.traces.TraceOptions;
 import io.slicewatch.traces.relay.RelayBatch;
 import io.slicewatch.traces.relay.RelayedLog;
@@ -287,7 +286,7 @@ class PartitionTest implements Nodes {
             "pay-0", 1, null, TraceOptions.DEFAULT, 0, null, null, null, followsRecords, null);
 
     Partition.Reading reading =
-        new Partition.Reading(reader, new Repeats(0), producers, new Standstill(0, false, _ -> 0));
+        new Partition.Reading(reader, reader.newIds(0, () -> NOW_NS), producers, new Standstill(0, false, _ -> 0));
     return new Partition(topic, policy, log, errorNs, new Relay(this), 0, Bookmark.NONE, reading);
   }
 

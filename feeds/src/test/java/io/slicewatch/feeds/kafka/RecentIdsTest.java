@@ -54,7 +54,7 @@ class RecentIdsTest {
             new ConsumerRecord<>("pay", 0, offset, new byte[0], new byte[0]);
         consumer.schedulePollTask(() -> consumer.addRecord(record));
       }
-      RecentIds.recall(consumer, PARTITION, 3, 10, this::note, isGivenUp, () -> moves++);
+      RecentIds.recall(consumer, PARTITION, 0, 3, this::note, isGivenUp, () -> moves++);
     }
   }
 

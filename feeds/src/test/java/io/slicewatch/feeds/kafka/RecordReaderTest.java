@@ -1,5 +1,6 @@
 package io.slicewatch.feeds.kafka;
 
+import static io.slicewatch.feeds.kafka.RecordReader.Repetition.BEYOND_WINDOW;
 import static io.slicewatch.feeds.kafka.RecordReader.Repetition.NONE;
 import static io.slicewatch.feeds.kafka.RecordReader.Repetition.NO_ID;
 import static io.slicewatch.feeds.kafka.RecordReader.Repetition.REPEAT;
@@ -18,7 +19,6 @@ import com.sun.net.httpserver.HttpServer;
 import io.opentelemetry.proto.common.v1.KeyValue;
 import io.opentelemetry.proto.trace.v1.Span;
 import io.slicewatch.traces.ExactJson;
-import io.slicewatch.traces.Repeats;
 import io.slicewatch.traces.TraceOptions;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -28,6 +28,7 @@ import java.net.URI;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -69,7 +70,7 @@ class RecordReaderTest {
 
   private final HttpServer server;
   private final Map<String, Map<String, Object>> answers = new ConcurrentHashMap<>();
-  private final Repeats repeats = new Repeats(10);
+  private final Map<RecordReader, PartitionIds> partitions = new HashMap<>();
   private final AtomicInteger outages = new AtomicInteger();
 
   RecordReaderTest() throws IOException {
@@ -128,6 +129,70 @@ class RecordReaderTest {
   }
 
   @Test
+  void aRegistryMayGiveProtobufsSchemasOnlyAsText() {
+    String value =
+        """
+        syntax = "proto3";
+        package shop.common;
+        message Value { oneof kind { string text = 1; int64 number = 3; } }
+        """;
+    String span =
+        """
+        // A span, as far as it is used.
+        syntax = "proto3";
+        package shop;
+        import "value.proto";
+        option java_package = "com.example";
+        message First {}
+        message Span {
+          map<string, common.Value> attributes = 9;
+          enum Kind { NONE = 0; INTERNAL = 1; SERVER = 2; }
+          message Link { optional string state = 3; fixed32 flags = 6; }
+          Kind kind = 6 [deprecated = true];
+          optional string name = 5;
+          optional string state = 3;
+          repeated Link links = 13;
+          fixed64 end = 8;
+          reserved 20 to 30;
+        }
+        """;
+    Map<String, Object> answer =
+        Map.of("schemaType", "PROTOBUF", "schema", span, "references", reference("value.proto"));
+    answers.put("/schemas/ids/2", answer);
+    answers.put("/schemas/ids/2?format=serialized", answer);
+    answers.put(
+        "/subjects/value.proto/versions/3?deleted=true&format=serialized", Map.of("schema", value));
+    Span.Builder sent = Span.newBuilder().setName("pay").setKind(Span.SpanKind.SPAN_KIND_SERVER);
+    sent.addAttributesBuilder().setKey("n").getValueBuilder().setIntValue(7);
+    Span.Link link = sent.addLinksBuilder().setFlags(1).build();
+    RecordReader reader = reader("a:b", false, null);
+
+    assertThat(
+            json(
+                reader.readOrWait(
+                    record(null, framed(2, new byte[] {2, 2}, sent.build().toByteArray())))))
+        .isEqualTo(
+            "{'attributes':{'n':{'number':'7'}},'kind':'SERVER','name':'pay','links':[{'flags':1}],'end':'0'}");
+    assertThat(
+            json(
+                reader.readOrWait(
+                    record(null, framed(2, new byte[] {4, 2, 0}, link.toByteArray())))))
+        .isEqualTo("{'flags':1}");
+  }
+
+  @Test
+  void aSchemaThatIsNoProtobufStopsTheCommand() {
+    Map<String, Object> answer = Map.of("schemaType", "PROTOBUF", "schema", "message A { int }");
+    answers.put("/schemas/ids/2", answer);
+    answers.put("/schemas/ids/2?format=serialized", answer);
+
+    assertThatThrownBy(
+            () -> reader("a:b", false, null).readOrWait(record(null, framed(2, new byte[1]))))
+        .hasCauseInstanceOf(KafkaProblem.class)
+        .hasMessageContainingAll("schema 2", "Syntax error");
+  }
+
+  @Test
   void aDamagedRecordOrAnUnknownSchemaIsAGapThatSaysWhy() throws IOException {
     RecordReader reader = reader("a:b", false, null);
     byte[] whole = payment();
@@ -167,7 +232,7 @@ class RecordReaderTest {
 
     assertThat(json(reader.readOrWait(record)))
         .isEqualTo("{'n':1.10,'@topic':'pay','@key':'007','@header':{'ce_id':'e1','empty':null}}");
-    assertThat(reader.readOrWait(record, new Repeats(1)).repetition()).isEqualTo(NONE);
+    assertThat(reader.readOrWait(record, idsOf(reader)).repetition()).isEqualTo(NONE);
     assertThat(json(reader.readOrWait(record(utf8("{'id':4}"), utf8("{}")))))
         .contains("'@key':{'id':4}");
     assertThat(json(reader.readOrWait(record(payment(), utf8("{}")))))
@@ -180,7 +245,7 @@ class RecordReaderTest {
     assertThat(search(reader, 0, "{'meta':{'id':42}}")).isEqualTo(NONE);
     assertThat(search(reader, 1, "{'meta':{'id':'042'}}")).isEqualTo(NONE);
     assertThat(search(reader, 10, "{'meta.id':'42','try':2}")).isEqualTo(REPEAT);
-    assertThat(search(reader, 12, "{'meta':{'id':'042'}}")).isEqualTo(NONE);
+    assertThat(search(reader, 12, "{'meta':{'id':'042'}}")).isEqualTo(BEYOND_WINDOW);
     for (String none : List.of("{}", "{'meta':{'id':null}}", "{'meta':{'id':''}}")) {
       assertThat(search(reader, 13, none)).isEqualTo(NO_ID);
     }
@@ -207,7 +272,7 @@ class RecordReaderTest {
 
     assertThat(search(reader, 0, "{'e':{'id':1}}")).isEqualTo(NONE);
     assertThat(search(reader, 1, "{'e':{'id':1}}")).isEqualTo(REPEAT);
-    assertThat(json(reader.readOrWait(record(null, utf8("{'e':[{'id':1},{'id':2}]}")), repeats)))
+    assertThat(json(reader.readOrWait(record(null, utf8("{'e':[{'id':1},{'id':2}]}")), idsOf(reader))))
         .isEqualTo("{'e':[{'id':2}]}");
   }
 
@@ -227,7 +292,7 @@ class RecordReaderTest {
                                     2,
                                     new byte[1],
                                     Money.newBuilder().setUnits(units).build().toByteArray())),
-                            repeats)
+                            idsOf(reader))
                         .repetition()))
         .containsExactly(NO_ID, NO_ID, NONE, REPEAT);
   }
@@ -384,9 +449,13 @@ class RecordReaderTest {
         Map.of("schema", Base64.getEncoder().encodeToString(file.toByteArray())));
   }
 
+  private PartitionIds idsOf(RecordReader reader) {
+    return partitions.computeIfAbsent(reader, _ -> reader.newIds(0, () -> 0));
+  }
+
   private RecordReader.Repetition search(RecordReader reader, long offset, String json) {
     return reader
-        .readOrWait(new ConsumerRecord<>("pay", 0, offset, new byte[0], utf8(json)), repeats)
+        .readOrWait(new ConsumerRecord<>("pay", 0, offset, new byte[0], utf8(json)), idsOf(reader))
         .repetition();
   }
 

@@ -6,7 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
 import io.opentelemetry.proto.logs.v1.LogsData;
-import io.slicewatch.feeds.otlp.SeenRecords.Seen;
+import io.slicewatch.traces.Repeats;
+import io.slicewatch.traces.Repeats.Seen;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -16,6 +17,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.zip.GZIPOutputStream;
@@ -78,8 +80,8 @@ class ExportHandlerTest {
       assertThat(post("logs", TWO_ALIKE, "Accept", "*/*")).isEqualTo(200);
     }
 
-    assertThat(seenBy(new SeenRecords(2, 0))).containsExactly(Seen.NO, Seen.NO, Seen.YES, Seen.YES);
-    assertThat(seenBy(new SeenRecords(1, 0)))
+    assertThat(seenBy(new Repeats(2))).containsExactly(Seen.NO, Seen.NO, Seen.YES, Seen.YES);
+    assertThat(seenBy(new Repeats(1)))
         .containsExactly(Seen.NO, Seen.NO, Seen.PERHAPS, Seen.PERHAPS);
   }
 
@@ -154,8 +156,14 @@ class ExportHandlerTest {
         .contains("\"@body\":[\"@unknown\"]", "\"@time\":5");
   }
 
-  private List<Seen> seenBy(SeenRecords seen) {
-    return relayed.stream().map(record -> seen.add(record.id(), record.timeNs())).toList();
+  private List<Seen> seenBy(Repeats repeats) {
+    List<Seen> answers = new ArrayList<>();
+    for (OtlpRecord record : relayed) {
+      Repeats.Moment moment = new Repeats.Moment(record.timeNs(), 0);
+      Seen seen = repeats.add(record.id(), answers.size(), moment);
+      answers.add(seen == Seen.NO && repeats.mayHaveForgotten(moment) ? Seen.PERHAPS : seen);
+    }
+    return answers;
   }
 
   private int post(String signal, byte[] body, String header, String value) throws Exception {

@@ -2,8 +2,8 @@ package io.slicewatch.feeds.otlp;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.dynatrace.hash4j.hashing.HashValue128;
 import io.slicewatch.feeds.Nodes;
+import io.slicewatch.traces.Repeats;
 import io.slicewatch.traces.relay.RelayBatch;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -204,7 +204,7 @@ class NumberedSendersTest implements Nodes {
             new OtlpRecord(
                 n == closingNumber ? "slicewatch.close" : "tick",
                 new RelayBatch.Entry((start + n) * SECOND, new byte[0]),
-                new HashValue128(start, n),
+                Repeats.Id.of(start + " " + n),
                 "shop",
                 n,
                 0))

@@ -21,6 +21,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the receiver's own source promises to nodes that take every batch. */
@@ -35,11 +36,13 @@ class ReceiverLogTest implements Nodes {
           "otlp", address, null, List.of("tick"), Duration.ZERO, Duration.ofSeconds(2), true);
   private final AtomicLong nowNs = new AtomicLong(100 * SECOND);
   private final List<Long> promisedSeconds = new ArrayList<>();
+  private long position = RelayBatch.NO_POSITION;
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void thePromiseWaitsForARequestUntilItIsAcceptedOrRefused(boolean isAccepted) throws Exception {
-    OpenExports open = new OpenExports(nowNs::get, () -> 0);
+    AtomicLong monotonicNs = new AtomicLong();
+    OpenExports open = new OpenExports(nowNs::get, monotonicNs::get);
     ReceiverLog log = new ReceiverLog(settings, new Relay(this), nowNs::get, open);
     CountDownLatch held = new CountDownLatch(1);
     CompletableFuture<Boolean> relayed = new CompletableFuture<>();
@@ -68,6 +71,7 @@ class ReceiverLogTest implements Nodes {
       assertThat(promisedSeconds).containsExactly(98L);
 
       while (promisedSeconds.getLast() == 98) {
+        monotonicNs.addAndGet(SECOND / 2);
         log.step();
       }
       assertThat(promisedSeconds).endsWith(103L);
@@ -96,6 +100,91 @@ class ReceiverLogTest implements Nodes {
     assertThat(promisedSeconds).containsExactly(98L, 98L, 98L, 100L);
   }
 
+  /** The Collector's pauses start at 5 s, grow by half up to 30 s, and vary by half. */
+  @ParameterizedTest
+  @CsvSource({"1, 7.5", "13, 25.3", "600, 45"})
+  void aSuccessorWaitsForTheCollectorsNextRetry(long downSeconds, double pauseSeconds)
+      throws InterruptedException {
+    receiver().step();
+    nowNs.addAndGet(downSeconds * SECOND);
+    OpenExports open = new OpenExports(nowNs::get, nowNs::get);
+    var _ = new ReceiverLog(settings, new Relay(this), nowNs::get, open);
+
+    assertThat(secondsUntilItMovesOn(open)).isBetween(pauseSeconds, pauseSeconds + 4);
+  }
+
+  @Test
+  void aReceiverThatDiesWhileItWaitsPassesOnHowLongSendersHaveFailed()
+      throws InterruptedException {
+    receiver().step();
+    nowNs.addAndGet(13 * SECOND);
+    receiver().step();
+    OpenExports open = new OpenExports(nowNs::get, nowNs::get);
+    var _ = new ReceiverLog(settings, new Relay(this), nowNs::get, open);
+
+    assertThat(secondsUntilItMovesOn(open)).isGreaterThan(25.3);
+  }
+
+  @Test
+  void soItDoesAfterAPauseInWhichRequestsTimedOutAlsoIfItPausesAgain() {
+    OpenExports open = new OpenExports(nowNs::get, nowNs::get);
+    nowNs.addAndGet(13 * SECOND);
+    for (int i = 0; i < 25; i++) {
+      assertThat(open.settledUntilNs()).isEqualTo(100 * SECOND);
+      nowNs.addAndGet(SECOND);
+    }
+    assertThat(secondsUntilItMovesOn(open)).isLessThan(10);
+  }
+
+  @Test
+  void andForARequestThatItHasTurnedAway() throws Exception {
+    OpenExports open = new OpenExports(nowNs::get, nowNs::get);
+    ExportHandler handler =
+        new ExportHandler(
+            null,
+            nowNs::get,
+            open,
+            _ -> {
+              throw new IllegalStateException("no room");
+            });
+    HttpServer server = HttpServer.create(address, 0, "/", handler);
+    server.start();
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      assertThat(http.send(export(server), HttpResponse.BodyHandlers.discarding()).statusCode())
+          .isEqualTo(503);
+    } finally {
+      server.stop(0);
+    }
+    nowNs.addAndGet(SECOND / 10);
+
+    assertThat(secondsUntilItMovesOn(open)).isBetween(7.5, 9.0);
+  }
+
+  @Test
+  void aSecondReceiverOfOneNameTakesOverFromOneThatStillRuns() throws InterruptedException {
+    ReceiverLog first = receiver();
+    first.step();
+    ReceiverLog second = receiver();
+    nowNs.addAndGet(SECOND / 5);
+
+    assertThat(first.step()).isTrue();
+    assertThat(second.step()).isTrue();
+    assertThat(first.step()).isFalse();
+  }
+
+  private ReceiverLog receiver() {
+    return new ReceiverLog(
+        settings, new Relay(this), nowNs::get, new OpenExports(nowNs::get, nowNs::get));
+  }
+
+  private double secondsUntilItMovesOn(OpenExports open) {
+    long fromNs = nowNs.get();
+    while (open.settledUntilNs() < nowNs.get()) {
+      nowNs.addAndGet(SECOND / 10);
+    }
+    return (double) (nowNs.get() - fromNs) / SECOND;
+  }
+
   @Test
   void oneThatIsAlwaysSlowStillMovesOn() {
     OpenExports open = new OpenExports(nowNs::get, nowNs::get);
@@ -114,10 +203,12 @@ class ReceiverLogTest implements Nodes {
 
   @Override
   public RelayBatch.Receipt relay(RelayBatch batch) {
-    if (batch.header().from() != RelayBatch.NO_POSITION) {
+    long from = batch.header().from();
+    if (from != RelayBatch.NO_POSITION && from == Math.max(0, position)) {
       promisedSeconds.add(batch.header().promiseNs() / SECOND);
+      position = batch.header().next();
     }
-    return new RelayBatch.Receipt(batch.header().next(), 0, 0, 0, 0, null);
+    return new RelayBatch.Receipt(position, 0, 0, 0, 0, null);
   }
 
   @Override

@@ -46,6 +46,10 @@ final class RelayedEvents {
 
   private static final long HALF_SECOND_NS = 500_000_000;
 
+  // How much a receipt says of undeclared types.
+  private static final int MOST_NAMED_TYPES = 16;
+  private static final int MOST_NAMED_CHARS = 100;
+
   private final RelayBatch.Header header;
   private final RelayBatch.@Nullable Ids ids;
   private final RelayedLog log;
@@ -65,6 +69,7 @@ final class RelayedEvents {
   private final Map<String, List<Post.Line>> linesBySource = new LinkedHashMap<>();
   private final UnreadRecords unread;
   private final UndeclaredTypes undeclared = new UndeclaredTypes();
+  private final Set<String> ignoredTypes = new TreeSet<>();
   private final Set<Integer> uncounted = new TreeSet<>();
   private final int[] schemaByType;
   private long backlogNs = Long.MAX_VALUE;
@@ -296,13 +301,20 @@ final class RelayedEvents {
             events.length(event),
             events.tagNs(event) > Tags.NONE ? events.tagGiver(event) : Tags.NOBODY);
     if (ids != null && !ids.hashes().isEmpty() && line.tagNs() <= Tags.NONE) {
-      line = line.withId(ids.hashes().get(number), timeNs <= ids.forgottenUntilNs());
+      line = line.withId(ids.hashes().get(number), timeNs <= ids.forgottenUntilNs(), Objects.requireNonNullElse(ids.version(), 1));
     }
     linesOf(names.name(events.source(event))).add(line);
   }
 
   private void ignore() {
-    ignored++;
+    // A record that only fails its event's condition is of a declared type.
+    if (decoder.lastType() == Events.UNDECLARED) {
+      ignored++;
+      if (ignoredTypes.size() < MOST_NAMED_TYPES) {
+        String spelling = decoder.lastSpelling();
+        ignoredTypes.add(spelling.substring(0, Math.min(spelling.length(), MOST_NAMED_CHARS)));
+      }
+    }
     if (Boolean.TRUE.equals(log.hasOnlyItsTypes())) {
       listedTypes().forEach(type -> undeclared.nameFor(type, true));
     } else {
@@ -386,7 +398,7 @@ final class RelayedEvents {
         source, Post.Numbering.CLIENT, log.incarnation(), header.from(), times, lines);
   }
 
-  RelayBatch.Receipt receipt(Set<Integer> refused) {
+  RelayBatch.Receipt receipt(Set<Integer> refused, boolean namesUndeclared) {
     uncounted.addAll(refused);
     return new RelayBatch.Receipt(
         header.next(),
@@ -396,6 +408,6 @@ final class RelayedEvents {
         firstMalformed,
         problem,
         null,
-        ids != null ? uncounted : null);
+        ids != null ? uncounted : null, namesUndeclared ? ignoredTypes : null);
   }
 }

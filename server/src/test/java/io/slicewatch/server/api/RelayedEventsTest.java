@@ -104,6 +104,42 @@ class RelayedEventsTest {
   }
 
   @Test
+  void aRecordThatOnlyFailsItsConditionIsNotCalledUndeclared() {
+    RelayedEvents read = withCondition(record("New", 1), record("Other", 2));
+
+    assertThat(read.receipt(Set.of(), true).ignored()).isOne();
+    assertThat(read.receipt(Set.of(), true).undeclared()).containsExactly("Other");
+    // A command of 0.3.0 cannot read an answer with that member.
+    assertThat(read.receipt(Set.of(), false).undeclared()).isNull();
+  }
+
+  @Test
+  void aRecordWithOnlyItsTypeAndTimeIsAGapForThatTypeThen() {
+    String json = "{\"event\":\"New\",\"time\":\"" + Instant.EPOCH.plusNanos(at(5)) + "\"}";
+    Post post = withCondition(new RelayBatch.Entry(at(50), json.getBytes(UTF_8))).toPost();
+
+    assertThat(post.parts().getFirst().lines()).isEmpty();
+    assertThat(relayOf(post).losses())
+        .singleElement()
+        .matches(loss -> loss.types().equals(List.of("paid")) && loss.untilNs() == at(5));
+  }
+
+  private static RelayedEvents withCondition(RelayBatch.Entry... records) {
+    RuleSet rules = RuleSet.compile(RULES.formatted("New").replace(") rule", ") if id != \"a\" rule"));
+    RelayedLog log = new RelayedLog("topic", 1, null, TraceOptions.DEFAULT, SECOND, null, null);
+    return new RelayedEvents(
+        new RelayBatch(
+            new RelayBatch.Header(log, 0, records.length, 0, 0, 0, List.of(), false), List.of(records)),
+        new Readings(
+            Program.of(List.of(AppliedRules.always(rules)), 0),
+            new Change(1, Map.of(), false, CHANGE_NS, Set.of(), true),
+            at(100)),
+        _ -> 0,
+        _ -> true,
+        Release.SECOND_LEVEL);
+  }
+
+  @Test
   void twoBadRecordsAreNoGapBetweenThem() {
     Post post = read(List.of(), List.of(bad(10), record("New", 15), bad(20)));
 

@@ -18,6 +18,8 @@ class RelayedLogsTest {
 
   private final LaneRig rig = new LaneRig();
 
+  private int idVersion = 1;
+
   @Test
   void aBatchWithoutRecordsThatIsSentAgainMakesItsGapOnce() {
     Post empty = OwnTimesTest.relayed(new Posted(RULES), 5, 0, false);
@@ -69,6 +71,19 @@ class RelayedLogsTest {
   }
 
   @Test
+  void soIsWhatAReceiverWithIdsOfAnotherVersionMayHaveHad() {
+    long timeNs = rig.nowNs() + 500 * MS;
+    export("a", 0, "first", 7, timeNs, 0);
+    idVersion++;
+    export("a", 1, "repeat after an upgrade", 8, timeNs, timeNs);
+    export("b", 0, "repeat at another", 8, timeNs, 0);
+    export("b", 1, "later", 9, timeNs + MS, 0);
+    export("a", 2, "its repeat", 9, timeNs + MS, timeNs);
+
+    assertThat(rig.transcript).containsOnly("first", "Stretch", "later");
+  }
+
+  @Test
   void idsThatMadeRoomLeaveTheirTimeInDoubt() {
     RelayedIds ids = new RelayedIds(16);
     LongStream.rangeClosed(1, 100).forEach(id -> ids.add(1, id, id));
@@ -91,7 +106,7 @@ class RelayedLogsTest {
             1,
             position,
             part.ownTimes(),
-            List.of(part.lines().getFirst().withId(id, timeNs <= forgottenUntilNs)));
+            List.of(part.lines().getFirst().withId(id, timeNs <= forgottenUntilNs, idVersion)));
     Post.Relay relay = new Post.Relay(position + 1, 0, false, List.of(), Set.of(), null, timeNs);
     send(new Post(post.schemas(), List.of(part), post.values(), null, relay));
   }

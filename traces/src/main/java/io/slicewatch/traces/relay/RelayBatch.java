@@ -134,9 +134,11 @@ public record RelayBatch(Header header, List<Entry> records) {
    *
    * @param hashes for each record, what its repeats share. There are none if positions are enough
    * @param forgottenUntilNs the relay has left out its own repeats of records later than this
+   * @param version of the way in which hashes are made. Release 0.3.0 gives none
    */
-  public record Ids(List<Long> hashes, long forgottenUntilNs) {
-    public static final Ids NONE = new Ids(List.of(), 0);
+  public record Ids(List<Long> hashes, long forgottenUntilNs, @Nullable Integer version) {
+    public static final int VERSION = 2;
+    public static final Ids NONE = new Ids(List.of(), 0, VERSION);
   }
 
   /** One JSON object, and the time that it has unless it gives its own. */
@@ -171,6 +173,7 @@ public record RelayBatch(Header header, List<Entry> records) {
    * @param bookmark if the batch did not start at the position, what is kept with that
    * @param uncounted the indexes of the records that are refused or malformed. It is given for a
    *     batch that had IDs and was taken, by a cluster that compares IDs
+   * @param undeclared some types of its records that no rule file declares, if the call asked
    */
   public record Receipt(
       long position,
@@ -180,7 +183,8 @@ public record RelayBatch(Header header, List<Entry> records) {
       int firstMalformed,
       @Nullable String problem,
       @Nullable Long bookmark,
-      @Nullable Set<Integer> uncounted) {
+      @Nullable Set<Integer> uncounted,
+      @Nullable Set<String> undeclared) {
     public Receipt(
         long position,
         int refused,
@@ -189,7 +193,7 @@ public record RelayBatch(Header header, List<Entry> records) {
         int firstMalformed,
         @Nullable String problem,
         @Nullable Long bookmark) {
-      this(position, refused, ignored, malformed, firstMalformed, problem, bookmark, null);
+      this(position, refused, ignored, malformed, firstMalformed, problem, bookmark, null, null);
     }
 
     public Receipt(

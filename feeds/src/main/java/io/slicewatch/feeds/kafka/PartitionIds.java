@@ -1,0 +1,205 @@
+package io.slicewatch.feeds.kafka;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.slicewatch.feeds.kafka.RecordReader.Repetition;
+import io.slicewatch.traces.ExactJson;
+import io.slicewatch.traces.Repeats;
+import io.slicewatch.traces.Repeats.Moment;
+import io.slicewatch.traces.RowChange;
+import io.slicewatch.traces.TimeParser;
+import io.slicewatch.traces.TraceOptions;
+import io.slicewatch.traces.UnknownValue;
+import io.slicewatch.wire.Protocol;
+import java.time.DateTimeException;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.LongSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Finds the repeats among one partition's records. One thread uses it at a time.
+ *
+ * <p>A relay that takes the partition over reads the window again. What lies before that window it
+ * learns from a note, which is committed with the group's offset.
+ */
+final class PartitionIds {
+  /** The first offset whose ID was known, and the moment of the latest record before it. */
+  private static final Pattern NOTE = Pattern.compile(" ids (\\d{1,18}) ([1-8]?\\d{1,18}) (-?[1-8]?\\d{1,18})$");
+
+  /** A note that is further behind than this many windows is not worth reading on from. */
+  private static final int MOST_WINDOWS_RECALLED = 10;
+
+  private final TopicFormat format;
+  private final TraceOptions layout;
+  private final long delayNs;
+  private final LongSupplier clock;
+  private final TimeParser times;
+  private final Repeats repeats;
+
+  /** The latest moment of any record so far. */
+  private Moment latest = Moment.NONE;
+
+  /** Whether records are missing before the next one that is recalled. */
+  private boolean hasMissed;
+
+  private String note = "";
+
+  /** Takes the stated delay, which also bounds how long after a record its repeat is written. */
+  PartitionIds(TopicFormat format, TraceOptions layout, long delayNs, LongSupplier clock) {
+    this.format = format;
+    this.layout = layout;
+    this.delayNs = delayNs;
+    this.clock = clock;
+    this.times = new TimeParser(layout);
+    this.repeats = new Repeats(format.idWindow());
+  }
+
+  /**
+   * Notes a record's IDs, and takes out of its value what must not count. A record's own ID counts
+   * first. Otherwise each event that it wraps has one.
+   */
+  Repetition search(
+      ConsumerRecord<byte[], byte[]> record, ObjectNode value, @Nullable RowChange change) {
+    Repeats.Id own =
+        format.idMember() == null && change != null ? change.identity(record.key()) : idOf(value);
+    JsonNode wrapped = layout.eventsIn() == null ? value : value.path(layout.eventsIn());
+    if (own != null || !(wrapped instanceof ArrayNode events)) {
+      return search(own != null ? own : idOf(wrapped), record, wrapped, change);
+    }
+    Repetition ofAll = Repetition.NONE;
+    for (Iterator<JsonNode> each = events.iterator(); each.hasNext(); ) {
+      JsonNode event = each.next();
+      Repetition found = search(idOf(event), record, event, null);
+      if (found == Repetition.REPEAT) {
+        each.remove();
+      } else if (found.compareTo(ofAll) > 0) {
+        ofAll = found;
+      }
+    }
+    return ofAll;
+  }
+
+  private Repetition search(
+      Repeats.@Nullable Id id,
+      ConsumerRecord<byte[], byte[]> record,
+      JsonNode content,
+      @Nullable RowChange change) {
+    if (id == null) {
+      return Repetition.NO_ID;
+    }
+    Iterable<JsonNode> events = content.isArray() ? content : List.of(content);
+    long ownNs = earliestTimeIn(events);
+    long nowNs = clock.getAsLong();
+    long writtenNs = record.timestamp() > 0 ? MILLISECONDS.toNanos(record.timestamp()) : nowNs;
+    long timeNs = ownNs != Long.MAX_VALUE ? ownNs : writtenNs;
+    // A snapshot's rows and a fast clock's records would put all of a backlog in doubt.
+    boolean isAhead =
+        (change != null && change.isSnapshot())
+            || timeNs > nowNs + Protocol.MAX_AHEAD_NS;
+    Moment moment = isAhead ? Moment.NONE : new Moment(timeNs, change == null ? 0 : change.rank());
+    Repeats.Seen seen = repeats.add(id, record.offset(), moment);
+    latest = moment.isAfter(latest) ? moment : latest;
+    if (hasMissed && !isAhead) {
+      repeats.forgetUntil(latest);
+      hasMissed = false;
+    }
+    // Kafka's timestamp is new each time that a record is written.
+    Moment original = ownNs != Long.MAX_VALUE || isAhead ? moment : new Moment(timeNs - delayNs, 0);
+    if (seen == Repeats.Seen.YES) {
+      return Repetition.REPEAT;
+    } else if (seen == Repeats.Seen.NO && !repeats.mayHaveForgotten(original)) {
+      return Repetition.NONE;
+    }
+    events.forEach(this::keepOnlyTypeAndTime);
+    return seen == Repeats.Seen.NO ? Repetition.BEYOND_WINDOW : Repetition.PERHAPS;
+  }
+
+  /** Gives {@link Long#MAX_VALUE} if none has a time that can be read. */
+  private long earliestTimeIn(Iterable<JsonNode> events) {
+    long earliestNs = Long.MAX_VALUE;
+    for (JsonNode event : events) {
+      String time = ExactJson.find(event, layout.timeColumn()).asString("");
+      try {
+        earliestNs = time.isEmpty() ? earliestNs : Math.min(earliestNs, times.parse(time));
+      } catch (DateTimeException _) {
+        // The cluster makes a gap of this event.
+      }
+    }
+    return earliestNs;
+  }
+
+  /** An event without its keys is a gap for its type, at its time. */
+  private void keepOnlyTypeAndTime(JsonNode event) {
+    if (event instanceof ObjectNode whole) {
+      ObjectNode kept = whole.objectNode();
+      for (String member : List.of(layout.eventColumn(), layout.timeColumn())) {
+        ExactJson.find(whole, member).asOptional().ifPresent(value -> kept.set(member, value));
+      }
+      whole.removeAll().setAll(kept);
+    }
+  }
+
+  /** An empty text is no ID, and nor is what Protobuf gives for a field that was not set. */
+  private Repeats.@Nullable Id idOf(JsonNode event) {
+    String member = Objects.requireNonNullElse(format.idMember(), "");
+    JsonNode id = ExactJson.find(event, member);
+    String text =
+        id.isContainer() ? id.toString() : id.isNull() || id.isPojo() ? "" : id.asString("");
+    // A CloudEvent's ID is unique only within its source.
+    String source =
+        switch (member) {
+          case "id" -> event.has("specversion") ? event.path("source").asString("") : "";
+          case "@header.ce_id" -> event.path(TopicFormat.HEADER).path("ce_source").asString("");
+          default -> "";
+        };
+    return text.isEmpty() || id.equals(UnknownValue.node())
+        ? null
+        : Repeats.Id.of(source + "\n" + text);
+  }
+
+  /** Takes a predecessor's note, and gives the offset from which records are to be recalled. */
+  long beginRecall(String inherited, long position) {
+    long from = Math.max(0, position - format.idWindow());
+    Matcher noted = NOTE.matcher(inherited);
+    if (noted.find() && Long.parseLong(noted.group(1)) <= position) {
+      long first = Long.parseLong(noted.group(1));
+      latest = new Moment(Long.parseLong(noted.group(2)), Long.parseLong(noted.group(3)));
+      repeats.forgetUntil(latest);
+      if (position - first <= (long) MOST_WINDOWS_RECALLED * format.idWindow()) {
+        return Math.min(from, first);
+      }
+    }
+    hasMissed = from > 0;
+    return from;
+  }
+
+  /** Records that cannot be recalled are taken to be no later than all up to the next that can. */
+  void missRecords() {
+    hasMissed = true;
+  }
+
+  void endRecall() {
+    if (hasMissed) {
+      repeats.forgetUntil(latest);
+    }
+    hasMissed = false;
+  }
+
+  /** What a relay that goes on from a position, or a later one, must pass to {@link #beginRecall}. */
+  String noteForSuccessor(long position) {
+    long first = repeats.firstOffset().orElse(position);
+    if (format.dropsRepeats() && first <= position) {
+      Moment forgotten = repeats.forgotten();
+      note = " ids " + first + " " + Math.max(0, forgotten.timeNs()) + " " + forgotten.rank();
+    }
+    return note;
+  }
+}

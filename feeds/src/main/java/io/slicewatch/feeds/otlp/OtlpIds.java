@@ -1,0 +1,79 @@
+package io.slicewatch.feeds.otlp;
+
+import com.dynatrace.hash4j.hashing.HashSink;
+import com.dynatrace.hash4j.hashing.HashStream128;
+import com.dynatrace.hash4j.hashing.HashValue128;
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.slicewatch.traces.Repeats;
+import java.util.function.Predicate;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Makes the ID that a record keeps on any route. Collectors add to its resource, reorder its
+ * attributes and read files again, so a record that has an identity is known by that alone. Any
+ * other is known by what its application wrote, and is in doubt if the rest differs.
+ *
+ * <p>Lanes compare these hashes. A change of them needs a new {@code RelayBatch.Ids.VERSION}.
+ */
+final class OtlpIds {
+  private OtlpIds() {}
+
+  /** Of a record with an identity. One with that identity and another type or time is in doubt. */
+  static Repeats.Id ofNamed(String identity, String type, long timeNs) {
+    long detail = stream().putString(type).putLong(timeNs).getAsLong();
+    return new Repeats.Id(Repeats.Id.of(identity).hash(), 0, detail);
+  }
+
+  /**
+   * Of a record without one.
+   *
+   * @param context the IDs of the span that it was written in
+   * @param isObserved whether its time is only when it was observed
+   */
+  static Repeats.Id ofContent(
+      ObjectNode event, String context, boolean isObserved, long resourceHash) {
+    // A line that is read again is observed again.
+    boolean hasReadersTime =
+        isObserved && event.propertyNames().stream().anyMatch(OtlpIds::namesItsFile);
+    Predicate<String> isOfRoute =
+        name ->
+            namesItsFile(name)
+                || name.equals(ExportReader.SERVICE)
+                || (hasReadersTime && name.equals(OtlpRecord.LAYOUT.timeColumn()));
+    HashValue128 hash = putMembers(stream(), event, isOfRoute.negate()).putString(context).get();
+    return new Repeats.Id(
+        hash, 0, putMembers(stream(), event, isOfRoute).putLong(resourceHash).getAsLong());
+  }
+
+  /** A hash that does not depend on the order of members. */
+  static long hashOf(JsonNode value) {
+    return value.isObject()
+        ? putMembers(stream(), value, _ -> true).getAsLong()
+        : value.isArray()
+            ? stream().putOrderedIterable(value, OtlpIds::put).getAsLong()
+            : stream().putBoolean(value.isString()).putString(value.asString("")).getAsLong();
+  }
+
+  /** A rotation changes a file's name, but not a line's place in it. */
+  private static boolean namesItsFile(String attribute) {
+    return attribute.startsWith("log.file.") && !attribute.startsWith("log.file.record_");
+  }
+
+  private static HashStream128 putMembers(
+      HashStream128 hash, JsonNode object, Predicate<String> isWanted) {
+    object.propertyNames().stream()
+        .filter(isWanted)
+        .sorted()
+        .forEach(name -> put(object.get(name), hash.putString(name)));
+    return hash;
+  }
+
+  private static void put(JsonNode value, HashSink hash) {
+    hash.putLong(hashOf(value));
+  }
+
+  private static HashStream128 stream() {
+    return Hashing.murmur3_128().hashStream();
+  }
+}

@@ -1,0 +1,170 @@
+package io.slicewatch.feeds.kafka;
+
+import static io.slicewatch.feeds.kafka.RecordReader.Repetition.BEYOND_WINDOW;
+import static io.slicewatch.feeds.kafka.RecordReader.Repetition.NONE;
+import static io.slicewatch.feeds.kafka.RecordReader.Repetition.REPEAT;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.feeds.kafka.RecordReader.Repetition;
+import io.slicewatch.traces.TraceOptions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.record.TimestampType;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** A partition with a window of 5 offsets, and a stated delay of 2 s. */
+class PartitionIdsTest {
+  private static final long START_MS = 1_800_000_000_000L;
+
+  private final List<ConsumerRecord<byte[], byte[]>> written = new ArrayList<>();
+  private long nowMs = START_MS + 60_000;
+  private RecordReader reader = reader(false, null);
+  private PartitionIds ids = newIds();
+
+  @Test
+  void aReplayThatIsLongerThanTheWindowIsGapsAndWhatFollowsItCounts() {
+    assertThat(write(0, 20, this::event)).containsOnly(NONE);
+    assertThat(write(0, 20, this::event)).containsOnly(BEYOND_WINDOW);
+    assertThat(write(20, 40, this::event)).containsOnly(NONE);
+    assertThat(write(37, 40, this::event)).containsOnly(REPEAT);
+  }
+
+  @Test
+  void onlyTheTypeAndTimeOfSuchAnEventAreLeft() {
+    reader = reader(false, "all");
+    ids = newIds();
+    write(0, 20, n -> "{'all':[" + event(n) + "]}");
+
+    assertThat(read("{'all':[" + event(1) + "," + event(19) + "," + event(20) + "]}").json())
+        .asString(UTF_8)
+        .isEqualTo(
+            "{'all':[{'event':'pay','time':%d},%s]}"
+                .formatted(START_MS + 1, event(20))
+                .replace('\'', '"'));
+  }
+
+  @Test
+  void recordsWithoutTimesCountWhileTheWindowSpansTheDelay() {
+    for (int n = 0; n < 20; n++) {
+      nowMs += 500;
+      assertThat(read("{'id':" + n + "}").repetition()).isEqualTo(NONE);
+    }
+
+    assertThat(write(20, 30, n -> "{'id':" + n + "}")).startsWith(NONE).endsWith(BEYOND_WINDOW);
+  }
+
+  @Test
+  void aRecordFromTheFuturePutsNoOtherInDoubt() {
+    read(event(3_600_000));
+
+    assertThat(write(0, 20, this::event)).containsOnly(NONE);
+  }
+
+  @Test
+  void aTransactionMayBeLargerThanTheWindowAndFollowASnapshot() {
+    reader = reader(true, null);
+    ids = newIds();
+    String change = "{'op':'%s','source':{'table':'t','ts_us':%d000,'ts_ms':%2$d,'lsn':%d}}";
+
+    assertThat(write(0, 10, n -> change.formatted("r", START_MS + 900, n))).containsOnly(NONE);
+    assertThat(write(0, 20, n -> change.formatted("c", START_MS, n))).containsOnly(NONE);
+    assertThat(write(3, 20, n -> change.formatted("c", START_MS, n))).containsOnly(BEYOND_WINDOW);
+  }
+
+  @Test
+  void aSuccessorInTheMiddleOfAReplayKnowsHowFarTheOriginalsWent() {
+    write(0, 40, this::event);
+    write(0, 20, this::event);
+    String note = ids.noteForSuccessor(written.size());
+    write(20, 23, this::event);
+    takeOver("1800000000000000000" + note);
+
+    assertThat(write(23, 40, this::event)).containsOnly(BEYOND_WINDOW);
+    assertThat(write(40, 50, this::event)).containsOnly(NONE);
+  }
+
+  @Test
+  void oneWithoutANoteGoesByTheOldestRecordThatItRecalls() {
+    write(0, 20, this::event);
+    takeOver("");
+
+    assertThat(write(14, 15, this::event)).containsOnly(BEYOND_WINDOW);
+    assertThat(write(20, 30, this::event)).containsOnly(NONE);
+  }
+
+  @Test
+  void aNoteSaysNothingOfRecordsThatTheClusterHasNotHad() {
+    write(0, 20, this::event);
+    takeOver(ids.noteForSuccessor(2), 2);
+
+    assertThat(write(2, 20, this::event)).containsOnly(NONE);
+  }
+
+  @Test
+  void aRecordThatIsCompactedAwayLeavesItsTimeInDoubt() {
+    write(0, 4, this::event);
+    ids = newIds();
+    assertThat(ids.beginRecall("", 4)).isZero();
+    ids.missRecords();
+    reader.readOrWait(written.getLast(), ids);
+    ids.endRecall();
+
+    assertThat(write(2, 5, this::event)).containsExactly(BEYOND_WINDOW, REPEAT, NONE);
+  }
+
+  private void takeOver(String note) {
+    takeOver(note, written.size());
+  }
+
+  private void takeOver(String note, int position) {
+    written.subList(position, written.size()).clear();
+    ids = newIds();
+    written.stream()
+        .skip(ids.beginRecall(note, position))
+        .forEach(record -> reader.readOrWait(record, ids));
+    ids.endRecall();
+  }
+
+  private String event(int n) {
+    return "{'event':'pay','id':%d,'time':%d}".formatted(n, START_MS + n);
+  }
+
+  private List<Repetition> write(int from, int until, IntFunction<String> json) {
+    return IntStream.range(from, until).mapToObj(n -> read(json.apply(n)).repetition()).toList();
+  }
+
+  private RecordReader.Content read(String json) {
+    written.add(
+        new ConsumerRecord<>(
+            "pay",
+            0,
+            written.size(),
+            nowMs,
+            TimestampType.CREATE_TIME,
+            0,
+            0,
+            new byte[0],
+            json.replace('\'', '"').getBytes(UTF_8),
+            new RecordHeaders(),
+            Optional.empty()));
+    return reader.readOrWait(written.getLast(), ids);
+  }
+
+  private PartitionIds newIds() {
+    return reader.newIds(2_000_000_000, () -> nowMs * 1_000_000);
+  }
+
+  private static RecordReader reader(boolean isDebezium, @Nullable String eventsIn) {
+    return new RecordReader(
+        new TopicFormat(List.of(), isDebezium, false, isDebezium ? null : "id", 5),
+        new TraceOptions("event", "time", null, null, null, null, null, false, null, eventsIn, null),
+        null);
+  }
+}
