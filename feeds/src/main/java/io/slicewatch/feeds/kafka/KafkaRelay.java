@@ -11,12 +11,14 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -122,21 +124,29 @@ public final class KafkaRelay {
         HeartbeatTopics heartbeats = new HeartbeatTopics(settings, reader);
         NewestRecords newest =
             new NewestRecords(settings, consumers, reader, heartbeats::follows)) {
-      settings.topics().forEach(brokers::require);
-      heartbeats.topics().forEach(brokers::require);
+      for (String topic : Stream.concat(settings.topics().stream(), heartbeats.topics().stream()).toList()) {
+        KafkaProblem.awaitKafka(() -> brokers.require(topic), stop::isDone);
+      }
       ClusterTimes times = ClusterTimes.start(nodes, null);
       boolean awaitsHeartbeats = !heartbeats.topics().isEmpty();
       for (boolean isFresh = settings.fresh(); !stop.isDone(); isFresh = false) {
         StartOffsets starts =
             new StartOffsets(settings, nodes, brokers, times, consumers, reader, newest);
         try (KafkaConsumer<byte[], byte[]> consumer = consumers.inGroup(starts.groupId())) {
-          starts.begin(settings.topics().stream().map(brokers::require).toList(), isFresh);
+          boolean makesNoGap = isFresh;
+          OptionalLong untoldFromNs =
+              KafkaProblem.awaitKafka(
+                  () -> {
+                    starts.begin(settings.topics().stream().map(brokers::require).toList(), makesNoGap);
+                    return starts.missesUntoldFromNs();
+                  },
+                  stop::isDone);
           if (awaitsHeartbeats) {
             awaitsHeartbeats = false;
             heartbeats.start(
                 consumers.alone("latest"),
                 () -> times.readings().earliestAt(System.nanoTime()),
-                starts.missesUntoldFromNs());
+                untoldFromNs);
           }
           new KafkaRelay(nodes, out, brokers, consumer, times, starts, heartbeats)
               .run(settings.topics(), stop);

@@ -67,7 +67,7 @@ public final class VerdictTopic implements AutoCloseable {
     writing.putAll(client);
     writing.putAll(Map.of("acks", "all", "enable.idempotence", "true"));
     try (Brokers brokers = new Brokers(client)) {
-      partitions = brokers.require(topic).all();
+      partitions = KafkaProblem.awaitKafka(() -> brokers.require(topic), () -> false).all();
       admin = Admin.create(new HashMap<String, Object>(client));
       producer = new KafkaProducer<>(writing, new StringSerializer(), new StringSerializer());
     } catch (KafkaException | CompletionException e) {
@@ -82,11 +82,11 @@ public final class VerdictTopic implements AutoCloseable {
   public OptionalLong cursor(String clusterId) {
     try {
       OffsetAndMetadata kept =
-          Brokers.of(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata())
-              .join()
+          KafkaProblem.awaitKafka(() -> Brokers.of(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata())
+              .join(), () -> false)
               .get(first);
       if (kept == null) {
-        return hasHadRecords() ? OptionalLong.of(0) : OptionalLong.empty();
+        return KafkaProblem.awaitKafka(this::hasHadRecords, () -> false) ? OptionalLong.of(0) : OptionalLong.empty();
       }
       String note = kept.metadata();
       if (!note.matches("\\S+ [0-9]{1,18}")) {
