@@ -28,6 +28,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -52,6 +53,8 @@ final class ExportReader {
    * @param ownTimeNs 0 if it has only been observed
    */
   private record Origin(@Nullable String identity, String context, long ownTimeNs) {}
+  /** OpenTelemetry's conventions make these arrays, since a header may be given several times. */
+  private static final Pattern CAPTURED_HEADER = Pattern.compile("\\.(header|metadata)\\.");
 
   private final boolean isJson;
   private final long arrivedNs;
@@ -175,7 +178,14 @@ final class ExportReader {
 
   private static ObjectNode members(List<KeyValue> attributes) {
     ObjectNode object = JSON.objectNode();
-    attributes.forEach(attribute -> object.set(attribute.getKey(), json(attribute.getValue())));
+    for (KeyValue attribute : attributes) {
+      List<AnyValue> values = attribute.getValue().getArrayValue().getValuesList();
+      boolean isOneHeader =
+          !values.isEmpty()
+              && CAPTURED_HEADER.matcher(attribute.getKey()).find()
+              && values.stream().allMatch(values.getFirst()::equals);
+      object.set(attribute.getKey(), json(isOneHeader ? values.getFirst() : attribute.getValue()));
+    }
     return object;
   }
 
