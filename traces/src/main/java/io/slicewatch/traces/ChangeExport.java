@@ -19,7 +19,7 @@ final class ChangeExport {
   private final Repeats repeats;
 
   /** Partitions follow one another in a file, so a change's time does not show that it is new. */
-  private final Fingerprints everSeen = new Fingerprints();
+  private final SeenHashes everSeen = new SeenHashes();
 
   private final List<TraceSummary.Missed> missed = new ArrayList<>();
   private long changes;

@@ -1,7 +1,7 @@
 package io.slicewatch.traces;
 
 /** A set of well-mixed hashes, which takes 11 to 22 bytes for each. */
-final class Fingerprints {
+final class SeenHashes {
   /** Open addressing, in which 0 is a free slot. The length is a power of two. */
   private long[] slots = new long[16];
 
