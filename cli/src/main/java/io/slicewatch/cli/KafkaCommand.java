@@ -207,7 +207,8 @@ final class KafkaCommand implements Callable<Integer> {
             false,
             null,
             wrapping.eventsIn,
-            null);
+            null,
+            wrapping.assumed);
     KafkaSettings settings =
         new KafkaSettings(
             topics,
@@ -284,6 +285,7 @@ final class KafkaCommand implements Callable<Integer> {
         wrapping.isDebezium,
         eventsUseMetadata || TopicFormat.isMetadata(idColumn),
         idColumn,
-        idWindow);
+        idWindow,
+        timeError.hasWholeSeconds);
   }
 }

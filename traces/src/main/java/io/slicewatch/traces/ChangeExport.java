@@ -14,8 +14,7 @@ final class ChangeExport {
   /** Past this many, stretches are joined even if they do not touch. */
   private static final int MOST_STRETCHES = 1000;
 
-  private final String eventColumn;
-  private final WholeSecondChanges wholeSeconds;
+  private final TraceOptions options;
   private final Repeats repeats;
 
   /** Partitions follow one another in a file, so a change's time does not show that it is new. */
@@ -33,17 +32,24 @@ final class ChangeExport {
 
   ChangeExport(TraceOptions options, int window) {
     this.repeats = new Repeats(window);
-    this.eventColumn = options.eventColumn();
-    this.wholeSeconds = new WholeSecondChanges(options);
+    this.options = options;
   }
 
-  /** Gives the next change as an event, or null if it does not count. */
-  @Nullable JsonNode eventOf(JsonNode value, long line) {
+  /**
+   * Gives the next change as an event, or null if it does not count.
+   *
+   * @throws IllegalArgumentException if it is no change, or one that cannot be judged
+   */
+  @Nullable JsonNode eventOf(JsonNode value) {
     RowChange change = new RowChange(value);
-    ObjectNode event = change.toEvent();
-    change.markType(event, eventColumn);
+    RequiredAssumptions.refusalOf(change, options, false)
+        .ifPresent(refusal -> {
+          throw new IllegalArgumentException(refusal);
+        });
+    ObjectNode event = change.toEvent(options.assumed());
+    change.markType(event, options.eventColumn());
     long timeNs = change.timeNs();
-    Repeats.Id id = change.identity(null);
+    Repeats.Id id = ChangeIds.inFile(change, changes);
     Repeats.Seen seen = repeats.add(id, changes++);
     if (seen == Repeats.Seen.NO && !everSeen.add(id.hash().getAsLong())) {
       seen = Repeats.Seen.PERHAPS;
@@ -56,16 +62,10 @@ final class ChangeExport {
       // A connector misses nothing that is earlier than a change which it has sent.
       miss(lastChangeNs <= timeNs ? lastChangeNs : 0, timeNs);
     } else if (!change.isSnapshot()) {
-      wholeSeconds.add(change, line);
       lastChangeNs = timeNs;
       firstChangeNs = Math.min(firstChangeNs, timeNs);
     }
     return seen == Repeats.Seen.NO ? event : null;
-  }
-
-  /** Call this after the last change. It throws if their times cannot be judged as exact. */
-  void checkTimes() {
-    wholeSeconds.requireNone();
   }
 
   private void miss(long fromNs, long untilNs) {

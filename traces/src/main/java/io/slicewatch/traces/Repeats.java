@@ -2,9 +2,12 @@ package io.slicewatch.traces;
 
 import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells the records that a producer has sent again, by the IDs at a log's latest offsets.
@@ -16,11 +19,12 @@ public final class Repeats {
   /**
    * What a record's repeats share.
    *
-   * @param detail two records of one {@code scope} that differ only in this may or may not be one
+   * @param detail two records that differ only in this may or may not be one
+   * @param lookalike so may two records that have different hashes, and share this
    */
-  public record Id(HashValue128 hash, int scope, long detail) {
+  public record Id(HashValue128 hash, long detail, @Nullable HashValue128 lookalike) {
     public static Id of(String text) {
-      return new Id(Hashing.murmur3_128().hashCharsTo128Bits(text), 0, 0);
+      return new Id(Hashing.murmur3_128().hashCharsTo128Bits(text), 0, null);
     }
   }
 
@@ -45,12 +49,15 @@ public final class Repeats {
     PERHAPS
   }
 
-  private record Last(long offset, int scope, long detail, Moment moment) {}
+  private record Last(long offset, long detail, @Nullable HashValue128 lookalike, Moment moment) {}
 
   private final int window;
 
   /** In order of offset. */
   private final SequencedMap<HashValue128, Last> lasts = new LinkedHashMap<>();
+
+  /** The lookalikes in {@link #lasts}, each with how many have it. */
+  private final Map<HashValue128, Integer> lookalikes = new HashMap<>();
 
   /** No record that has come, and whose ID is not in {@link #lasts}, is after this. */
   private Moment forgotten = Moment.NONE;
@@ -72,13 +79,24 @@ public final class Repeats {
   public Seen add(Id id, long offset, Moment moment) {
     while (!lasts.isEmpty()
         && (lasts.size() > window || lasts.firstEntry().getValue().offset < offset - window)) {
-      forgetUntil(lasts.pollFirstEntry().getValue().moment);
+      Last oldest = lasts.pollFirstEntry().getValue();
+      count(oldest.lookalike, -1);
+      forgetUntil(oldest.moment);
     }
-    Last last = lasts.putLast(id.hash, new Last(offset, id.scope, id.detail, moment));
+    boolean looksKnown = id.lookalike != null && lookalikes.containsKey(id.lookalike);
+    count(id.lookalike, 1);
+    Last last = lasts.putLast(id.hash, new Last(offset, id.detail, id.lookalike, moment));
     if (last == null) {
-      return Seen.NO;
+      return looksKnown ? Seen.PERHAPS : Seen.NO;
     }
-    return last.scope == id.scope && last.detail != id.detail ? Seen.PERHAPS : Seen.YES;
+    count(last.lookalike, -1);
+    return last.detail != id.detail ? Seen.PERHAPS : Seen.YES;
+  }
+
+  private void count(@Nullable HashValue128 lookalike, int more) {
+    if (lookalike != null) {
+      lookalikes.merge(lookalike, more, (had, _) -> had + more == 0 ? null : had + more);
+    }
   }
 
   /** Whether a record of this moment may have come before the window. */
@@ -102,6 +120,7 @@ public final class Repeats {
 
   /** Takes back a record that did not count, so that a repeat of it does not pass for accepted. */
   public void remove(Id id) {
-    lasts.remove(id.hash);
+    Last last = lasts.remove(id.hash);
+    count(last == null ? null : last.lookalike, -1);
   }
 }

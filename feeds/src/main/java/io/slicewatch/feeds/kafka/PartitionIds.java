@@ -3,6 +3,7 @@ package io.slicewatch.feeds.kafka;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.slicewatch.feeds.kafka.RecordReader.Repetition;
+import io.slicewatch.traces.ChangeIds;
 import io.slicewatch.traces.ExactJson;
 import io.slicewatch.traces.Repeats;
 import io.slicewatch.traces.Repeats.Moment;
@@ -69,7 +70,7 @@ final class PartitionIds {
   Repetition search(
       ConsumerRecord<byte[], byte[]> record, ObjectNode value, @Nullable RowChange change) {
     Repeats.Id own =
-        format.idMember() == null && change != null ? change.identity(record.key()) : idOf(value);
+        format.idMember() == null && change != null ? ChangeIds.ofRecord(change, record.key(), record.offset()) : idOf(value);
     JsonNode wrapped = layout.eventsIn() == null ? value : value.path(layout.eventsIn());
     if (own != null || !(wrapped instanceof ArrayNode events)) {
       return search(own != null ? own : idOf(wrapped), record, wrapped, change);

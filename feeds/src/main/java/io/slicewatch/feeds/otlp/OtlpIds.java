@@ -22,7 +22,7 @@ final class OtlpIds {
   /** Of a record with an identity. One with that identity and another type or time is in doubt. */
   static Repeats.Id ofNamed(String identity, String type, long timeNs) {
     long detail = stream().putString(type).putLong(timeNs).getAsLong();
-    return new Repeats.Id(Repeats.Id.of(identity).hash(), 0, detail);
+    return new Repeats.Id(Repeats.Id.of(identity).hash(), detail, null);
   }
 
   /**
@@ -43,7 +43,7 @@ final class OtlpIds {
                 || (hasReadersTime && name.equals(OtlpRecord.LAYOUT.timeColumn()));
     HashValue128 hash = putMembers(stream(), event, isOfRoute.negate()).putString(context).get();
     return new Repeats.Id(
-        hash, 0, putMembers(stream(), event, isOfRoute).putLong(resourceHash).getAsLong());
+        hash, putMembers(stream(), event, isOfRoute).putLong(resourceHash).getAsLong(), null);
   }
 
   /** A hash that does not depend on the order of members. */

@@ -177,7 +177,9 @@ final class ReceiverLog {
     }
     // The first batch moves the position, which stops a predecessor.
     long next = Math.max(position + records.size() + (hasSent ? 0 : 1), NANOSECONDS.toMicros(settledUntilNs));
-    long bookmark = (latestNs | MARK_BITS) + 1 + mark;
+    // The cluster moves a whole second to its middle, and no record may be after the bookmark.
+    long movedNs = settings.hasWholeSeconds() ? Protocol.MAX_ERROR_NS / 2 : 0;
+    long bookmark = ((latestNs + movedNs) | MARK_BITS) + 1 + mark;
     // Records that were overtaken are out of their order, so equal times must race.
     long errorNs = Math.max(settings.timeError().toNanos(), settings.isNumbered() ? 1 : 0);
     RelayBatch.Header header =
@@ -195,7 +197,10 @@ final class ReceiverLog {
             new RelayBatch.Ids(
                 records.stream().map(record -> record.id().hash().getLeastSignificantBits()).toList(),
                 seen.forgotten().timeNs(), RelayBatch.Ids.VERSION));
-    RelayBatch batch = new RelayBatch(header, records.stream().map(OtlpRecord::entry).toList());
+    RelayBatch batch =
+        new RelayBatch(
+            header.inWholeSecondsIf(settings.hasWholeSeconds()),
+            records.stream().map(OtlpRecord::entry).toList());
     RelayBatch.Receipt receipt = relay.receiptOf(batch, index -> records.get(index).describe());
     if (!hasSent && records.isEmpty() && receipt.position() != next) {
       // The predecessor still runs, and has moved on since it was asked.

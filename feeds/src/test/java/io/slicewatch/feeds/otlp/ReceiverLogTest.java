@@ -33,8 +33,16 @@ class ReceiverLogTest implements Nodes {
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
   private final OtlpSettings settings =
       new OtlpSettings(
-          "otlp", address, null, List.of("tick"), Duration.ZERO, Duration.ofSeconds(2), true);
+          "otlp",
+          address,
+          null,
+          List.of("tick"),
+          Duration.ZERO,
+          false,
+          Duration.ofSeconds(2),
+          true);
   private final AtomicLong nowNs = new AtomicLong(100 * SECOND);
+  private final List<RelayBatch.Header> headers = new ArrayList<>();
   private final List<Long> promisedSeconds = new ArrayList<>();
   private long position = RelayBatch.NO_POSITION;
 
@@ -78,6 +86,17 @@ class ReceiverLogTest implements Nodes {
     } finally {
       server.stop(0);
     }
+  }
+
+  @Test
+  void theClusterIsToldOfWholeSeconds() throws InterruptedException {
+    OtlpSettings cut =
+        new OtlpSettings(
+            "otlp", address, null, List.of("tick"), Duration.ofNanos(7), true, Duration.ZERO, true);
+    new ReceiverLog(cut, new Relay(this), nowNs::get, new OpenExports(nowNs::get, () -> 0)).step();
+
+    assertThat(headers.getLast().errorOfSecondsNs()).isEqualTo(7);
+    assertThat(headers.getLast().bookmark()).isGreaterThanOrEqualTo(SECOND / 2);
   }
 
   @Test
@@ -205,6 +224,7 @@ class ReceiverLogTest implements Nodes {
   public RelayBatch.Receipt relay(RelayBatch batch) {
     long from = batch.header().from();
     if (from != RelayBatch.NO_POSITION && from == Math.max(0, position)) {
+      headers.add(batch.header());
       promisedSeconds.add(batch.header().promiseNs() / SECOND);
       position = batch.header().next();
     }

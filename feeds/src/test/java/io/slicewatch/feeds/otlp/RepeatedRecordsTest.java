@@ -39,6 +39,7 @@ class RepeatedRecordsTest implements Nodes {
               null,
               List.of("pay"),
               Duration.ZERO,
+              false,
               Duration.ZERO,
               false),
           new Relay(this),
