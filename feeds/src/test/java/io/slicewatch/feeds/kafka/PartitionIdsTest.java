@@ -164,7 +164,7 @@ class PartitionIdsTest {
   private static RecordReader reader(boolean isDebezium, @Nullable String eventsIn) {
     return new RecordReader(
         new TopicFormat(List.of(), isDebezium, false, isDebezium ? null : "id", 5, false),
-        new TraceOptions("event", "time", null, null, null, null, null, false, null, eventsIn, null),
+        new TraceOptions("event", "time", null, null, null, null, null, false, null, eventsIn, null, null),
         null);
   }
 }
