@@ -14,7 +14,7 @@ A model that tried the product with a real Kafka could read few of its topics. A
 A record's topic, key and headers become members in the same pass. Only `--metadata`, or an option that names one, turns that on: the command has `emit` credentials, and cannot read the rules to see whether they need it.
 
 Avro is walked over its library's binary decoder. The library's JSON wraps each optional value in its type's name, and its generic reader allocates whatever length a damaged record claims.
-Protobuf's schemas are fetched with `format=serialized`, as descriptors. Parsing their text would have needed Square's Wire, and with it Kotlin's library.
+Protobuf's schemas are fetched with `format=serialized`, as descriptors. Parsing their text would have needed Square's Wire, and with it Kotlin's library. That was [added later](bugs/N5154-protobuf-schemas-as-text.md), for registries that give only text.
 
 ## What a registry's answer means
 
@@ -34,7 +34,7 @@ The polling thread never waits for the registry, since it must stay in its group
 | The command keeps them in memory | A crash of a host often restarts the connector and the command together, which is just when repeats come |
 | **The same, and it reads the window again when it opens a partition** | Chosen. A repeat is then a function of the partition alone, and nothing is stored |
 
-The window counts offsets and not time, so that its memory is bounded: about 100 bytes an ID, by their objects' sizes.
+The window counts offsets and not time, so that its memory is bounded: about 100 bytes an ID, by their objects' sizes. What lies [before it](repeats.md) is doubt.
 
 ## Verdicts to a topic
 

@@ -26,7 +26,7 @@ At first a record could be of any declared type, as in Kafka. But an SDK sends e
 ## Repeats
 
 A gap allows for missing events, and not for extra ones. An exporter that gets no answer sends its request again, and one charge would then break `at most once`, the very kind of rule that stays conclusive here.
-So the receiver remembers a hash of each record. The cluster keeps only the latest time that it has relayed, in the same write as the records. A successor passes over anything that is no later, which the gap covers. That can lose a true violation around a restart, and cannot make a false one.
+So the receiver remembers [an ID](repeats.md) for each record. The cluster keeps only the latest time that it has relayed, in the same write as the records. A successor passes over anything that is no later, which the gap covers. That can lose a true violation around a restart, and cannot make a false one.
 
 That left a retry at a second receiver, and those losses. All receivers share a lane, so it can compare their hashes:
 

@@ -1,0 +1,22 @@
+# N5151: a Kafka record that repeated one from before the window counted twice
+
+State: fixed
+
+**Found by** a model that read the manual's limits, where it stood as something that the cluster cannot know.
+
+**How it showed.** A connector that goes back further than `--id-window` pushes each ID out before its repeat comes, so the whole replay counted again, as far as it was not late.
+A command that took over after compaction did the same, and so did `check --debezium` after 400,000 changes.
+
+**Cause.** `Repeats` answered "new" for every ID that it lacked.
+
+**Fix.** It keeps the latest time of any record that it has forgotten. `PartitionIds` cuts an unknown record that is no later down to its type and time, of which the cluster makes a gap.
+A successor gets that time from a note on the group's offset. `check` keeps 63 bits of every change. [The design](../repeats.md) has the options.
+
+**Test.** `PartitionIdsTest` and `ChangeExportTest`.
+
+**Cost.** A new record that is older than a forgotten one is a gap: the backlog of a producer that was down while others filled the window, or the rest of a batch with one time that is longer than the window.
+Records with no time of their own are all gaps while the window spans less than `--max-delay`. The log says to raise it. `check --debezium` takes up to 22 bytes more for each change.
+
+**Left.** A record with no time counts twice if its repeat is written over `--max-delay` later and from beyond the window, which breaks the stated delay.
+So does the rest of a long replay if a command takes over in its middle and Kafka has no note.
+`--id-column` still looks only within a partition. A producer that gives no keys, and lets Kafka choose partitions, may write a repeat to another. Such records were not made gaps, as Debezium's are, because a producer that chooses its partitions looks the same.
