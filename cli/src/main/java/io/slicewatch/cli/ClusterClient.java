@@ -338,10 +338,14 @@ final class ClusterClient {
     return id;
   }
 
-  /** How long the cluster waits for a silent source. A node of 0.3.0 is taken to have the default. */
+  /**
+   * How long the cluster waits for a silent source. A node of 0.3.0 is taken to have the default.
+   */
   Duration sourceWait() {
     return Duration.ofMillis(
-        exchange("GET", "/v1/time", null, PROMPT_MS).headers().getHeaderFieldLong("Slicewatch-Source-Wait-Ms", 30_000));
+        exchange("GET", "/v1/time", null, PROMPT_MS)
+            .headers()
+            .getHeaderFieldLong("Slicewatch-Source-Wait-Ms", 30_000));
   }
 
   JsonNode call(String method, String path, @Nullable Object body) {

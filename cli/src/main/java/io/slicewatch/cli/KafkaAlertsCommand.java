@@ -72,8 +72,7 @@ final class KafkaAlertsCommand implements Callable<Integer> {
     Map<String, String> settings = kafka.settings();
     ClusterClient client = cluster.client();
     String clusterId =
-        RelayCalls.awaitAnswer(
-            () -> client.verdicts(ClusterClient.END, 0, filter, null).cluster());
+        RelayCalls.awaitAnswer(() -> client.verdicts(ClusterClient.END, 0, filter, null).cluster());
     StringBuilder usualGroup = new StringBuilder("slicewatch-alerts-" + clusterId);
     filter.forEach((kind, name) -> usualGroup.append('-').append(kind).append('-').append(name));
     try (VerdictTopic target =

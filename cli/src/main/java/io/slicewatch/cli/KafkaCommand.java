@@ -147,7 +147,8 @@ final class KafkaCommand implements Callable<Integer> {
   @Option(
       names = "--id-window",
       paramLabel = "N",
-      description = "How many offsets back a repeat is recognized. A record that may repeat an earlier one is a gap. Default: 100000.")
+      description =
+          "How many offsets back a repeat is recognized. A record that may repeat an earlier one is a gap. Default: 100000.")
   int idWindow = 100_000;
 
   @Option(
@@ -214,7 +215,8 @@ final class KafkaCommand implements Callable<Integer> {
             topics,
             group,
             () -> RelayCalls.awaitAnswer(cluster.client()::clusterId),
-            Consumers.withShortWaits(kafka.settings(), () -> RelayCalls.awaitAnswer(cluster.client()::sourceWait)),
+            Consumers.withShortWaits(
+                kafka.settings(), () -> RelayCalls.awaitAnswer(cluster.client()::sourceWait)),
             layout,
             types,
             timeError.value(),

@@ -81,7 +81,12 @@ final class RelayCalls implements Nodes {
   public RelayBatch.Receipt relay(RelayBatch batch) throws IOException {
     int tried = client.node();
     RelayBatch.Receipt receipt =
-        call("/v1/relay?undeclared=true", batch.encode(), BATCH_TIMEOUT_MS, !hasRelayed, RelayBatch.Receipt.class);
+        call(
+            "/v1/relay?undeclared=true",
+            batch.encode(),
+            BATCH_TIMEOUT_MS,
+            !hasRelayed,
+            RelayBatch.Receipt.class);
     hasRelayed = true;
     if (first.node() == tried) {
       // A node that takes no batches may still tell the time, and no new log should start there.

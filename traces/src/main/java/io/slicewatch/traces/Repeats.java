@@ -115,7 +115,9 @@ public final class Repeats {
 
   /** The offset of the oldest ID that is here. */
   public OptionalLong firstOffset() {
-    return lasts.isEmpty() ? OptionalLong.empty() : OptionalLong.of(lasts.firstEntry().getValue().offset);
+    return lasts.isEmpty()
+        ? OptionalLong.empty()
+        : OptionalLong.of(lasts.firstEntry().getValue().offset);
   }
 
   /** Takes back a record that did not count, so that a repeat of it does not pass for accepted. */

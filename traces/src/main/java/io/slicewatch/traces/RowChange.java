@@ -261,7 +261,10 @@ public final class RowChange {
     return source;
   }
 
-  /** A number that rises along the changes of one time, and that a change keeps when it is sent again. */
+  /**
+   * A number that rises along the changes of one time, and that a change keeps when it is sent
+   * again.
+   */
   public long rank() {
     if (isOfPostgres()) {
       return source.path("lsn").asLong(0);

@@ -232,7 +232,8 @@ final class Brokers implements AutoCloseable {
 
   /** The note on a group's offset in a partition, or an empty one. */
   String noteOf(String group, TopicPartition partition) {
-    ListConsumerGroupOffsetsSpec only = new ListConsumerGroupOffsetsSpec().topicPartitions(List.of(partition));
+    ListConsumerGroupOffsetsSpec only =
+        new ListConsumerGroupOffsetsSpec().topicPartitions(List.of(partition));
     OffsetAndMetadata kept =
         of(admin.listConsumerGroupOffsets(Map.of(group, only)).partitionsToOffsetAndMetadata())
             .join()

@@ -26,13 +26,20 @@ public final class Consumers {
   /** What a user may change. A dead relay's partitions must move well within the source wait. */
   private static final Map<String, String> DEFAULTS =
       Map.of(
-          SESSION, "6000",
-          HEARTBEAT, "500",
-          "partition.assignment.strategy", CooperativeStickyAssignor.class.getName(),
-          "metadata.max.age.ms", "5000",
-          "request.timeout.ms", "5000",
-          "fetch.max.wait.ms", "50",
-          "max.poll.records", "20000");
+          SESSION,
+          "6000",
+          HEARTBEAT,
+          "500",
+          "partition.assignment.strategy",
+          CooperativeStickyAssignor.class.getName(),
+          "metadata.max.age.ms",
+          "5000",
+          "request.timeout.ms",
+          "5000",
+          "fetch.max.wait.ms",
+          "50",
+          "max.poll.records",
+          "20000");
 
   /** What counting each record once depends on. */
   private static final Map<String, String> FIXED =
@@ -66,8 +73,11 @@ public final class Consumers {
     Map<String, String> kept = new HashMap<>(client);
     DEFAULTS.forEach((name, own) -> {
       String given = client.getOrDefault(name, "").strip();
-      long givenMs = name.endsWith(".ms") && given.matches("[0-9]{1,18}") ? Long.parseLong(given) : 0;
-      if (givenMs > 0 && givenMs > Long.parseLong(own) && givenMs > sourceWait.get().toMillis() / 2) {
+      long givenMs =
+          name.endsWith(".ms") && given.matches("[0-9]{1,18}") ? Long.parseLong(given) : 0;
+      if (givenMs > 0
+          && givenMs > Long.parseLong(own)
+          && givenMs > sourceWait.get().toMillis() / 2) {
         LOG.info("using {}={}, since {} is over half the cluster's source wait", name, own, given);
         kept.keySet().removeAll(name.equals(SESSION) ? Set.of(name, HEARTBEAT) : Set.of(name));
       }

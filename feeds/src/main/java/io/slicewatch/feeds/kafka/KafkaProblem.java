@@ -17,7 +17,8 @@ import org.slf4j.LoggerFactory;
 /** Something about Kafka that ends the relay, and that its operator must put right. */
 public final class KafkaProblem extends RuntimeException {
   private static final long serialVersionUID = 1;
-  private static final RareWarning DOWN = new RareWarning(LoggerFactory.getLogger(KafkaProblem.class));
+  private static final RareWarning DOWN =
+      new RareWarning(LoggerFactory.getLogger(KafkaProblem.class));
   private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
 
   private final boolean isBadSetting;
@@ -50,7 +51,9 @@ public final class KafkaProblem extends RuntimeException {
       return new KafkaProblem("Kafka does not answer: " + cause.getMessage(), false);
     } else if (cause instanceof InvalidSessionTimeoutException) {
       return new KafkaProblem(
-          "the brokers refuse this command's %s. Put one that they allow in the --config file, and give the cluster a source wait of at least twice that".formatted(Consumers.SESSION), true);
+          "the brokers refuse this command's %s. Put one that they allow in the --config file, and give the cluster a source wait of at least twice that"
+              .formatted(Consumers.SESSION),
+          true);
     } else if (cause instanceof KafkaException) {
       String why =
           Stream.iterate(cause, Objects::nonNull, Throwable::getCause)

@@ -124,7 +124,8 @@ public final class KafkaRelay {
         HeartbeatTopics heartbeats = new HeartbeatTopics(settings, reader);
         NewestRecords newest =
             new NewestRecords(settings, consumers, reader, heartbeats::follows)) {
-      for (String topic : Stream.concat(settings.topics().stream(), heartbeats.topics().stream()).toList()) {
+      for (String topic :
+          Stream.concat(settings.topics().stream(), heartbeats.topics().stream()).toList()) {
         KafkaProblem.awaitKafka(() -> brokers.require(topic), stop::isDone);
       }
       ClusterTimes times = ClusterTimes.start(nodes, null);
@@ -137,7 +138,8 @@ public final class KafkaRelay {
           OptionalLong untoldFromNs =
               KafkaProblem.awaitKafka(
                   () -> {
-                    starts.begin(settings.topics().stream().map(brokers::require).toList(), makesNoGap);
+                    starts.begin(
+                        settings.topics().stream().map(brokers::require).toList(), makesNoGap);
                     return starts.missesUntoldFromNs();
                   },
                   stop::isDone);

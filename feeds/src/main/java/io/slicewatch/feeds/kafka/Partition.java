@@ -291,9 +291,12 @@ final class Partition {
     tellingUntilNs = timeNs;
   }
 
-  /** The time that the next relay must pass to {@link #tellOfMissesAfter}, and then the IDs' note. */
+  /**
+   * The time that the next relay must pass to {@link #tellOfMissesAfter}, and then the IDs' note.
+   */
   String noteForSuccessor() {
-    return (toldUntilNs == Long.MAX_VALUE ? "" : String.valueOf(toldUntilNs)) + reading.ids.noteForSuccessor(position);
+    return (toldUntilNs == Long.MAX_VALUE ? "" : String.valueOf(toldUntilNs))
+        + reading.ids.noteForSuccessor(position);
   }
 
   /** Takes the latest time before which a producer has missed events, before a look's progress. */

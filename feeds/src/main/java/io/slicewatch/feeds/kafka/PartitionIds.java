@@ -33,7 +33,8 @@ import tools.jackson.databind.node.ObjectNode;
  */
 final class PartitionIds {
   /** The first offset whose ID was known, and the moment of the latest record before it. */
-  private static final Pattern NOTE = Pattern.compile(" ids (\\d{1,18}) ([1-8]?\\d{1,18}) (-?[1-8]?\\d{1,18})$");
+  private static final Pattern NOTE =
+      Pattern.compile(" ids (\\d{1,18}) ([1-8]?\\d{1,18}) (-?[1-8]?\\d{1,18})$");
 
   /** A note that is further behind than this many windows is not worth reading on from. */
   private static final int MOST_WINDOWS_RECALLED = 10;
@@ -70,7 +71,9 @@ final class PartitionIds {
   Repetition search(
       ConsumerRecord<byte[], byte[]> record, ObjectNode value, @Nullable RowChange change) {
     Repeats.Id own =
-        format.idMember() == null && change != null ? ChangeIds.ofRecord(change, record.key(), record.offset()) : idOf(value);
+        format.idMember() == null && change != null
+            ? ChangeIds.ofRecord(change, record.key(), record.offset())
+            : idOf(value);
     JsonNode wrapped = layout.eventsIn() == null ? value : value.path(layout.eventsIn());
     if (own != null || !(wrapped instanceof ArrayNode events)) {
       return search(own != null ? own : idOf(wrapped), record, wrapped, change);
@@ -103,8 +106,7 @@ final class PartitionIds {
     long timeNs = ownNs != Long.MAX_VALUE ? ownNs : writtenNs;
     // A snapshot's rows and a fast clock's records would put all of a backlog in doubt.
     boolean isAhead =
-        (change != null && change.isSnapshot())
-            || timeNs > nowNs + Protocol.MAX_AHEAD_NS;
+        (change != null && change.isSnapshot()) || timeNs > nowNs + Protocol.MAX_AHEAD_NS;
     Moment moment = isAhead ? Moment.NONE : new Moment(timeNs, change == null ? 0 : change.rank());
     Repeats.Seen seen = repeats.add(id, record.offset(), moment);
     latest = moment.isAfter(latest) ? moment : latest;
@@ -194,7 +196,9 @@ final class PartitionIds {
     hasMissed = false;
   }
 
-  /** What a relay that goes on from a position, or a later one, must pass to {@link #beginRecall}. */
+  /**
+   * What a relay that goes on from a position, or a later one, must pass to {@link #beginRecall}.
+   */
   String noteForSuccessor(long position) {
     long first = repeats.firstOffset().orElse(position);
     if (format.dropsRepeats() && first <= position) {

@@ -68,8 +68,8 @@ final class ProtobufText {
               EnumDescriptorProto.newBuilder().setName(parsed.getName());
           parsed
               .getConstants()
-              .forEach(each ->
-                  type.addValueBuilder().setName(each.getName()).setNumber(each.getTag()));
+              .forEach(
+                  each -> type.addValueBuilder().setName(each.getName()).setNumber(each.getTag()));
           return type.build();
         })
         .toList();

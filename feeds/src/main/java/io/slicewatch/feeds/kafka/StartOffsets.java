@@ -301,7 +301,8 @@ final class StartOffsets {
             from,
             kept.position(),
             record -> {
-              if (next.getAndSet(record.offset() + 1) < record.offset() && policy.mayBeCompacted()) {
+              if (next.getAndSet(record.offset() + 1) < record.offset()
+                  && policy.mayBeCompacted()) {
                 ids.missRecords();
               }
               if (record.value() != null) {

@@ -82,11 +82,17 @@ public final class VerdictTopic implements AutoCloseable {
   public OptionalLong cursor(String clusterId) {
     try {
       OffsetAndMetadata kept =
-          KafkaProblem.awaitKafka(() -> Brokers.of(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata())
-              .join(), () -> false)
+          KafkaProblem.awaitKafka(
+                  () ->
+                      Brokers.of(
+                              admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata())
+                          .join(),
+                  () -> false)
               .get(first);
       if (kept == null) {
-        return KafkaProblem.awaitKafka(this::hasHadRecords, () -> false) ? OptionalLong.of(0) : OptionalLong.empty();
+        return KafkaProblem.awaitKafka(this::hasHadRecords, () -> false)
+            ? OptionalLong.of(0)
+            : OptionalLong.empty();
       }
       String note = kept.metadata();
       if (!note.matches("\\S+ [0-9]{1,18}")) {

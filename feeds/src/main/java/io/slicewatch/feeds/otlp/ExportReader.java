@@ -27,8 +27,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -53,6 +53,7 @@ final class ExportReader {
    * @param ownTimeNs 0 if it has only been observed
    */
   private record Origin(@Nullable String identity, String context, long ownTimeNs) {}
+
   /** OpenTelemetry's conventions make these arrays, since a header may be given several times. */
   private static final Pattern CAPTURED_HEADER = Pattern.compile("\\.(header|metadata)\\.");
 

@@ -21,7 +21,8 @@ final class OpenExports {
   private static final long TIMEOUT_NS = Duration.ofSeconds(5).toNanos();
 
   // By default, the Collector pauses for 5 s before its first retry, and each time half as long
-  // again, up to 30 s. It varies each pause by half, and gives up after 5 minutes. SDKs are quicker.
+  // again, up to 30 s. It varies each pause by half, and gives up after 5 minutes. SDKs are
+  // quicker.
   private static final long FIRST_PAUSE_NS = Duration.ofMillis(7500).toNanos();
   private static final long LONGEST_PAUSE_NS = Duration.ofSeconds(45).toNanos();
   private static final long RETRIES_NS = Duration.ofMinutes(5).toNanos();
@@ -58,7 +59,9 @@ final class OpenExports {
     graceUntilNs = lookedNs;
   }
 
-  /** Senders may have been turned away since an earlier receiver had dealt with all up to a time. */
+  /**
+   * Senders may have been turned away since an earlier receiver had dealt with all up to a time.
+   */
   synchronized void followPredecessor(long settledUntilNs) {
     long nowNs = monotonic.getAsLong();
     long awayNs = Math.clamp(clock.getAsLong() - settledUntilNs, 0, LONGEST_PAUSE_NS);
@@ -122,6 +125,8 @@ final class OpenExports {
     lookedNs = nowNs;
     lookedAtNs = timeNs;
     seenUntilNs = isInGrace() ? seenUntilNs : timeNs;
-    return arrivalsNs.isEmpty() ? seenUntilNs : Math.min(seenUntilNs, arrivalsNs.firstEntry().getValue());
+    return arrivalsNs.isEmpty()
+        ? seenUntilNs
+        : Math.min(seenUntilNs, arrivalsNs.firstEntry().getValue());
   }
 }

@@ -145,7 +145,8 @@ final class ReceiverLog {
           }
           case PERHAPS ->
               unsent.add(
-                  new Unsent(record.asGap("it may repeat one that differs a little"), export, false));
+                  new Unsent(
+                      record.asGap("it may repeat one that differs a little"), export, false));
           case YES -> {}
         }
       }
@@ -176,7 +177,9 @@ final class ReceiverLog {
       losses = List.of(new RelayBatch.Loss(RelayBatch.Cause.SAMPLED, fromNs, gapUntilNs));
     }
     // The first batch moves the position, which stops a predecessor.
-    long next = Math.max(position + records.size() + (hasSent ? 0 : 1), NANOSECONDS.toMicros(settledUntilNs));
+    long next =
+        Math.max(
+            position + records.size() + (hasSent ? 0 : 1), NANOSECONDS.toMicros(settledUntilNs));
     // The cluster moves a whole second to its middle, and no record may be after the bookmark.
     long movedNs = settings.hasWholeSeconds() ? Protocol.MAX_ERROR_NS / 2 : 0;
     long bookmark = ((latestNs + movedNs) | MARK_BITS) + 1 + mark;
@@ -195,8 +198,11 @@ final class ReceiverLog {
             bookmark,
             open.isInGrace() ? RelayBatch.ANY_TIME : null,
             new RelayBatch.Ids(
-                records.stream().map(record -> record.id().hash().getLeastSignificantBits()).toList(),
-                seen.forgotten().timeNs(), RelayBatch.Ids.VERSION));
+                records.stream()
+                    .map(record -> record.id().hash().getLeastSignificantBits())
+                    .toList(),
+                seen.forgotten().timeNs(),
+                RelayBatch.Ids.VERSION));
     RelayBatch batch =
         new RelayBatch(
             header.inWholeSecondsIf(settings.hasWholeSeconds()),

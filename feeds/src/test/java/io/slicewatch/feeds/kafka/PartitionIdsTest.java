@@ -71,7 +71,8 @@ class PartitionIdsTest {
   void aTransactionMayBeLargerThanTheWindowAndFollowASnapshot() {
     reader = reader(true, null);
     ids = newIds();
-    String change = "{'op':'%s','source':{'connector':'postgresql','table':'t','ts_us':%d000,'ts_ms':%2$d,'lsn':%d}}";
+    String change =
+        "{'op':'%s','source':{'connector':'postgresql','table':'t','ts_us':%d000,'ts_ms':%2$d,'lsn':%d}}";
 
     assertThat(write(0, 10, n -> change.formatted("r", START_MS + 900, n))).containsOnly(NONE);
     assertThat(write(0, 20, n -> change.formatted("c", START_MS, n))).containsOnly(NONE);
@@ -164,7 +165,8 @@ class PartitionIdsTest {
   private static RecordReader reader(boolean isDebezium, @Nullable String eventsIn) {
     return new RecordReader(
         new TopicFormat(List.of(), isDebezium, false, isDebezium ? null : "id", 5, false),
-        new TraceOptions("event", "time", null, null, null, null, null, false, null, eventsIn, null, null),
+        new TraceOptions(
+            "event", "time", null, null, null, null, null, false, null, eventsIn, null, null),
         null);
   }
 }

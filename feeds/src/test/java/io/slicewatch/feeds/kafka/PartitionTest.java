@@ -328,7 +328,8 @@ class PartitionTest implements Nodes {
             "pay-0", 1, null, TraceOptions.DEFAULT, 0, null, null, null, followsRecords, null);
 
     Partition.Reading reading =
-        new Partition.Reading(reader, reader.newIds(0, () -> NOW_NS), producers, new Standstill(0, false, _ -> 0));
+        new Partition.Reading(
+            reader, reader.newIds(0, () -> NOW_NS), producers, new Standstill(0, false, _ -> 0));
     return new Partition(topic, policy, log, errorNs, new Relay(this), 0, Bookmark.NONE, reading);
   }
 

@@ -306,7 +306,8 @@ class RecordReaderTest {
 
     assertThat(search(reader, 0, "{'e':{'id':1}}")).isEqualTo(NONE);
     assertThat(search(reader, 1, "{'e':{'id':1}}")).isEqualTo(REPEAT);
-    assertThat(json(reader.readOrWait(record(null, utf8("{'e':[{'id':1},{'id':2}]}")), idsOf(reader))))
+    assertThat(
+            json(reader.readOrWait(record(null, utf8("{'e':[{'id':1},{'id':2}]}")), idsOf(reader))))
         .isEqualTo("{'e':[{'id':2}]}");
   }
 

@@ -133,8 +133,7 @@ class ReceiverLogTest implements Nodes {
   }
 
   @Test
-  void aReceiverThatDiesWhileItWaitsPassesOnHowLongSendersHaveFailed()
-      throws InterruptedException {
+  void aReceiverThatDiesWhileItWaitsPassesOnHowLongSendersHaveFailed() throws InterruptedException {
     receiver().step();
     nowNs.addAndGet(13 * SECOND);
     receiver().step();

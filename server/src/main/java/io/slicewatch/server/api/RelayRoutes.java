@@ -60,8 +60,10 @@ final class RelayRoutes {
       LockSupport.parkNanos(NS_BETWEEN_LOOKS);
     }
     ClockReading now = clock.reading(0, clock.nowNs());
-    return cluster.withNodes(Answer.json(new RelayBatch.Time(now.sentNs(), now.errorNs())))
-.with("Slicewatch-Source-Wait-Ms", Duration.ofNanos(cluster.map().sourceWaitNs()).toMillis());
+    return cluster
+        .withNodes(Answer.json(new RelayBatch.Time(now.sentNs(), now.errorNs())))
+        .with(
+            "Slicewatch-Source-Wait-Ms", Duration.ofNanos(cluster.map().sourceWaitNs()).toMillis());
   }
 
   private Answer relay(Call call) {
@@ -100,7 +102,8 @@ final class RelayRoutes {
         new PostDesk.Submit(post, false, false, 0, 0, rules.change(), again, log.home(), null);
     return Answer.json(
         switch (EventRoutes.answerOf(events.submit(submit))) {
-          case Post.Taken taken -> read.receipt(taken.refused().keySet(), "true".equals(call.parameter("undeclared")));
+          case Post.Taken taken ->
+              read.receipt(taken.refused().keySet(), "true".equals(call.parameter("undeclared")));
           case Post.Conflict other ->
               new RelayBatch.Receipt(
                   other.expected(), 0, 0, 0, 0, null, knowsBookmarks ? other.bookmark() : null);

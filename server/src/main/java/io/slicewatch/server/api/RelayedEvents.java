@@ -301,7 +301,11 @@ final class RelayedEvents {
             events.length(event),
             events.tagNs(event) > Tags.NONE ? events.tagGiver(event) : Tags.NOBODY);
     if (ids != null && !ids.hashes().isEmpty() && line.tagNs() <= Tags.NONE) {
-      line = line.withId(ids.hashes().get(number), timeNs <= ids.forgottenUntilNs(), Objects.requireNonNullElse(ids.version(), 1));
+      line =
+          line.withId(
+              ids.hashes().get(number),
+              timeNs <= ids.forgottenUntilNs(),
+              Objects.requireNonNullElse(ids.version(), 1));
     }
     linesOf(names.name(events.source(event))).add(line);
   }
@@ -408,6 +412,7 @@ final class RelayedEvents {
         firstMalformed,
         problem,
         null,
-        ids != null ? uncounted : null, namesUndeclared ? ignoredTypes : null);
+        ids != null ? uncounted : null,
+        namesUndeclared ? ignoredTypes : null);
   }
 }

@@ -126,11 +126,13 @@ class RelayedEventsTest {
   }
 
   private static RelayedEvents withCondition(RelayBatch.Entry... records) {
-    RuleSet rules = RuleSet.compile(RULES.formatted("New").replace(") rule", ") if id != \"a\" rule"));
+    RuleSet rules =
+        RuleSet.compile(RULES.formatted("New").replace(") rule", ") if id != \"a\" rule"));
     RelayedLog log = new RelayedLog("topic", 1, null, TraceOptions.DEFAULT, SECOND, null, null);
     return new RelayedEvents(
         new RelayBatch(
-            new RelayBatch.Header(log, 0, records.length, 0, 0, 0, List.of(), false), List.of(records)),
+            new RelayBatch.Header(log, 0, records.length, 0, 0, 0, List.of(), false),
+            List.of(records)),
         new Readings(
             Program.of(List.of(AppliedRules.always(rules)), 0),
             new Change(1, Map.of(), false, CHANGE_NS, Set.of(), true),
