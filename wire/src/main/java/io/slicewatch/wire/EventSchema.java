@@ -79,7 +79,9 @@ public record EventSchema(String name, List<Field> fields) {
 
   /** Returns the fields that a user declared, without presences and attempts. */
   public List<Field> declaredFields() {
-    return fields.stream().filter(field -> !field.isPresence() && !field.isOfAttempt()).collect(Collectors.toList());
+    return fields.stream()
+        .filter(field -> !field.isPresence() && !field.isOfAttempt())
+        .collect(Collectors.toList());
   }
 
   /** Returns a new array of the fields' types. */

@@ -221,7 +221,8 @@ final class DeclarationHistory {
     EventDeclaration all = together(event, wholes, true);
     Set<String> unneeded = namesBeyond(together(required, needs, false), event);
     EventDeclaration needed = together(event.without(unneeded), needs, true);
-    EventDeclaration least = together(required, needs, false).without(namesBeyond(required, needed));
+    EventDeclaration least =
+        together(required, needs, false).without(namesBeyond(required, needed));
     EventDeclaration noted = notingLeftOut(least, needed);
     List<EventDeclaration> tries = new ArrayList<>();
     for (EventDeclaration type : List.of(all, optionalBeyond(required, needed), noted)) {
@@ -262,7 +263,8 @@ final class DeclarationHistory {
    * Adds an {@linkplain EventSchema.Field#attempt attempt} at each field that some text needs, and
    * of which the type has only the presence, or has another type.
    */
-  private static EventDeclaration withAttempts(EventDeclaration type, List<EventDeclaration> needs) {
+  private static EventDeclaration withAttempts(
+      EventDeclaration type, List<EventDeclaration> needs) {
     List<String> names =
         type.schema().fields().stream().map(EventSchema.Field::declaredName).toList();
     List<EventSchema.Field> fields = new ArrayList<>(type.schema().fields());

@@ -50,7 +50,9 @@ final class TimeScale {
     boolean isNewcomers = lost.timeNs() < history.firstContactNs(lost.emission().client());
     boolean readsTheGuess =
         aheadByGuess.floorKey(lost.timeNs()) != null
-            && (isNewcomers || Math.abs(lost.emission().readingNs() - lost.timeNs() - guessedNs) <= lost.widthNs());
+            && (isNewcomers
+                || Math.abs(lost.emission().readingNs() - lost.timeNs() - guessedNs)
+                    <= lost.widthNs());
     return readsTheGuess ? endNs + guessedNs : toClusterTime(endNs);
   }
 
