@@ -50,34 +50,35 @@ public final class LongerTotals {
   /** The longest that a window, or any one state, remembers a quiet key. */
   private static long reachNs(Rule text) {
     long longestNs = text.windows().stream().mapToLong(Window::durationNs).max().orElse(0);
-    for (State state : text.states().subList(Lockstep.isOnlyAbsent(text) ? 1 : 0, count(text))) {
+    for (State state : text.states().subList(Lockstep.isOnlyAbsent(text) ? 1 : 0, stateCount(text))) {
       long stayNs = state.deadline() instanceof Deadline.After(long ns) ? ns : Durations.ENDLESS;
       longestNs = Math.max(longestNs, stayNs);
     }
     return longestNs;
   }
 
-  private static int count(Rule text) {
+  private static int stateCount(Rule text) {
     return text.states().size();
   }
 
   /** Whether the texts differ only in messages, and in timers and windows that are longer. */
   private static boolean isOnlyLonger(Rule old, Rule next) {
-    return count(old) == count(next)
+    return stateCount(old) == stateCount(next)
         && old.windows().size() == next.windows().size()
         && initialValues(old).equals(initialValues(next))
-        && IntStream.range(0, count(old))
+        && IntStream.range(0, stateCount(old))
             .allMatch(i -> isOnlyLonger(old.states().get(i), next.states().get(i)))
         && IntStream.range(0, old.windows().size())
             .allMatch(i -> isOnlyLonger(old.windows().get(i), next.windows().get(i)));
   }
 
   private static boolean isOnlyLonger(State old, State next) {
+    boolean waitsLonger =
+        old.deadline() instanceof Deadline.After(long oldNs)
+            && next.deadline() instanceof Deadline.After(long nextNs)
+            && nextNs > oldNs;
     return effects(old).equals(effects(next))
-        && (old.deadline() instanceof Deadline.After(long oldNs)
-                && next.deadline() instanceof Deadline.After(long nextNs)
-            ? nextNs >= oldNs
-            : Objects.equals(old.deadline(), next.deadline()));
+        && (waitsLonger || Objects.equals(old.deadline(), next.deadline()));
   }
 
   private static boolean isOnlyLonger(Window old, Window next) {
