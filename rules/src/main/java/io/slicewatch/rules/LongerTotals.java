@@ -50,7 +50,8 @@ public final class LongerTotals {
   /** The longest that a window, or any one state, remembers a quiet key. */
   private static long reachNs(Rule text) {
     long longestNs = text.windows().stream().mapToLong(Window::durationNs).max().orElse(0);
-    for (State state : text.states().subList(Lockstep.isOnlyAbsent(text) ? 1 : 0, stateCount(text))) {
+    for (State state :
+        text.states().subList(Lockstep.isOnlyAbsent(text) ? 1 : 0, stateCount(text))) {
       long stayNs = state.deadline() instanceof Deadline.After(long ns) ? ns : Durations.ENDLESS;
       longestNs = Math.max(longestNs, stayNs);
     }
