@@ -66,16 +66,16 @@ public final class Simulation {
   /** An overload takes many events, so few runs have one, unless there are few other faults. */
   private static final int OVERLOAD_ONE_IN = 40;
 
-  /** Each of these may cost kept events a copy that is not made again. */
-  private static final Set<Fault> MAY_MAKE_HOLES =
-      Set.of(
-          Fault.FULL_DISK, Fault.OLD_DISK, Fault.EMPTY_DISK, Fault.FLIPPED_BITS, Fault.NODE_LOSS);
+  /** Below the third level, each of these may take the only copy of a kept event. */
+  private static final Set<Fault> DISK_LOSSES =
+      Set.of(Fault.OLD_DISK, Fault.EMPTY_DISK, Fault.FLIPPED_BITS, Fault.NODE_LOSS);
 
   private final Recipe recipe;
   private final SimulatedWorld world;
   private final RandomGenerator random;
   private final Consumer<String> history;
   private final boolean overloads;
+  private final boolean isUpgraded;
   private final List<Tenant> tenants;
   private final SimulatedCluster cluster;
   private final SimulatedSubscriber subscriber;
@@ -112,7 +112,8 @@ public final class Simulation {
     Shape shape =
         Shape.random(random, recipe.nodes()).crowdedIf(recipe.isCrowded() || features.isCrowded());
     int zones = features.hasZones() && shape.machines() == shape.nodes() ? 3 : 0;
-    int level = features.isUpgraded() ? Release.lowestLevel() : Release.highestLevel();
+    this.isUpgraded = features.isUpgraded();
+    int level = isUpgraded ? Release.lowestLevel() : Release.highestLevel();
     this.cluster = new SimulatedCluster(world, shape, Nemesis.ruleFiles(tenants), zones, level);
     this.subscriber = new SimulatedSubscriber(cluster);
     this.operator = new Operator(cluster);
@@ -241,7 +242,9 @@ public final class Simulation {
     }
     if (backtests != null) {
       history.accept("the backtests begin");
-      boolean mayHaveHoles = MAY_MAKE_HOLES.stream().anyMatch(nemesis.struck()::containsKey);
+      boolean mayHaveHoles = 
+          nemesis.struck().containsKey(Fault.FULL_DISK)
+              || (isUpgraded && DISK_LOSSES.stream().anyMatch(nemesis.struck()::containsKey));
       backtests.judge(tenants, mayHaveHoles, verdicts, untilNs);
     }
 

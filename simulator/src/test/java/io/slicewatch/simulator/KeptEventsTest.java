@@ -22,9 +22,11 @@ import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.load.Application;
+import io.slicewatch.simulator.world.FakeDisk;
 import io.slicewatch.simulator.world.Host;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -71,6 +73,49 @@ class KeptEventsTest extends ClusterScenario {
 
     assertThat(backtest(0)).hasSize(1);
     assertThat(violated(found)).hasSize(bills / 10).isEqualTo(violated(subscriber.verdicts()));
+  }
+
+  /** The node stays away until the log has been trimmed, so only its own disk has the entries. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeThatHasLostPowerStillKeepsAllThatItAccepted(boolean isPrimary) {
+    trade(33);
+    LogChain lane = cluster.map().lanes().getFirst();
+    Host host = world.host(lane.open().holders().get(isPrimary ? 0 : 1));
+    host.losePower();
+    keepFor(Duration.ofHours(1));
+    trade(30);
+    assertThat(
+            world.runUntil(
+                () -> cluster.map().log(lane.id()).indexOf(lane.open().firstOffset()) < 0,
+                Duration.ofMinutes(30)))
+        .isTrue();
+    cluster.boot(host);
+    trade(97);
+    run(5000);
+    assertWholeWithoutAnyOneNode();
+  }
+
+  /** A restart applies the entries from the log's saved head on, and no earlier ones. */
+  @Test
+  void nothingIsMissingAfterAllNodesHaveLostPowerJustAfterAHeadWasSaved() {
+    trade(10);
+    LogChain lane = cluster.map().lanes().getFirst();
+    String head = "log/%d/%016x/head".formatted(lane.id(), lane.open().epoch());
+    List<FakeDisk> disks = lane.open().holders().stream().map(id -> world.host(id).disk()).toList();
+    byte[] first = disks.getFirst().durableBytes(head);
+    assertThat(
+            world.runUntil(
+                () -> disks.stream().noneMatch(disk -> Arrays.equals(disk.durableBytes(head), first)),
+                Duration.ofMinutes(1)))
+        .isTrue();
+    cluster.hosts().forEach(Host::losePower);
+    run(3000);
+    cluster.hosts().forEach(cluster::boot);
+    run(40_000);
+    trade(30);
+    run(5000);
+    assertWholeWithoutAnyOneNode();
   }
 
   @Test

@@ -60,10 +60,14 @@ public final class EventKeeper implements Actor {
   private final NodeServices services;
   private final Keeping keeping;
   private final KeptHandover handover;
+  private final TailKeeper tails;
   private final Map<KeptFile, Long> bytesByFile = new HashMap<>();
 
   /** The files that may have grown since they were measured. */
-  private Set<KeptFile> newestOfLanes = Set.of();
+  private final Set<KeptFile> growing = new HashSet<>();
+
+  /** By lane, the file that appeared last. */
+  private final Map<Integer, KeptFile> lastOfLanes = new HashMap<>();
 
   private long bytes;
   private ClusterMap map;
@@ -76,6 +80,7 @@ public final class EventKeeper implements Actor {
     this.services = services;
     this.keeping = keeping;
     this.handover = new KeptHandover(context);
+    this.tails = new TailKeeper(context, keeping);
     this.map = map;
   }
 
@@ -92,13 +97,31 @@ public final class EventKeeper implements Actor {
   @Override
   public void start() {
     sweep();
+    keepTails();
     context.every(
         SWEEP_NS,
         () -> {
+          keepTails();
           sweep();
           syncLeftFiles();
           handOn();
         });
+  }
+
+  @Override
+  public void stop() {
+    keeping.setKeepsTails(false);
+  }
+
+  private void keepTails() {
+    EventRetention wanted = keeping.retention();
+    if (map.level() < Release.THIRD_LEVEL || wanted.allowedBytes(roomBytes()) == 0) {
+      map.lanes().forEach(keeping::releaseSegments);
+    } else {
+      // A tail from before events were kept would pass for the start of what is kept.
+      tails.keepSealed(
+          map, wanted.dueFromNs(bytesByFile.keySet(), services.clock().confirmedNs()));
+    }
   }
 
   @Override
@@ -207,23 +230,25 @@ public final class EventKeeper implements Actor {
     return services.diskBudget().roomForLogs(context.disk().freeBytes());
   }
 
-  /** Of each lane's files, only the one that appeared last can grow. */
+  /** Of each lane's files, only the one that appeared last and the youngest can grow. */
   private void measure(List<KeptFile> files) {
     bytesByFile.keySet().retainAll(new HashSet<>(files));
-    Map<Integer, KeptFile> newest = new HashMap<>();
-    newestOfLanes.forEach(file -> newest.put(file.lane(), file));
+    Map<Integer, KeptFile> youngest = new HashMap<>();
     for (KeptFile file : files) {
+      youngest.put(file.lane(), file);
       boolean isNew = !bytesByFile.containsKey(file);
       if (isNew) {
-        newest.put(file.lane(), file);
+        lastOfLanes.put(file.lane(), file);
       }
-      if (isNew || newestOfLanes.contains(file)) {
+      if (isNew || growing.contains(file)) {
         DiskFile open = context.disk().open(file.path());
         bytesByFile.put(file, open.size());
         open.close();
       }
     }
-    newestOfLanes = Set.copyOf(newest.values());
+    growing.clear();
+    growing.addAll(lastOfLanes.values());
+    growing.addAll(youngest.values());
     bytes = bytesByFile.values().stream().mapToLong(Long::longValue).sum();
   }
 }

@@ -2,7 +2,7 @@ package io.slicewatch.cluster.kept;
 
 import io.slicewatch.cluster.lane.LaneReplay;
 import io.slicewatch.cluster.map.Settings;
-import java.util.List;
+import java.util.Collection;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -69,7 +69,7 @@ public record EventRetention(long ageNs, long maxBytes, long changedNs, long ear
   }
 
   /** Since when every lane should have been kept, by age alone, if these are all the files. */
-  public long dueFromNs(List<KeptFile> files, long nowNs) {
+  public long dueFromNs(Collection<KeptFile> files, long nowNs) {
     long onSinceNs =
         files.stream()
             .mapToLong(KeptFile::startNs)

@@ -10,6 +10,9 @@ import java.util.regex.Pattern;
  * One node's file of a lane's consecutive entries. Its first record is the lane's head before them,
  * so it can be read with no other file. Records are in the log's {@link RecordFormat}.
  *
+ * <p>A <em>tail file</em>, which {@link TailKeeper} writes, has no head, and its last entries may
+ * never have been committed. Only its records' checksums tell it from the others.
+ *
  * @param startNs no earlier entry holds an event later than this
  * @param tag random, so that a restarted node never writes to a file of its predecessor
  */
@@ -18,6 +21,11 @@ public record KeptFile(int node, int lane, long firstOffset, long startNs, int t
 
   /** These files belong to no segment, and no segment has this epoch. */
   static final RecordFormat FORMAT = new RecordFormat(-1);
+
+  /** That of tail files. Releases that do not know them pass them over as damaged. */
+  static final RecordFormat TAIL_FORMAT = new RecordFormat(-2);
+
+  static final int TAGS = 1_000_000_000;
 
   private static final Pattern NAME =
       Pattern.compile("(\\d{1,9})-(\\d{1,18})-([1-8]?\\d{1,18})-(\\d{1,9})");

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 final class KeptReader {
   private final Playback.Pages pages;
   private final KeptFile file;
+  private RecordFormat format = KeptFile.FORMAT;
   private byte[] buffer = new byte[0];
   private int at;
   private long position;
@@ -18,9 +19,17 @@ final class KeptReader {
     this.file = file;
   }
 
+  /** Tells whether it is a tail file, and so has no head. Call it before the first record. */
+  boolean startsTail() {
+    fill(RecordFormat.HEADER_BYTES);
+    boolean isTail = KeptFile.TAIL_FORMAT.headerAt(buffer, at) != null;
+    format = isTail ? KeptFile.TAIL_FORMAT : KeptFile.FORMAT;
+    return isTail;
+  }
+
   byte @Nullable [] next() {
     fill(RecordFormat.HEADER_BYTES);
-    RecordFormat.Header header = KeptFile.FORMAT.headerAt(buffer, at);
+    RecordFormat.Header header = format.headerAt(buffer, at);
     if (header == null) {
       return null;
     }

@@ -1,10 +1,13 @@
 package io.slicewatch.cluster.kept;
 
 import io.slicewatch.cluster.entries.EntryArchive;
+import io.slicewatch.cluster.log.LogArchive;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.DiskFile;
 import io.slicewatch.cluster.services.NodeServices;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -15,12 +18,24 @@ import org.jspecify.annotations.Nullable;
  * Copies the entries that one node applies of one lane into {@link KeptFile}s. The lane never waits
  * for it: while the disk is slow or nearly full, entries are left out.
  */
-public final class KeptWriter implements EntryArchive {
+public final class KeptWriter implements EntryArchive, LogArchive {
   private static final long FLUSH_NS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long PAUSE_NS = TimeUnit.SECONDS.toNanos(5);
   private static final int FLUSH_BYTES = 1 << 20;
   private static final long LEAST_UNWRITTEN_BYTES = 8 << 20;
-  private static final int TAGS = 1_000_000_000;
+
+  /** Bytes that the disk has been handed, and who waits for them and for all earlier ones. */
+  private static final class Flush {
+    final Keeping.Run run;
+    final long bytes;
+    final List<Runnable> waiting = new ArrayList<>();
+    boolean isSynced;
+
+    Flush(Keeping.Run run, long bytes) {
+      this.run = run;
+      this.bytes = bytes;
+    }
+  }
 
   private final Context context;
   private final NodeServices services;
@@ -29,6 +44,13 @@ public final class KeptWriter implements EntryArchive {
   private final List<byte[]> pieces = new ArrayList<>();
   private @Nullable KeptFile file;
   private @Nullable KeptFile lastFlushed;
+
+  /** Oldest first. Two files may finish their syncs in either order. */
+  private final Deque<Flush> unsynced = new ArrayDeque<>();
+
+  /** It has taken every entry from this offset up to {@link #nextOffset}. */
+  private long runOffset;
+
   private long nextOffset;
   private long flushedBytes;
   private long fileBytes;
@@ -61,10 +83,11 @@ public final class KeptWriter implements EntryArchive {
       endFile();
       file =
           new KeptFile(
-              context.self().node(), lane, offset, startNs, context.random().nextInt(TAGS));
+              context.self().node(), lane, offset, startNs, context.random().nextInt(KeptFile.TAGS));
       append(offset, head.get());
     }
     append(offset, entry);
+    runOffset = offset == nextOffset ? runOffset : offset;
     isInUse = true;
     report();
     nextOffset = offset + 1;
@@ -78,7 +101,23 @@ public final class KeptWriter implements EntryArchive {
     endFile();
   }
 
-  /** Its actor has stopped, and will hear of no more syncs. The keeper waits for them instead. */
+  @Override
+  public void whenSynced(Runnable done) {
+    flush();
+    if (unsynced.isEmpty()) {
+      done.run();
+    } else {
+      unsynced.getLast().waiting.add(done);
+    }
+  }
+
+  @Override
+  public boolean needs(long epoch) {
+    return keeping.needsSegment(lane, epoch);
+  }
+
+  /** Its actor will hear of no more syncs. The keeper waits for them instead. */
+  @Override
   public void stop() {
     endFile();
     if (isBusy) {
@@ -122,17 +161,15 @@ public final class KeptWriter implements EntryArchive {
     }
     DiskFile open = context.disk().open(file.path());
     if (open.size() == flushedBytes) {
-      long bytes = fileBytes - flushedBytes;
+      Flush flush = new Flush(new Keeping.Run(runOffset, nextOffset), fileBytes - flushedBytes);
       for (byte[] piece : pieces) {
         open.write(flushedBytes, piece, 0, piece.length);
         flushedBytes += piece.length;
       }
-      unwrittenBytes += bytes;
+      unwrittenBytes += flush.bytes;
+      unsynced.add(flush);
       lastFlushed = file;
-      open.sync(() -> {
-        unwrittenBytes -= bytes;
-        report();
-      });
+      open.sync(() -> synced(flush));
     } else {
       // The keeper has deleted it to make room, and opening has made an empty one.
       context.disk().delete(file.path());
@@ -140,6 +177,17 @@ public final class KeptWriter implements EntryArchive {
     }
     open.close();
     pieces.clear();
+  }
+
+  private void synced(Flush flush) {
+    flush.isSynced = true;
+    while (!unsynced.isEmpty() && unsynced.getFirst().isSynced) {
+      Flush oldest = unsynced.remove();
+      unwrittenBytes -= oldest.bytes;
+      keeping.noteSynced(lane, oldest.run);
+      oldest.waiting.forEach(Runnable::run);
+    }
+    report();
   }
 
   private void endFile() {

@@ -52,7 +52,7 @@ public final class Lane implements LogOwner {
   /** The latest time that an event or a closed gap of the entries so far can have. */
   private long coveredNs() {
     Loss loss = map.log(lane).open().loss();
-    long loggedNs = Math.max(committed.greatestNs(), committed.postGap().untilNs());
+    long loggedNs = LaneReplay.coveredNs(committed);
     return loss == null ? loggedNs : Math.max(loggedNs, loss.atNs() + Protocol.MAX_AHEAD_NS);
   }
 

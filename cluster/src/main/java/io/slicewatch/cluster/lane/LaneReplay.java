@@ -19,7 +19,12 @@ public final class LaneReplay implements LaneEntries {
 
   /** Makes that of an empty lane. */
   public LaneReplay() {
-    state = new LaneState(0);
+    this(0);
+  }
+
+  /** Makes that of an empty lane, which accepts no event earlier than a time. */
+  public LaneReplay(long fromNs) {
+    state = new LaneState(fromNs);
   }
 
   public LaneReplay(byte[] head) {
@@ -34,6 +39,20 @@ public final class LaneReplay implements LaneEntries {
   @Override
   public void read(byte[] entry, LaneRecords visitor) {
     new CommittedEntries(state).read(entry, visitor);
+  }
+
+  /** Another with the same state, which can take other entries. */
+  public LaneReplay copy() {
+    return new LaneReplay(state.toHead());
+  }
+
+  /** The latest time that an event or a closed gap of the entries so far can have. */
+  public long coveredNs() {
+    return coveredNs(state);
+  }
+
+  static long coveredNs(LaneState state) {
+    return Math.max(state.greatestNs(), state.postGap().untilNs());
   }
 
   public LaneFrontier frontier() {

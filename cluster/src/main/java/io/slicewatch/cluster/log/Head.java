@@ -8,8 +8,13 @@ public record Head(long offset, byte[] state) {
   /** The head of a log without entries. */
   static final Head FIRST = new Head(0, new byte[0]);
 
+  /** Whether it has no state to restore. */
+  public boolean isOfNewOwner() {
+    return offset == 0 || state.length == 0;
+  }
+
   void restoreInto(LogOwner owner) {
-    if (offset > 0 && state.length > 0) {
+    if (!isOfNewOwner()) {
       owner.restore(state);
     }
   }

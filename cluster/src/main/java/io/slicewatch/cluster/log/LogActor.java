@@ -58,11 +58,11 @@ public final class LogActor implements Actor {
 
   private final Context context;
   private final LogSite site;
+  private final LogArchive archive;
   private final LogReader reader;
   private final SegmentRepair segmentRepair;
   private final LinkedHashMap<Long, OpenCopy> prepared = new LinkedHashMap<>();
   private final List<Runnable> waitingProbes = new ArrayList<>();
-  private Runnable lastTask = () -> {};
   private long epoch = -1;
   private long restoredEpoch = -1;
   private int foundingTicks;
@@ -85,8 +85,20 @@ public final class LogActor implements Actor {
       ClusterMap map,
       int logId,
       Function<ClusterMap, LogOwner> owners) {
+    this(context, services, map, logId, owners, LogArchive.NONE);
+  }
+
+  /** Makes one whose entries are also kept elsewhere. */
+  public LogActor(
+      Context context,
+      NodeServices services,
+      ClusterMap map,
+      int logId,
+      Function<ClusterMap, LogOwner> owners,
+      LogArchive archive) {
     this.context = context;
-    this.site = new LogSite(context, services, map, logId, owners);
+    this.archive = archive;
+    this.site = new LogSite(context, services, map, logId, owners, archive);
     this.reader = new LogReader(site);
     this.segmentRepair = new SegmentRepair(site, reader, this::committedEnd);
   }
@@ -125,17 +137,11 @@ public final class LogActor implements Actor {
     }
   }
 
-  /** Gives it a last task, which runs once its owner has resigned for good. */
-  public LogActor whenStopped(Runnable task) {
-    lastTask = task;
-    return this;
-  }
-
   @Override
   public void stop() {
     resign();
     leaveSegment();
-    lastTask.run();
+    archive.stop();
     site.folder().close();
   }
 
@@ -390,7 +396,7 @@ public final class LogActor implements Actor {
     if (Segment.generation(next) > site.generation()
         && start.origin().chain().releases() <= site.chain().releases()) {
       Runnable done = () -> site.send(node, new Prepared(next));
-      prepared.put(next, new OpenCopy(site.folder().segment(next), start, done));
+      prepared.put(next, new OpenCopy(site.folder().segment(next), archive, start, done));
       if (prepared.size() > MAX_PREPARED) {
         prepared.pollFirstEntry();
       }

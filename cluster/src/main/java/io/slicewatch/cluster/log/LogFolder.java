@@ -20,18 +20,24 @@ final class LogFolder {
 
   private final Disk disk;
   private final int log;
+  private final LogArchive archive;
   private final TreeMap<Long, SegmentFiles> segments = new TreeMap<>();
 
-  LogFolder(Disk disk, int log) {
+  LogFolder(Disk disk, int log, LogArchive archive) {
     this.disk = disk;
     this.log = log;
-    for (String name : disk.list("log/" + log)) {
-      if (name.matches(SEGMENT_NAME)) {
-        segment(HexFormat.fromHexDigitsToLong(name));
-      } else if (path(name).equals(Log.scratchFolder(log))) {
-        disk.delete(path(name));
-      }
+    this.archive = archive;
+    epochsOn(disk, log).forEach(this::segment);
+    if (!disk.list(Log.scratchFolder(log)).isEmpty()) {
+      disk.delete(Log.scratchFolder(log));
     }
+  }
+
+  static List<Long> epochsOn(Disk disk, int log) {
+    return disk.list("log/" + log).stream()
+        .filter(name -> name.matches(SEGMENT_NAME))
+        .map(HexFormat::fromHexDigitsToLong)
+        .toList();
   }
 
   SegmentFiles segment(long epoch) {
@@ -61,14 +67,23 @@ final class LogFolder {
       if (epoch == openEpoch) {
         files.sweep(Math.min(chain.trimOffset(), files.savedHeadOffset()));
       } else if (chained.contains(epoch)) {
-        files.sweep(chain.trimOffset());
-      } else if (Segment.generation(epoch) <= Segment.generation(openEpoch)) {
+        files.sweep(archive.needs(epoch) ? 0 : chain.trimOffset());
+      } else if (Segment.generation(epoch) < Segment.generation(openEpoch)) {
+        deleteSealed(epoch);
+      } else if (Segment.generation(epoch) == Segment.generation(openEpoch)) {
         delete(epoch);
       }
     }
   }
 
-  void delete(long epoch) {
+  /** Files that cannot be deleted yet go once the chain has been trimmed past their segment. */
+  void deleteSealed(long epoch) {
+    if (!archive.needs(epoch)) {
+      delete(epoch);
+    }
+  }
+
+  private void delete(long epoch) {
     SegmentFiles files = segments.get(epoch);
     if (files != null && !files.isSavingHead()) {
       segments.remove(epoch);

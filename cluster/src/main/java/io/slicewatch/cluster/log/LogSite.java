@@ -28,10 +28,11 @@ final class LogSite {
       NodeServices services,
       ClusterMap map,
       int log,
-      Function<ClusterMap, LogOwner> owners) {
+      Function<ClusterMap, LogOwner> owners,
+      LogArchive archive) {
     this.services = services;
     this.context = context;
-    this.folder = new LogFolder(context.disk(), log);
+    this.folder = new LogFolder(context.disk(), log, archive);
     this.owners = owners;
     this.backoff = new FailoverBackoff(context);
     this.map = map;

@@ -14,6 +14,7 @@ final class OpenCopy {
 
   private final Segment segment;
   private final SegmentFiles files;
+  private final LogArchive archive;
   private final UncommittedTail tail;
   private Head head;
   private long synced;
@@ -27,9 +28,10 @@ final class OpenCopy {
   private Runnable onSynced = () -> {};
 
   /** Writes the start of a segment, and calls back once it is durable. */
-  OpenCopy(SegmentFiles files, Prepare start, Runnable done) {
+  OpenCopy(SegmentFiles files, LogArchive archive, Prepare start, Runnable done) {
     this.segment = start.segment();
     this.files = files;
+    this.archive = archive;
     this.head = start.head();
     this.tail = new UncommittedTail(segment.firstOffset());
     start.tail().forEach(this::write);
@@ -42,7 +44,7 @@ final class OpenCopy {
         };
     long follows = start.origin().chain().open().epoch();
     files.saveOpening(new Opening(segment, follows, tail.end(), start.origin()), written);
-    files.sync(() -> files.saveHead(start.head(), written));
+    files.sync(() -> files.saveHead(start.head(), LogArchive.NONE, written));
   }
 
   Segment segment() {
@@ -82,7 +84,7 @@ final class OpenCopy {
     head = newer;
     if (!savingHead) {
       savingHead = true;
-      files.saveHead(newer, () -> savingHead = false);
+      files.saveHead(newer, archive, () -> savingHead = false);
     }
   }
 

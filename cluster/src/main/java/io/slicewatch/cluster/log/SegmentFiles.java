@@ -100,16 +100,17 @@ final class SegmentFiles {
     return Objects.requireNonNullElse(chunks.higherKey(offset), Long.MAX_VALUE);
   }
 
-  void saveHead(Head head, Runnable done) {
+  /** Writes a head, once the archive has synced the entries before it. */
+  void saveHead(Head head, LogArchive archive, Runnable done) {
     headsInFlight++;
-    disk.replace(
-        folder + "/head",
-        format.whole(head.offset(), head.offset(), head.state()),
+    Runnable saved =
         () -> {
           headsInFlight--;
           savedHeadOffset = head.offset();
           done.run();
-        });
+        };
+    byte[] record = format.whole(head.offset(), head.offset(), head.state());
+    archive.whenSynced(() -> disk.replace(folder + "/head", record, saved));
   }
 
   void saveOpening(Opening opening, Runnable done) {

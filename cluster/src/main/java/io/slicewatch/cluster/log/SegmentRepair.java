@@ -115,7 +115,7 @@ final class SegmentRepair {
         }
       }
     }
-    covered.stream().filter(epoch -> !mine.contains(epoch)).forEach(site.folder()::delete);
+    covered.stream().filter(epoch -> !mine.contains(epoch)).forEach(site.folder()::deleteSealed);
     covered.retainAll(mine);
     ranges.keySet().retainAll(mine);
     Voucher word = site.voucher();

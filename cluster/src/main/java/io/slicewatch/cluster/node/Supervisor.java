@@ -162,12 +162,12 @@ final class Supervisor {
     var _ = own.listen(Protocol.standbyFor(log), parked);
     KeptWriter writer = new KeptWriter(own, services, log, keeping);
     return new LogActor(
-            own,
-            services,
-            first,
-            log,
-            current -> new Lane(own, services, current, log, parked).keepingEventsIn(writer))
-        .whenStopped(writer::stop);
+        own,
+        services,
+        first,
+        log,
+        current -> new Lane(own, services, current, log, parked).keepingEventsIn(writer),
+        writer);
   }
 
   /** A folder goes at the second sweep that finds it, when its actor has had time to stop. */
@@ -187,10 +187,18 @@ final class Supervisor {
           && !kept.contains(new Address(self, kind, Long.parseLong(name)))) {
         String folder = parent + "/" + name;
         found.add(folder);
-        if (unwanted.contains(folder)) {
+        if (unwanted.contains(folder) && !hasEventsToKeep(kind, Long.parseLong(name))) {
           context.disk().delete(folder);
         }
       }
     }
+  }
+
+  /** Whether a folder is a lane's, whose last entries the {@link EventKeeper} has yet to copy. */
+  private boolean hasEventsToKeep(Address.Kind kind, long id) {
+    return kind == Address.Kind.LOG
+        && map != null
+        && running.contains(EventKeeper.address(self))
+        && map.lanes().stream().anyMatch(lane -> lane.id() == id && keeping.needsSegments(lane));
   }
 }

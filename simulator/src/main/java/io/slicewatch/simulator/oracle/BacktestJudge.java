@@ -50,6 +50,10 @@ public final class BacktestJudge {
 
   /** Call it before the first event. */
   public void startKeeping() {
+    EventRetention.of(cluster.map().settings())
+        .beforeChangeAt(cluster.world().trueTimeNs())
+        .forEach(
+            (key, value) -> operator.await(OperatorRequest.SetValue.of(key, value.toString())));
     String ageNs = Long.toString(KEPT_FOR.toNanos());
     operator.await(OperatorRequest.SetValue.of(EventRetention.AGE_KEY, ageNs));
     cluster.world().runFor(PATIENCE);
@@ -72,7 +76,7 @@ public final class BacktestJudge {
     Invariant.BACKTEST_AGREES.require(
         isWhole || mayHaveHoles,
         () ->
-            "no disk failed, but of %d to %d only %s is kept".formatted(keptFromNs, untilNs, kept));
+            "no disk was full, but of %d to %d only %s is kept".formatted(keptFromNs, untilNs, kept));
     for (Tenant tenant : tenants) {
       if (tenant.fate() != Tenant.Fate.EDITED) {
         List<Verdict> found = new ArrayList<>();
