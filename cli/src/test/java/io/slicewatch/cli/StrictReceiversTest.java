@@ -90,9 +90,13 @@ class StrictReceiversTest {
     assertThat(other.count("violations")).isEqualTo(150);
     assertThat(slicewatch("destinations", "list", "--cluster", node).outIfOk()).contains(refused);
     assertThat(client.status().path("warnings").toString())
-        .contains("picky has missed verdicts")
+        .contains("the destination picky")
         .doesNotContain("small");
+
+    other.judge = _ -> 204;
     add("picky", "--webhook", other.url());
+    eventually(() -> other.got(disliked.get()), taken -> taken);
+    assertThat(other.count("violations")).isEqualTo(151);
     eventually(() -> client.status().path("warnings").toString(), all -> !all.contains("picky"));
   }
 

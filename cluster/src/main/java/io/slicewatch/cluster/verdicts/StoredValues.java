@@ -14,7 +14,7 @@ final class StoredValues {
   private static final byte FORMAT = 2;
   private static final int MAX_KEY_CHARS = 256;
   private static final int MAX_VALUE_BYTES = 64 << 10;
-  private static final int MAX_TOTAL_BYTES = 2 << 20;
+  private static final int MAX_TOTAL_BYTES = 4 << 20;
 
   private final TreeMap<String, byte[]> values = new TreeMap<>();
 
@@ -49,7 +49,7 @@ final class StoredValues {
             .mapToLong(other -> (long) other.getKey().length() + other.getValue().length)
             .sum();
     return value != null && otherBytes + value.length > MAX_TOTAL_BYTES
-        ? Optional.of("the stored values would exceed 2 MiB in all")
+        ? Optional.of("the stored values would exceed 4 MiB in all")
         : Optional.empty();
   }
 

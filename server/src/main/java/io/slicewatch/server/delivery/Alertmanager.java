@@ -54,6 +54,9 @@ final class Alertmanager implements Receiver {
   /** How many reminders apart a rule's grouped alerts of suspects or mass loss are. */
   private static final int REMINDERS_BETWEEN_DOUBTS = 6;
 
+  /** With this many alerts refused in one reminder, it is taken to refuse all, and is spared. */
+  private static final int MAX_REFUSALS = 20;
+
   private static final class Alert {
     final Map<String, String> labels = new TreeMap<>();
     final Map<String, String> annotations = new TreeMap<>();
@@ -256,19 +259,27 @@ final class Alertmanager implements Receiver {
 
   @Override
   public void remind() throws PostFailure, InterruptedException {
-    repeat(List.copyOf(firing.values()), this::postFiring);
+    List<PostFailure> refusals = new ArrayList<>();
+    if (repeat(List.copyOf(firing.values()), this::postFiring, refusals).isEmpty()
+        && !refusals.isEmpty()) {
+      // It has had none of them, so none gets older.
+      throw refusals.getFirst();
+    }
     remindersSinceStart = Math.min(remindersSinceStart + 1, AlertLifetime.LEAST_REMINDERS);
     lifetime.reminded(firing.values().stream().mapToInt(alert -> alert.age).max().orElse(0));
     firing.values().removeIf(alert -> ++alert.age >= lifetime.reminders());
     lastOfGroups.values().removeIf(alert -> !mustWait(alert));
     List<Alert> due = savedUp.values().stream().filter(alert -> !mustWait(alert)).toList();
     willFire(due);
-    repeat(due, this::postFiring);
-    due.forEach(this::fired);
+    repeat(due, this::postFiring, refusals).forEach(this::fired);
     endWithdrawnGroups();
-    repeat(List.copyOf(ending), resolved -> post(List.of(), resolved));
+    // An alert whose end is refused is no longer sent, and so ends by itself a little later.
+    repeat(List.copyOf(ending), resolved -> post(List.of(), resolved), refusals);
     ending.clear();
     violations.reminded(lifetime.reminders());
+    if (!refusals.isEmpty()) {
+      throw refusals.getFirst();
+    }
   }
 
   @Override
@@ -299,20 +310,27 @@ final class Alertmanager implements Receiver {
   }
 
   /**
-   * The like of each was accepted before, so a refusal is most likely about their size together.
+   * Posts alerts in as many parts as it takes, and returns those that were accepted. One that is
+   * refused alone for what it holds is added to the refusals, and keeps back no other.
    */
-  private static void repeat(List<Alert> alerts, Call call)
+  private static List<Alert> repeat(List<Alert> alerts, Call call, List<PostFailure> refusals)
       throws PostFailure, InterruptedException {
     try {
       if (!alerts.isEmpty()) {
         call.post(alerts);
       }
+      return alerts;
     } catch (PostFailure failure) {
-      if (alerts.size() == 1 || !failure.isRefusal()) {
+      if (!failure.blamesContent() || refusals.size() == MAX_REFUSALS) {
         throw failure;
+      } else if (alerts.size() == 1) {
+        refusals.add(failure);
+        return List.of();
       }
-      repeat(alerts.subList(0, alerts.size() / 2), call);
-      repeat(alerts.subList(alerts.size() / 2, alerts.size()), call);
+      int half = alerts.size() / 2;
+      List<Alert> accepted = new ArrayList<>(repeat(alerts.subList(0, half), call, refusals));
+      accepted.addAll(repeat(alerts.subList(half, alerts.size()), call, refusals));
+      return accepted;
     }
   }
 

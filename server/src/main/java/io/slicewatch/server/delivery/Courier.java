@@ -47,8 +47,12 @@ final class Courier implements Runnable {
   private final Supplier<Receiver> receivers;
   private final Supplier<TroubleWatch.Look> troubles;
   private final Predicate<VerdictBatch> isMuted;
+  private final RefusedVerdicts refused;
   private @Nullable DeliveryProgress saved;
+
+  /** Of the verdicts before this cursor, only those in {@link #refused} are still to be sent. */
   private long settled;
+
   private long told;
 
   /** The backlog knows of the verdicts that expired or were lost before this cursor. */
@@ -63,11 +67,13 @@ final class Courier implements Runnable {
   Courier(
       VerdictLog log,
       Destination destination,
+      RefusedVerdicts refused,
       Supplier<Receiver> receivers,
       Supplier<TroubleWatch.Look> troubles,
       Predicate<VerdictBatch> isMuted) {
     this.log = log;
     this.destination = destination;
+    this.refused = refused;
     this.receivers = receivers;
     this.troubles = troubles;
     this.isMuted = isMuted;
@@ -110,6 +116,7 @@ final class Courier implements Runnable {
     problem = null;
     DeliveryBacklog backlog =
         new DeliveryBacklog(destination.subject(), settled, SHARE_BYTES, this::lost);
+    takeOverRefused(backlog, receiver);
     Pacing pacing = new Pacing(backlog);
     long remindedNanos = System.nanoTime();
     gather(backlog, receiver);
@@ -122,14 +129,58 @@ final class Courier implements Runnable {
       long notBeforeNanos = System.nanoTime() + pause.toNanos();
       if (System.nanoTime() - remindedNanos >= REMIND_EVERY.toNanos()) {
         remind(receiver);
+        dropExpired(backlog);
         remindedNanos = System.nanoTime();
       }
-      long handedOver = Math.min(sent, backlog.settledUpTo());
+      long handedOver = Math.min(sent, backlog.triedUpTo());
       receiver.sentUpTo(handedOver);
-      told = Math.max(told, receiver.toldUpTo(handedOver));
-      settled = receiver.settledUpTo(handedOver);
+      told = Math.max(told, receiver.toldUpTo(Math.min(handedOver, backlog.oldestRefused().orElse(sent))));
+      long wanted = Math.max(settled, receiver.settledUpTo(handedOver));
+      settled = refused.write(backlog.waitingBefore(wanted)) ? wanted : settled;
       save();
       Thread.sleep(Duration.ofNanos(Math.max(0, notBeforeNanos - System.nanoTime())));
+    }
+  }
+
+  /** Adds what an earlier courier left behind its cursor. */
+  private void takeOverRefused(DeliveryBacklog backlog, Receiver receiver) {
+    List<RefusedVerdicts.Place> gone = new ArrayList<>();
+    for (RefusedVerdicts.Place place : refused.read()) {
+      // A destination of the same name may have left it, or the cursor may not have passed it.
+      if (place.cursor() < destination.from() || place.from() >= settled) {
+        continue;
+      }
+      Verdict verdict = refused.find(place);
+      Subject subject = verdict == null ? null : destination.subjectOf(verdict);
+      if (verdict == null) {
+        gone.add(place);
+      } else if (subject != null) {
+        if (subject == Subject.WITHDRAWALS) {
+          receiver.withdrawn(verdict, place.cursor());
+        }
+        backlog.addRefused(subject, verdict, place);
+      }
+    }
+    if (!gone.isEmpty()) {
+      long from = gone.getFirst().from();
+      long next = gone.getLast().cursor() + 1;
+      String summary =
+          "some verdicts from cursor %d to %d were refused until they left the log"
+              .formatted(from, next);
+      backlog.lose(new Loss("expired", from, next, null, summary));
+    }
+  }
+
+  private void dropExpired(DeliveryBacklog backlog) {
+    try {
+      backlog
+          .oldestRefused()
+          .ifPresent(
+              oldest ->
+                  backlog.dropExpired(
+                      log.read(VerdictMessage.Read.peek(oldest, 0))::unexpiredFrom));
+    } catch (HttpFailure unavailable) {
+      LOG.debug("{} will look again for what has expired: {}", destination, unavailable.getMessage());
     }
   }
 
@@ -154,7 +205,9 @@ final class Courier implements Runnable {
           anyVerdict = true;
         }
         boolean isForOthers = false;
-        for (byte[] batch : page.batches()) {
+        for (int i = 0; i < page.batches().size(); i++) {
+          byte[] batch = page.batches().get(i);
+          backlog.reach(page.offsets().get(i));
           isForOthers = !take(batch, page, backlog, receiver) && !VerdictBatch.isSmall(batch);
           anyVerdict = true;
         }
@@ -232,13 +285,23 @@ final class Courier implements Runnable {
         problem = backlog.holdsRefused() ? problem : null;
         return pacing.pause();
       } catch (PostFailure failure) {
-        failed(String.valueOf(failure.getMessage()));
+        failed(whyFailed(notification, backlog, failure));
         if (pacing.failed(failure, System.nanoTime())) {
           return pacing.pause();
         }
         Thread.sleep(pacing.pause());
       }
     }
+  }
+
+  private static String whyFailed(
+      Notification notification, DeliveryBacklog backlog, PostFailure failure) {
+    if (!backlog.isRetryingLoneFailures() || !failure.blamesContent()) {
+      return String.valueOf(failure.getMessage());
+    }
+    Verdict first = notification.groups().getFirst().verdicts().getFirst();
+    return "verdict %s of rule %s is refused: %s"
+        .formatted(first.id(), first.rule().name(), failure.getMessage());
   }
 
   private void remind(Receiver receiver) throws InterruptedException {

@@ -2,6 +2,7 @@ package io.slicewatch.server.delivery;
 
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.map.Settings;
 import io.slicewatch.cluster.verdicts.VerdictBatch;
 import io.slicewatch.server.api.ClusterAccess;
@@ -94,6 +95,8 @@ public final class Couriers {
         new Courier(
             log,
             destination,
+            new RefusedVerdicts(
+                log, destination.name(), () -> cluster.map().level() >= Release.THIRD_LEVEL),
             () -> Receiver.of(destination, log, clusterId, console, this::isMuted),
             () -> watch.look(cluster),
             this::isMuted);

@@ -1,6 +1,7 @@
 package io.slicewatch.server.delivery;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictId;
@@ -14,7 +15,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -28,9 +31,8 @@ import org.jspecify.annotations.Nullable;
  * rule and tried in ever smaller parts, in turn with the new ones, which so never wait for long.
  * Those that have failed alone may do so for ever, and come last.
  *
- * <p>A verdict is given up only if the receiver keeps blaming it alone, has taken another verdict
- * since it first did, and takes an empty test in between. One that is busy or down, or has a wrong
- * address or token, loses nothing.
+ * <p>No verdict is given up while the log has it. If the receiver keeps blaming one alone, and has
+ * taken another since it first did, it is told so, since a person may have to act.
  *
  * <p>A withdrawal waits for its violation, if that is still to be spelt out.
  */
@@ -39,8 +41,11 @@ final class DeliveryBacklog {
   private static final int LISTED_IN_ALL = 1000;
   private static final int MAX_LOSSES = 20;
 
-  /** Before the test, and again after it: so one bad replica of a few does not lose a verdict. */
-  private static final int REFUSALS_AROUND_TEST = 3;
+  /** So one bad replica of a few rarely leads to a notice. */
+  private static final int REFUSALS_BEFORE_NOTICE = 3;
+
+  /** The cause in that notice. Its verdict is still tried, unlike those of other causes. */
+  private static final String REFUSED = "refused";
 
   /** A verdict over this size that is refused alone is tried again without its evidence. */
   private static final int LARGE_VERDICT_BYTES = 8 << 10;
@@ -56,15 +61,20 @@ final class DeliveryBacklog {
   /** A verdict that will be spelt out, and stands for {@code count} of its rule. */
   private static final class Entry {
     final VerdictId id;
+    final long cursor;
     byte[] verdict;
     long count = 1;
     boolean wasBlamed;
     boolean othersPassed;
-    int refusalsSinceOthersPassed;
-    @Nullable Verdict withdrawal;
 
-    Entry(Verdict verdict) {
+    /** Those since {@link #othersPassed}. */
+    int refusals;
+
+    @Nullable Entry withdrawal;
+
+    Entry(Verdict verdict, long cursor) {
       this.id = verdict.id();
+      this.cursor = cursor;
       this.verdict = verdict.toBytes();
     }
   }
@@ -81,6 +91,15 @@ final class DeliveryBacklog {
 
     List<Entry> part() {
       return entries.subList(0, Math.min(partSize, entries.size()));
+    }
+
+    /** Has the first entry stand for the verdicts that some entries only count. */
+    void countWithFirst(List<Entry> others) {
+      for (Entry other : others) {
+        long counted = other.count - 1;
+        other.count = 1;
+        entries.getFirst().count += counted;
+      }
     }
   }
 
@@ -118,7 +137,6 @@ final class DeliveryBacklog {
   /** No pile has more entries than this, which saves a storm from searching for the longest. */
   private int longestPile;
 
-  private boolean owesTest;
   private boolean lossesWereRefused;
   private boolean lossesWereBlamed;
   private boolean othersPassedLosses;
@@ -141,11 +159,11 @@ final class DeliveryBacklog {
     this.onLoss = onLoss;
   }
 
-  /** Adds a verdict from the page at {@link #cursor}, and decodes it only if it is kept. */
+  /** Adds a verdict from the batch at {@link #cursor}, and decodes it only if it is kept. */
   void add(Subject subject, String rule, Supplier<Verdict> verdict) {
     List<Entry> entries = pile(new Queue(subject, null), rule, cursor).entries;
     if (entries.isEmpty() || (entries.size() < LISTED_FOR_A_RULE && makeRoom(entries))) {
-      list(subject, verdict.get(), entries);
+      list(subject, new Entry(verdict.get(), cursor), entries);
     } else {
       entries.getLast().count++;
     }
@@ -174,16 +192,32 @@ final class DeliveryBacklog {
 
   /** Adds a withdrawal, which is spelt out after its violation if that is still to be sent. */
   void addWithdrawal(Verdict withdrawal) {
-    Entry violation = waitingViolations.get(withdrawal.withdraws());
-    if (violation == null || violation.withdrawal != null) {
+    if (!waitsForViolation(withdrawal, cursor)) {
       add(Subject.WITHDRAWALS, withdrawal.rule().name(), () -> withdrawal);
-    } else {
-      violation.withdrawal = withdrawal;
     }
   }
 
-  private void list(Subject subject, Verdict verdict, List<Entry> entries) {
-    Entry entry = new Entry(verdict);
+  private boolean waitsForViolation(Verdict withdrawal, long itsCursor) {
+    Entry violation = waitingViolations.get(withdrawal.withdraws());
+    if (violation == null) {
+      return false;
+    }
+    Entry entry = new Entry(withdrawal, itsCursor);
+    violation.withdrawal = requireNonNullElse(violation.withdrawal, entry);
+    return violation.withdrawal.id.equals(entry.id);
+  }
+
+  /** Takes over a verdict from an earlier courier's {@link #waitingBefore}, in that order. */
+  void addRefused(Subject subject, Verdict verdict, RefusedVerdicts.Place place) {
+    if (subject != Subject.WITHDRAWALS || !waitsForViolation(verdict, place.cursor())) {
+      Entry entry = new Entry(verdict, place.cursor());
+      entry.count = place.count();
+      Pile pile = pile(new Queue(subject, REJOINED), verdict.rule().name(), place.from());
+      list(subject, entry, pile.entries);
+    }
+  }
+
+  private void list(Subject subject, Entry entry, List<Entry> entries) {
     entries.add(entry);
     listed++;
     longestPile = Math.max(longestPile, entries.size());
@@ -196,12 +230,18 @@ final class DeliveryBacklog {
   /** Notes verdicts that will not be delivered, of which the receiver is then told. */
   void lose(Loss loss) {
     onLoss.accept(loss);
+    tell(loss);
+  }
+
+  private void tell(Loss loss) {
     if (losses.size() < MAX_LOSSES) {
       losses.add(loss);
     } else {
-      long from = Math.min(loss.from(), losses.removeLast().from());
-      losses.add(
-          new Loss(loss.cause(), from, loss.next(), null, "more verdicts were not delivered"));
+      Loss last = losses.removeLast();
+      String cause = loss.cause().equals(REFUSED) ? last.cause() : loss.cause();
+      long from = Math.min(loss.from(), last.from());
+      long next = Math.max(loss.next(), last.next());
+      losses.add(new Loss(cause, from, next, null, "more verdicts were not delivered"));
     }
     queues.putIfAbsent(LOSSES, Map.of());
   }
@@ -215,13 +255,38 @@ final class DeliveryBacklog {
     cursor = Math.max(cursor, next);
   }
 
-  /** The cursor before which nothing waits here. */
-  long settledUpTo() {
-    long settled = losses.stream().mapToLong(Loss::from).reduce(cursor, Math::min);
-    return queues.values().stream()
-        .flatMap(piles -> piles.values().stream())
+  /** The cursor before which all has been tried, and no loss is still to be told. */
+  long triedUpTo() {
+    long told =
+        losses.stream()
+            .filter(loss -> !loss.cause().equals(REFUSED))
+            .mapToLong(Loss::from)
+            .reduce(cursor, Math::min);
+    return pilesOf(queue -> queue.refusedRule == null)
         .mapToLong(pile -> pile.from)
-        .reduce(settled, Math::min);
+        .reduce(told, Math::min);
+  }
+
+  /** What a courier that starts at a cursor would miss, in the log's order. */
+  List<RefusedVerdicts.Place> waitingBefore(long end) {
+    List<RefusedVerdicts.Place> places = new ArrayList<>();
+    for (Pile pile : pilesOf(_ -> true).filter(each -> each.from < end).toList()) {
+      for (Entry entry : pile.entries) {
+        places.add(placeOf(entry, pile));
+        if (entry.withdrawal != null) {
+          places.add(placeOf(entry.withdrawal, pile));
+        }
+      }
+    }
+    // It reads again those from the cursor on, but not the earlier ones that they count.
+    places.removeIf(place -> place.cursor() >= end && place.count() == 1);
+    places.sort(Comparator.comparingLong(RefusedVerdicts.Place::cursor));
+    return places;
+  }
+
+  private static RefusedVerdicts.Place placeOf(Entry entry, Pile pile) {
+    long from = entry.count == 1 ? entry.cursor : Math.min(entry.cursor, pile.from);
+    return new RefusedVerdicts.Place(entry.id.low(), entry.cursor, entry.count, from);
   }
 
   boolean holdsRefused() {
@@ -230,12 +295,12 @@ final class DeliveryBacklog {
 
   /** Whether the notification from {@link #next} has been refused before, in whole or in part. */
   boolean isRetrying() {
-    return sending == null || wasRefused(sending);
+    return wasRefused(requireNonNull(sending));
   }
 
-  /** Whether it has only verdicts that have failed alone, or is the test that follows one. */
+  /** Whether it has only verdicts that have failed alone. */
   boolean isRetryingLoneFailures() {
-    return sending == null || sending.failedAlone;
+    return requireNonNull(sending).failedAlone;
   }
 
   /** Keeps back what has been refused like the last notification. All else goes on. */
@@ -269,11 +334,6 @@ final class DeliveryBacklog {
    * or {@link #refused}.
    */
   @Nullable Notification next(long nowNanos) {
-    if (owesTest) {
-      owesTest = false;
-      sending = null;
-      return new Notification(main.subject, cursor, cursor, List.of(), List.of());
-    }
     Queue queue =
         queues.keySet().stream()
             .filter(one -> isDue(one, nowNanos))
@@ -307,14 +367,12 @@ final class DeliveryBacklog {
   }
 
   void accepted() {
-    Queue taken = sending;
+    Queue taken = requireNonNull(sending);
     if (LOSSES.equals(taken)) {
       forgetLosses();
-    } else if (taken != null) {
+    } else {
       othersPassedLosses = lossesWereBlamed;
-      // A receiver may pass over other subjects, and take them whatever is wrong with it.
-      entriesOf(queue -> taken.subject == main.subject || queue.subject != main.subject)
-          .forEach(entry -> entry.othersPassed |= entry.wasBlamed);
+      entriesOf(_ -> true).forEach(entry -> entry.othersPassed |= entry.wasBlamed);
     }
     newHeldUntilNanos = null;
     turnsBeforeLoneIsDue = 0;
@@ -344,27 +402,25 @@ final class DeliveryBacklog {
    * @param blamesContent whether the receiver's answer can be about what the notification holds
    */
   void refused(String why, boolean blamesContent) {
-    if (sending == null || !blamesContent) {
-      othersPassedLosses = false;
-      entriesOf(_ -> true)
-          .forEach(entry -> {
-            entry.othersPassed = false;
-            entry.refusalsSinceOthersPassed = 0;
-          });
-    }
+    othersPassedLosses &= blamesContent;
     if (LOSSES.equals(sending)) {
       lossesRefused(blamesContent);
     }
-    boolean wasOnePile = sending != null && queues.getOrDefault(sending, Map.of()).size() == 1;
+    boolean wasOnePile = queues.getOrDefault(requireNonNull(sending), Map.of()).size() == 1;
     endTurn((queue, rule, pile) -> {
       int tried = pile.part().size();
       pile.part().forEach(entry -> entry.wasBlamed |= blamesContent);
       pile.partSize = Math.max(1, tried / 2);
+      // So they go with the first part that passes, and wait behind no verdict that never does.
+      pile.countWithFirst(pile.entries);
       boolean wasAlone = tried == 1 && wasOnePile && queue.refusedRule != null;
       if (wasAlone && !queue.failedAlone) {
         Pile alone = new Pile(pile.from);
         alone.partSize = 1;
         alone.entries.add(pile.entries.removeFirst());
+        if (!pile.entries.isEmpty()) {
+          pile.countWithFirst(alone.entries);
+        }
         refusedAlone(alone, why, blamesContent);
         keep(new Queue(queue.subject, rule, true), rule, alone);
       } else if (wasAlone) {
@@ -386,16 +442,20 @@ final class DeliveryBacklog {
 
   private void forgetLosses() {
     losses.clear();
+    queues.remove(LOSSES);
     lossesWereRefused = false;
     lossesWereBlamed = false;
     othersPassedLosses = false;
   }
 
   private Stream<Entry> entriesOf(Predicate<Queue> wanted) {
+    return pilesOf(wanted).flatMap(pile -> pile.entries.stream());
+  }
+
+  private Stream<Pile> pilesOf(Predicate<Queue> wanted) {
     return queues.entrySet().stream()
         .filter(queue -> wanted.test(queue.getKey()))
-        .flatMap(queue -> queue.getValue().values().stream())
-        .flatMap(pile -> pile.entries.stream());
+        .flatMap(queue -> queue.getValue().values().stream());
   }
 
   private interface PileAction {
@@ -403,11 +463,9 @@ final class DeliveryBacklog {
   }
 
   private void endTurn(PileAction action) {
-    Queue queue = sending;
-    Map<String, Pile> piles = queue == null ? null : queues.remove(queue);
-    if (queue != null && piles != null) {
-      piles.forEach((rule, pile) -> action.apply(queue, rule, pile));
-    }
+    Queue queue = requireNonNull(sending);
+    Map<String, Pile> piles = requireNonNullElse(queues.remove(queue), Map.of());
+    piles.forEach((rule, pile) -> action.apply(queue, rule, pile));
     if (!losses.isEmpty()) {
       queues.putIfAbsent(LOSSES, Map.of());
     }
@@ -415,34 +473,55 @@ final class DeliveryBacklog {
 
   private void refusedAlone(Pile pile, String why, boolean blamesContent) {
     Entry entry = pile.entries.removeFirst();
+    pile.entries.addLast(entry);
     if (blamesContent && entry.verdict.length > LARGE_VERDICT_BYTES) {
       bytes -= entry.verdict.length;
       entry.verdict = withoutEvidence(Verdict.fromBytes(entry.verdict)).toBytes();
       bytes += entry.verdict.length;
     }
-    if (!entry.othersPassed) {
-      pile.entries.addLast(entry);
-    } else if (++entry.refusalsSinceOthersPassed < 2 * REFUSALS_AROUND_TEST) {
-      owesTest = entry.refusalsSinceOthersPassed == REFUSALS_AROUND_TEST;
-      pile.entries.addFirst(entry);
-    } else {
-      giveUp(entry, pile, why);
+    if (blamesContent && entry.othersPassed && ++entry.refusals == REFUSALS_BEFORE_NOTICE) {
+      String summary =
+          "verdict %s of rule %s is refused, and is tried again while it is stored: %s"
+              .formatted(entry.id, Verdict.fromBytes(entry.verdict).rule().name(), why);
+      tell(new Loss(REFUSED, pile.from, cursor, entry.id.toString(), summary));
     }
   }
 
-  private void giveUp(Entry entry, Pile pile, String why) {
-    forget(entry, pile);
-    Verdict verdict = Verdict.fromBytes(entry.verdict);
-    String others = "";
-    if (!pile.entries.isEmpty()) {
-      pile.entries.getLast().count += entry.count - 1;
-    } else if (entry.count > 1) {
-      others = " and " + (entry.count - 1) + " more";
+  /** The cursor of the oldest verdict that has been refused, if one has. */
+  OptionalLong oldestRefused() {
+    return entriesOf(queue -> queue.refusedRule != null).mapToLong(entry -> entry.cursor).min();
+  }
+
+  /**
+   * Gives up the refused verdicts that have left the log, and reports that.
+   *
+   * @param unexpiredFrom gives the cursor from which the log has all of a rule's verdicts
+   */
+  void dropExpired(ToLongFunction<String> unexpiredFrom) {
+    for (Queue queue : List.copyOf(queues.keySet())) {
+      if (queue.refusedRule != null) {
+        Map<String, Pile> piles = requireNonNull(queues.get(queue));
+        piles.forEach((rule, pile) -> dropBefore(unexpiredFrom.applyAsLong(rule), rule, pile));
+        if (piles.values().removeIf(pile -> pile.entries.isEmpty()) && piles.isEmpty()) {
+          queues.remove(queue);
+        }
+      }
     }
+  }
+
+  private void dropBefore(long end, String rule, Pile pile) {
+    List<Entry> expired = pile.entries.stream().filter(entry -> entry.cursor < end).toList();
+    if (expired.isEmpty()) {
+      return;
+    }
+    pile.entries.removeAll(expired);
+    expired.forEach(entry -> forget(entry, pile));
+    long count = expired.stream().mapToLong(entry -> entry.count).sum();
     String summary =
-        "verdict %s%s of rule %s was refused: %s"
-            .formatted(verdict.id(), others, verdict.rule().name(), why);
-    lose(new Loss("refused", pile.from, cursor, verdict.id().toString(), summary));
+        "verdict %s%s of rule %s was refused until it left the log"
+            .formatted(expired.getFirst().id, count > 1 ? " and " + (count - 1) + " more" : "", rule);
+    lose(new Loss("expired", pile.from, end, null, summary));
+    pile.from = end;
   }
 
   /** Puts what is left of a pile in a queue, behind what is there. */
@@ -476,9 +555,13 @@ final class DeliveryBacklog {
     listed--;
     bytes -= entry.verdict.length;
     waitingViolations.remove(entry.id, entry);
+    boolean wasInNotice = losses.removeIf(loss -> entry.id.toString().equals(loss.id()));
+    if (wasInNotice && losses.isEmpty()) {
+      forgetLosses();
+    }
     if (entry.withdrawal != null) {
       Queue withdrawals = new Queue(Subject.WITHDRAWALS, null);
-      String rule = entry.withdrawal.rule().name();
+      String rule = Verdict.fromBytes(entry.withdrawal.verdict).rule().name();
       list(Subject.WITHDRAWALS, entry.withdrawal, pile(withdrawals, rule, pile.from).entries);
     }
   }

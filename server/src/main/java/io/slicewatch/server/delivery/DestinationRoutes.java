@@ -189,6 +189,7 @@ public final class DestinationRoutes {
         OperatorRequest.SetValue.of(Destination.key(name), null), OperatorReply.Done.class);
     log.put(Destination.key(name), null);
     log.put(StoredAlerts.key(name), null);
+    log.put(RefusedVerdicts.key(name), null);
     return Answer.json(Map.of("message", "Removed the destination " + name + "."));
   }
 

@@ -5,8 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One call to a receiver. With neither groups nor losses, it only tests whether the receiver takes
- * anything at all.
+ * One call to a receiver.
  *
  * @param from a cursor at or before the first of its verdicts
  * @param next a cursor after the last
@@ -25,7 +24,8 @@ record Notification(Subject subject, long from, long next, List<Group> groups, L
   }
 
   /**
-   * Verdicts between two cursors that will not be delivered.
+   * Verdicts between two cursors that will not be delivered, or one that the receiver keeps
+   * refusing.
    *
    * @param cause {@code refused}, {@code expired}, {@code lost} or {@code unreadable}
    * @param id the verdict that was refused

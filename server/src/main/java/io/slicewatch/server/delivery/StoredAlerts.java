@@ -14,7 +14,7 @@ import java.util.zip.InflaterInputStream;
  * JSON.
  */
 final class StoredAlerts {
-  /** With the most destinations, the log's 2 MiB of values still has room for their cursors. */
+  /** With the most destinations, the log's values still have room for their cursors. */
   private static final int MAX_BYTES = 8 << 10;
 
   /**

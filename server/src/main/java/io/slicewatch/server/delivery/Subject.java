@@ -10,7 +10,7 @@ enum Subject {
   WITHDRAWALS,
   /** Every kind of inconclusive verdict, for a destination that asked for exactly those. */
   INCONCLUSIVE,
-  /** Verdicts that the destination should have had, and will not get. */
+  /** Verdicts that the destination should have had, and refuses or will not get. */
   UNDELIVERED;
 
   /** The name that a receiver sees. */

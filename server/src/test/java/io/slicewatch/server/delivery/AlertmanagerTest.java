@@ -1,6 +1,7 @@
 package io.slicewatch.server.delivery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import com.sun.net.httpserver.HttpServer;
 import io.slicewatch.engine.Verdict;
@@ -33,13 +34,20 @@ class AlertmanagerTest {
   private final HttpServer server =
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
   private final Set<VerdictId> muted = ConcurrentHashMap.newKeySet();
+  private final Set<String> refused = ConcurrentHashMap.newKeySet();
   private Receiver receiver;
 
   AlertmanagerTest() throws IOException {
     server.createContext(
         "/",
         exchange -> {
-          for (JsonNode alert : Answer.JSON.readTree(exchange.getRequestBody().readAllBytes())) {
+          JsonNode alerts = Answer.JSON.readTree(exchange.getRequestBody().readAllBytes());
+          if (alerts.findValuesAsString("id").stream().anyMatch(refused::contains)) {
+            exchange.sendResponseHeaders(400, -1);
+            exchange.close();
+            return;
+          }
+          for (JsonNode alert : alerts) {
             notified.putIfAbsent(alert.path("labels"), alert);
             if (alert.has("endsAt")) {
               resolved.add(alert.at("/labels/id").asString());
@@ -105,6 +113,19 @@ class AlertmanagerTest {
 
     receiver.remind();
     assertThat(receiver.settledUpTo(1)).isOne();
+  }
+
+  @Test
+  void anAlertThatIsRefusedInAReminderKeepsBackNoOther() throws Exception {
+    send("rule", 0, 20);
+    send("rule", 20, 40);
+    refused.add(CourierTest.violation(0).id().toString());
+    firing.clear();
+
+    assertThatExceptionOfType(PostFailure.class).isThrownBy(receiver::remind);
+
+    assertThat(firing).hasSize(21);
+    assertThat(counts("rule").stream().mapToLong(count -> count).sum()).isEqualTo(40);
   }
 
   @Test

@@ -18,17 +18,23 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** A courier between a log in memory and a receiver on loopback. */
-@Timeout(60)
+@Timeout(120)
 class CourierTest {
   private final MemoryLog log = new MemoryLog();
   private final BlockingQueue<JsonNode> bodies = new LinkedBlockingQueue<>();
   private final List<Thread> couriers = new ArrayList<>();
+  private volatile Predicate<String> refuses = _ -> false;
+  private volatile boolean mayStoreRefused = true;
+  private volatile String cluster = "c";
   private final HttpServer receiver =
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
 
@@ -36,8 +42,12 @@ class CourierTest {
     receiver.createContext(
         "/",
         exchange -> {
-          bodies.add(Answer.JSON.readTree(exchange.getRequestBody().readAllBytes()));
-          exchange.sendResponseHeaders(200, -1);
+          JsonNode body = Answer.JSON.readTree(exchange.getRequestBody().readAllBytes());
+          boolean isRefused = refuses.test(body.toString());
+          if (!isRefused) {
+            bodies.add(body);
+          }
+          exchange.sendResponseHeaders(isRefused ? 400 : 200, -1);
           exchange.close();
         });
     receiver.start();
@@ -170,6 +180,97 @@ class CourierTest {
     assertThat(bodies.poll(3500, TimeUnit.MILLISECONDS)).as("the later verdict").isNotNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"webhook", "alertmanager"})
+  void aRefusedVerdictIsReportedAndArrivesOnceTheReceiverTakesIt(String kind) throws Exception {
+    refuses = body -> body.contains("o-1");
+    log.store(violation(1), violation(2));
+    start(kind, "");
+    awaitBodyWith("o-2");
+    assertThat(awaitBodyWith("is refused")).contains(violation(1).id().toString());
+
+    refuses = _ -> false;
+
+    awaitBodyWith("o-1");
+    assertThat(progress().undelivered()).isNull();
+  }
+
+  @Test
+  void theNextCourierSendsWhatWasRefusedWithItsWithdrawalAndRepeatsNothing() throws Exception {
+    refuseTheFirstOfThree();
+    awaitCursor(3);
+    failOver();
+
+    assertThat(awaitBodyWith("\"violations\"")).contains("o-1").doesNotContain("o-2");
+    assertThat(awaitBodyWith("\"withdrawals\"")).contains("o-1");
+    while (log.get(RefusedVerdicts.key("d")) != null) {
+      Thread.sleep(20);
+    }
+  }
+
+  @Test
+  void whereTheRefusedCannotBeStoredTheCursorWaitsForThem() throws Exception {
+    mayStoreRefused = false;
+    refuseTheFirstOfThree();
+    awaitBodyWith("is refused");
+    failOver();
+
+    assertThat(awaitBodyWith("\"violations\"")).contains("o-1", "o-2");
+  }
+
+  @Test
+  void theNextCourierReportsARefusedVerdictThatHasLeftTheLog() throws Exception {
+    refuseTheFirstOfThree();
+    awaitCursor(3);
+    couriers.getFirst().interrupt();
+    log.firstKept = 1;
+    failOver();
+
+    assertThat(awaitBodyWith("\"expired\"")).contains("refused until");
+  }
+
+  private void refuseTheFirstOfThree() {
+    refuses = body -> body.contains("o-1");
+    log.store(violation(1));
+    log.store(violation(2));
+    log.store(Verdicts.withdrawal(violation(1), "a late event", List.of()));
+    start("webhook", "");
+  }
+
+  /** Waits until the second violation has passed, too. */
+  private void awaitCursor(long cursor) throws InterruptedException {
+    while (progress().cursor() < cursor || storedRefusals() != 2) {
+      Thread.sleep(20);
+    }
+  }
+
+  private int storedRefusals() {
+    return new RefusedVerdicts(log, "d", () -> true).read().size();
+  }
+
+  /** The next courier names another cluster, so that no late call of this one is accepted. */
+  private void failOver() throws InterruptedException {
+    couriers.getFirst().interrupt();
+    couriers.getFirst().join();
+    cluster = "next";
+    refuses = body -> !body.contains("\"cluster\":\"next\"");
+    bodies.clear();
+    start("webhook", "");
+  }
+
+  private DeliveryProgress progress() {
+    return DeliveryProgress.fromBytes(log.get(Destination.key("d")));
+  }
+
+  private String awaitBodyWith(String text) throws InterruptedException {
+    while (true) {
+      String body = bodies.take().toString();
+      if (body.contains(text)) {
+        return body;
+      }
+    }
+  }
+
   @Test
   void progressThatAnEarlierReleaseSavedIsRead() {
     byte[] stored = "{\"cursor\":7,\"revision\":2}".getBytes(StandardCharsets.UTF_8);
@@ -236,7 +337,8 @@ class CourierTest {
             new Courier(
                 log,
                 to,
-                () -> Receiver.of(to, log, "c", "http://127.0.0.1", _ -> false),
+                new RefusedVerdicts(log, to.name(), () -> mayStoreRefused),
+                () -> Receiver.of(to, log, cluster, "http://127.0.0.1", _ -> false),
                 () -> new TroubleWatch.Look(List.of(), false),
                 _ -> false)));
   }

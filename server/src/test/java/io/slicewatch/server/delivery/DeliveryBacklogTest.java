@@ -10,12 +10,15 @@ import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DeliveryBacklogTest {
   private final List<Notification.Loss> losses = new ArrayList<>();
   private final DeliveryBacklog backlog =
       new DeliveryBacklog(Subject.VIOLATIONS, 0, 1 << 20, losses::add);
   private final List<Integer> spelt = new ArrayList<>();
+  private final List<Notification.Loss> noticed = new ArrayList<>();
   private long counted;
 
   @Test
@@ -24,13 +27,13 @@ class DeliveryBacklogTest {
       add(number, number + 1);
       offer(20, _ -> false);
     }
-    assertThat(backlog.settledUpTo()).isZero();
+    assertThat(backlog.waitingBefore(backlog.cursor())).hasSize(150);
 
     offer(20, _ -> true);
 
     assertThat(spelt).containsExactlyInAnyOrderElementsOf(range(0, 150));
     assertThat(losses).isEmpty();
-    assertThat(backlog.settledUpTo()).isEqualTo(backlog.cursor());
+    assertNothingWaits();
   }
 
   @Test
@@ -45,7 +48,7 @@ class DeliveryBacklogTest {
   }
 
   @Test
-  void aLaterVerdictPassesAHundredThatAreRefusedAndEachOfThoseIsReported() {
+  void aLaterVerdictPassesAHundredThatAreRefusedAndThoseAreTriedUntilTheyPass() {
     Predicate<List<Integer>> takes = numbers -> numbers.stream().allMatch(number -> number >= 100);
     add(0, 100);
     offer(10, takes);
@@ -55,19 +58,43 @@ class DeliveryBacklogTest {
     assertThat(spelt).containsExactly(100);
 
     offer(1000, takes);
-    assertThat(losses).hasSize(100);
-    assertThat(backlog.settledUpTo()).isEqualTo(backlog.cursor());
+    assertThat(noticed).hasSize(100).doesNotHaveDuplicates();
+    assertThat(backlog.triedUpTo()).isEqualTo(backlog.cursor());
+
+    offer(100, _ -> true);
+    assertThat(spelt).containsExactlyInAnyOrderElementsOf(range(0, 101));
+    assertThat(losses).isEmpty();
+    assertNothingWaits();
   }
 
   @Test
-  void aStormIsCountedOnceThoughItGoesInPartsAndOneVerdictIsRefused() {
+  void aRefusedVerdictIsGivenUpOnlyOnceItHasLeftTheLog() {
+    add(0, 1);
+    add(1, 2);
+    offer(50, _ -> false);
+
+    backlog.dropExpired(_ -> 1);
+    offer(5, _ -> true);
+
+    assertThat(spelt).containsExactly(1);
+    assertThat(losses).extracting(Notification.Loss::cause).containsExactly("expired");
+    assertNothingWaits();
+  }
+
+  /** The last verdict that is spelt out is the one that stands for all the rest. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 50, 99})
+  void aStormIsCountedOnceThoughItGoesInPartsAndOneVerdictIsRefused(int refused) {
     add(0, 20_000);
 
-    offer(200, numbers -> numbers.size() <= 7 && !numbers.contains(50));
+    offer(200, numbers -> numbers.size() <= 7 && !numbers.contains(refused));
 
     assertThat(counted).isEqualTo(19_999);
     assertThat(spelt).hasSize(99).doesNotHaveDuplicates();
-    assertThat(losses).hasSize(1);
+    assertThat(noticed).hasSize(1);
+
+    offer(1, _ -> true);
+    assertThat(counted).isEqualTo(20_000);
   }
 
   @Test
@@ -87,7 +114,7 @@ class DeliveryBacklogTest {
   }
 
   @Test
-  void aReceiverThatTakesOnlyEmptyTestsAndOtherSubjectsLosesNothing() {
+  void aReceiverThatTakesOnlyNoticesAndOtherSubjectsLosesNothing() {
     add(0, 3);
     offer(50, List::isEmpty);
     backlog.add(Subject.SUSPECTS, "rule", () -> CourierTest.violation(9));
@@ -186,6 +213,11 @@ class DeliveryBacklogTest {
     assertThat(counted).isEqualTo(5_005);
   }
 
+  private void assertNothingWaits() {
+    assertThat(backlog.triedUpTo()).isEqualTo(backlog.cursor());
+    assertThat(backlog.waitingBefore(backlog.cursor())).isEmpty();
+  }
+
   private void add(int from, int to) {
     range(from, to)
         .forEach(
@@ -207,6 +239,7 @@ class DeliveryBacklogTest {
               .toList();
       if (takes.test(numbers)) {
         backlog.accepted();
+        noticed.addAll(next.losses());
         spelt.addAll(numbers);
         counted += next.groups().stream().mapToLong(Notification.Group::count).sum();
       } else {
