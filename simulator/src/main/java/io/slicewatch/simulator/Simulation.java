@@ -242,7 +242,7 @@ public final class Simulation {
     }
     if (backtests != null) {
       history.accept("the backtests begin");
-      boolean mayHaveHoles = 
+      boolean mayHaveHoles =
           nemesis.struck().containsKey(Fault.FULL_DISK)
               || (isUpgraded && DISK_LOSSES.stream().anyMatch(nemesis.struck()::containsKey));
       backtests.judge(tenants, mayHaveHoles, verdicts, untilNs);

@@ -106,7 +106,8 @@ class KeptEventsTest extends ClusterScenario {
     byte[] first = disks.getFirst().durableBytes(head);
     assertThat(
             world.runUntil(
-                () -> disks.stream().noneMatch(disk -> Arrays.equals(disk.durableBytes(head), first)),
+                () ->
+                    disks.stream().noneMatch(disk -> Arrays.equals(disk.durableBytes(head), first)),
                 Duration.ofMinutes(1)))
         .isTrue();
     cluster.hosts().forEach(Host::losePower);

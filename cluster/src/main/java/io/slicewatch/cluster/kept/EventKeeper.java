@@ -119,8 +119,7 @@ public final class EventKeeper implements Actor {
       map.lanes().forEach(keeping::releaseSegments);
     } else {
       // A tail from before events were kept would pass for the start of what is kept.
-      tails.keepSealed(
-          map, wanted.dueFromNs(bytesByFile.keySet(), services.clock().confirmedNs()));
+      tails.keepSealed(map, wanted.dueFromNs(bytesByFile.keySet(), services.clock().confirmedNs()));
     }
   }
 

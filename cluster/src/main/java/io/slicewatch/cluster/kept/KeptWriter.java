@@ -83,7 +83,11 @@ public final class KeptWriter implements EntryArchive, LogArchive {
       endFile();
       file =
           new KeptFile(
-              context.self().node(), lane, offset, startNs, context.random().nextInt(KeptFile.TAGS));
+              context.self().node(),
+              lane,
+              offset,
+              startNs,
+              context.random().nextInt(KeptFile.TAGS));
       append(offset, head.get());
     }
     append(offset, entry);

@@ -134,7 +134,9 @@ final class Courier implements Runnable {
       }
       long handedOver = Math.min(sent, backlog.triedUpTo());
       receiver.sentUpTo(handedOver);
-      told = Math.max(told, receiver.toldUpTo(Math.min(handedOver, backlog.oldestRefused().orElse(sent))));
+      told =
+          Math.max(
+              told, receiver.toldUpTo(Math.min(handedOver, backlog.oldestRefused().orElse(sent))));
       long wanted = Math.max(settled, receiver.settledUpTo(handedOver));
       settled = refused.write(backlog.waitingBefore(wanted)) ? wanted : settled;
       save();
@@ -175,12 +177,11 @@ final class Courier implements Runnable {
     try {
       backlog
           .oldestRefused()
-          .ifPresent(
-              oldest ->
-                  backlog.dropExpired(
-                      log.read(VerdictMessage.Read.peek(oldest, 0))::unexpiredFrom));
+          .ifPresent(oldest ->
+              backlog.dropExpired(log.read(VerdictMessage.Read.peek(oldest, 0))::unexpiredFrom));
     } catch (HttpFailure unavailable) {
-      LOG.debug("{} will look again for what has expired: {}", destination, unavailable.getMessage());
+      LOG.debug(
+          "{} will look again for what has expired: {}", destination, unavailable.getMessage());
     }
   }
 

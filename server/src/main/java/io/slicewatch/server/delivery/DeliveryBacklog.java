@@ -17,9 +17,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
-import java.util.function.ToLongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -519,7 +519,8 @@ final class DeliveryBacklog {
     long count = expired.stream().mapToLong(entry -> entry.count).sum();
     String summary =
         "verdict %s%s of rule %s was refused until it left the log"
-            .formatted(expired.getFirst().id, count > 1 ? " and " + (count - 1) + " more" : "", rule);
+            .formatted(
+                expired.getFirst().id, count > 1 ? " and " + (count - 1) + " more" : "", rule);
     lose(new Loss("expired", pile.from, end, null, summary));
     pile.from = end;
   }

@@ -76,7 +76,8 @@ public final class BacktestJudge {
     Invariant.BACKTEST_AGREES.require(
         isWhole || mayHaveHoles,
         () ->
-            "no disk was full, but of %d to %d only %s is kept".formatted(keptFromNs, untilNs, kept));
+            "no disk was full, but of %d to %d only %s is kept"
+                .formatted(keptFromNs, untilNs, kept));
     for (Tenant tenant : tenants) {
       if (tenant.fate() != Tenant.Fate.EDITED) {
         List<Verdict> found = new ArrayList<>();
