@@ -1,13 +1,16 @@
 # N4120: a secured node that is cut off names no other nodes
 
-State: open
+State: fixed
 
-**Found by** a tester, which is a model, with `finds/promises/small_wrongs.py nodes`. Its control passed.
-It showed in 3 of 3 runs. With the other nodes paused, `GET /v1/verdicts` gets 503 without `Slicewatch-Nodes` (P533).
-So a new reader that has only this address cannot learn another.
+**Found by** a tester, which is a model, with `finds/promises/small_wrongs.py nodes`.
+With the other nodes paused, `GET /v1/verdicts` got 503 without `Slicewatch-Nodes`. So a new reader that had only this address could not learn another.
 
-**Cause,** from reading the code. `Revocations.awaitLease` refuses before `VerdictRoutes` can add the header.
+**Cause.** The route's handler added the header, and `Revocations` refuses before the handler runs. A node that had been cut off since it started lacked it too,
+secured or not, because the header was made from the map.
 
-**Proposed fix, not tried.** Add it to that refusal. A token that was revoked meanwhile would then learn the nodes' addresses.
+**Fix.** The route adds it to every refusal but a 401, whoever refuses. With no map, a node names the addresses that it has stored.
+Other routes' refusals name no nodes, since some are about the very node that was asked, and a command must not take those elsewhere.
 
-**Test.** The script, which `finds/open.txt` lists.
+**Test.** `SecuredClusterTest.aNodeThatCannotAskTheControllerTakesNoOrderThatCouldBeCarriedOutLater`.
+
+**Cost.** A token that was revoked while the node was cut off learns the nodes' addresses, as it could before.

@@ -1,13 +1,17 @@
 # N4123: a replaced node exits with 3 while its successor runs
 
-State: open
+State: fixed
 
-**Found by** a tester, which is a model, with `finds/promises/small_wrongs.py replaced`. Its control passed.
-It showed in 3 of 3 runs, at all seven starts. The old folder is started at another port. The node says why it stops, but exits with 3,
-which the systemd unit restarts, where 2 is promised (P261). The cluster's totals stayed exact.
+**Found by** a tester, which is a model, with `finds/promises/small_wrongs.py replaced`. The old folder was started at another port. The node said why it stopped, but exited with 3,
+which the systemd unit restarts, where 2 is promised. The cluster's totals stayed exact.
 
-**Cause,** from reading the code. `PeerLinks.displaced` stops it before `ControlMessage.Replaced` can mark its folder.
+**Cause.** Its peers refuse a second process with one ID before the controller can say that it has been replaced, and their one answer also stood for cases that pass.
 
-**Proposed fix, not tried.** Have the peer say that the map lists another folder, and mark this one then.
+**Fix.** A peer whose map lists another folder, at another address, adds a second byte to its answer, and the node exits with 2. Earlier releases read only the first.
+Only the controller's word marks the folder, so a wrong answer cannot keep a node out.
 
-**Test.** The script, which `finds/open.txt` lists.
+Exiting with 2 for every such refusal would be wrong. A node that moves to a new address with its folder is refused until its old links time out, and must be started again.
+
+**Test.** `UpAndNodeTest.aReplacedMachineStaysOutAlsoWhileItsSuccessorRestarts`.
+
+**Left.** A replaced machine that calls itself by its successor's address still exits with 3. A peer with an old map would say the same to a true successor, which must try again.

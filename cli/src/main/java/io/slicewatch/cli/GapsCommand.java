@@ -87,12 +87,19 @@ final class GapsCommand {
               arity = "0..1",
               description = "The gap's ID, from an inconclusive verdict or from 'gaps list'.")
           @Nullable String gap,
-      @Option(names = "--all", description = "Dismiss every gap so far.") boolean all) {
+      @Option(names = "--all", description = "Dismiss every gap so far.") boolean all,
+      @Option(
+              names = "--force",
+              description = "Dismiss this ID even if no source and no stored verdict has it.")
+          boolean force) {
     if (all == (gap != null)) {
       throw CommandFailure.badInput("give either a gap's ID or --all");
     }
-    cluster
-        .client()
-        .order("/v1/gaps/dismiss", gap == null ? Map.of("all", true) : Map.of("gap", gap));
+    // Nodes of earlier releases refuse the member "force".
+    Map<String, Object> body =
+        gap == null
+            ? Map.of("all", true)
+            : force ? Map.of("gap", gap, "force", true) : Map.of("gap", gap);
+    cluster.client().order("/v1/gaps/dismiss", body);
   }
 }

@@ -263,9 +263,9 @@ class RunningClusterTest {
     assertThat(first.post("/v1/sources/retire", "{\"names\":[\"nobody\"]}").json().path("retired"))
         .isEmpty();
     assertThat(first.post("/v1/gaps/dismiss", "{}").status()).isEqualTo(400);
-    eventually(
-        () -> first.post("/v1/gaps/dismiss", "{\"gap\":\"00000000000000ab\"}"),
-        answer -> answer.status() == 400 && answer.body().contains("there is no gap"));
+    Described.Reply unknown = first.post("/v1/gaps/dismiss", "{\"gap\":\"00000000000000ab\"}");
+    assertThat(unknown.status()).isEqualTo(400);
+    assertThat(unknown.body()).contains("there is no gap");
     assertThat(first.post("/v1/nodes/drain", "{}").status()).isEqualTo(400);
     assertThat(first.post("/v1/nodes/drain", "{\"node\":99}").status()).isEqualTo(400);
     assertThat(first.post("/v1/nodes/join", "{\"endpoint\":\"nowhere\"}").status()).isEqualTo(400);

@@ -238,6 +238,10 @@ class SecuredClusterTest {
     assertThat(statusOf(0, Role.ADMIN, "POST", "/v1/nodes/override", "{\"nodes\": [1, 2]}"))
         .isEqualTo(503);
     assertThat(statusOf(0, Role.READ, "GET", "/v1/rules?unconfirmed=true", "")).isEqualTo(503);
+    HttpResponse<Void> verdicts = answerOf(0, Role.READ, "GET", "/v1/verdicts", "");
+    assertThat(verdicts.statusCode()).isEqualTo(503);
+    assertThat(verdicts.headers().firstValue("Slicewatch-Nodes").orElse(""))
+        .contains("127.0.0.1:" + (port + 1));
     assertThat(statusOf(0, Role.READ, "GET", "/v1/status", "")).isEqualTo(200);
     String key = "--credentials=" + folder.resolve("node.credentials");
     String[] gone =
@@ -306,6 +310,11 @@ class SecuredClusterTest {
 
   /** Makes one request of one node, with no retry. */
   private int statusOf(int node, Role role, String method, String path, String body) {
+    return answerOf(node, role, method, path, body).statusCode();
+  }
+
+  private HttpResponse<Void> answerOf(
+      int node, Role role, String method, String path, String body) {
     try {
       Credentials credentials = Credentials.read(fileOf(role));
       HttpRequest request =
@@ -316,10 +325,7 @@ class SecuredClusterTest {
               .build();
       try (HttpClient client =
           HttpClient.newBuilder().sslContext(credentials.sslContext()).build()) {
-        return client
-            .sendAsync(request, HttpResponse.BodyHandlers.discarding())
-            .join()
-            .statusCode();
+        return client.sendAsync(request, HttpResponse.BodyHandlers.discarding()).join();
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -109,6 +109,24 @@ class TruthfulAnswersTest {
   }
 
   @Test
+  void aMistypedGapIsNotDismissedThoughARuleIsBehind() {
+    String rules =
+        "event mail(box: key) rule posted per box { expect mail at most once in any 1h }";
+    client.applyRules(Map.of("mail.rules", rules), true, false);
+    post("?max_delay_ms=10000&types=mail", "");
+    Instant behind = clusterTime().plusSeconds(4);
+    eventually(this::clusterTime, behind::isBefore);
+    String gap = "0123456789abcdef";
+
+    Processes.Ended ended = slicewatch("gaps", "dismiss", gap, "--cluster", endpoint);
+
+    assertThat(ended.status()).isEqualTo(2);
+    assertThat(ended.err()).contains("there is no gap", "--force");
+    assertThat(slicewatch("gaps", "dismiss", gap, "--force", "--cluster", endpoint).status())
+        .isZero();
+  }
+
+  @Test
   void anUndeclaredEventIsNeverLate() {
     Instant old = Instant.now().minusSeconds(3600);
     String query = "?source=slow&incarnation=a&sequence=0&close=true";
@@ -129,6 +147,10 @@ class TruthfulAnswersTest {
     assertThat(again.status()).isEqualTo(422);
     assertThat(again.json().path("accepted").asInt(-1)).isZero();
     assertThat(again.json().path("refused")).isEqualTo(first.path("refused"));
+  }
+
+  private Instant clusterTime() {
+    return Instant.parse(client.status().path("time").asString());
   }
 
   private void post(String query, String line) {

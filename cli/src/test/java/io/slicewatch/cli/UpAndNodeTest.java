@@ -346,10 +346,11 @@ class UpAndNodeTest {
   void aReplacedMachineStaysOutAlsoWhileItsSuccessorRestarts() throws IOException {
     int port = LocalCluster.freePorts(4);
     Process successor = replaceTheThirdOfThreeNodes(port);
-    successor.destroyForcibly().onExit().join();
     String[] elsewhere = {
       "node", "--data", folder.resolve("old").toString(), "--port=" + (port + 3)
     };
+    assertRefused(slicewatch(elsewhere), "has replaced this one");
+    successor.destroyForcibly().onExit().join();
 
     assertRefused(slicewatch(elsewhere), "has replaced this one");
     stop();

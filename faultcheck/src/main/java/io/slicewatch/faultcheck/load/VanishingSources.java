@@ -112,8 +112,13 @@ final class VanishingSources {
     }
   }
 
+  /** While rules are behind, no verdict may name a retired source's gap yet. */
   private void dismiss(String gap) throws IOException, InterruptedException {
-    run.api.command("/v1/gaps/dismiss", Map.of("gap", gap));
+    try {
+      run.api.command("/v1/gaps/dismiss", Map.of("gap", gap));
+    } catch (IOException notFound) {
+      run.api.command("/v1/gaps/dismiss", Map.of("gap", gap, "force", true));
+    }
   }
 
   private JsonNode listed(String name) throws InterruptedException {

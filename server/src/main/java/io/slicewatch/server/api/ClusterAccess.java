@@ -25,6 +25,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** How a route asks the cluster's actors. Its calls block, and fail with a 503. */
@@ -233,15 +234,15 @@ public final class ClusterAccess {
 
   /** Names the cluster and some of its nodes in an answer, so that the client can turn to those. */
   Answer withNodes(Answer answer) {
-    ClusterMap map = map();
-    String nodes =
-        map.members().stream()
-            .filter(Member::available)
-            .limit(MAX_NODES_NAMED)
-            .map(Member::endpoint)
-            .collect(Collectors.joining(","));
+    // A node that has been cut off since it started has no map, but remembers where others were.
+    ClusterMap map = maps.get();
+    Stream<String> endpoints =
+        map == null
+            ? runtime.peers().knownEndpoints().stream()
+            : map.members().stream().filter(Member::available).map(Member::endpoint);
+    String nodes = endpoints.limit(MAX_NODES_NAMED).collect(Collectors.joining(","));
     return answer
-        .with("Slicewatch-Cluster", HexFormat.of().toHexDigits(map.settings().clusterId()))
+        .with("Slicewatch-Cluster", HexFormat.of().toHexDigits(clusterId()))
         .with("Slicewatch-Nodes", nodes);
   }
 

@@ -7,6 +7,7 @@ import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.HttpFailure;
 import io.slicewatch.server.http.HttpRoute;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,10 +22,12 @@ final class SourceRoutes {
       @Nullable Set<String> liveHosts,
       @Nullable Set<String> goneHosts) {}
 
-  record Dismiss(@Nullable String gap, boolean all) {}
+  record Dismiss(@Nullable String gap, boolean all, boolean force) {}
 
   private static final int LOOKS_AT_LANES = 15;
   private static final long NS_BETWEEN_LOOKS = 150_000_000;
+
+  private static final Duration SEARCH_FOR = Duration.ofSeconds(3);
 
   /** A command turns to another node after 25 s, of which 10 may have passed before the route. */
   private static final long DISMISSAL_LASTS_NS = 12_000_000_000L;
@@ -87,20 +90,19 @@ final class SourceRoutes {
       return dismissAll();
     }
     long id = Gap.parseId(gap);
-    String message =
-        switch (new GapSearch(cluster, id).run()) {
-          case KNOWN -> "Dismissed gap " + gap + ".";
-          case CANNOT_TELL ->
-              "Dismissed gap " + gap + ", if there is one. Not every verdict could be searched.";
-          case NO_SUCH_GAP ->
-              throw HttpFailure.badRequest(
-                  "there is no gap "
-                      + gap
-                      + ". Take the ID from the \"gaps\" of an inconclusive verdict, or from"
-                      + " 'slicewatch sources'");
-        };
+    boolean isKnown =
+        GapSearch.isOfSource(cluster, id)
+            || (!dismiss.force() && GapSearch.isInVerdict(VerdictLog.of(cluster), id, SEARCH_FOR));
+    if (!isKnown && !dismiss.force()) {
+      throw HttpFailure.badRequest(
+          "there is no gap "
+              + gap
+              + " in 'slicewatch sources', or in the verdicts that could be searched. Check the ID"
+              + " in 'slicewatch gaps list'. If its verdicts are old or yet to come, add --force");
+    }
     cluster.askLanes(new LaneMessage.Dismiss(id), LaneMessage.Dismissed.class);
-    return Answer.json(Map.of("message", message));
+    return Answer.json(
+        Map.of("message", "Dismissed gap " + gap + (isKnown ? "." : ", if there is one.")));
   }
 
   /** It covers what rules can have judged, so it gives them a moment to get as far as the call. */

@@ -55,18 +55,12 @@ final class VerdictRoutes {
 
   List<HttpRoute> routes() {
     return List.of(
-        HttpRoute.read("/v1/verdicts", this::pageOrRefusal).reservingItself(),
+        // A refusal names the other nodes too, since a reader may know only this one.
+        HttpRoute.read("/v1/verdicts", call -> cluster.withNodes(page(call)))
+            .reservingItself()
+            .refusingWith(cluster::withNodes),
         HttpRoute.read("/v1/verdicts/search", call -> new VerdictSearch(log, call).run())
             .reservingItself());
-  }
-
-  /** A refusal names the other nodes too, since a reader may know only this one. */
-  private Answer pageOrRefusal(Call call) {
-    try {
-      return cluster.withNodes(page(call));
-    } catch (HttpFailure refusal) {
-      return cluster.withNodes(refusal.answer());
-    }
   }
 
   private Answer page(Call call) {

@@ -39,13 +39,9 @@ import org.jspecify.annotations.Nullable;
 final class DeliveryBacklog {
   private static final int LISTED_FOR_A_RULE = 100;
   private static final int LISTED_IN_ALL = 1000;
-  private static final int MAX_LOSSES = 20;
 
   /** So one bad replica of a few rarely leads to a notice. */
   private static final int REFUSALS_BEFORE_NOTICE = 3;
-
-  /** The cause in that notice. Its verdict is still tried, unlike those of other causes. */
-  private static final String REFUSED = "refused";
 
   /** A verdict over this size that is refused alone is tried again without its evidence. */
   private static final int LARGE_VERDICT_BYTES = 8 << 10;
@@ -128,7 +124,7 @@ final class DeliveryBacklog {
 
   private final Map<Subject, Long> lastSentNanos = new EnumMap<>(Subject.class);
   private final Map<VerdictId, Entry> waitingViolations = new HashMap<>();
-  private final List<Loss> losses = new ArrayList<>();
+  private final LossNotices losses = new LossNotices();
   private @Nullable Queue sending;
   private long cursor;
   private long bytes;
@@ -136,10 +132,6 @@ final class DeliveryBacklog {
 
   /** No pile has more entries than this, which saves a storm from searching for the longest. */
   private int longestPile;
-
-  private boolean lossesWereRefused;
-  private boolean lossesWereBlamed;
-  private boolean othersPassedLosses;
 
   /** By whether the queues have failed alone. */
   private final Map<Boolean, Long> restUntilNanos = new HashMap<>();
@@ -234,16 +226,17 @@ final class DeliveryBacklog {
   }
 
   private void tell(Loss loss) {
-    if (losses.size() < MAX_LOSSES) {
-      losses.add(loss);
+    losses.add(loss);
+    queueLosses();
+  }
+
+  /** Gives the notices of losses a turn, for just as long as there are any. */
+  private void queueLosses() {
+    if (losses.isEmpty()) {
+      queues.remove(LOSSES);
     } else {
-      Loss last = losses.removeLast();
-      String cause = loss.cause().equals(REFUSED) ? last.cause() : loss.cause();
-      long from = Math.min(loss.from(), last.from());
-      long next = Math.max(loss.next(), last.next());
-      losses.add(new Loss(cause, from, next, null, "more verdicts were not delivered"));
+      queues.putIfAbsent(LOSSES, Map.of());
     }
-    queues.putIfAbsent(LOSSES, Map.of());
   }
 
   /** Where to read on. */
@@ -257,14 +250,9 @@ final class DeliveryBacklog {
 
   /** The cursor before which all has been tried, and no loss is still to be told. */
   long triedUpTo() {
-    long told =
-        losses.stream()
-            .filter(loss -> !loss.cause().equals(REFUSED))
-            .mapToLong(Loss::from)
-            .reduce(cursor, Math::min);
     return pilesOf(queue -> queue.refusedRule == null)
         .mapToLong(pile -> pile.from)
-        .reduce(told, Math::min);
+        .reduce(losses.firstCursor(cursor), Math::min);
   }
 
   /** What a courier that starts at a cursor would miss, in the log's order. */
@@ -322,7 +310,7 @@ final class DeliveryBacklog {
   }
 
   private boolean wasRefused(Queue queue) {
-    return queue.refusedRule != null || (queue.equals(LOSSES) && lossesWereRefused);
+    return queue.refusedRule != null || (queue.equals(LOSSES) && losses.wereRefused());
   }
 
   boolean isDue(long nowNanos) {
@@ -346,7 +334,7 @@ final class DeliveryBacklog {
     turnsSinceLone = queue.failedAlone ? 0 : Math.min(turnsSinceLone + 1, TURNS_BEFORE_LONE);
     turnsBeforeLoneIsDue = Math.max(0, turnsBeforeLoneIsDue - 1);
     lastSentNanos.put(queue.subject, nowNanos);
-    List<Loss> told = queue.equals(LOSSES) ? List.copyOf(losses) : List.of();
+    List<Loss> told = queue.equals(LOSSES) ? losses.all() : List.of();
     long from = told.stream().mapToLong(Loss::from).reduce(cursor, Math::min);
     List<Group> groups = new ArrayList<>();
     for (Pile pile : queues.getOrDefault(queue, Map.of()).values()) {
@@ -368,10 +356,8 @@ final class DeliveryBacklog {
 
   void accepted() {
     Queue taken = requireNonNull(sending);
-    if (LOSSES.equals(taken)) {
-      forgetLosses();
-    } else {
-      othersPassedLosses = lossesWereBlamed;
+    losses.accepted(taken.equals(LOSSES));
+    if (!taken.equals(LOSSES)) {
       entriesOf(_ -> true).forEach(entry -> entry.othersPassed |= entry.wasBlamed);
     }
     newHeldUntilNanos = null;
@@ -402,10 +388,7 @@ final class DeliveryBacklog {
    * @param blamesContent whether the receiver's answer can be about what the notification holds
    */
   void refused(String why, boolean blamesContent) {
-    othersPassedLosses &= blamesContent;
-    if (LOSSES.equals(sending)) {
-      lossesRefused(blamesContent);
-    }
+    losses.refused(LOSSES.equals(sending), blamesContent);
     boolean wasOnePile = queues.getOrDefault(requireNonNull(sending), Map.of()).size() == 1;
     endTurn((queue, rule, pile) -> {
       int tried = pile.part().size();
@@ -430,24 +413,6 @@ final class DeliveryBacklog {
     });
   }
 
-  /** A receiver need not know that topic. {@code status} tells of the losses too. */
-  private void lossesRefused(boolean blamesContent) {
-    if (othersPassedLosses) {
-      forgetLosses();
-    } else {
-      lossesWereRefused = true;
-      lossesWereBlamed |= blamesContent;
-    }
-  }
-
-  private void forgetLosses() {
-    losses.clear();
-    queues.remove(LOSSES);
-    lossesWereRefused = false;
-    lossesWereBlamed = false;
-    othersPassedLosses = false;
-  }
-
   private Stream<Entry> entriesOf(Predicate<Queue> wanted) {
     return pilesOf(wanted).flatMap(pile -> pile.entries.stream());
   }
@@ -464,11 +429,9 @@ final class DeliveryBacklog {
 
   private void endTurn(PileAction action) {
     Queue queue = requireNonNull(sending);
-    Map<String, Pile> piles = requireNonNullElse(queues.remove(queue), Map.of());
+    Map<String, Pile> piles = requireNonNull(queues.remove(queue));
     piles.forEach((rule, pile) -> action.apply(queue, rule, pile));
-    if (!losses.isEmpty()) {
-      queues.putIfAbsent(LOSSES, Map.of());
-    }
+    queueLosses();
   }
 
   private void refusedAlone(Pile pile, String why, boolean blamesContent) {
@@ -483,7 +446,7 @@ final class DeliveryBacklog {
       String summary =
           "verdict %s of rule %s is refused, and is tried again while it is stored: %s"
               .formatted(entry.id, Verdict.fromBytes(entry.verdict).rule().name(), why);
-      tell(new Loss(REFUSED, pile.from, cursor, entry.id.toString(), summary));
+      tell(new Loss(LossNotices.REFUSED, pile.from, cursor, entry.id.toString(), summary));
     }
   }
 
@@ -556,10 +519,8 @@ final class DeliveryBacklog {
     listed--;
     bytes -= entry.verdict.length;
     waitingViolations.remove(entry.id, entry);
-    boolean wasInNotice = losses.removeIf(loss -> entry.id.toString().equals(loss.id()));
-    if (wasInNotice && losses.isEmpty()) {
-      forgetLosses();
-    }
+    losses.remove(entry.id);
+    queueLosses();
     if (entry.withdrawal != null) {
       Queue withdrawals = new Queue(Subject.WITHDRAWALS, null);
       String rule = Verdict.fromBytes(entry.withdrawal.verdict).rule().name();

@@ -2,6 +2,7 @@ package io.slicewatch.server.http;
 
 import io.slicewatch.server.security.Role;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param role what a token must allow on a secured node, or null if none is needed
  * @param reservesItself whether the handler calls {@link Call#reserve} for any large answer.
  *     Otherwise room for one like its recent answers is reserved before it runs
+ * @param onRefusal adds to a refusal of a request whose token was good when it came
  */
 public record HttpRoute(
     String method,
@@ -17,7 +19,8 @@ public record HttpRoute(
     @Nullable Role role,
     int maxBodyBytes,
     Handler handler,
-    boolean reservesItself) {
+    boolean reservesItself,
+    UnaryOperator<Answer> onRefusal) {
   /** Runs on a virtual thread, so it may block. It refuses by throwing {@link HttpFailure}. */
   public interface Handler {
     Answer handle(Call call);
@@ -29,12 +32,16 @@ public record HttpRoute(
   /** Health, the console's files and the receipts of events are small, and need no reservation. */
   public HttpRoute(
       String method, String path, @Nullable Role role, int maxBodyBytes, Handler handler) {
-    this(method, path, role, maxBodyBytes, handler, role == null || role == Role.EMIT);
+    this(method, path, role, maxBodyBytes, handler, role == null || role == Role.EMIT, UnaryOperator.identity());
   }
 
   /** The same route, for a handler that waits long or knows the size of its answers. */
   public HttpRoute reservingItself() {
-    return new HttpRoute(method, path, role, maxBodyBytes, handler, true);
+    return new HttpRoute(method, path, role, maxBodyBytes, handler, true, onRefusal);
+  }
+
+  public HttpRoute refusingWith(UnaryOperator<Answer> addition) {
+    return new HttpRoute(method, path, role, maxBodyBytes, handler, reservesItself, addition);
   }
 
   public boolean isOrder() {

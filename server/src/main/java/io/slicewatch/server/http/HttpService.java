@@ -124,7 +124,7 @@ public final class HttpService {
       }
       return answer;
     } catch (HttpFailure refusal) {
-      return refusal.answer();
+      return refusal.status() == 401 ? refusal.answer() : route.onRefusal().apply(refusal.answer());
     } catch (RuntimeException | StackOverflowError bug) {
       LOG.error("{} {} failed", route.method(), route.path(), bug);
       return new HttpFailure(500, "this is a bug in Slicewatch; see the node's log").answer();

@@ -206,9 +206,12 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
       services.peers().warn(hello.endpoint() + " is a second node " + hello.from());
       refuse(
           channel,
-          claim == PeerLinks.Claim.SECOND
-              ? Unpooled.wrappedBuffer(new byte[] {PeerHello.ID_IS_TAKEN})
-              : Unpooled.EMPTY_BUFFER);
+          Unpooled.wrappedBuffer(
+              switch (claim) {
+                case REPLACED -> new byte[] {PeerHello.ID_IS_TAKEN, PeerHello.IS_REPLACED};
+                case SECOND -> new byte[] {PeerHello.ID_IS_TAKEN};
+                case FOREIGN, UNOPPOSED -> new byte[0];
+              }));
     } else {
       slots.reserve(channel);
       IoLoop loop = services.peers().admit(hello);

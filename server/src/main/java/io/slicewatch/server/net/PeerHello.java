@@ -34,6 +34,9 @@ record PeerHello(
   /** The only answer that a hello can get: another process has the sender's ID. */
   static final byte ID_IS_TAKEN = (byte) 0x8C;
 
+  /** May follow that: the other has replaced the sender. Earlier releases do not read it. */
+  static final byte IS_REPLACED = (byte) 0x8D;
+
   private static final int FIXED_BYTES = 3 * Long.BYTES + 2 * Integer.BYTES + 1;
   private static final int MAX_BYTES = 512;
 

@@ -274,7 +274,7 @@ final class PeerLink {
           && message instanceof ByteBuf bytes
           && bytes.isReadable()
           && bytes.readByte() == PeerHello.ID_IS_TAKEN) {
-        peers.displaced(hello.to());
+        peers.displaced(hello.to(), bytes.isReadable() && bytes.readByte() == PeerHello.IS_REPLACED);
       }
       ReferenceCountUtil.release(message);
     }

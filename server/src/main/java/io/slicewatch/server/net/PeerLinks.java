@@ -3,6 +3,7 @@ package io.slicewatch.server.net;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.slicewatch.cluster.map.Member;
+import io.slicewatch.server.process.Fatal;
 import io.slicewatch.server.security.Guard;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +42,8 @@ public final class PeerLinks implements AutoCloseable {
     UNOPPOSED,
     /** It is refused, and its process must stop. */
     SECOND,
+    /** The same, and a new start will not help: the map lists another folder and address. */
+    REPLACED,
     /** It is refused, and may try again. */
     FOREIGN
   }
@@ -83,7 +86,7 @@ public final class PeerLinks implements AutoCloseable {
   private final Member self;
   private final @Nullable Guard guard;
   private final Receiver receiver;
-  private final Consumer<String> onDisplaced;
+  private final Consumer<Fatal.Explained> onDisplaced;
   private final IoLoop controlLoop;
   private final List<IoLoop> dataLoops = new ArrayList<>();
   private final Map<Integer, String> endpoints = new ConcurrentHashMap<>();
@@ -104,7 +107,7 @@ public final class PeerLinks implements AutoCloseable {
       @Nullable Guard guard,
       IoLoop controlLoop,
       Receiver receiver,
-      Consumer<String> onDisplaced) {
+      Consumer<Fatal.Explained> onDisplaced) {
     this.onDisplaced = onDisplaced;
     this.clusterId = clusterId;
     this.self = self;
@@ -189,6 +192,11 @@ public final class PeerLinks implements AutoCloseable {
     dataLoops.forEach(IoLoop::stop);
   }
 
+  /** Where nodes were last known to be. */
+  public List<String> knownEndpoints() {
+    return List.copyOf(endpoints.values());
+  }
+
   @Nullable String endpointOf(int node) {
     return pinned.getOrDefault(node, endpoints.get(node));
   }
@@ -221,7 +229,9 @@ public final class PeerLinks implements AutoCloseable {
     }
     Claim refusal = hello.branch() == branch ? Claim.SECOND : Claim.FOREIGN;
     if (hello.from() == self.id()) {
-      return hello.isOtherThan(self.folderId(), self.endpoint()) ? refusal : Claim.UNOPPOSED;
+      return isReplacedBy(hello, self.folderId(), self.endpoint())
+          ? Claim.REPLACED
+          : hello.isOtherThan(self.folderId(), self.endpoint()) ? refusal : Claim.UNOPPOSED;
     }
     Long listed = folders.get(hello.from());
     return othersWithIdOf(hello)
@@ -238,12 +248,28 @@ public final class PeerLinks implements AutoCloseable {
           if (listed == null) {
             return other.folder() == hello.folder() ? refusal : Claim.FOREIGN;
           }
+          if (isReplacedBy(hello, other.folder(), other.endpoint())) {
+            return Claim.REPLACED;
+          }
           // The address leads to the listed folder, whichever branch its predecessor is on.
           boolean isReplaced =
               listed == other.folder() && other.endpoint().equals(hello.endpoint());
           return isReplaced ? Claim.SECOND : refusal;
         })
         .orElse(Claim.UNOPPOSED);
+  }
+
+  /**
+   * A successor starts at its predecessor's address, where a node with an old map may take it for
+   * the one that must go. So only a process at another address is told to stay away.
+   */
+  private boolean isReplacedBy(PeerHello hello, long folder, String endpoint) {
+    return hello.branch() == branch
+        && Objects.equals(folders.get(hello.from()), folder)
+        && folder != 0
+        && hello.folder() != 0
+        && hello.folder() != folder
+        && !hello.endpoint().equals(endpoint);
   }
 
   private boolean hasListedFolder(PeerHello hello) {
@@ -259,11 +285,14 @@ public final class PeerLinks implements AutoCloseable {
   }
 
   /** Another node has found this one to be such a second process. */
-  void displaced(int by) {
-    onDisplaced.accept(
-        ("%s hears another process that is node %d. Stop whichever of the two has been"
-                + " replaced, and empty its folder")
-            .formatted(endpointOf(by), self.id()));
+  void displaced(int by, boolean isReplaced) {
+    String why =
+        isReplaced
+            ? "%s hears another node %d, which has replaced this one. Empty this node's folder, and"
+                + " join again"
+            : "%s hears another process that is node %d. Stop whichever of the two has been"
+                + " replaced, and empty its folder";
+    onDisplaced.accept(new Fatal.Explained(why.formatted(endpointOf(by), self.id()), isReplaced));
   }
 
   /** The loop that reads an incoming link, or null if the link is meant for some other node. */

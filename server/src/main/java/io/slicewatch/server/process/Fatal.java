@@ -17,8 +17,12 @@ public final class Fatal {
   public static final class Explained extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    public Explained(String message) {
+    /** Whether the same would happen at every start, until an operator has acted. */
+    private final boolean isFinal;
+
+    public Explained(String message, boolean isFinal) {
       super(message, null, false, false);
+      this.isFinal = isFinal;
     }
   }
 
@@ -26,7 +30,8 @@ public final class Fatal {
 
   public static void stop(String what, Throwable cause) {
     if (cause instanceof NewerFormatException
-        || cause instanceof Release.UnsupportedLevelException) {
+        || cause instanceof Release.UnsupportedLevelException
+        || (cause instanceof Explained explained && explained.isFinal)) {
       refuse(String.valueOf(cause.getMessage()));
     }
     try {

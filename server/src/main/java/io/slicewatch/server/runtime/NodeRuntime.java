@@ -57,7 +57,7 @@ public final class NodeRuntime implements AutoCloseable {
             guard,
             actorThreads.control(),
             this::receive,
-            why -> onFailure.accept("its ID is in use", new Fatal.Explained(why)));
+            why -> onFailure.accept("its ID is in use", why));
   }
 
   public int node() {
