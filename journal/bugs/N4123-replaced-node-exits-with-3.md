@@ -15,3 +15,5 @@ Exiting with 2 for every such refusal would be wrong. A node that moves to a new
 **Test.** `UpAndNodeTest.aReplacedMachineStaysOutAlsoWhileItsSuccessorRestarts`.
 
 **Left.** A replaced machine that calls itself by its successor's address still exits with 3. A peer with an old map would say the same to a true successor, which must try again.
+One whose stored map is on another branch, or that died before it stored any, is refused and keeps asking, until the controller can answer it.
+The test met that at first, because it killed the node as soon as it was listed. It now waits for the stored map.

@@ -533,6 +533,8 @@ class UpAndNodeTest {
     awaitMembers(client, first, 2);
     Process old = startNode("old", port + 2, "--join=" + first);
     awaitMembers(client, first, 3);
+    File storedMaps = folder.resolve("old/state/controller").toFile();
+    eventually(() -> hasCheckpoint(storedMaps), isStored -> isStored);
     old.destroyForcibly().onExit().join();
     Process successor = startNode("successor", port + 2, "--join=" + first);
     eventually(client::status, status -> status.at("/nodes/2/pid").asLong(0) == successor.pid());
