@@ -32,7 +32,14 @@ public record HttpRoute(
   /** Health, the console's files and the receipts of events are small, and need no reservation. */
   public HttpRoute(
       String method, String path, @Nullable Role role, int maxBodyBytes, Handler handler) {
-    this(method, path, role, maxBodyBytes, handler, role == null || role == Role.EMIT, UnaryOperator.identity());
+    this(
+        method,
+        path,
+        role,
+        maxBodyBytes,
+        handler,
+        role == null || role == Role.EMIT,
+        UnaryOperator.identity());
   }
 
   /** The same route, for a handler that waits long or knows the size of its answers. */

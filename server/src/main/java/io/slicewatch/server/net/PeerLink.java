@@ -274,7 +274,8 @@ final class PeerLink {
           && message instanceof ByteBuf bytes
           && bytes.isReadable()
           && bytes.readByte() == PeerHello.ID_IS_TAKEN) {
-        peers.displaced(hello.to(), bytes.isReadable() && bytes.readByte() == PeerHello.IS_REPLACED);
+        peers.displaced(
+            hello.to(), bytes.isReadable() && bytes.readByte() == PeerHello.IS_REPLACED);
       }
       ReferenceCountUtil.release(message);
     }

@@ -9,7 +9,6 @@ import io.slicewatch.server.disk.FileDisk;
 import io.slicewatch.server.net.Envelope;
 import io.slicewatch.server.net.Listeners;
 import io.slicewatch.server.net.PeerLinks;
-import io.slicewatch.server.process.Fatal;
 import io.slicewatch.server.security.Guard;
 import java.security.SecureRandom;
 import java.time.Duration;
