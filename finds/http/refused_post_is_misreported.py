@@ -17,7 +17,8 @@ from rig import CONTROL, MS, Cluster, case, finish, need, show
 with Cluster(
     "event pay(id: key, n: int)\nrule once per id { expect pay at most once in any 1h }"
 ) as cluster:
-    cluster.post([{"event": "pay", "id": "first", "n": 1}], max_delay_ms=2000)
+    cluster.post([{"event": "pay", "id": "first", "n": 1, "time": time.time_ns()}],
+                 max_delay_ms=2000)
     cluster.post(["not JSON"])
     time.sleep(4)
     event = {"event": "pay", "id": "1", "n": 1, "time": time.time_ns()}

@@ -1,6 +1,7 @@
 package io.slicewatch.traces;
 
 import java.math.BigDecimal;
+import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.cfg.JsonNodeFeature;
@@ -30,14 +31,25 @@ public final class ExactJson {
 
   private ExactJson() {}
 
-  /** As in a rule's {@code from}, dots lead into objects if no member has that very name. */
+  /**
+   * As in a rule's {@code from}, dots lead into objects, and into strings that hold one, if no member
+   * has that very name.
+   */
   public static JsonNode find(JsonNode object, String name) {
     JsonNode found = object.path(name);
     for (int dot = name.lastIndexOf('.');
         dot > 0 && found.isMissingNode() && object.isObject();
         dot = name.lastIndexOf('.', dot - 1)) {
-      found = find(object.path(name.substring(0, dot)), name.substring(dot + 1));
+      found = find(opened(object.path(name.substring(0, dot))), name.substring(dot + 1));
     }
     return found;
+  }
+
+  private static JsonNode opened(JsonNode value) {
+    try {
+      return value.isString() ? MAPPER.readTree(value.asString()) : value;
+    } catch (JacksonException notJson) {
+      return value;
+    }
   }
 }

@@ -92,6 +92,14 @@ class PathsIntoTextTest {
   }
 
   @Test
+  void aFeedFindsARecordsIdInAStringToo() {
+    var record = ExactJson.MAPPER.createObjectNode().put("payload", "{\"id\":7}").put("note", "id");
+
+    assertThat(ExactJson.find(record, "payload.id").asInt()).isEqualTo(7);
+    assertThat(ExactJson.find(record, "note.id").isMissingNode()).isTrue();
+  }
+
+  @Test
   void theTypeIsNeverTakenForAnObject() {
     assertThat(read("named", "'other':1")).contains("named(");
   }
