@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PostedEvents implements PostLines {
   static final Pattern NAME = Pattern.compile("[A-Za-z]\\w{0,511}");
+  private static final Pattern NULL_TYPE = Pattern.compile("\"event\"\\s*:\\s*null");
   private static final int MAX_SOURCES = 1000;
 
   /** An answer says what is wrong with this many records. */
@@ -123,16 +124,14 @@ final class PostedEvents implements PostLines {
 
   private void leaveOut(byte[] record, TraceException problem) {
     boolean isObject = decoder.lastWasObject();
-    String text = isObject ? "" : new String(record, UTF_8).strip();
-    boolean isEvent = decoder.lastType() != RecordDecoder.ANY_TYPE || text.contains("\"event\"");
+    String text = new String(record, UTF_8).strip();
+    boolean isEvent = decoder.lastType() != RecordDecoder.ANY_TYPE || (!isObject && text.contains("\"event\""));
     if (isEvent && !options.mayBeShipped()) {
       throw refusal(problem);
     }
     // Broken JSON, or a null, may be an event that its sender failed to write.
-    if (isEvent
-        || text.startsWith("{")
-        || text.equals("null")
-        || RefusedBody.mayHoldEvent(record, declared)) {
+    boolean isBroken = isObject ? NULL_TYPE.matcher(text).find() : text.startsWith("{") || text.equals("null");
+    if (isEvent || isBroken || RefusedBody.mayHoldEvent(record, declared)) {
       gap = gap != null ? gap : newGap.get();
       gap.readRecord(record);
       if (malformed++ < MAX_PROBLEMS) {

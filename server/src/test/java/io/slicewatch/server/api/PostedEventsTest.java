@@ -89,7 +89,7 @@ class PostedEventsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"null", "{'id':'a','ev"})
+  @ValueSource(strings = {"null", "{'event':null,'id':'a'}", "{'id':'a','ev"})
   void oneThatWasNotWrittenWholeIsListed(String broken) {
     assertThat(read(PAID + "\n" + broken, PLAIN).problems())
         .map(TraceException::line)
