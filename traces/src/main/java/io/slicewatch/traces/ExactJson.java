@@ -32,8 +32,8 @@ public final class ExactJson {
   private ExactJson() {}
 
   /**
-   * As in a rule's {@code from}, dots lead into objects, and into strings that hold one, if no member
-   * has that very name.
+   * As in a rule's {@code from}, dots lead into objects, and into strings that hold one, if no
+   * member has that very name.
    */
   public static JsonNode find(JsonNode object, String name) {
     JsonNode found = object.path(name);

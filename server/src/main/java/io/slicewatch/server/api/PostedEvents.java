@@ -125,12 +125,14 @@ final class PostedEvents implements PostLines {
   private void leaveOut(byte[] record, TraceException problem) {
     boolean isObject = decoder.lastWasObject();
     String text = new String(record, UTF_8).strip();
-    boolean isEvent = decoder.lastType() != RecordDecoder.ANY_TYPE || (!isObject && text.contains("\"event\""));
+    boolean isEvent =
+        decoder.lastType() != RecordDecoder.ANY_TYPE || (!isObject && text.contains("\"event\""));
     if (isEvent && !options.mayBeShipped()) {
       throw refusal(problem);
     }
     // Broken JSON, or a null, may be an event that its sender failed to write.
-    boolean isBroken = isObject ? NULL_TYPE.matcher(text).find() : text.startsWith("{") || text.equals("null");
+    boolean isBroken =
+        isObject ? NULL_TYPE.matcher(text).find() : text.startsWith("{") || text.equals("null");
     if (isEvent || isBroken || RefusedBody.mayHoldEvent(record, declared)) {
       gap = gap != null ? gap : newGap.get();
       gap.readRecord(record);
