@@ -15,7 +15,11 @@ final class ChangeExport {
   private static final int MOST_STRETCHES = 1000;
 
   private final TraceOptions options;
-  private final Repeats repeats = new Repeats(WINDOW);
+  private final Repeats repeats;
+
+  /** Partitions follow one another in a file, so a change's time does not show that it is new. */
+  private final SeenHashes everSeen = new SeenHashes();
+
   private final List<TraceSummary.Missed> missed = new ArrayList<>();
   private long changes;
   private long repeated;
@@ -23,6 +27,11 @@ final class ChangeExport {
   private long firstChangeNs = Long.MAX_VALUE;
 
   ChangeExport(TraceOptions options) {
+    this(options, WINDOW);
+  }
+
+  ChangeExport(TraceOptions options, int window) {
+    this.repeats = new Repeats(window);
     this.options = options;
   }
 
@@ -40,8 +49,11 @@ final class ChangeExport {
     ObjectNode event = change.toEvent(options.assumed());
     change.markType(event, options.eventColumn());
     long timeNs = change.timeNs();
-    Repeats.Seen seen = repeats.add(ChangeIds.inFile(change, changes), changes);
-    changes++;
+    Repeats.Id id = ChangeIds.inFile(change, changes);
+    Repeats.Seen seen = repeats.add(id, changes++);
+    if (seen == Repeats.Seen.NO && !everSeen.add(id.hash().getAsLong())) {
+      seen = Repeats.Seen.PERHAPS;
+    }
     if (seen == Repeats.Seen.PERHAPS) {
       miss(timeNs, timeNs);
     } else if (seen == Repeats.Seen.YES) {
