@@ -23,7 +23,8 @@ public final class ClusterTimes {
   private static final int FIRST_READINGS = 5;
 
   private final Nodes nodes;
-  private final ClockReadings readings = new ClockReadings(UnslewedClock::nowNs, UnslewedClock::unseenSlewPpm);
+  private final ClockReadings readings =
+      new ClockReadings(UnslewedClock::nowNs, UnslewedClock::unseenSlewPpm);
   private final Semaphore wanted = new Semaphore(0);
   private final RareWarning unreachable = new RareWarning(LOG);
 

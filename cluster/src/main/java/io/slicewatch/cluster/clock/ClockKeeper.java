@@ -20,11 +20,11 @@ import org.slf4j.LoggerFactory;
  * follower runs on, and states the error that it had until the others have come over to its clock.
  * One that has only now started holds a {@link ClockElection}.
  *
- * <p>Time runs at the {@linkplain ClockRates median rate} of the nodes' monotonic clocks, and
- * takes back what it {@linkplain UnprovedDrift gains before that is proved}. If the
- * leader's clock stops, the others' probes show it to be behind, and it catches up. If it may have
- * jumped, there is a {@link LeapCheck}. No wall clock is believed: time has only a slow {@link
- * SkewCorrection} towards their median.
+ * <p>Time runs at the {@linkplain ClockRates median rate} of the nodes' monotonic clocks, and takes
+ * back what it {@linkplain UnprovedDrift gains before that is proved}. If the leader's clock stops,
+ * the others' probes show it to be behind, and it catches up. If it may have jumped, there is a
+ * {@link LeapCheck}. No wall clock is believed: time has only a slow {@link SkewCorrection} towards
+ * their median.
  */
 public final class ClockKeeper {
   private static final Logger LOG = LoggerFactory.getLogger(ClockKeeper.class);

@@ -147,7 +147,12 @@ public final class ClockMemory {
     long wallNs = context.wallNs();
     long clusterNs = monotonicNs + clock.offsetNs();
     return new Saved(
-        clusterNs, clusterNs - wallNs, uptime, monotonicNs, clock.guess(), clock.skews.largerThan(0));
+        clusterNs,
+        clusterNs - wallNs,
+        uptime,
+        monotonicNs,
+        clock.guess(),
+        clock.skews.largerThan(0));
   }
 
   /** A vote, and when the cluster last set the witness that it rests on, or 0 if it has none. */

@@ -106,7 +106,9 @@ final class UnprovedDrift {
     lead.heardNs = nowNs;
   }
 
-  /** Counts the median of the uncounted gains, and returns it. Of two middle ones it is the lesser. */
+  /**
+   * Counts the median of the uncounted gains, and returns it. Of two middle ones it is the lesser.
+   */
   private long takeMedian(long nowNs) {
     leadsByNode.values().removeIf(lead -> nowNs - lead.heardNs > FORGOTTEN_AFTER_NS);
     long[] gains =

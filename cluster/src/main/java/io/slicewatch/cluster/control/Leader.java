@@ -71,7 +71,8 @@ final class Leader {
     this.fitness = new FitnessReview(map, self, context.monotonicNs());
     this.upkeep = new Upkeep(self, liveness, checkpoints, history);
     this.requests =
-        new Requests(context, draft, liveness, shunning, checkpoints, history, changes, upkeep, keeper);
+        new Requests(
+            context, draft, liveness, shunning, checkpoints, history, changes, upkeep, keeper);
     LOG.info("node {} leads the controller, at map {}", self, map.version());
   }
 
@@ -187,8 +188,7 @@ final class Leader {
       history.recordRoom(member.id(), heartbeat.health().roomBytes());
       history.recordDiskSpeed(member.id(), heartbeat.health().diskIsSlow());
     }
-    context.send(
-        from, feed.pulse(leadership(), heartbeat, clock, !history.lowDisks().isEmpty()));
+    context.send(from, feed.pulse(leadership(), heartbeat, clock, !history.lowDisks().isEmpty()));
   }
 
   private void hear(RouteSample sample) {

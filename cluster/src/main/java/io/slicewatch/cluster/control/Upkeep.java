@@ -85,7 +85,9 @@ final class Upkeep {
   private ClusterMap layOutOnceJoined(ClusterMap map, boolean hasTime) {
     boolean joining = map.members().size() > membersLastRound;
     membersLastRound = map.members().size();
-    return !hasTime || (joining && ++roundsOfJoining <= MOST_ROUNDS_OF_JOINING) ? map : Sizing.layOut(map);
+    return !hasTime || (joining && ++roundsOfJoining <= MOST_ROUNDS_OF_JOINING)
+        ? map
+        : Sizing.layOut(map);
   }
 
   /** The one decision that cannot wait for the next second. Gives null if there is none. */

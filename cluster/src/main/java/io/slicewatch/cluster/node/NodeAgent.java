@@ -249,7 +249,7 @@ public final class NodeAgent implements Actor {
             List.copyOf(shardLoads.values()),
             List.copyOf(laneLoads.values()),
             dated.witnessSetNs(),
- clock.pastSkews());
+            clock.pastSkews());
     checkpoints.clear();
     shardLoads.clear();
     laneLoads.clear();
@@ -531,7 +531,10 @@ public final class NodeAgent implements Actor {
   /** What emitters are told. A node that has left would tell them of an ever older cluster. */
   private @Nullable ClusterMap served() {
     ClusterMap running = supervisor.map();
-    return running == null || !memory.remembers() || running.member(self.id()) == null || rivalController.hasStoodDown()
+    return running == null
+            || !memory.remembers()
+            || running.member(self.id()) == null
+            || rivalController.hasStoodDown()
         ? null
         : running;
   }

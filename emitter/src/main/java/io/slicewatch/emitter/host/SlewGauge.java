@@ -5,8 +5,8 @@ import java.util.function.LongSupplier;
 
 /**
  * Measures how fast a time daemon is slewing the monotonic clock, in a process that cannot read the
- * {@link UnslewedClock}. Linux does not slew a thread's CPU time, so while a thread spins, that time
- * shows the true rate.
+ * {@link UnslewedClock}. Linux does not slew a thread's CPU time, so while a thread spins, that
+ * time shows the true rate.
  */
 final class SlewGauge {
   /** Linux slews a clock by at most a tenth. That is assumed wherever nothing can be measured. */

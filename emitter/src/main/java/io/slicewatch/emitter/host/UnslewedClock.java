@@ -50,8 +50,8 @@ public final class UnslewedClock {
   }
 
   /**
-   * Returns how fast the monotonic clock is being slewed in a way that {@link #nowNs} does not show,
-   * in parts in a million. It may spin for a few milliseconds. Only Linux slews that clock.
+   * Returns how fast the monotonic clock is being slewed in a way that {@link #nowNs} does not
+   * show, in parts in a million. It may spin for a few milliseconds. Only Linux slews that clock.
    */
   public static int unseenSlewPpm() {
     return IS_LINUX && linked == null ? SlewGauge.ofThisHostPpm() : 0;

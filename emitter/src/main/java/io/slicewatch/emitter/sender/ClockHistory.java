@@ -269,9 +269,9 @@ final class ClockHistory {
   }
 
   /**
-   * Returns for how long after a loose reading's answer to hope for a better one. The first readings
-   * after a stall meet everybody's backlog, and one that is used bounds the whole of this one's. So
-   * the longer nothing has been confirmed, the longer it is worth waiting.
+   * Returns for how long after a loose reading's answer to hope for a better one. The first
+   * readings after a stall meet everybody's backlog, and one that is used bounds the whole of this
+   * one's. So the longer nothing has been confirmed, the longer it is worth waiting.
    */
   private long rushNs(Reading loose) {
     long stallNs = loose.answeredNs - Math.max(confirmedNs, readings.get(0).askedNs);

@@ -76,7 +76,9 @@ public final class ClusterTime {
   ClusterTime(Platform platform, Jumps jumps) {
     this.platform = platform;
     this.jumps = jumps;
-    this.history = new ClockHistory(new Slews(platform::monotonicNs, platform::unslewedNs, platform::unseenSlewPpm));
+    this.history =
+        new ClockHistory(
+            new Slews(platform::monotonicNs, platform::unslewedNs, platform::unseenSlewPpm));
     this.sleep = new SuspendWatch(platform);
     this.wallOffsetNs = platform.wallNs() - platform.monotonicNs();
     this.guessedOffsetNs = wallOffsetNs;

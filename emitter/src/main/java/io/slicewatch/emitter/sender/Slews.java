@@ -9,8 +9,8 @@ import java.util.function.LongSupplier;
  * error bounds already allow for its drift. It compares that clock with one that no daemon adjusts.
  * Nothing else would show a slew that is undone between two readings of the cluster's clock.
  *
- * <p>A process may be unable to read such a clock. It then measures the monotonic clock's rate, which
- * costs CPU, and so only while readings are overdue.
+ * <p>A process may be unable to read such a clock. It then measures the monotonic clock's rate,
+ * which costs CPU, and so only while readings are overdue.
  */
 final class Slews {
   private static final long SHORTEST_NS = 50_000_000;

@@ -147,7 +147,9 @@ record Survey(
 
   /** Cluster time, or 0 until this node has it. */
   long nowNs() {
-    return view.services() == null || !view.services().clock().isSet() ? 0 : view.services().clock().nowNs();
+    return view.services() == null || !view.services().clock().isSet()
+        ? 0
+        : view.services().clock().nowNs();
   }
 
   /** How far behind a copy's leading rule is, or null if that is not known. */
