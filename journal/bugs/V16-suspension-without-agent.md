@@ -20,7 +20,7 @@ They also missed a time daemon's slew of over 1,250 parts in a million, which mo
 | The slew | Fix | Test |
 |---|---|---|
 | One way, and small enough to pass for drift over a long cut | Whatever two readings prove the offset to have moved by may have come at any time between them, at up to a tenth of the time | `ErrorBoundTest.aQuickSlewDuringACutIsWithinTheBounds` |
-| Undone before the next reading | The clock is compared with `CLOCK_MONOTONIC_RAW` several times a second, and the excess widens the bounds between those readings (`Slews`, `UnslewedClock`) | `ClockHolesTest.anEmittersMonotonicClockIsSlewedWhileItIsCutOff` |
+| Undone before the next reading | The clock is compared with `CLOCK_MONOTONIC_RAW` several times a second, and the excess widens the bounds between those readings (`Slews`, `UnslewedClock`) | `EmittersSlewTest.anEmittersMonotonicClockIsSlewedWhileItIsCutOff` |
 
 A new agent missed even a one-way slew since the last agent, unless it looked like a stop. It now widens the bounds of waiting events by what the saved reading proves the offset to have moved, at up to a tenth
 of the time to its first reading (`ClientTimesTest.aNewAgentAllowsForASlewEitherWaySinceTheLast`). Always starting from the saved reading would have been simpler, but after an hour with no agent every waiting event would be a gap.
@@ -52,7 +52,7 @@ so one clean spin settles it.
 | Link the native call without leave | The JVM prints a warning, and Java 17 has no such call |
 | Measure at all times | It would add noise to healthy bounds, for slews that are undone within 1.5 s |
 
-**Test.** `ClockHolesTest.orIsSlewedFaster`, which was expected to fail, `evenIfItCannotMeasureThat` and `withNoSlewSuchACutHidesNoViolation`. The simulator only models the measure, which `SlewGaugeTest` checks.
+**Test.** `EmittersSlewTest.orIsSlewedFaster`, which was expected to fail, `evenIfItCannotMeasureThat` and `withNoSlewSuchACutHidesNoViolation`. The simulator only models the measure, which `SlewGaugeTest` checks.
 `ClientSettingsTest.aSlewThatIsUndoneDuringACutIsWithinTheBounds` slews real Python and Node processes, and both failed before by 160 ms.
 
 **Left.** A slew that is done and undone while nothing watches: between two agents, or between the death of an emitter and the adoption of its events. Assuming a tenth there would be sound. But every restart of an agent that took 5 s would give bounds of 250 ms,
