@@ -23,3 +23,16 @@ A reader with a cursor got 1 of 20 verdicts twice, with the same ID. **Cause.** 
 
 **Left.** A verdict that a limit of size pushes out before its shard's next checkpoint can still be stored again, with the same ID. So can one that has expired and whose shard has not checkpointed for 20 minutes.
 Remembering those takes the room that the limit denies, and waiting for the checkpoint would hold up new alerts. `VerdictLogTest.aReplayStoresNoVerdictAgainThatGaveWayToOthers` is expected to fail.
+The script passes, so it is no longer listed as open.
+
+These ways to close it were weighed later, by reading. None was built.
+
+| Option | Why not |
+|---|---|
+| For each rule, drop what is no later than its newest verdict that was pushed out | A range that is behind the others would lose its true verdicts, unseen even by a live follower |
+| Keep only the ID and time of what is pushed out | About 20 bytes each. A quarter of the limit would then cover a storm only about twice as fast as the one that overruns it now |
+| Checkpoint early when the log is short of room | It narrows the window, at the worst moment for checkpoints. A copy that was down or is behind still repeats |
+| Hold a storm back until the oldest verdicts are behind every checkpoint | A repeat becomes a late alert, and one copy that is down stops the rule |
+| Each copy says how far it has stored a rule's verdicts in its range, and the log drops a replay below that | It is the only one that closes it. It needs a mark for each rule and range in the log's head, and two messages. It is safe only if twins give a verdict at the same cut, which scouts, held-back violations and withdrawals do not. A mistake there loses an alert, where today one is repeated with its ID |
+
+The last becomes simple if a copy's position in the log comes to decide all its verdicts.

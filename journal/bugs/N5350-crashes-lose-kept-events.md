@@ -7,7 +7,8 @@ A run with only kills and one lost disk exited with 3 too. Plain kills had lost 
 
 **How it was traced.** Those records were gone. Both seeds were run again at 18d8358e, and the nodes' kept files were listed by offset. Neither run had a hole this time,
 but both had entries that only one node kept, just before a failover. In one lane a node's file ended before entry 164, and its successor's began at 165.
-One such entry on the disk that is lost is a hole. A backtest then skips to the next file and 2 s more, so a hole of one entry can cover a whole outage.
+A third scenario did have a hole, of 10.2 s. All nodes were killed at once, both copies' files of one lane ended before entry 313, and the next file began at 316.
+One such entry on the disk that is lost is a hole too. A backtest then skips to the next file and 2 s more, so a hole of one entry can cover a whole outage.
 
 **Cause.** There were three. Accepted events were never lost from the lanes, only from what is kept for backtests.
 
