@@ -143,7 +143,8 @@ def test(lab):
                     (7, proto((1, us // 10**6), (2, us % 10**6 * 1000))),
                 ),
             )
-        return raw(
+        # A change with no key would be a gap, since its repeat could be in another partition.
+        return raw(dict(id=id_)), raw(
             dict(
                 before=None,
                 after=dict(k=k, n=n, amount=amount),

@@ -12,7 +12,7 @@ A command that took over after compaction did the same, and so did `check --debe
 **Fix.** It keeps the latest time of any record that it has forgotten. `PartitionIds` cuts an unknown record that is no later down to its type and time, of which the cluster makes a gap.
 A successor gets that time from a note on the group's offset. `check` keeps 63 bits of every change. [The design](../repeats.md) has the options.
 
-**Test.** `PartitionIdsTest` and `ChangeExportTest`.
+**Test.** `PartitionIdsTest` and `ChangeExportTest`. With a real broker and a window of 20, 200 records were written twice, and the command was killed halfway through the repeats. That gave 200 false violations on 18d8358e and none after the fix, and the planted one both times.
 
 **Cost.** A new record that is older than a forgotten one is a gap: the backlog of a producer that was down while others filled the window, or the rest of a batch with one time that is longer than the window.
 Records with no time of their own are all gaps while the window spans less than `--max-delay`. The log says to raise it. `check --debezium` takes up to 22 bytes more for each change.

@@ -16,7 +16,8 @@ The log's position had no meaning yet, and now also rises to the time up to whic
 Since a running receiver now moves its position five times a second, a second one of its name asks again where it first finds that.
 
 **Test.** `ReceiverLogTest`, whose cases for a successor and a long pause failed before. With the stand-in, restarts of 13, 19 and 25 s gave all 30 violations.
+The first run after the fix counted 25. The script counted as soon as the last order's verdict was stored, but shards now judge all 30 at once, in no order. A later run showed 16 at that moment, and 30 five seconds later.
 
 **Cost.** Alerts wait about 12 s after a restart of 2 s, where they waited 6 s, and 46 s after one that follows a receiver of 0.3.0. While a receiver keeps answering 503, they wait up to 5 minutes.
 
-**Left.** A Collector whose backoff has been lengthened needs a `--max-delay` that covers the difference. No real Collector was run.
+**Left.** A Collector whose backoff has been lengthened needs a `--max-delay` that covers the difference. A numbered sender whose retry comes after the source wait is silent until then, so its violations are first suspects. No real Collector was run.
