@@ -54,7 +54,7 @@ def test(rig):
             os.killpg(receiver.pid, signal.SIGCONT)
         else:
             host.suspend([receiver], 12)
-    beat(30)
+    beat(110)  # The receiver waits up to 46 s for a retry of the missing numbers.
     assert eventually(lambda: "o3" in str(short(rig.verdicts())), 20), "no verdict"
     return not standing(rig.verdicts()), [v for v in short(rig.verdicts()) if v != "gap"]
 
