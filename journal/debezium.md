@@ -67,3 +67,16 @@ So equal changes in one compressed transaction are a gap, though their numbers d
 
 `DebeziumTest` runs Postgres, Debezium 3.7 in Kafka Connect, a broker, three nodes and both commands. It crashes the database, and kills the connector, a node, both commands and the broker, between holds and their captures.
 The topic of verdicts must have exactly the four planted violations. The connector sends its changes again, to a command that has restarted meanwhile.
+
+The recipes were also run under load, with Postgres 15 and MySQL 8.4 on four busy cores. Each run had 72,024 changes in transactions of 3,000, and 24 planted violations.
+The connector saved its offsets every 0.5 s and was killed while it wrote. The command was killed at every other time, and a node once.
+
+| Run | Kills | Repeats | Result |
+|---|---|---|---|
+| Postgres, by `COPY` | 12 | 4,757 | The 24 violations, and nothing else |
+| MySQL, first | Not kept | Not kept | The connector took a new snapshot, and the command logged the gap. The last round never got its verdict, and the others' were not kept |
+| MySQL, again to find out why | 9 | 2,050 | The 24 violations, and nothing else |
+| MySQL, compressed | 9 | 2,795 | The same |
+| MySQL, with its offsets emptied on purpose | 9 | Not counted | Gaps, 425 suspects, 8 true violations and no false one |
+
+Why the first connector took a snapshot is not known. A guess is that the kill came while Kafka Connect was rewriting its file of offsets, which the last run imitates.
