@@ -38,7 +38,9 @@ public final class RequiredAssumptions {
                 missing.contains(Assumption.EXACT_TIMES)
                     ? " For times in whole seconds, give `slicewatch kafka` --whole-seconds in place of exact-times."
                     : "",
-                change.database().equals("mysql") && (missing.contains(Assumption.EXACT_TIMES) || missing.contains(Assumption.QUICK_COMMITS))
+                change.database().equals("mysql")
+                        && (missing.contains(Assumption.EXACT_TIMES)
+                            || missing.contains(Assumption.QUICK_COMMITS))
                     ? " MySQL 8 gives the exact time of each commit with gtid_mode=ON, and otherwise the second of each statement."
                     : ""));
   }
