@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Starts real emitters. Each has a sender of its own, so it asks for the directory, reads the time
@@ -27,6 +28,7 @@ public final class Launcher {
 
   private final Workload workload;
   private final ClusterEndpoint destination;
+  private final @Nullable Integer bufferBytes;
   private final Supplier<Platform> platforms;
 
   /** The process's usual sender, which adopts dead processes' spools as a host's agent does. */
@@ -36,12 +38,19 @@ public final class Launcher {
       new StartingSources(MOST_STARTING, Duration.ofNanos(Ending.PATIENCE_NS));
   private final Queue<Incarnation> started = new ConcurrentLinkedQueue<>();
 
-  public Launcher(Workload workload, ClusterEndpoint destination) {
+  /** Each emitter buffers {@code bufferBytes}, or as much as by default if that is null. */
+  public Launcher(Workload workload, ClusterEndpoint cluster, @Nullable Integer bufferBytes) {
     this.workload = workload;
-    this.destination = destination;
+    this.bufferBytes = bufferBytes;
+    this.destination = ScratchSpools.of(cluster);
     this.platforms = HostSenders.separatePlatforms(destination);
     this.agent = HostSenders.of(destination);
     Runtime.getRuntime().addShutdownHook(new Thread(this::closeAll));
+  }
+
+  /** The cluster, with the folder in which this process adopts spools. */
+  public ClusterEndpoint destination() {
+    return destination;
   }
 
   /** Starts to connect a source, once few enough others are still connecting. */
@@ -51,6 +60,9 @@ public final class Launcher {
 
   private Incarnation start(String name, List<EventType> types) {
     EmitterBuilder builder = Emitter.builder(name).declare(types);
+    if (bufferBytes != null) {
+      builder.bufferBytes(bufferBytes);
+    }
     if (workload.has(Profile.UNTAGGED)) {
       builder.ownTimes(ProducerClock.ERROR);
     }
@@ -73,6 +85,5 @@ public final class Launcher {
         .exceptionally(_ -> null)
         .completeOnTimeout(null, CLOSE_WAIT_MS, TimeUnit.MILLISECONDS)
         .join();
-    HostSenders.tidyUp();
   }
 }

@@ -24,6 +24,15 @@ import org.jspecify.annotations.Nullable;
 final class Player {
   private static final double CAPTURED_SHARE = 0.85;
 
+  private static final long LEAST_OPEN_NS = 50 * MILLISECOND_NS;
+  private static final long MOST_OPEN_NS = 20 * SECOND_NS;
+
+  /**
+   * The holds that are open at any moment are 5 s of events. So once the rate has fallen to a
+   * quarter, they take every slot for 20 s, and any more of them would come near their deadline.
+   */
+  private static final double STEEPEST_FALL = 4;
+
   /** An emitter sends a tag's proof only if the tag is younger than this. */
   private static final long PROOF_NS = 1100 * MILLISECOND_NS;
 
@@ -144,12 +153,25 @@ final class Player {
       int team = payments.anyTeam();
       int account = accounts.draw(random, slotNs);
       long timeNs = payments.hold(team, account, hold, Payments.amountOf(hold), 0);
-      long openForNs = random.nextLong(50 * MILLISECOND_NS, 20 * SECOND_NS);
+      long openForNs = drawOpenForNs(slotNs);
       if (openForNs < PROOF_NS) {
         tagByHold.put(hold, CausalTag.format(timeNs));
         timeNs = CausalTag.NONE;
       }
       open.add(slotNs + openForNs, hold, timeNs, account, team);
     }
+  }
+
+  /** Before a steep fall of the rate, the holds that no later slot could settle end before it. */
+  private long drawOpenForNs(long slotNs) {
+    long openForNs = random.nextLong(LEAST_OPEN_NS, MOST_OPEN_NS);
+    long untilFallNs = workload.rateFallsNs() - slotNs;
+    if (untilFallNs <= 0 || openForNs < untilFallNs) {
+      return openForNs;
+    }
+    double fall = workload.periodNs(workload.rateFallsNs()) / workload.periodNs(slotNs);
+    return fall > STEEPEST_FALL && random.nextDouble(fall) > STEEPEST_FALL
+        ? random.nextLong(LEAST_OPEN_NS, Math.max(LEAST_OPEN_NS + 1, untilFallNs))
+        : openForNs;
   }
 }

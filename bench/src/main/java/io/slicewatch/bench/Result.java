@@ -149,7 +149,8 @@ public record Result(Workload workload, PartTally tally) {
     int end = workload.warmupSeconds() + workload.seconds();
     IntToLongFunction checked =
         at -> Math.round((line.checked(at + WINDOW_SECONDS) - line.checked(at)) / WINDOW_SECONDS);
-    json.putObject("overload")
+    ObjectNode overload = json.putObject("overload");
+    overload
         .put("factor", workload.overload().factor())
         .put("from_s", from)
         .put("until_s", until)
@@ -163,6 +164,7 @@ public record Result(Workload workload, PartTally tally) {
             Math.round((line.checked(until) - line.checked(from)) / Math.max(1, until - from)))
         .put("least_checked_per_s", windows(from, until).mapToLong(checked).min().orElse(0))
         .put("recovered_after_s", line.secondsToRecover(until, end, PROMPT_MS));
+    windows(from, until).mapToLong(checked).forEach(overload.putArray("checked_per_s_by_10_s")::add);
     ObjectNode byWindow = json.putObject("every_10_s");
     BiConsumer<String, IntToLongFunction> put =
         (name, figure) ->

@@ -119,6 +119,9 @@ final class Stragglers {
             Team.all(workload).getFirst().suffix(),
             Boolean.toString(!workload.has(Profile.HOLD_ONLY)));
     builder.environment().put("SLICEWATCH_CLUSTER", String.join(",", destination.seeds()));
+    if (destination.spoolDirectory() != null) {
+      builder.environment().put("SLICEWATCH_SPOOL_DIR", destination.spoolDirectory().toString());
+    }
     if (destination.credentials() != null) {
       builder.environment().put(Credentials.VARIABLE, destination.credentials().toString());
     }

@@ -140,6 +140,11 @@ public record Workload(
     return overloadFromNs() + overload.seconds * SECOND_NS;
   }
 
+  /** When the rate falls, with an overload: at its end, or at its start if it is a lull. */
+  long rateFallsNs() {
+    return overload.factor > 1 ? overloadUntilNs() : overloadFromNs();
+  }
+
   /** The time between a player's events, at a time in the run. */
   double periodNs(long atNs) {
     boolean raised = has(Profile.OVERLOAD) && atNs >= overloadFromNs() && atNs < overloadUntilNs();

@@ -99,6 +99,12 @@ final class BenchCommand implements Callable<Integer> {
   @Nullable Integer overloadSeconds;
 
   @Option(
+      names = "--buffer-kib",
+      paramLabel = "N",
+      description = "Each emitter's buffer, from 64. Default: an emitter's own, which is 32 MiB.")
+  @Nullable Integer bufferKib;
+
+  @Option(
       names = "--nodes",
       paramLabel = "N",
       description = "The size of the local cluster. Default: ${DEFAULT-VALUE}.")
@@ -156,6 +162,9 @@ final class BenchCommand implements Callable<Integer> {
       throw CommandFailure.badInput(
           "--overload-factor and --overload-seconds need --profile overload");
     }
+    if (bufferKib != null && (bufferKib < 64 || bufferKib > 1 << 20)) {
+      throw CommandFailure.badInput("--buffer-kib is from 64 to " + (1 << 20));
+    }
     Workload.Overload usual = Workload.Overload.usual(seconds);
     try {
       Workload workload =
@@ -205,6 +214,9 @@ final class BenchCommand implements Callable<Integer> {
       arguments.add("--overload-factor=" + workload.overload().factor());
       arguments.add("--overload-seconds=" + workload.overload().seconds());
     }
+    if (bufferKib != null) {
+      arguments.add("--buffer-kib=" + bufferKib);
+    }
     if (cluster != null && credentials != null) {
       arguments.add("--credentials=" + credentials);
     }
@@ -219,7 +231,7 @@ final class BenchCommand implements Callable<Integer> {
       return new Part(
           workload,
           index,
-          new BenchTarget(workload, endpoints, credentials),
+          new BenchTarget(workload, endpoints, credentials, bufferKib == null ? null : bufferKib << 10),
           line -> System.err.println(prefix + Terminal.safe(line)));
     } catch (Part.CannotStart cause) {
       throw CommandFailure.unfinished(String.valueOf(cause.getMessage()));

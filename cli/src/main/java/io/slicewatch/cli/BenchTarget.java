@@ -17,14 +17,13 @@ import tools.jackson.databind.JsonNode;
 final class BenchTarget implements Target {
   private static final int WAIT_MS = 500;
 
-  private final ClusterEndpoint destination;
   private final Launcher launcher;
   private final ClusterClient control;
   private final VerdictPages following;
 
-  BenchTarget(Workload workload, List<String> endpoints, @Nullable Path credentials) {
-    this.destination = ClusterEndpoint.of(String.join(",", endpoints), credentials, null);
-    this.launcher = new Launcher(workload, destination);
+  BenchTarget(Workload workload, List<String> endpoints, @Nullable Path credentials, @Nullable Integer bufferBytes) {
+    ClusterEndpoint cluster = ClusterEndpoint.of(String.join(",", endpoints), credentials, null);
+    this.launcher = new Launcher(workload, cluster, bufferBytes);
     this.control = new ClusterClient(endpoints, credentials);
     this.following = new VerdictPages(new ClusterClient(endpoints, credentials), Map.of(), false);
   }
@@ -36,7 +35,7 @@ final class BenchTarget implements Target {
 
   @Override
   public ClusterEndpoint destination() {
-    return destination;
+    return launcher.destination();
   }
 
   @Override

@@ -2,11 +2,14 @@ package io.slicewatch.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -60,6 +63,32 @@ class BenchTest {
           .hasSize(4)
           .allMatch(rule -> rule.path("matches").asLong() == 0);
     }
+  }
+
+  @Test
+  void benchThatIsKilledLeavesNoSpools() throws IOException {
+    try (ScratchCluster scratch = new ScratchCluster(2, LocalCluster.freePorts(2))) {
+      String cluster = "--cluster=" + scratch.cluster().endpoints().getFirst();
+      ProcessBuilder command =
+          Processes.command("bench", cluster, "--rate=500", "--sources=6", "--seconds=600");
+      command.environment().put("SLICEWATCH_SPOOL_DIR", folder.toString());
+      Process bench = command.start();
+      try {
+        Processes.eventually(() -> spoolsIn(folder.toFile()), count -> count >= 6);
+      } finally {
+        bench.destroyForcibly();
+      }
+
+      Processes.eventually(() -> List.of(folder.toFile().list()), List::isEmpty);
+    }
+  }
+
+  private static long spoolsIn(File place) {
+    File[] inside = place.listFiles();
+    if (inside == null) {
+      return place.getName().endsWith(".spool") ? 1 : 0;
+    }
+    return Arrays.stream(inside).mapToLong(BenchTest::spoolsIn).sum();
   }
 
   @Test

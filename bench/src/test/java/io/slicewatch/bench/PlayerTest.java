@@ -1,0 +1,94 @@
+package io.slicewatch.bench;
+
+import static io.slicewatch.bench.Workload.SECOND_NS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.bench.RecordingSource.Sent;
+import io.slicewatch.emitter.EventType;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+
+class PlayerTest {
+  private final List<Sent> sent = new ArrayList<>();
+  private double clockNs = 1;
+
+  @ParameterizedTest
+  @CsvSource({"1, 30", "2, 60", "4, 30", "4.8, 30", "6, 30", "20, 5", "20, 60", "300, 8", "0.1, 60"})
+  void holdsAreSettledWellBeforeTheirDeadlineAroundAnyOverload(double factor, int seconds) {
+    Workload workload =
+        new Workload(
+            200,
+            3,
+            seconds + 200,
+            0,
+            1,
+            Set.of(Profile.OVERLOAD),
+            1,
+            new Workload.Overload(factor, seconds));
+
+    play(workload);
+
+    Map<String, Long> heldAtNs = new HashMap<>();
+    long longestNs = 0;
+    for (Sent event : sent) {
+      String hold = event.keys().getOrDefault("hold", "");
+      if (event.type().equals("hold")) {
+        heldAtNs.put(hold, event.tag());
+      } else if (heldAtNs.containsKey(hold)) {
+        longestNs = Math.max(longestNs, event.tag() - heldAtNs.remove(hold));
+      }
+    }
+    assertThat(longestNs / 1e9).isBetween(19.0, 26.0);
+    assertThat(sent.size() / (200 * (200 + factor * seconds))).isBetween(0.99, 1.01);
+  }
+
+  /** Plays a run that is long overdue, so with no waits, on a clock that each event moves on. */
+  private void play(Workload workload) {
+    Target target =
+        new OnlySources(
+            new RecordingSource(
+                () -> (long) clockNs,
+                event -> {
+                  sent.add(event);
+                  clockNs += workload.periodNs((long) clockNs);
+                }));
+    List<Team> teams = Team.all(workload);
+    Fleet fleet = new Fleet(workload, teams, 0, target::source);
+    Expectations expectations = new Expectations(0, Stalls.NONE, List.of());
+    new Player(workload, 0, fleet, teams, new Ids(1, 0, 1), expectations, target, _ -> {})
+        .play(System.nanoTime() - 3600 * SECOND_NS, 0);
+  }
+
+  private record OnlySources(LoadSource only) implements Target {
+    @Override
+    public LoadSource source(String name, List<EventType> types) {
+      return only;
+    }
+
+    @Override
+    public void applyRules(String text) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public JsonNode status() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public long verdictsEnd() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Page verdicts(long from) {
+      throw new UnsupportedOperationException();
+    }
+  }
+}
