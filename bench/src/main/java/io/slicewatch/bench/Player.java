@@ -115,10 +115,9 @@ final class Player {
       maxLagNs = Math.max(maxLagNs, nowNs - (long) slotNs);
       double periodNs = workload.periodNs((long) slotNs);
       double untilNs = Math.min((double) nowNs, slotNs + MILLISECOND_NS);
-      double slotsAtEnd = 1 / workload.periodNs(endNs);
       planter.plantUntil((long) untilNs);
       for (; slotNs <= untilNs; slotNs += periodNs) {
-        fill((long) slotNs, (endNs - slotNs) * slotsAtEnd);
+        fill((long) slotNs, workload.slotsAfter(slotNs));
       }
     }
     if (workload.hasAudit()) {

@@ -145,6 +145,16 @@ public record Workload(
     return overload.factor > 1 ? overloadUntilNs() : overloadFromNs();
   }
 
+  /** The number of events that a player has still to play at a time in the run. */
+  double slotsAfter(double atNs) {
+    double plainNs = endNs() - atNs;
+    if (has(Profile.OVERLOAD)) {
+      double overloadLeftNs = Math.max(0, overloadUntilNs() - Math.max(atNs, (double) overloadFromNs()));
+      plainNs += (overload.factor - 1) * overloadLeftNs;
+    }
+    return plainNs * ratePerPlayer() / SECOND_NS;
+  }
+
   /** The time between a player's events, at a time in the run. */
   double periodNs(long atNs) {
     boolean raised = has(Profile.OVERLOAD) && atNs >= overloadFromNs() && atNs < overloadUntilNs();

@@ -19,11 +19,11 @@ class PlayerTest {
   private double clockNs = 1;
 
   @ParameterizedTest
-  @CsvSource({"1, 30", "2, 60", "4, 30", "4.8, 30", "6, 30", "20, 5", "20, 60", "300, 8", "0.1, 60"})
-  void holdsAreSettledWellBeforeTheirDeadlineAroundAnyOverload(double factor, int seconds) {
+  @CsvSource({"200, 1, 30", "200, 2, 60", "200, 4, 30", "200, 4.8, 30", "200, 6, 30", "200, 20, 5", "200, 20, 60", "200, 300, 8", "2000, 0.1, 60"})
+  void holdsAreSettledWellBeforeTheirDeadlineAroundAnyOverload(int rate, double factor, int seconds) {
     Workload workload =
         new Workload(
-            200,
+            rate,
             3,
             seconds + 200,
             0,
@@ -45,7 +45,7 @@ class PlayerTest {
       }
     }
     assertThat(longestNs / 1e9).isBetween(19.0, 26.0);
-    assertThat(sent.size() / (200 * (200 + factor * seconds))).isBetween(0.99, 1.01);
+    assertThat(sent.size() / (rate * (200 + factor * seconds))).isBetween(0.99, 1.01);
   }
 
   /** Plays a run that is long overdue, so with no waits, on a clock that each event moves on. */
