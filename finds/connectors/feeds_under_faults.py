@@ -49,7 +49,7 @@ def test(rig, brokers):
     replace_tokens()
     emit, server = f"--credentials={rig.folder}/emit", "--bootstrap-server=" + brokers.brokers
     lines = [("kafka", "events", server, emit, "--types=ktick,kopen,kshut", "--id-column=id",
-              "--one-producer", *PROGRESS)] * 2
+              "--assume=same-partition", "--one-producer", *PROGRESS)] * 2
     lines += [("kafka-alerts", "verdicts", server, f"--credentials={rig.folder}/admin"),
               ("otlp", emit, "--types=otick,oopen,oshut", "--max-delay=2s", "--numbered",
                f"--port={PORT + 8}")]

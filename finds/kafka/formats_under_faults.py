@@ -168,6 +168,7 @@ def test(lab):
             "avro",
             "proto",
             "--id-column=id",
+            "--assume=same-partition",
             "--heartbeats=beats",
             "--types=tick,audit,hold,capture",
             "--group=plain",

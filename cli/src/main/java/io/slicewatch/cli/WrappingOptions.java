@@ -21,13 +21,13 @@ final class WrappingOptions {
       description = "Read changes of rows in Debezium's envelope. Each has its table as its type.")
   boolean isDebezium;
 
-  // Lets changes be judged whose database logs too little. Nothing is assumed by default, because a
+  // Lets records be judged that say too little themselves. Nothing is assumed by default, because a
   // wrong assumption gives false violations. State what is true. See journal/debezium.md.
   @Option(
       names = "--assume",
       paramLabel = "FACT",
       split = ",",
       description =
-          "What Debezium's changes cannot show: ${COMPLETION-CANDIDATES}. The command names those that it needs.")
+          "What the records cannot show: ${COMPLETION-CANDIDATES}. The command names those that it needs.")
   Set<Assumption> assumed = Set.of();
 }

@@ -2,7 +2,7 @@ package io.slicewatch.traces;
 
 import java.util.Locale;
 
-/** What an operator may state about a database, since none of its changes shows it. */
+/** What an operator may state about a feed, since none of its records shows it. */
 public enum Assumption {
   /** The log has a prepared transaction's changes, even if it is then rolled back. */
   NO_XA("no XA transaction changes these tables"),
@@ -18,7 +18,10 @@ public enum Assumption {
   EXACT_TIMES("the times have fractions of a second, or the rules leave 1 s of slack"),
 
   /** A database pads a {@code char(n)} with spaces, and ignores them when it compares. */
-  NO_PADDING("no column is a char(n)");
+  NO_PADDING("no column is a char(n)"),
+
+  /** Unless its producer chooses, Kafka may put a record with no key in any partition. */
+  SAME_PARTITION("a record that is written again goes to the same partition");
 
   private final String meaning;
 

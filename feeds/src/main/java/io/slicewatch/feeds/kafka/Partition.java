@@ -6,6 +6,7 @@ import io.slicewatch.feeds.Nodes;
 import io.slicewatch.feeds.RareWarning;
 import io.slicewatch.feeds.Relay;
 import io.slicewatch.traces.Events;
+import io.slicewatch.traces.Assumption;
 import io.slicewatch.traces.RowChange;
 import io.slicewatch.traces.relay.RelayBatch;
 import io.slicewatch.traces.relay.RelayedLog;
@@ -195,16 +196,23 @@ final class Partition {
       throws SchemaRegistry.Awaited {
     RecordReader.Content content = reading.reader.read(record, reading.ids);
     RowChange change = content.change();
-    if (change == null) {
+    if (change != null) {
+      reading.reader.requireAssumptions(change);
+    }
+    boolean hasId =
+        change != null ? change.isOfARow() : content.repetition() != RecordReader.Repetition.NO_ID;
+    if (content.problem() != null || !hasId
+        || record.key() != null
+        || topic.partitions() == 1
+        || !reading.reader.mayMissRepeatsWithNoKey()) {
       return content;
     }
-    reading.reader.requireAssumptions(change);
-    boolean isScattered = record.key() == null && change.isOfARow() && topic.partitions() > 1;
-    return isScattered && reading.reader.format().dropsRepeats()
-        ? RecordReader.Content.unreadable(
-            "it has no key, so it may repeat a change in another partition. Give its table a primary"
-                + " key, or name columns in the connector's message.key.columns")
-        : content;
+    return RecordReader.Content.unreadable(
+        "it has no key, so it may repeat a record in another partition. "
+            + (change != null
+                ? "Give its table a primary key, or name columns in the connector's message.key.columns"
+                : "Give records a key. If producers choose partitions, pass --assume "
+                    + Assumption.SAME_PARTITION));
   }
 
   private void passTo(Place next, int records, long nowNs) {

@@ -2,6 +2,7 @@ package io.slicewatch.feeds.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.slicewatch.traces.Assumption;
 import io.slicewatch.traces.Declarations;
 import io.slicewatch.traces.Events;
 import io.slicewatch.traces.ExactJson;
@@ -85,6 +86,11 @@ final class RecordReader {
         .ifPresent(refusal -> {
           throw new KafkaProblem(refusal, true);
         });
+  }
+
+  /** Repeats are sought within a partition, and Kafka puts a record with no key in any. */
+  boolean mayMissRepeatsWithNoKey() {
+    return format.dropsRepeats() && !layout.assumed().contains(Assumption.SAME_PARTITION);
   }
 
   /** How many questions about a topic's schemas the registry has answered. */

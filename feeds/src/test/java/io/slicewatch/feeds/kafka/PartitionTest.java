@@ -84,14 +84,34 @@ class PartitionTest implements Nodes {
         .containsExactly(true, true, false, true);
   }
 
+  @Test
+  void soIsARecordWithAnIdUnlessProducersChoosePartitions() throws InterruptedException {
+    partitions = 2;
+    for (Set<Assumption> assumed : List.of(Set.<Assumption>of(), Set.of(Assumption.SAME_PARTITION))) {
+      TopicFormat format = new TopicFormat(List.of(), false, false, "id", 10, false);
+      Partition partition = open(false, 0, reader(format, assumed));
+      relay(partition, null, "{\"id\":1}");
+      relay(partition, new byte[0], "{\"id\":2}");
+      relay(partition, null, "{}");
+    }
+
+    assertThat(taken.stream().flatMap(batch -> batch.records().stream()))
+        .extracting(entry -> entry.value().length > 0)
+        .containsExactly(false, true, true, true, true, true);
+  }
+
   private static String change(String database, long ms) {
     return "{\"op\":\"c\",\"source\":{\"connector\":\"%s\",\"ts_ms\":%d}}"
         .formatted(database, CHANGE_MS + ms);
   }
 
   private static RecordReader changeReader(boolean hasWholeSeconds, Set<Assumption> assumed) {
+    return reader(new TopicFormat(List.of(), true, false, null, 10, hasWholeSeconds), assumed);
+  }
+
+  private static RecordReader reader(TopicFormat format, Set<Assumption> assumed) {
     return new RecordReader(
-        new TopicFormat(List.of(), true, false, null, 10, hasWholeSeconds),
+        format,
         new TraceOptions(
             "event", "time", null, null, null, null, null, false, null, null, null, assumed),
         null);
