@@ -5,8 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.slicewatch.feeds.Nodes;
 import io.slicewatch.feeds.RareWarning;
 import io.slicewatch.feeds.Relay;
-import io.slicewatch.traces.Events;
 import io.slicewatch.traces.Assumption;
+import io.slicewatch.traces.Events;
 import io.slicewatch.traces.RowChange;
 import io.slicewatch.traces.relay.RelayBatch;
 import io.slicewatch.traces.relay.RelayedLog;
@@ -201,7 +201,8 @@ final class Partition {
     }
     boolean hasId =
         change != null ? change.isOfARow() : content.repetition() != RecordReader.Repetition.NO_ID;
-    if (content.problem() != null || !hasId
+    if (content.problem() != null
+        || !hasId
         || record.key() != null
         || topic.partitions() == 1
         || !reading.reader.mayMissRepeatsWithNoKey()) {

@@ -87,7 +87,8 @@ class PartitionTest implements Nodes {
   @Test
   void soIsARecordWithAnIdUnlessProducersChoosePartitions() throws InterruptedException {
     partitions = 2;
-    for (Set<Assumption> assumed : List.of(Set.<Assumption>of(), Set.of(Assumption.SAME_PARTITION))) {
+    for (Set<Assumption> assumed :
+        List.of(Set.<Assumption>of(), Set.of(Assumption.SAME_PARTITION))) {
       TopicFormat format = new TopicFormat(List.of(), false, false, "id", 10, false);
       Partition partition = open(false, 0, reader(format, assumed));
       relay(partition, null, "{\"id\":1}");
