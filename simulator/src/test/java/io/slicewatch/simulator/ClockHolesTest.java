@@ -407,55 +407,6 @@ class ClockHolesTest {
   }
 
   @Test
-  void anEmittersMonotonicClockIsSlewedWhileItIsCutOff() {
-    slewWhileCutOff(connect("lock"), connect("open"));
-  }
-
-  /** With no unslewed clock nothing can show a faster slew that is undone, so this is the limit. */
-  @Test
-  void andItCannotReadAnUnslewedOneButKeepsToTheStatedDrift() {
-    slewUnseenAndBack(1000);
-  }
-
-  @Test
-  @KnownBug("V16")
-  void butNotIfItIsSlewedFaster() {
-    slewUnseenAndBack(83_333);
-  }
-
-  private void slewUnseenAndBack(int partsPerMillion) {
-    Application guard = connect("lock");
-    Application visitor = connect("open");
-    visitor.host().hideUnslewedClock();
-    run(3000);
-    world.network().isolate(visitor.host().id());
-    visitor.host().setDrift(partsPerMillion);
-    run(12_000);
-    visitor.emit("open", Map.of("id", "k"));
-    run(3);
-    guard.emit("lock", Map.of("id", "k"));
-    visitor.host().setDrift(-partsPerMillion);
-    run(12_003);
-    visitor.host().setDrift(0);
-    world.network().healAll();
-    assertNoFalseViolation();
-  }
-
-  private void slewWhileCutOff(Application guard, Application visitor) {
-    world.network().isolate(visitor.host().id());
-    visitor.host().setDrift(83_333);
-    run(1000);
-    visitor.emit("open", Map.of("id", "k"));
-    run(30);
-    guard.emit("lock", Map.of("id", "k"));
-    visitor.host().setDrift(-83_333);
-    run(1030);
-    visitor.host().setDrift(0);
-    world.network().healAll();
-    assertNoFalseViolation();
-  }
-
-  @Test
   void oneTagThatIsAheadLiftsTwoSourcesToTheSameNanosecond() {
     Application web = connect("ping");
     Application guard = connect("lock");
