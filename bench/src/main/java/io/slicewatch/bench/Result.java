@@ -164,7 +164,9 @@ public record Result(Workload workload, PartTally tally) {
             Math.round((line.checked(until) - line.checked(from)) / Math.max(1, until - from)))
         .put("least_checked_per_s", windows(from, until).mapToLong(checked).min().orElse(0))
         .put("recovered_after_s", line.secondsToRecover(until, end, PROMPT_MS));
-    windows(from, until).mapToLong(checked).forEach(overload.putArray("checked_per_s_by_10_s")::add);
+    windows(from, until)
+        .mapToLong(checked)
+        .forEach(overload.putArray("checked_per_s_by_10_s")::add);
     ObjectNode byWindow = json.putObject("every_10_s");
     BiConsumer<String, IntToLongFunction> put =
         (name, figure) ->

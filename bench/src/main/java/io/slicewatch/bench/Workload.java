@@ -149,7 +149,8 @@ public record Workload(
   double slotsAfter(double atNs) {
     double plainNs = endNs() - atNs;
     if (has(Profile.OVERLOAD)) {
-      double overloadLeftNs = Math.max(0, overloadUntilNs() - Math.max(atNs, (double) overloadFromNs()));
+      double overloadLeftNs =
+          Math.max(0, overloadUntilNs() - Math.max(atNs, (double) overloadFromNs()));
       plainNs += (overload.factor - 1) * overloadLeftNs;
     }
     return plainNs * ratePerPlayer() / SECOND_NS;

@@ -21,7 +21,8 @@ class PlanterTest {
     Workload workload = new Workload(100_000, 30, 60, 0, 1, Set.of(), 1);
     List<Team> teams = Team.all(workload);
     SplittableRandom random = new SplittableRandom(1);
-    Fleet fleet = new Fleet(workload, teams, 0, (_, _) -> new RecordingSource(() -> clockNs, sent::add));
+    Fleet fleet =
+        new Fleet(workload, teams, 0, (_, _) -> new RecordingSource(() -> clockNs, sent::add));
     Payments payments = new Payments(workload, fleet, teams, new Ids(1, 0, 1), random, 0);
     PlayerScript script = new PlayerScript();
     new Planter(workload, script, payments, new Expectations(0, Stalls.NONE, List.of()), random)

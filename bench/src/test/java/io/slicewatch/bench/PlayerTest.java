@@ -19,8 +19,19 @@ class PlayerTest {
   private double clockNs = 1;
 
   @ParameterizedTest
-  @CsvSource({"200, 1, 30", "200, 2, 60", "200, 4, 30", "200, 4.8, 30", "200, 6, 30", "200, 20, 5", "200, 20, 60", "200, 300, 8", "2000, 0.1, 60"})
-  void holdsAreSettledWellBeforeTheirDeadlineAroundAnyOverload(int rate, double factor, int seconds) {
+  @CsvSource({
+    "200, 1, 30",
+    "200, 2, 60",
+    "200, 4, 30",
+    "200, 4.8, 30",
+    "200, 6, 30",
+    "200, 20, 5",
+    "200, 20, 60",
+    "200, 300, 8",
+    "2000, 0.1, 60"
+  })
+  void holdsAreSettledWellBeforeTheirDeadlineAroundAnyOverload(
+      int rate, double factor, int seconds) {
     Workload workload =
         new Workload(
             rate,

@@ -231,7 +231,8 @@ final class BenchCommand implements Callable<Integer> {
       return new Part(
           workload,
           index,
-          new BenchTarget(workload, endpoints, credentials, bufferKib == null ? null : bufferKib << 10),
+          new BenchTarget(
+              workload, endpoints, credentials, bufferKib == null ? null : bufferKib << 10),
           line -> System.err.println(prefix + Terminal.safe(line)));
     } catch (Part.CannotStart cause) {
       throw CommandFailure.unfinished(String.valueOf(cause.getMessage()));

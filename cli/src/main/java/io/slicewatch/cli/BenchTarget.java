@@ -21,7 +21,11 @@ final class BenchTarget implements Target {
   private final ClusterClient control;
   private final VerdictPages following;
 
-  BenchTarget(Workload workload, List<String> endpoints, @Nullable Path credentials, @Nullable Integer bufferBytes) {
+  BenchTarget(
+      Workload workload,
+      List<String> endpoints,
+      @Nullable Path credentials,
+      @Nullable Integer bufferBytes) {
     ClusterEndpoint cluster = ClusterEndpoint.of(String.join(",", endpoints), credentials, null);
     this.launcher = new Launcher(workload, cluster, bufferBytes);
     this.control = new ClusterClient(endpoints, credentials);
