@@ -1,19 +1,26 @@
 # N4164: dismissing a late match reports a look-up's suspect as a violation
 
-State: open
+State: fixed
 
 **Found by** a tester, which is a model, with `finds/variants/dismissal_releases_a_lookups_suspect.py`.
 
-**How it showed.** A silent source returns with one late or dropped event, which is a look-up's match and prevents a failure. When that `late` gap is dismissed, the suspect becomes a violation.
-It showed in 5 runs of 5, and the control passed. Rules with variables, windows or parents release nothing. It is a variant of N3991.
+**How it showed.** A silent source returns with one late or dropped event, which is a look-up's match and prevents a failure. When that `late` gap was dismissed, the suspect became a violation.
+It showed in 5 runs of 5. It is a variant of N3991.
 
-**Cause**, from reading. `RuleLookups` turns a late match into a `LATE` gap with no keys. That is no known loss, so `HeldBack` keeps the violation, and releases it with the gap.
+**Cause.** A late event cancels the held violations of its keys. But `RuleLookups` turns a late match into a `LATE` gap with no keys. That was no known loss, so `HeldBack` kept the violation, and released it with the gap.
 
-**Tried.** In a rule with look-ups, `Timeline.knownLossesEndedBy` counted each `LATE` gap as a known loss, and `Timeline.mergeOldest` joined such gaps
-only with each other. Both apply only at level 2. The cost is that a true failure stays a suspect after such a gap is dismissed.
+**Fix.** At a dismissal, every `late` gap counts as a known loss, in every rule: lanes make such gaps too, and each stands for events that were refused. In a rule with look-ups a joined gap does too, since it may have such a part.
 
-A new case of `DismissalsReachTest` had a silence, a suspect, a late match and a dismissal, alone and with 40 more gaps. It failed without the change
-and passed with it. With no late match, the violation was still released. The engine's tests passed, and so did the script, its `dropped` case and its control.
+| Option | Why not |
+|---|---|
+| Add `LATE` to `Reason.isKnownLoss` | Such violations would not be held at all. Held violations are in the twins' digests, so a twin of 0.3.0 would report a difference |
+| Join `late` gaps only with each other, as a first attempt did | It changes the IDs of joined gaps, which suspects name. A twin of 0.3.0 would give one verdict another text. It also misses the gaps that 0.3.0 has joined already |
+| Let no dismissal release anything | The manual promises it for a source that died with nothing unsent |
 
-**Left.** All of it. The change is not in this release, because `SeedsTest` and the simulator's tests of dismissals had not finished in time.
-`HELD_BACK_IS_RELEASED` is the check to watch, since the change releases fewer violations.
+The chosen fix changes only what happens at the dismissal, so it needs no level.
+
+**Test.** `DismissalsReachTest.norDoesALateMatch`, alone and among 40 other gaps. Both failed without the fix. With no late match the violation is still released.
+
+**Cost.** A true failure stays a suspect after a `late` gap is dismissed. In a rule with look-ups and over 32 closed gaps, so does one under the oldest of them.
+
+**Left.** `malformed`, `future` and `vanished` gaps still release on the operator's word, which may be right: a refused record need not have been an event. Until both twins run 0.4.0, the older may release the violation.

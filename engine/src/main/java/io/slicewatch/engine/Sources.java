@@ -135,7 +135,7 @@ public final class Sources {
       return raced.id;
     }
     if (size == MAX_SOURCES) {
-      throw new IllegalStateException("this process has seen " + MAX_SOURCES + " sources");
+      throw new TableFullException("this process has seen " + MAX_SOURCES + " sources");
     }
     if (size == byId.length) {
       @Nullable Entry[] larger = new Entry[size * 4];

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.shard;
 
+import io.slicewatch.engine.TableFullException;
 import io.slicewatch.engine.rows.Engine;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -53,7 +54,7 @@ final class RuleCrashes {
 
   /**
    * Runs some work, and tells whether it was finished. If not, the state must be loaded again. What
-   * is thrown outside any rule's work, or by a disk, is passed on.
+   * is thrown outside any rule's work, by a disk, or for a table that all rules share, is passed on.
    */
   boolean finishes(Runnable work) {
     atWork(NONE.rules, 0, 0);
@@ -61,7 +62,9 @@ final class RuleCrashes {
       work.run();
       return true;
     } catch (RuntimeException | StackOverflowError e) {
-      if (e instanceof UncheckedIOException || (current.rules.isEmpty() && !isScouting)) {
+      if (e instanceof UncheckedIOException
+          || e instanceof TableFullException
+          || (current.rules.isEmpty() && !isScouting)) {
         throw e;
       }
       learn(e);

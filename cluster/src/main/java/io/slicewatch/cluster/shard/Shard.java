@@ -14,6 +14,7 @@ import io.slicewatch.cluster.shard.ShardMessage.Digest;
 import io.slicewatch.cluster.shard.ShardMessage.FetchState;
 import io.slicewatch.cluster.shard.ShardMessage.StateRefused;
 import io.slicewatch.cluster.shard.StateReader.Part;
+import io.slicewatch.engine.TableFullException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -179,10 +180,21 @@ public final class Shard implements Actor {
    * If a rule's own steps threw, {@link RuleCrashes} has dealt with that already.
    */
   private void guarded(Runnable work) {
-    if (!Bugs.finishes(site.context, work)) {
-      dropState();
-      recovery.startAfterBug(BUG_PAUSE_NS);
+    try {
+      work.run();
+    } catch (TableFullException full) {
+      LOG.error("{} is full, and loads its state again", site, full);
+      recoverAfterPause("is full, and loads its state again: " + full.getMessage());
+    } catch (RuntimeException | StackOverflowError bug) {
+      Bugs.survive(site.context, bug);
+      recoverAfterPause(
+          "met an error in Slicewatch, and loads its state again: see the node's log");
     }
+  }
+
+  private void recoverAfterPause(String why) {
+    dropState();
+    recovery.startAfter(BUG_PAUSE_NS, why);
   }
 
   /** The boundary around what only reads the engine, whose failure need not stop the checking. */

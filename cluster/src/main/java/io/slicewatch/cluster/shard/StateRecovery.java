@@ -102,8 +102,8 @@ final class StateRecovery {
     load(CheckpointFile.list(site));
   }
 
-  void startAfterBug(long delayNs) {
-    phase = "met an error in Slicewatch, and loads its state again: see the node's log";
+  void startAfter(long delayNs, String why) {
+    phase = why;
     after(delayNs, this::start);
   }
 

@@ -70,6 +70,8 @@ public final class Doubts implements GapHooks {
   private final Room room = new Room();
   private final Ledger ledger = new Ledger();
   private final LateNewsMaker newsMaker;
+  private final GapReports reports;
+  private final GivenUpRules givenUp = new GivenUpRules();
   private final BitSet started = new BitSet();
   private final Set<Told> told = new HashSet<>();
   private boolean keepsPasts;
@@ -80,6 +82,7 @@ public final class Doubts implements GapHooks {
     this.engine = engine;
     this.sink = sink;
     this.editions = new Editions(engine);
+    this.reports = new GapReports(engine, sink);
     this.newsMaker = new LateNewsMaker(engine);
   }
 
@@ -209,7 +212,7 @@ public final class Doubts implements GapHooks {
     if (!told.contains(report) && !hasHandedOver(rule, drop)) {
       told.add(report);
       Stretch second = Drops.wholeSecond(drop, List.of());
-      tracker.judge.gap(second, Math.max(second.untilNs(), dropped.timeNs()));
+      reports.report(rule, second, Math.max(second.untilNs(), dropped.timeNs()));
     }
   }
 
@@ -284,7 +287,7 @@ public final class Doubts implements GapHooks {
             || gap.isLocal()
             || gap.reason() == Gap.Reason.FORGOTTEN)
         && !hasHandedOver(rule, news)) {
-      tracker.judge.gap(stretch, stretch.atNs());
+      reports.report(rule, stretch, stretch.atNs());
     }
   }
 
@@ -388,44 +391,38 @@ public final class Doubts implements GapHooks {
       tracker.advanced(Math.min(timeNs, rule.untilNs() - 1));
     }
     if (timeNs >= rule.untilNs() && rule.untilNs() != Long.MAX_VALUE) {
-      if (tracker != null) {
-        newsMaker.stop(rule, tracker.cases.timeline);
-        tracker.close();
-        trackers[index] = null;
-      }
-      started.set(index);
+      stop(rule);
     }
   }
 
   @Override
   public void abandoned(int index, long checkedNs) {
     RuleVersion rule = engine.program().rule(index);
-    newsMaker.stop(rule, tracker(rule).cases.timeline);
-    tracker(rule).close();
-    trackers[index] = null;
+    stop(rule);
+    Stretch endless = givenUp.add(rule, checkedNs);
+    reports.report(rule, endless, endless.atNs());
+  }
+
+  private void stop(RuleVersion rule) {
+    int index = rule.index();
+    Tracker tracker = index < trackers.length ? trackers[index] : null;
+    if (tracker != null) {
+      newsMaker.stop(rule, tracker.cases.timeline);
+      tracker.close();
+      trackers[index] = null;
+    }
     started.set(index);
-    long fromNs = Math.max(Math.max(checkedNs + 1, rule.fromNs()), Presumption.BEGINNING_NS);
-    long id = (rule.key() - fromNs * 0x9E37_79B9_7F4A_7C15L) | 1;
-    Gap gap = new Gap(id, Gap.SEVERAL_SOURCES, rule.eventNames(), fromNs, Gap.Reason.ABANDONED);
-    Stretch endless = new Stretch(fromNs, gap, Timeline.OPEN);
-    Tracker tracker = tracker(rule);
-    tracker.cases.timeline.add(endless, Cause.ALL_TYPES);
-    tracker.judge.gap(endless, fromNs);
   }
 
   @Override
   public List<Verdict.Gap> gapsDoubting(int rule, Binding binding) {
-    Tracker tracker = find(rule);
-    if (tracker != null && engine.cutNs(rule) != EngineCore.ABANDONED) {
-      List<Stretch> own = tracker.gapsDoubting(binding, engine.cutNs(rule) + 1);
-      return own.isEmpty()
-          ? engine.others().gapsDoubting(rule, binding)
-          : Explanations.describe(own);
-    } else if (tracker == null) {
-      return engine.others().gapsDoubting(rule, binding);
+    if (engine.cutNs(rule) == EngineCore.ABANDONED) {
+      return Explanations.describe(givenUp.gapsOf(engine.program().rule(rule)));
     }
-    boolean isInForce = engine.program().rule(rule).untilNs() == Long.MAX_VALUE;
-    return Explanations.describe(isInForce ? gapsOf(tracker) : List.of());
+    Tracker tracker = find(rule);
+    List<Stretch> own =
+        tracker == null ? List.of() : tracker.gapsDoubting(binding, engine.cutNs(rule) + 1);
+    return own.isEmpty() ? engine.others().gapsDoubting(rule, binding) : Explanations.describe(own);
   }
 
   @Override
@@ -484,6 +481,7 @@ public final class Doubts implements GapHooks {
       tracker.cases.lossTally.write(out);
     }
     newsMaker.write(out);
+    givenUp.write(out);
     return out.toArray();
   }
 
@@ -524,6 +522,10 @@ public final class Doubts implements GapHooks {
         tracker = new Tracker(editions.current(rule), engine, sink, room, ledger, new PastDoubts());
       }
       tracker.read(in, format > FORMAT_WITHOUT_LOSSES);
+      if (engine.cutNs(rule) == EngineCore.ABANDONED) {
+        // Releases before 0.4.0 kept the rule's endless gap in a tracker.
+        gapsOf(tracker).forEach(gap -> givenUp.keep(rule, gap));
+      }
       tracker.cases.quiet.read(format > FORMAT_WITHOUT_OVERHANGS ? in : null, engine.cutNs(rule));
       if (format > FORMAT_WITHOUT_LOSSES) {
         tracker.cases.lossTally.read(in);
@@ -534,6 +536,7 @@ public final class Doubts implements GapHooks {
     }
     if (format > FORMAT_WITHOUT_OVERHANGS) {
       newsMaker.read(in);
+      givenUp.read(in);
     } else {
       engine.program().rules().forEach(rule -> newsMaker.forget(rule, find(rule.index()) != null));
     }
@@ -553,7 +556,9 @@ public final class Doubts implements GapHooks {
 
   @Override
   public boolean holdsNothing(int rule) {
-    return Stream.ofNullable(find(rule)).allMatch(one -> one.holdsNothing(engine.cutNs(rule)));
+    return engine.cutNs(rule) == EngineCore.ABANDONED
+        ? givenUp.gapsOf(engine.program().rule(rule)).isEmpty()
+        : Stream.ofNullable(find(rule)).allMatch(one -> one.holdsNothing(engine.cutNs(rule)));
   }
 
   /**

@@ -251,35 +251,6 @@ final class Judge implements Case.TimerListener {
     return move.from() >= 0 && cases.shape().lines(trigger, move.from()).length > 0;
   }
 
-  /** Reports a gap for the rule as a whole. Every engine that does so gives the same verdict. */
-  void gap(Stretch stretch, long decidedNs) {
-    boolean isForgotten = stretch.gap().reason() == Gap.Reason.FORGOTTEN;
-    long timeNs =
-        Math.max(isForgotten ? stretch.untilNs() : stretch.gap().fromNs(), rule().fromNs());
-    if (timeNs > rule().untilNs()) {
-      return;
-    }
-    VerdictId id = Verdicts.id(Binding.EMPTY, rule(), timeNs, stretch.gapId());
-    List<Stretch> gaps = List.of(stretch);
-    sink.accept(
-        new Verdict(
-            id,
-            INCONCLUSIVE,
-            about(timeNs),
-            Map.of(),
-            timeNs,
-            Math.max(timeNs, decidedNs),
-            stretch.isMassLoss()
-                ? "mass loss of " + stretch.lostEvents() + " events"
-                : "events may be missing",
-            List.of(),
-            Explanations.reason(gaps) + (stretch.isMassLoss() ? Explanations.MASS_LOSS : ""),
-            Explanations.describe(gaps),
-            false,
-            null,
-            stretch.lostEvents()));
-  }
-
   boolean awaits(VerdictId id) {
     return !awaited.isEmpty() && awaited.has(key(id));
   }

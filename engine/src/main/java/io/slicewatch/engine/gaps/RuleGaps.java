@@ -58,10 +58,15 @@ public final class RuleGaps {
         timeNs);
   }
 
-  /** Adds a lost or late event to the few drops that a doubt names. */
+  /**
+   * Adds a lost or late event to the few drops that a window's doubt names. They have no {@linkplain
+   * Stretch#parts parts}, because a window stores none, and twins store it at different times.
+   */
   public static List<Stretch> withDrop(
       List<Stretch> drops, Route route, Sources sources, EventBlock block, int event) {
-    return Drops.with(drops, Drops.of(new Occasion.Event(route, sources, block, event)));
+    return Drops.with(drops, Drops.of(new Occasion.Event(route, sources, block, event))).stream()
+        .map(drop -> drop.withParts(List.of()))
+        .toList();
   }
 
   public static String reason(List<Stretch> gaps) {

@@ -175,13 +175,16 @@ final class Timeline {
 
   /**
    * Returns the reach of each gap that is known to have held events, and that a dismissal will end.
-   * Any gap that was joined below level 2 may have such a part.
+   * A joined gap may have such a part if it was joined below level 2, or if the rule has look-ups,
+   * which make gaps of late events.
    */
-  List<Cause> knownLossesEndedBy(Predicate<Stretch> dismissed) {
+  List<Cause> knownLossesEndedBy(Predicate<Stretch> dismissed, boolean hasLookups) {
     return Stream.concat(closed.stream(), open.values().stream())
         .filter(entry ->
             entry.stretch.isKnownLoss()
-                || !(entry.stretch.parts().isEmpty() || isAtSecondLevel.test(entry.stretch.atNs())))
+                || entry.stretch.gap().reason() == Gap.Reason.LATE
+                || (!entry.stretch.parts().isEmpty()
+                    && (hasLookups || !isAtSecondLevel.test(entry.stretch.atNs()))))
         .filter(entry -> Joined.without(entry.stretch, dismissed) == null)
         .map(Entry::reach)
         .toList();

@@ -477,8 +477,9 @@ final class Tracker {
   void dismiss(Predicate<Stretch> covered, long atNs) {
     reachNotice(atNs);
     List<Cause> before = timeline.coverage();
-    if (cases.shape().version.isAtSecondLevel(atNs)) {
-      judge.heldBack.forgetUnder(timeline.knownLossesEndedBy(covered));
+    RuleVersion rule = cases.shape().version;
+    if (rule.isAtSecondLevel(atNs)) {
+      judge.heldBack.forgetUnder(timeline.knownLossesEndedBy(covered, rule.hasLookups()));
     }
     timeline.bequeath(covered, cases.shape(), atNs);
     judge.forgetWordings();

@@ -2,6 +2,7 @@ package io.slicewatch.engine.memory;
 
 import static java.util.Objects.requireNonNull;
 
+import io.slicewatch.engine.TableFullException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
@@ -68,7 +69,7 @@ public final class Pages implements AutoCloseable {
   public int allocate(int bytes) {
     int page = used.nextClearBit(lowestFree);
     if (page >= MAX_PAGES) {
-      throw new IllegalStateException("one engine cannot hold more than 16 GiB of rows");
+      throw new TableFullException("one engine cannot hold more than 16 GiB of rows");
     }
     if (page >= table.length) {
       table = Arrays.copyOf(table, page + page / 2);

@@ -31,6 +31,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -585,11 +586,12 @@ public final class Races implements Lookahead, VerdictSink {
     }
   }
 
-  /** Frees what is held for one rule. */
+  /** Frees what is held for one rule, without analysing it. */
   public void forget(int rule) {
     followProgram();
     deferred.remove(rule);
-    ofRule(rule).clear();
+    keeping.clear(rule);
+    Optional.ofNullable(byRule[rule]).ifPresent(RuleRaces::clear);
   }
 
   /** Frees what is held. */

@@ -3,6 +3,7 @@ package io.slicewatch.engine.rings;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.engine.ErrorGrade;
+import io.slicewatch.engine.TableFullException;
 import io.slicewatch.engine.memory.Slabs;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -69,7 +70,7 @@ final class RingPages {
   RingPage add(RowRing ring, @Nullable RingPage next) {
     int id = used.nextClearBit(1);
     if (id >= MOST_PAGES) {
-      throw new IllegalStateException(
+      throw new TableFullException(
           "one engine's rings cannot have more pages than " + MOST_PAGES);
     } else if (id >= byId.length) {
       byId = Arrays.copyOf(byId, id + id / 2);

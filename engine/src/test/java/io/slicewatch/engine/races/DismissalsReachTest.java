@@ -52,6 +52,33 @@ final class DismissalsReachTest extends StampedScenarios {
     assertReleased(isReleased);
   }
 
+  /** With many other gaps, the late match's is among the oldest, which are joined. */
+  @ParameterizedTest
+  @CsvSource({"true, 0", "true, 40", "false, 0", "false, 20"})
+  void norDoesALateMatch(boolean hasLateMatch, int otherGaps) {
+    emit(1000, 0, "y", "a", 1);
+    Gap silence = new Gap(99, "y", List.of("a"), at(1100), Gap.Reason.SILENT);
+    notice(new GapNotice.Opened(at(1100), silence));
+    emit(2000, 0, "x", "asks");
+    if (hasLateMatch) {
+      emit(3000, 0, "y", "a", 0);
+      lateFrom(1500);
+    }
+    notice(new GapNotice.Ended(at(3500), 99, at(3500), true));
+    for (int i = 0; i < otherGaps; i++) {
+      stretch(100 + i, Gap.Reason.DIED, "a", 3600 + i, 3600 + i);
+    }
+    notice(new GapNotice.Dismissed(at(4000), Gap.ALL));
+    emit(5000, 0, "y", "a", 1);
+    emit(6000, 0, "x", "asks");
+    String rules = EVENTS + "rule r per j { state s { on asks if m > 0 fail \"x\" } }";
+
+    List<String> failures = failures(rules);
+    assertThat(failures).contains("suspect 2000", "violation 6000");
+    assertThat(failures.contains("violation 2000")).as("%s", failures).isEqualTo(!hasLateMatch);
+    assertTwinsAgree(rules);
+  }
+
   private void assertReleased(boolean isReleased) {
     List<String> failures = failures(DEADLINE);
     assertThat(failures).contains("suspect 2000");

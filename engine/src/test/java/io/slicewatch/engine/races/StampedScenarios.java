@@ -97,7 +97,12 @@ abstract class StampedScenarios {
 
   /** All the verdicts of one engine. */
   List<Verdict> verdicts(String rules) {
-    return shards(Program.of(RuleSet.compile(rules)), events.size()).whole().verdicts;
+    return verdicts(rules, events.size());
+  }
+
+  /** The same, if the log's entries have so many events. */
+  List<Verdict> verdicts(String rules, int entryEvents) {
+    return shards(Program.of(RuleSet.compile(rules)), entryEvents).whole().verdicts;
   }
 
   List<String> failures(Program program) {

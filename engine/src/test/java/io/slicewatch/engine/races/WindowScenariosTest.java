@@ -2,6 +2,7 @@ package io.slicewatch.engine.races;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
 import java.util.List;
@@ -37,6 +38,23 @@ class WindowScenariosTest extends StampedScenarios {
         new GapNotice.Opened(
             at(fromMs), new Gap(9, "quiet", List.of("a"), at(fromMs), Gap.Reason.SILENT)));
     notice(new GapNotice.Ended(at(untilMs), 9, at(untilMs), wasEmpty));
+  }
+
+  /** A binding's windows are stored after each entry of the log, so at times that twins do not share. */
+  @Test
+  void aSuspectNamesTheSameDropsHoweverTheLogIsCut() {
+    for (long ms : new long[] {1000, 2000, 3000, 4000, 4100, 4200}) {
+      emit(ms, 0, "x", "a", 1);
+      lost();
+    }
+    emit(4500, 0, "x", "a", 300);
+
+    List<Verdict.Gap> named = verdicts(SUM, 1).getLast().gaps();
+    assertThat(named).hasSize(3).isEqualTo(verdicts(SUM, 100).getLast().gaps());
+
+    notice(new GapNotice.Dismissed(at(4600), Gap.parseId(named.get(2).id())));
+    emit(4700, 0, "x", "a", 1);
+    assertThat(verdicts(SUM, 1).getLast().gaps()).isEqualTo(named.subList(0, 2));
   }
 
   @ParameterizedTest

@@ -259,6 +259,9 @@ final class Linker {
     accepted.retainAll(change.acceptedTypes());
     VersionHistory version =
         new VersionHistory(versions.size(), RuleKey.of(rule), rule, change, accepted);
+    for (String event : rule.eventNames()) {
+      version.firstDeclarations.put(event, Objects.requireNonNull(declared.get(event)));
+    }
     versions.add(version);
     versionsByName.computeIfAbsent(rule.name(), _ -> new ArrayList<>()).add(version);
     current.put(rule.name(), version);

@@ -7,6 +7,7 @@ import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.Trigger;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
@@ -50,6 +51,8 @@ public final class RuleVersion {
   private final List<String> eventNames;
   private final List<Route> routes = new ArrayList<>();
   private final List<Route> inputs = new ArrayList<>();
+
+  /** One for every trigger, even if the version never ran. */
   private final Route[] latestRoutes;
 
   private volatile @Nullable SplicedRule spliced;
@@ -82,6 +85,12 @@ public final class RuleVersion {
       latestRoutes[each.trigger] =
           new Route(this, each.trigger, each.type, each.fromNs, Math.min(each.untilNs, untilNs));
       routes.add(latestRoutes[each.trigger]);
+    }
+    if (routes.isEmpty()) {
+      // It was suspended by the change that added it. No event takes these routes.
+      Arrays.setAll(
+          latestRoutes,
+          trigger -> new Route(this, trigger, history.unconnectedType(trigger), fromNs, fromNs));
     }
     for (VersionHistory.Input each : history.inputs) {
       inputs.add(

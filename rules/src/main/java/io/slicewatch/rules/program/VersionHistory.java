@@ -1,5 +1,6 @@
 package io.slicewatch.rules.program;
 
+import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.RuleInfo;
 import io.slicewatch.rules.ast.Trigger;
@@ -65,6 +66,9 @@ final class VersionHistory {
   final TreeMap<Long, RuleInfo> infoFromNs = new TreeMap<>();
   final List<Connection> connections = new ArrayList<>();
   final List<Input> inputs = new ArrayList<>();
+
+  /** By event, its declaration when the version began. */
+  final Map<String, EventDeclaration> firstDeclarations = new HashMap<>();
 
   /** The text that was applied last. */
   Rule latest;
@@ -176,6 +180,13 @@ final class VersionHistory {
         open.untilNs = timeNs;
       }
     }
+  }
+
+  /** The type that a trigger's steps would get, for a version that never ran. It is in no program. */
+  RoutedType unconnectedType(int trigger) {
+    String event = triggers().get(trigger).event();
+    EventDeclaration declaration = Objects.requireNonNull(firstDeclarations.get(event));
+    return RoutedType.wholly(declaration.followedBy(latest.lookedUpFields(event)));
   }
 
   /** By event, the declared type through which it arrives now. */

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An operator stops one rule and starts it again, while another goes on. */
 class SuspendedRuleTest {
@@ -84,6 +86,31 @@ class SuspendedRuleTest {
     rig.run(5);
 
     assertThat(rig.violated("settled", "id")).containsExactly("h");
+  }
+
+  /** The suspension came just after the rule's removal, and the rule is added again. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "rule later per id { expect hold followed by capture within 2s }",
+        "event use(id: key) with id as of from last hold by id within 1h"
+            + " rule later per of { window n = count(use) in any 1m"
+            + " state s { on use if n > 1 fail \"x\" } }"
+      })
+  void oneThatIsSuspendedFromItsStartHarmsNothing(String later) {
+    List<String> name = List.of("later");
+    assertThat(rig.operator.await(new OperatorRequest.SuspendRules(name, false))).isPresent();
+    rig.operator.request(
+        new OperatorRequest.ApplyRules(Map.of("all", RULES + later), false, false), _ -> {});
+    rig.play(250, 5, i -> shop.emit("capture", Map.of("id", "c" + i)));
+    List.of("hold", "open", "open").forEach(type -> shop.emit(type, Map.of("id", "a")));
+    rig.run(15);
+
+    assertThat(rig.violated("once", "id")).containsExactly("a");
+    assertThat(rig.inconclusive())
+        .extracting(gap -> gap.rule().name() + " " + gap.gaps().getFirst().cause())
+        .containsExactly("later suspended");
+    assertThat(rig.total(ShardStatus::digestMismatches)).isZero();
   }
 
   private void suspend(boolean resume) {

@@ -13,14 +13,18 @@ import io.slicewatch.cluster.shard.ShardMessage;
 import io.slicewatch.cluster.shard.ShardMessage.PeriodDigest;
 import io.slicewatch.cluster.shard.ShardStatus;
 import io.slicewatch.cluster.verdicts.VerdictMessage;
+import io.slicewatch.engine.TableFullException;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.Host;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -50,6 +54,7 @@ class ThrowingRuleTest {
   private final ShardRig rig = new ShardRig(SOUND + UNLUCKY);
   private final Application bank = rig.source("bank", "hold", "close", "pay");
   private int throwsLeft;
+  private Supplier<RuntimeException> mistake = () -> new IllegalStateException("a planted mistake");
   private IntPredicate failingNodes = _ -> true;
 
   @AfterEach
@@ -146,6 +151,24 @@ class ThrowingRuleTest {
   }
 
   @Test
+  void aFullTableCostsNoRule() {
+    throwsLeft = 12;
+    mistake = () -> new TableFullException("a planted limit");
+    Set<String> seen = new HashSet<>();
+    closeAnAccountOfManyHolds();
+    for (int second = 0; second < 90; second++) {
+      rig.run(1);
+      seen.addAll(phases());
+    }
+
+    assertThat(throwsLeft).isZero();
+    assertThat(seen).anyMatch(phase -> phase.contains("a planted limit"));
+    assertThat(rig.inconclusive()).isEmpty();
+    assertThat(rig.violated("unlucky", "hold")).hasSize(HOLDS);
+    assertSoundRulesRemember("a");
+  }
+
+  @Test
   void aTwinThatGaveUpAloneTakesTheOthersState() {
     throwsLeft = Integer.MAX_VALUE;
     int node = rig.copies().getFirst().node();
@@ -219,6 +242,12 @@ class ThrowingRuleTest {
   }
 
   private void meetTheMistake() {
+    closeAnAccountOfManyHolds();
+    rig.run(10);
+    assertSoundRulesRemember("a");
+  }
+
+  private void closeAnAccountOfManyHolds() {
     rig.world
         .network()
         .addObserver((from, _, message) -> {
@@ -229,14 +258,12 @@ class ThrowingRuleTest {
                   .walk(frames -> frames.anyMatch(f -> f.getClassName().endsWith(".Stepper")))
               && throwsLeft > 0) {
             throwsLeft--;
-            throw new IllegalStateException("a planted mistake");
+            throw mistake.get();
           }
         });
     List.of("a", "b").forEach(id -> bank.emit("pay", Map.of("id", id)));
     rig.play(HOLDS, 10, i -> bank.emit("hold", Map.of("account", "x", "hold", "h" + i)));
     bank.emit("close", Map.of("account", "x", "why", "w".repeat(800)));
-    rig.run(10);
-    assertSoundRulesRemember("a");
   }
 
   private void assertSoundRulesRemember(String id) {
