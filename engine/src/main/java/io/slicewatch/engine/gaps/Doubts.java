@@ -20,12 +20,11 @@ import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -53,16 +52,13 @@ public final class Doubts implements GapHooks {
   private static final int FORMAT_WITHOUT_LOSSES = 4;
   private static final int FORMAT_WITHOUT_OVERHANGS = 3;
   private static final int FORMAT_WITHOUT_MARKS = 1;
-  private static final int REMEMBERED_REPORTS = 1 << 16;
+  static final List<Binding> ANY_KEYS = List.of(Binding.EMPTY);
 
   /** A version that has yet to start must be told of its first event. */
   private static final Interest UNSTARTED = Editions.everyEvent();
 
   private static final Interest FAILURES =
       new Interest(new boolean[1], new boolean[0][], new boolean[0], Interest.ByKey.ALL, false);
-
-  /** A gap of dropped events that has been reported for a rule. */
-  private record Told(int rule, long gapId) {}
 
   private final EngineCore engine;
   private final VerdictSink sink;
@@ -73,7 +69,6 @@ public final class Doubts implements GapHooks {
   private final GapReports reports;
   private final GivenUpRules givenUp = new GivenUpRules();
   private final BitSet started = new BitSet();
-  private final Set<Told> told = new HashSet<>();
   private boolean keepsPasts;
   private @Nullable Tracker[] trackers = {};
 
@@ -92,8 +87,10 @@ public final class Doubts implements GapHooks {
       Tracker tracker = trackerForStretch(rule);
       Interest own =
           tracker == null ? Interest.IDLE : Editions.interestOf(tracker, tracker.interest());
-      return own.isIdle()
-              && (isGapComing(rule) || engine.program().rule(rule).hasWindowsOrLookups())
+      RuleVersion version = engine.program().rule(rule);
+      // An idle rule would not hear that it has stopped, and would keep its tracker.
+      boolean isToStop = tracker != null && version.untilNs() != Long.MAX_VALUE;
+      return own.isIdle() && (isToStop || isGapComing(rule) || version.hasWindowsOrLookups())
           ? FAILURES
           : own;
     }
@@ -205,15 +202,7 @@ public final class Doubts implements GapHooks {
     if (!route.isInput()) {
       take(tracker, dropped, drop);
     }
-    if (told.size() == REMEMBERED_REPORTS) {
-      told.clear();
-    }
-    Told report = new Told(rule.index(), drop.gapId());
-    if (!told.contains(report) && !hasHandedOver(rule, drop)) {
-      told.add(report);
-      Stretch second = Drops.wholeSecond(drop, List.of());
-      reports.report(rule, second, Math.max(second.untilNs(), dropped.timeNs()));
-    }
+    reports.reportDrop(rule, drop, dropped.timeNs());
   }
 
   private void take(Tracker tracker, Occasion.Event dropped, Stretch drop) {
@@ -248,6 +237,11 @@ public final class Doubts implements GapHooks {
 
   /** A notice has reached its place. Earlier timers have fired. */
   public void notice(int index, GapNotice notice) {
+    notice(index, notice, ANY_KEYS);
+  }
+
+  /** The same for a stretch that can have averted only the violations of some slices. */
+  public void notice(int index, GapNotice notice, Collection<Binding> slices) {
     RuleVersion rule = engine.program().rule(index);
     if (notice.atNs() < rule.fromNs()) {
       return;
@@ -258,8 +252,8 @@ public final class Doubts implements GapHooks {
     reach(rule, notice.atNs());
     Tracker tracker = find(index);
     switch (notice) {
-      case Opened opened -> open(rule, new Stretch(opened.atNs(), opened.gap(), Timeline.OPEN));
-      case Stretch stretch -> open(rule, stretch);
+      case Opened opened -> open(rule, new Stretch(opened.atNs(), opened.gap(), Timeline.OPEN), slices);
+      case Stretch stretch -> open(rule, stretch, slices);
       case Ended ended when tracker != null -> tracker.end(ended);
       case Dismissed word when tracker != null ->
           tracker.dismiss(
@@ -270,7 +264,7 @@ public final class Doubts implements GapHooks {
     }
   }
 
-  private void open(RuleVersion rule, Stretch news) {
+  private void open(RuleVersion rule, Stretch news, Collection<Binding> slices) {
     Gap gap = news.gap().seenBy(rule, news.atNs());
     Stretch stretch =
         new Stretch(news.atNs(), gap, news.untilNs(), news.lostEvents()).adding(news.addedEvents());
@@ -280,25 +274,15 @@ public final class Doubts implements GapHooks {
     Tracker tracker = tracker(rule);
     tracker.reach(stretch.atNs());
     if (stretch.atNs() > rule.fromNs() && tracker.isSurprisedBy(stretch.during(news.openGapId()))) {
-      newsMaker.tell(rule, stretch, tracker.cases.timeline);
+      newsMaker.tell(rule, stretch, slices, tracker.cases.timeline);
     }
     if (tracker.open(stretch, rule.fromNs())
         && (engine.range().contains(rule.layout().basePosition())
             || gap.isLocal()
             || gap.reason() == Gap.Reason.FORGOTTEN)
-        && !hasHandedOver(rule, news)) {
+        && !reports.hasHandedOver(rule, news)) {
       reports.report(rule, stretch, stretch.atNs());
     }
-  }
-
-  /** Whether a newer version of a rule reports a gap, so that this one need not. */
-  private boolean hasHandedOver(RuleVersion rule, Stretch stretch) {
-    return engine.program().rulesNamed(rule.name()).stream()
-        .anyMatch(newer ->
-            newer.index() > rule.index()
-                && newer.fromNs() <= stretch.gap().fromNs()
-                && newer.eventNames().containsAll(rule.eventNames())
-                && !stretch.gap().seenBy(newer, stretch.atNs()).types().isEmpty());
   }
 
   private boolean hasStarted(int rule) {
@@ -322,9 +306,9 @@ public final class Doubts implements GapHooks {
           rule.eventNames().stream().filter(rule.pastGapTypes()::contains).toList();
       long id = (rule.key() + fromNs * 0x9E37_79B9_7F4A_7C15L) | 1;
       Gap past = new Gap(id, Gap.SEVERAL_SOURCES, types, Presumption.BEGINNING_NS, Gap.Reason.PAST);
-      open(rule, new Stretch(fromNs, past, fromNs - 1));
+      open(rule, new Stretch(fromNs, past, fromNs - 1), ANY_KEYS);
     }
-    ledger.reaching(fromNs).forEach(stretch -> open(rule, stretch));
+    ledger.reaching(fromNs).forEach(stretch -> open(rule, stretch, ANY_KEYS));
   }
 
   @Override

@@ -13,6 +13,7 @@ import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.rules.program.Timer;
 import io.slicewatch.wire.Protocol;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
@@ -80,7 +81,7 @@ final class LateNewsMaker {
     if (news != null && isNewsToStopped(rule, news)) {
       Gap gap = news.gap().seenBy(rule, rule.untilNs() - 1);
       if (!Collections.disjoint(gap.types(), rule.eventNames())) {
-        tell(rule, new Stretch(news.atNs(), gap, news.untilNs(), news.lostEvents()), null);
+        tell(rule, new Stretch(news.atNs(), gap, news.untilNs(), news.lostEvents()), Doubts.ANY_KEYS, null);
         pastDoubts(rule).anyKey(gap.fromNs(), rule.untilNs());
       }
     }
@@ -104,9 +105,9 @@ final class LateNewsMaker {
     tell(rule, event.binding(), isExact ? drop : span, gaps);
   }
 
-  /** Does the same for a gap that was announced late. */
-  void tell(RuleVersion rule, Stretch gap, @Nullable Timeline gaps) {
-    tell(rule, Binding.EMPTY, LateNews.widened(gap, 0, 0), gaps);
+  /** Does the same for a gap that was announced late, and bears on some slices. */
+  void tell(RuleVersion rule, Stretch gap, Collection<Binding> slices, @Nullable Timeline gaps) {
+    slices.forEach(keys -> tell(rule, keys, LateNews.widened(gap, 0, 0), gaps));
   }
 
   /**

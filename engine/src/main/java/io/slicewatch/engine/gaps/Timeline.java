@@ -43,6 +43,11 @@ final class Timeline {
     long id() {
       return stretch.gapId();
     }
+
+    /** A joined gap has lost the reasons of its parts. */
+    boolean mayBeOfLateEvent() {
+      return stretch.gap().reason() == Gap.Reason.LATE || !stretch.parts().isEmpty();
+    }
   }
 
   private final Map<Long, Entry> open;
@@ -175,16 +180,15 @@ final class Timeline {
 
   /**
    * Returns the reach of each gap that is known to have held events, and that a dismissal will end.
-   * A joined gap may have such a part if it was joined below level 2, or if the rule has look-ups,
-   * which make gaps of late events.
+   * Any gap that was joined below level 2 may have such a part. Look-ups make such gaps of late
+   * events.
    */
   List<Cause> knownLossesEndedBy(Predicate<Stretch> dismissed, boolean hasLookups) {
     return Stream.concat(closed.stream(), open.values().stream())
         .filter(entry ->
             entry.stretch.isKnownLoss()
-                || entry.stretch.gap().reason() == Gap.Reason.LATE
-                || (!entry.stretch.parts().isEmpty()
-                    && (hasLookups || !isAtSecondLevel.test(entry.stretch.atNs()))))
+                || (hasLookups && entry.mayBeOfLateEvent())
+                || !(entry.stretch.parts().isEmpty() || isAtSecondLevel.test(entry.stretch.atNs())))
         .filter(entry -> Joined.without(entry.stretch, dismissed) == null)
         .map(Entry::reach)
         .toList();
@@ -317,13 +321,15 @@ final class Timeline {
   /**
    * Whether a closed gap of this very source could have held every event that a cause describes.
    * One that has been joined or widened counts only for its own parts, since the time between them
-   * was judged as exact.
+   * was judged as exact. One that look-ups may have made of a late event never counts, since it
+   * withdrew the violations of that event's slices only.
    */
-  boolean closedCovers(Stretch news, Cause cause) {
+  boolean closedCovers(Stretch news, Cause cause, boolean hasLookups) {
     Gap gap = news.gap();
     boolean trustsJoined = !isAtSecondLevel.test(news.atNs());
     String source = gap.source();
     return closed.stream()
+        .filter(entry -> !(hasLookups && entry.mayBeOfLateEvent()))
         .filter(entry ->
             trustsJoined || entry.stretch.parts().isEmpty() || Joined.has(entry.stretch, gap.id()))
         .anyMatch(

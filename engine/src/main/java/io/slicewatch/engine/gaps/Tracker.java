@@ -400,7 +400,7 @@ final class Tracker {
     return judged.types() != 0
         && judged.fromNs() <= judged.untilNs()
         && !presumption.allowsFor(judged)
-        && !timeline.closedCovers(stretch, judged)
+        && !timeline.closedCovers(stretch, judged, cases.shape().version.hasLookups())
         && !timeline.isInSilenceOfItsSource(stretch);
   }
 

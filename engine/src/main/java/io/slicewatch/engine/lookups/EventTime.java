@@ -44,6 +44,12 @@ record EventTime(
         || Tags.proves(later.tagNs, later.tagGiver, stampNs, incarnation, nameInTags);
   }
 
+  /** Widens the bounds, so that not even an event of the same instant is ordered with this one. */
+  EventTime withTies() {
+    return new EventTime(
+        stampNs, earliestNs - 1, latestNs + 1, incarnation, nameInTags, tagNs, tagGiver);
+  }
+
   /** Stands for this and a later one, in either order. It precedes only what both do. */
   EventTime orLater(EventTime later, long fromNs) {
     return new EventTime(

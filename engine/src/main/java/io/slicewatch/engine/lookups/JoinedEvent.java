@@ -4,6 +4,7 @@ import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.rules.program.Route;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -47,6 +48,9 @@ final class JoinedEvent {
 
   /** The size of the largest of its own numbers that the rule uses. */
   double largest;
+
+  /** If it is late, see {@link LateSlices}. */
+  Collection<Binding> lateSlices = LateSlices.ALL;
 
   /** Its encoding as the joined type, if the rule's steps get it. */
   byte @Nullable [] fields;

@@ -9,6 +9,8 @@ import io.slicewatch.engine.windows.OpenEntries;
 import io.slicewatch.wire.Protocol;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,12 +26,19 @@ final class KeyOrigins implements OpenEntries.Opened {
   /** Past this many, the two oldest are kept as one. */
   private static final int MOST_KEPT = 3;
 
+  /**
+   * An origin is stored for its duration again, but at most this long, after the last event that
+   * could match it. Only {@link #matchesAt} sees it then.
+   */
+  private static final long MOST_GRACE_NS = TimeUnit.MINUTES.toNanos(10);
+
   /** An origin in the block, with its event's index there. */
   private record Coming(int index, Origin origin) {}
 
   final Binding key;
 
   private final long durationNs;
+  private final long graceNs;
   private final int cells;
 
   /** In the trace's order: the stored ones, and those of the block that have been passed. */
@@ -44,8 +53,8 @@ final class KeyOrigins implements OpenEntries.Opened {
 
   KeyOrigins(Binding key, long durationNs, int cells) {
     this.key = key;
-
     this.durationNs = durationNs;
+    this.graceNs = Math.min(durationNs, MOST_GRACE_NS);
     this.cells = cells;
   }
 
@@ -82,12 +91,16 @@ final class KeyOrigins implements OpenEntries.Opened {
 
   /** Moves on to just before an event of the block. */
   void passTo(JoinedEvent event) {
+    passOriginsBefore(event);
+    forget(event.placeNs);
+    passedNs = event.placeNs;
+  }
+
+  private void passOriginsBefore(JoinedEvent event) {
     decode();
     while (passed < coming.size() && coming.get(passed).index < event.index) {
       passNext();
     }
-    forget(event.placeNs);
-    passedNs = event.placeNs;
   }
 
   private void passNext() {
@@ -219,6 +232,35 @@ final class KeyOrigins implements OpenEntries.Opened {
         && past.stream().allMatch(origin -> origin.time().latestNs() < late.earliestNs());
   }
 
+  /**
+   * Lists the cells of each origin that may have been the match at a late event's own time, or
+   * returns null if one may have been forgotten. This changes nothing here.
+   *
+   * @param graceSinceNs before this time, origins were forgotten with no grace
+   */
+  @Nullable List<byte[][]> matchesAt(JoinedEvent late, long graceSinceNs) {
+    EventTime then = late.time.withTies();
+    long keptFromNs = Times.plus(late.placeNs, -graceNs);
+    KeyOrigins kept = new KeyOrigins(key, durationNs, cells);
+    kept.stored = stored;
+    kept.coming = coming;
+    kept.passOriginsBefore(late);
+    kept.forget(keptFromNs);
+    boolean isKnown =
+        kept.past.isEmpty()
+            ? then.earliestNs() > Math.max(keptFromNs, graceSinceNs)
+            : kept.past.stream().anyMatch(origin -> isSurelyBefore(origin, then));
+    List<byte[][]> matches = new ArrayList<>();
+    Stream.concat(
+            IntStream.range(0, kept.past.size())
+                .filter(i -> !kept.isReplacedBefore(i, then))
+                .mapToObj(kept.past::get),
+            coming.stream().skip(kept.passed).map(Coming::origin))
+        .filter(origin -> mayBeInReach(origin, then.earliestNs()) && !then.precedes(origin.time()))
+        .forEach(origin -> origin.addPossibleCells(matches));
+    return isKnown ? matches : null;
+  }
+
   /** Stores the origins up to a time, if the block had any. This ends its use. */
   void save(SpillingMap map, long untilNs, ByteWriter scratch) {
     if (!coming.isEmpty() && (!isDecoded || passedNs > untilNs)) {
@@ -235,7 +277,7 @@ final class KeyOrigins implements OpenEntries.Opened {
   /** Removes a key that has come due at a time, or has it come due again. This ends its use. */
   void review(SpillingMap map, long timeNs, ByteWriter scratch) {
     decode();
-    forget(timeNs);
+    forget(Times.plus(timeNs, -graceNs));
     dueNs = Long.MIN_VALUE;
     if (past.isEmpty()) {
       map.remove(key);
@@ -252,7 +294,8 @@ final class KeyOrigins implements OpenEntries.Opened {
             Math.max(
                 dueNs,
                 Times.plus(
-                    Times.plus(origin.time().latestNs(), durationNs), Protocol.MAX_ERROR_NS + 1));
+                    Times.plus(origin.time().latestNs(), durationNs),
+                    graceNs + Protocol.MAX_ERROR_NS + 1));
       }
     }
     out.clear();

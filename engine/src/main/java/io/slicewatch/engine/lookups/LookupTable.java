@@ -31,10 +31,13 @@ final class LookupTable {
 
   final int[] given;
 
+  /** The cells of an origin: its keys, and those that it gives. */
+  final int[] originKeys;
+
+  final int[] taken;
+
   private final int index;
   private final SpillingMap map;
-  private final int[] originKeys;
-  private final int[] taken;
   private final byte[][] missing;
   private final byte[][] unknown;
 
@@ -84,6 +87,10 @@ final class LookupTable {
     return (event.layout.asks >>> index & 1) != 0;
   }
 
+  boolean isAnsweredBy(JoinedEvent event) {
+    return (event.layout.answers >>> index & 1) != 0;
+  }
+
   /**
    * Gives a block's events their cells. Nothing is stored before {@link #save}.
    *
@@ -96,7 +103,7 @@ final class LookupTable {
     @Nullable KeyOrigins[] asked = new KeyOrigins[events.size()];
     for (int i = 0; i < asked.length; i++) {
       JoinedEvent event = events.get(i);
-      if ((event.layout.answers >>> index & 1) != 0 && !event.isLate) {
+      if (isAnsweredBy(event) && !event.isLate) {
         expect(event);
       }
       asked[i] = isAskedBy(event) ? originsAskedBy(event.cells) : null;
@@ -215,6 +222,16 @@ final class LookupTable {
     }
     event.sinceNs = Math.min(event.sinceNs, Times.plus(sinceNs, -keysReachNs));
     return Objects.requireNonNullElse(origins.stampedMatch(event.time), missing);
+  }
+
+  /**
+   * Lists what this look-up may have given, under some of a late event's keys, at that event's own
+   * time. Call it between {@link #join} and {@link #save}. See {@link KeyOrigins#matchesAt}.
+   */
+  List<byte[][]> matchesAt(JoinedEvent late, int[] keyCells, long graceSinceNs) {
+    Binding key = Cells.keys(index, late.cells, keyCells);
+    List<byte[][]> known = key == null ? null : open.peek(key).matchesAt(late, graceSinceNs);
+    return known == null ? List.<byte[][]>of(unknown) : known;
   }
 
   /** Stores the origins of the last block up to a time, and forgets the rest of it. */

@@ -531,10 +531,8 @@ final class MatchDoubts {
     out.writeLong(lastAskedNs);
     out.writeLong(dismissedNs);
     out.writeAll(markedMasks, (mask, to) -> to.writeVarint(mask));
-    if (riskyFromNs != Timer.NEVER || dropsDismissedNs != dismissedNs) {
-      out.writeLong(riskyFromNs);
-      out.writeLong(dropsDismissedNs);
-    }
+    out.writeLong(riskyFromNs);
+    out.writeLong(dropsDismissedNs);
   }
 
   void read(ByteReader in) {

@@ -20,10 +20,13 @@ import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One rule version's look-ups, in the one engine that has the rule. */
@@ -48,6 +51,7 @@ final class RuleLookups {
   private final BitSet only = new BitSet();
   private final SpillingMap origins;
   private final List<LookupTable> tables;
+  private final LateSlices lateSlices;
   private final LookupReports reports;
   private final RecentJoins recent;
   private final Frame frame = new Frame();
@@ -76,6 +80,7 @@ final class RuleLookups {
         IntStream.range(0, text.lookups().size())
             .mapToObj(index -> new LookupTable(text, index, origins))
             .toList();
+    this.lateSlices = new LateSlices(tables, this::layoutOf);
     this.reports = new LookupReports(engine, rule, tables, sink);
     this.doubts = new MatchDoubts(engine, gapDoubts, rule, room, reports);
     this.recent = new RecentJoins(engine.sources());
@@ -94,6 +99,15 @@ final class RuleLookups {
         layoutByType[input.type().index()] = new JoinLayout(input.rule(), input.type());
       }
     }
+  }
+
+  /** Every declaration of an event has the same cells and triggers. */
+  private JoinLayout layoutOf(String event) {
+    return Arrays.stream(layoutByType)
+        .filter(Objects::nonNull)
+        .filter(layout -> layout.type.name().equals(event))
+        .findFirst()
+        .orElseThrow();
   }
 
   private @Nullable Route inputOf(EventBlock block, int event) {
@@ -126,6 +140,9 @@ final class RuleLookups {
     }
     for (JoinedEvent event : events) {
       event.fields = event.layout.encode(event, block);
+      if (event.isLate) {
+        event.lateSlices = lateSlices.of(event);
+      }
     }
     return knownNs;
   }
@@ -249,7 +266,8 @@ final class RuleLookups {
                   || !dropped.input.appliesAt(dropped.placeNs)
                   || doubts.mayHaveHiddenMatch(dropped))) {
             Stretch gap = gapOf(dropped);
-            doubts.notice(gap, () -> gapDoubts.notice(rule, gap));
+            Collection<Binding> slices = slicesOf(dropped, gap);
+            doubts.notice(gap, () -> gapDoubts.notice(rule, gap, slices));
             if (dropped.input.appliesAt(dropped.placeNs)) {
               reports.tellLate(dropped, gap);
             }
@@ -257,6 +275,19 @@ final class RuleLookups {
             gapDoubts.lost(dropped.input, alone, 0);
           }
         });
+  }
+
+  /** A text that has stopped leaves it to this one to withdraw, and may have had other matches. */
+  private Collection<Binding> slicesOf(JoinedEvent late, Stretch gap) {
+    Program now = engine.program();
+    if (now.rulesNamed(now.rule(rule).name()).stream()
+        .anyMatch(
+            text -> text.untilNs() <= gap.atNs() && text.verdictsUntilNs() > gap.gap().fromNs())) {
+      return LateSlices.ALL;
+    }
+    return doubts.mayHaveHiddenMatch(late)
+        ? Stream.concat(late.ownBindings().stream(), late.lateSlices.stream()).distinct().toList()
+        : late.lateSlices;
   }
 
   /**
@@ -305,6 +336,7 @@ final class RuleLookups {
     ByteWriter out = new ByteWriter(64);
     reports.write(out);
     doubts.write(out);
+    out.writeLong(lateSlices.graceSinceNs);
     BindingMap rest = new BindingMap(room, engine.program(), new int[0]);
     rest.put(Binding.EMPTY, out.toArray(), 0);
     recent.copyTo(rest);
@@ -333,6 +365,8 @@ final class RuleLookups {
       if (key.equals(Binding.EMPTY)) {
         reports.read(in);
         doubts.read(in);
+        // Releases before 0.4.0 end here.
+        lateSlices.graceSinceNs = in.hasMore() ? in.readLong() : engine.cutNs(rule);
       } else {
         recent.read(in);
       }

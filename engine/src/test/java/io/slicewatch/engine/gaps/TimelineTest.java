@@ -27,9 +27,9 @@ class TimelineTest {
       timeline.add(overflow(id, id * 100), 1);
     }
 
-    assertThat(timeline.closedCovers(overflow(99, 150), new Cause(1, 150, 160))).isFalse();
-    assertThat(timeline.closedCovers(overflow(99, 4000), new Cause(1, 4000, 4010))).isTrue();
-    assertThat(timeline.closedCovers(overflow(1, 100), new Cause(1, 100, 110))).isTrue();
+    assertThat(timeline.closedCovers(overflow(99, 150), new Cause(1, 150, 160), false)).isFalse();
+    assertThat(timeline.closedCovers(overflow(99, 4000), new Cause(1, 4000, 4010), false)).isTrue();
+    assertThat(timeline.closedCovers(overflow(1, 100), new Cause(1, 100, 110), false)).isTrue();
   }
 
   private static Stretch overflow(long id, long fromNs) {

@@ -4,10 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
-import io.slicewatch.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Look-ups under error bounds, drops and gaps. Times are in ms. */
 class LookupScenariosTest extends StampedScenarios {
@@ -178,13 +179,59 @@ class LookupScenariosTest extends StampedScenarios {
   }
 
   @Test
-  @KnownBug("N1523")
   void butNotThoseOfAnotherLoginAndUser() {
     opened(1000, "x", "ann", "s");
     used(4000, "y", "s");
     opened(9000, "new", "bob", "t");
     lateFrom(3500);
     assertThat(withdrawnMs(EACH_USE, 1)).isEmpty();
+  }
+
+  @Test
+  void eachLateOriginOfOneSecondWithdrawsForItsOwnKeys() {
+    for (String user : List.of("ann", "bob", "cy")) {
+      opened(1000, "x", user, user + "'s");
+      used(4000 + user.charAt(0) - 'a', "y", user + "'s");
+    }
+    opened(9000, "new", "dee", "ann's");
+    lateFrom(3500);
+    opened(9001, "new", "dee", "cy's");
+    lateFrom(3600);
+    assertThat(withdrawnMs(EACH_USE, 1)).containsExactly(4000L, 4002L);
+  }
+
+  @Test
+  void aLateOriginWithdrawsTheDeadlineThatItsUserMayHaveMet() {
+    banned(3600, "ann");
+    banned(3700, "bob");
+    used(4000, "y", "s");
+    opened(9000, "new", "bob", "s");
+    lateFrom(3500);
+    assertThat(withdrawnMs(SOON_USED, 1)).containsExactly(4700L);
+  }
+
+  /** The late origin takes a use from one that ended 3 s or 13 s before the news came. */
+  @ParameterizedTest
+  @CsvSource({"14000, false", "24000, true"})
+  void anOriginThatHasEndedIsStillKnownForAWhile(long newsMs, boolean isForgotten) {
+    opened(1000, "x", "ann", "s");
+    opened(1000, "x", "bob", "t");
+    used(4000, "y", "s");
+    used(4100, "y", "t");
+    used(newsMs - 100, "y", "unknown");
+    opened(newsMs, "new", "cy", "s");
+    lateFrom(3500);
+    assertThat(withdrawnMs(EACH_USE, 1))
+        .isEqualTo(isForgotten ? List.of(4000L, 4100L) : List.of(4000L));
+  }
+
+  @Test
+  void aLateEventWithNoMatchWithdrawsNothing() {
+    banned(3600, "ann");
+    used(9000, "new", "s");
+    lateFrom(4000);
+    assertThat(failures(SOON_USED)).contains("violation 4600");
+    assertThat(withdrawnMs(SOON_USED, 1)).isEmpty();
   }
 
   @Test

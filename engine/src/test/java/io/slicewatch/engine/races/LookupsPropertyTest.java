@@ -1,10 +1,12 @@
 package io.slicewatch.engine.races;
 
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.Fleet;
 import io.slicewatch.engine.RandomCase;
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.Verdicts;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.reference.Finding;
@@ -12,14 +14,16 @@ import io.slicewatch.reference.Interpreter;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.wire.Tags;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Takes each looked-up event in turn out of a random trace with exact times. */
+/** Takes events out of a random trace with look-ups and exact times. */
 class LookupsPropertyTest {
   private enum Fate {
     HIDDEN,
@@ -48,6 +52,62 @@ class LookupsPropertyTest {
         }
       }
     }
+  }
+
+  /** Several events of any types are late, from one source, and some by more than a look-up lasts. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void lateEventsWithdrawEveryFalseViolationHoweverTheLogIsCut(int seed) {
+    RandomCase given =
+        new RandomCase(
+            seed,
+            60,
+            start ->
+                seed % 3 == 0
+                    ? start.writer.file(2)
+                    : RacedTrace.commonRuleWithLookups(start)
+                        .replaceAll("z\\(c: key\\) with .*", "z(a: key)"));
+    List<Finding> truth = Interpreter.check(given.rules, given.trace, given.endNs);
+    for (int round = 0; round < 10; round++) {
+      List<Stamped> logged = new ArrayList<>();
+      Map<Stamped, Long> refusedNs = new HashMap<>();
+      for (TraceEvent event : given.trace) {
+        boolean isLate = given.random.nextInt(20) == 0;
+        long placeNs = event.timeNs() + given.random.nextInt(1, 30) * given.tickNs;
+        TraceEvent moved = TraceEvent.of(event.type(), "late", placeNs, event.fields());
+        logged.add(new Stamped(isLate ? moved : event, 0, 0, Tags.NONE));
+        if (isLate) {
+          refusedNs.put(logged.getLast(), event.timeNs());
+        }
+      }
+      logged.sort(Comparator.comparingLong(Stamped::timeNs));
+      List<Set<Finding>> standingByCut = new ArrayList<>();
+      for (int entryEvents : List.of(1, 1000)) {
+        RacingShards shards =
+            new RacingShards(given.program, logged, given.endNs, entryEvents)
+                .withGaps(refusedNs, List.of())
+                .whole();
+        List<Verdict> standing = new ArrayList<>(shards.verdicts);
+        standing.removeAll(shards.withdrawn());
+        standing.removeIf(verdict -> !verdict.isViolation());
+        assertThat(standing)
+            .as("round %d of %s", round, given.text)
+            .allMatch(told -> truth.stream().anyMatch(real -> bearsOut(real, told)));
+        standingByCut.add(standing.stream().map(Fleet::finding).collect(toSet()));
+      }
+      assertThat(standingByCut.getFirst()).as(given.text).isEqualTo(standingByCut.getLast());
+    }
+  }
+
+  /** A late event is taken to overflow nothing, and a violation may say that it came earlier. */
+  private static boolean bearsOut(Finding real, Verdict told) {
+    if (!real.rule().equals(told.rule().name()) || real.timeNs() > told.timeNs()) {
+      return false;
+    } else if (!real.isViolation()) {
+      return told.binding().entrySet().containsAll(real.binding().entrySet());
+    }
+    return real.binding().equals(told.binding())
+        && (real.timeNs() == told.timeNs() || told.reason().equals(Verdicts.PERHAPS_EARLIER));
   }
 
   private static RacingShards without(RandomCase given, int taken, Fate fate) {

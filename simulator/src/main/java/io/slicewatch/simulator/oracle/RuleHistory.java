@@ -14,9 +14,11 @@ import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -93,6 +95,7 @@ final class RuleHistory {
    */
   static Map<String, RuleHistory> of(String file, SimulatedCluster cluster, boolean hasHoles) {
     Map<String, RuleHistory> histories = new TreeMap<>();
+    Set<String> namesBefore = new HashSet<>();
     for (Change change : cluster.map().changes()) {
       if (change.inForce()) {
         RuleSet rules =
@@ -102,11 +105,16 @@ final class RuleHistory {
             .forEach(rule -> histories.putIfAbsent(rule.name(), new RuleHistory(hasHoles)));
         histories.forEach((name, history) -> {
           boolean isSuspended = change.suspended().containsKey(name);
-          if (isSuspended && history.versions.getLast().removedNs == Long.MAX_VALUE) {
+          boolean wasRunning =
+              !history.versions.isEmpty() && history.versions.getLast().removedNs == Long.MAX_VALUE;
+          boolean isAdded = rules.rule(name).isPresent() && !namesBefore.contains(name);
+          if (isSuspended && (wasRunning || isAdded)) {
             history.suspensionsNs.add(change.effectiveNs());
           }
           history.follow(change, rules, isSuspended ? null : rules.rule(name).orElse(null));
         });
+        namesBefore.clear();
+        rules.rules().forEach(rule -> namesBefore.add(rule.name()));
       }
     }
     return histories;
