@@ -18,7 +18,7 @@ Abandoning then built the analyses of races and of gaps, only to clear one and t
 
 Making no version at all would be simpler. So would connecting it like any other. But the first shifts the indexes of later versions and the second those of event types, and stored changes and checkpoints hold both.
 
-**Test.** `SuspendedRuleTest.oneThatIsSuspendedFromItsStartHarmsNothing`, with and without a look-up, and `AbandoningTest`. All threw without the fix. A first version of the former passed without it: events must flow while the change waits for its time. Both seeds are in `seeds.csv`.
+**Test.** `SuspendedRuleTest.oneThatIsSuspendedFromItsStartHarmsNothing`, with and without a look-up, and `AbandoningTest`. All threw without the fix. A first version of the former passed without it: events must flow while the change waits for its time. Both seeds are in `seeds.csv`. The oracle had the same blind spot, and now knows a rule that never ran. Seed 8300500008 goes on to a needless guess of the time (N1323).
 
 **Cost.** A node of 0.3.0 that loads a checkpoint of 0.4.0 leaves an abandoned rule's gap out of `inspect`. The gap's verdict and `status` are the same.
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -185,6 +186,16 @@ class LookupScenariosTest extends StampedScenarios {
     opened(9000, "new", "bob", "t");
     lateFrom(3500);
     assertThat(withdrawnMs(EACH_USE, 1)).isEmpty();
+  }
+
+  @Test
+  @KnownBug("N1523")
+  void norDoesItPutTheirLaterFailuresInDoubt() {
+    opened(1000, "x", "ann", "s");
+    opened(9000, "new", "bob", "t");
+    lateFrom(3500);
+    used(9500, "y", "s");
+    assertThat(failures(EACH_USE)).contains("violation 9500");
   }
 
   @Test

@@ -6,7 +6,6 @@ import io.slicewatch.feeds.Nodes;
 import io.slicewatch.feeds.RareWarning;
 import io.slicewatch.feeds.Relay;
 import io.slicewatch.traces.Events;
-import io.slicewatch.traces.Repeats;
 import io.slicewatch.traces.RowChange;
 import io.slicewatch.traces.relay.RelayBatch;
 import io.slicewatch.traces.relay.RelayedLog;
@@ -49,10 +48,9 @@ final class Partition {
    * @param producers how many producers' heartbeats are followed
    * @param standstill used if those or the records are
    */
-  record Reading(RecordReader reader, Repeats ids, int producers, Standstill standstill) {}
+  record Reading(RecordReader reader, PartitionIds ids, int producers, Standstill standstill) {}
 
-  private record Fetched(
-      Place place, RelayBatch.Entry entry, boolean isSnapshot, boolean hasOnlyItsSecond) {}
+  private record Fetched(Place place, RelayBatch.Entry entry, boolean isSnapshot) {}
 
   /** A batch that the cluster has not answered yet, with the position that it will answer. */
   private record Sent(
@@ -178,7 +176,7 @@ final class Partition {
     for (ConsumerRecord<byte[], byte[]> record : records) {
       try {
         if (record.value() != null) {
-          add(record, reading.reader.read(record, reading.ids), nowNs);
+          add(record, read(record), nowNs);
         }
       } catch (SchemaRegistry.Awaited awaited) {
         awaitedSchema = awaited.answer;
@@ -193,6 +191,22 @@ final class Partition {
     return true;
   }
 
+  private RecordReader.Content read(ConsumerRecord<byte[], byte[]> record)
+      throws SchemaRegistry.Awaited {
+    RecordReader.Content content = reading.reader.read(record, reading.ids);
+    RowChange change = content.change();
+    if (change == null) {
+      return content;
+    }
+    reading.reader.requireAssumptions(change);
+    boolean isScattered = record.key() == null && change.isOfARow() && topic.partitions() > 1;
+    return isScattered && reading.reader.format().dropsRepeats()
+        ? RecordReader.Content.unreadable(
+            "it has no key, so it may repeat a change in another partition. Give its table a primary"
+                + " key, or name columns in the connector's message.key.columns")
+        : content;
+  }
+
   private void passTo(Place next, int records, long nowNs) {
     if (next.offset - fetchedUntil.offset > records && progress.isBehind(nowNs)) {
       holesUntil = next.offset;
@@ -205,6 +219,12 @@ final class Partition {
     RowChange change = content.change();
     if (content.problem() != null) {
       unreadable.warn(nameOf(record) + " is a gap: " + content.problem());
+    } else if (content.repetition() == RecordReader.Repetition.PERHAPS) {
+      unreadable.warn(nameOf(record) + " is a gap: it may or may not repeat an earlier change");
+    } else if (content.repetition() == RecordReader.Repetition.BEYOND_WINDOW) {
+      unreadable.warn(
+          nameOf(record)
+              + " is a gap, since it may repeat one whose ID has been forgotten. Raise --id-window");
     } else if (content.repetition() == RecordReader.Repetition.NO_ID) {
       lacksId.warn(nameOf(record) + " has no --id-column, so a repeat of it would count again");
     } else if (content.repetition() == RecordReader.Repetition.REPEAT) {
@@ -223,8 +243,7 @@ final class Partition {
         new Fetched(
             new Place(record.offset(), record.leaderEpoch().orElse(-1)),
             entry,
-            change != null && change.isSnapshot(),
-            content.hasOnlyItsSecond()));
+            change != null && change.isSnapshot()));
     fetchedBytes += RelayBatch.sizeOf(entry);
   }
 
@@ -272,9 +291,12 @@ final class Partition {
     tellingUntilNs = timeNs;
   }
 
-  /** What the partition's next relay must pass to {@link #tellOfMissesAfter}, or else nothing. */
+  /**
+   * The time that the next relay must pass to {@link #tellOfMissesAfter}, and then the IDs' note.
+   */
   String noteForSuccessor() {
-    return toldUntilNs == Long.MAX_VALUE ? "" : String.valueOf(toldUntilNs);
+    return (toldUntilNs == Long.MAX_VALUE ? "" : String.valueOf(toldUntilNs))
+        + reading.ids.noteForSuccessor(position);
   }
 
   /** Takes the latest time before which a producer has missed events, before a look's progress. */
@@ -359,8 +381,7 @@ final class Partition {
           refused.records.size() > 1
               ? record.entry
               : new RelayBatch.Entry(record.entry.timeNs(), new byte[0]);
-      fetched.addFirst(
-          new Fetched(record.place, entry, record.isSnapshot, record.hasOnlyItsSecond));
+      fetched.addFirst(new Fetched(record.place, entry, record.isSnapshot));
       bytes += RelayBatch.sizeOf(entry);
     }
     fetchedBytes += bytes;
@@ -422,21 +443,20 @@ final class Partition {
       backlogNs = RelayBatch.ANY_TIME;
     }
     sentLookNs = lookedNs;
-    boolean hasOnlySeconds = errorNs > 0 && taken.stream().anyMatch(Fetched::hasOnlyItsSecond);
     RelayBatch.Header header =
         new RelayBatch.Header(
-            log,
-            position,
-            next.offset,
-            hasOnlySeconds ? Protocol.MAX_ERROR_NS : errorNs,
-            followsRecords ? 0 : Math.max(0, readUntilNs - log.delayNs()),
-            Math.max(0, vouchedNs - log.delayNs()),
-            List.of(),
-            false,
-            progress.bookmark(next.epoch).pack(),
-            backlogNs == 0 ? null : backlogNs,
-            null,
-            hasOnlySeconds ? errorNs : null);
+                log,
+                position,
+                next.offset,
+                errorNs,
+                followsRecords ? 0 : Math.max(0, readUntilNs - log.delayNs()),
+                Math.max(0, vouchedNs - log.delayNs()),
+                List.of(),
+                false,
+                progress.bookmark(next.epoch).pack(),
+                backlogNs == 0 ? null : backlogNs,
+                null)
+            .inWholeSecondsIf(reading.reader.format().hasWholeSeconds());
     boolean tellsLoss = hasLoss;
     hasLoss = false;
     List<RelayBatch.Entry> entries = taken.stream().map(Fetched::entry).toList();

@@ -6,7 +6,7 @@ import io.slicewatch.traces.Declarations;
 import io.slicewatch.traces.Events;
 import io.slicewatch.traces.ExactJson;
 import io.slicewatch.traces.RecordDecoder;
-import io.slicewatch.traces.Repeats;
+import io.slicewatch.traces.RequiredAssumptions;
 import io.slicewatch.traces.RowChange;
 import io.slicewatch.traces.TraceException;
 import io.slicewatch.traces.TraceOptions;
@@ -15,19 +15,14 @@ import io.slicewatch.traces.Unwrapper;
 import io.slicewatch.wire.Utf8;
 import java.io.IOException;
 import java.util.Base64;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ArrayNode;
-import tools.jackson.databind.node.MissingNode;
 import tools.jackson.databind.node.NullNode;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.node.StringNode;
@@ -42,31 +37,23 @@ final class RecordReader {
    * @param change null unless it is Debezium's
    */
   record Content(
-      byte[] json,
-      @Nullable String problem,
-      Repetition repetition,
-      @Nullable RowChange change,
-      boolean hasOnlyItsSecond) {
+      byte[] json, @Nullable String problem, Repetition repetition, @Nullable RowChange change) {
     static Content unreadable(@Nullable String problem) {
-      return new Content(new byte[0], String.valueOf(problem), Repetition.NONE, null, false);
+      return new Content(new byte[0], String.valueOf(problem), Repetition.NONE, null);
     }
   }
 
-  /** What the search for a record's ID has found. */
+  /** What the search for a record's ID has found. Of the last two, only a gap is left. */
   enum Repetition {
     NONE,
     NO_ID,
-    REPEAT
+    REPEAT,
+    PERHAPS,
+    BEYOND_WINDOW
   }
 
   /** The bytes of a number and of a UUID, as keys. */
   private static final Set<Integer> BARE_KEY_BYTES = Set.of(8, 16);
-
-  /**
-   * For each connector that gives fractions of seconds, the whole second that it has given since
-   * the last fraction, or 0.
-   */
-  private final Map<String, Long> preciseConnectors = new ConcurrentHashMap<>();
 
   private final TopicFormat format;
   private final TraceOptions layout;
@@ -80,25 +67,24 @@ final class RecordReader {
     this.registry = registry;
   }
 
+  /** Makes what {@link #read} needs to find the repeats of one partition. */
+  PartitionIds newIds(long delayNs, LongSupplier clock) {
+    return new PartitionIds(format, layout, delayNs, clock);
+  }
+
   TopicFormat format() {
     return format;
   }
 
   /**
-   * Call this for each change in turn. A precise time too may fall on a whole second, but hardly
-   * two in a row.
+   * Ends the command unless it may judge a change. No record is lost, so one that is told what is
+   * missing goes on from here.
    */
-  private boolean hasOnlyItsSecond(RowChange change) {
-    if (change.isSnapshot()) {
-      return false;
-    } else if (!change.hasOnlyItsSecond()) {
-      preciseConnectors.put(change.connector(), 0L);
-      return false;
-    }
-    long timeNs = change.timeNs();
-    return preciseConnectors.computeIfPresent(
-            change.connector(), (_, lastNs) -> lastNs == 0 || lastNs == timeNs ? timeNs : null)
-        == null;
+  void requireAssumptions(RowChange change) {
+    RequiredAssumptions.refusalOf(change, layout, format.hasWholeSeconds())
+        .ifPresent(refusal -> {
+          throw new KafkaProblem(refusal, true);
+        });
   }
 
   /** How many questions about a topic's schemas the registry has answered. */
@@ -123,16 +109,17 @@ final class RecordReader {
    *
    * @param repeats its partition's, or null if it is not to be searched for
    */
-  Content read(ConsumerRecord<byte[], byte[]> record, @Nullable Repeats repeats)
+  Content read(ConsumerRecord<byte[], byte[]> record, @Nullable PartitionIds repeats)
       throws SchemaRegistry.Awaited {
     boolean isRewritten = format.isDebezium() || format.addsMetadata();
     if (!isRewritten && !format.dropsRepeats() && !SchemaRegistry.namesSchema(record.value())) {
-      return new Content(record.value(), null, Repetition.NONE, null, false);
+      return new Content(record.value(), null, Repetition.NONE, null);
     }
     try {
       JsonNode value = parse(record.topic() + "-value", record.value());
-      RowChange change = format.isDebezium() ? new RowChange(value) : null;
-      if (!((change != null ? change.toEvent() : value) instanceof ObjectNode event)) {
+      RowChange change = format.isDebezium() ? changeIn(record, value) : null;
+      if (!((change != null ? change.toEvent(layout.assumed()) : value)
+          instanceof ObjectNode event)) {
         return Content.unreadable("its value has no members");
       }
       if (format.addsMetadata()) {
@@ -144,13 +131,8 @@ final class RecordReader {
       Repetition repetition =
           repeats == null || !format.dropsRepeats()
               ? Repetition.NONE
-              : search(record, event, change, repeats);
-      return new Content(
-          ExactJson.MAPPER.writeValueAsBytes(event),
-          null,
-          repetition,
-          change,
-          change != null && hasOnlyItsSecond(change));
+              : repeats.search(record, event, change);
+      return new Content(ExactJson.MAPPER.writeValueAsBytes(event), null, repetition, change);
     } catch (JacksonException e) {
       return Content.unreadable("it is not JSON: " + e.getOriginalMessage());
     } catch (IOException | IllegalArgumentException e) {
@@ -158,66 +140,12 @@ final class RecordReader {
     }
   }
 
-  /** A record's own ID counts first. Otherwise each event that it wraps has one. */
-  private Repetition search(
-      ConsumerRecord<byte[], byte[]> record,
-      ObjectNode value,
-      @Nullable RowChange change,
-      Repeats repeats)
-      throws IOException {
-    Repeats.Id own =
-        format.idMember() == null && change != null ? change.identity(record.key()) : idOf(value);
-    JsonNode wrapped =
-        layout.eventsIn() == null ? MissingNode.getInstance() : value.path(layout.eventsIn());
-    if (own != null || !(wrapped instanceof ArrayNode events)) {
-      return search(own != null ? own : idOf(wrapped), record.offset(), repeats);
-    }
-    Repetition ofAll = Repetition.NONE;
-    for (Iterator<JsonNode> each = events.iterator(); each.hasNext(); ) {
-      switch (search(idOf(each.next()), record.offset(), repeats)) {
-        case REPEAT -> each.remove();
-        case NO_ID -> ofAll = Repetition.NO_ID;
-        case NONE -> {}
-      }
-    }
-    return ofAll;
-  }
-
-  private static Repetition search(Repeats.@Nullable Id id, long offset, Repeats repeats)
-      throws IOException {
-    return id == null
-        ? Repetition.NO_ID
-        : switch (repeats.add(id, offset)) {
-          case NO -> Repetition.NONE;
-          case YES -> Repetition.REPEAT;
-          case PERHAPS -> throw new IOException("it may or may not repeat an earlier change");
-        };
-  }
-
-  /** An empty text is no ID, and nor is what Protobuf gives for a field that was not set. */
-  private Repeats.@Nullable Id idOf(JsonNode event) {
-    String member = Objects.requireNonNullElse(format.idMember(), "");
-    JsonNode id = ExactJson.find(event, member);
-    String text =
-        id.isContainer() ? id.toString() : id.isNull() || id.isPojo() ? "" : id.asString("");
-    // A CloudEvent's ID is unique only within its source.
-    String source =
-        switch (member) {
-          case "id" -> event.has("specversion") ? event.path("source").asString("") : "";
-          case "@header.ce_id" -> event.path(TopicFormat.HEADER).path("ce_source").asString("");
-          default -> "";
-        };
-    return text.isEmpty() || id.equals(UnknownValue.node())
-        ? null
-        : Repeats.Id.of(source + "\n" + text);
-  }
-
   /** Does as {@link #read}, for a thread that may wait for the registry. */
   Content readOrWait(ConsumerRecord<byte[], byte[]> record) {
     return readOrWait(record, null);
   }
 
-  Content readOrWait(ConsumerRecord<byte[], byte[]> record, @Nullable Repeats repeats) {
+  Content readOrWait(ConsumerRecord<byte[], byte[]> record, @Nullable PartitionIds repeats) {
     while (true) {
       try {
         return read(record, repeats);
@@ -239,6 +167,12 @@ final class RecordReader {
     } catch (TraceException notWrapped) {
       return RecordDecoder.timeOf(noTypes, json);
     }
+  }
+
+  private RowChange changeIn(ConsumerRecord<byte[], byte[]> record, JsonNode value) {
+    return registry != null && SchemaRegistry.namesSchema(record.value())
+        ? new RowChange(value, registry.columnsOf(record.topic() + "-value", record.value()))
+        : new RowChange(value);
   }
 
   private JsonNode parse(String subject, byte[] bytes) throws IOException, SchemaRegistry.Awaited {

@@ -1,5 +1,6 @@
 package io.slicewatch.feeds.kafka;
 
+import static io.slicewatch.feeds.kafka.RecordReader.Repetition.BEYOND_WINDOW;
 import static io.slicewatch.feeds.kafka.RecordReader.Repetition.NONE;
 import static io.slicewatch.feeds.kafka.RecordReader.Repetition.NO_ID;
 import static io.slicewatch.feeds.kafka.RecordReader.Repetition.REPEAT;
@@ -18,7 +19,6 @@ import com.sun.net.httpserver.HttpServer;
 import io.opentelemetry.proto.common.v1.KeyValue;
 import io.opentelemetry.proto.trace.v1.Span;
 import io.slicewatch.traces.ExactJson;
-import io.slicewatch.traces.Repeats;
 import io.slicewatch.traces.TraceOptions;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -28,9 +28,11 @@ import java.net.URI;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -69,7 +71,7 @@ class RecordReaderTest {
 
   private final HttpServer server;
   private final Map<String, Map<String, Object>> answers = new ConcurrentHashMap<>();
-  private final Repeats repeats = new Repeats(10);
+  private final Map<RecordReader, PartitionIds> partitions = new HashMap<>();
   private final AtomicInteger outages = new AtomicInteger();
 
   RecordReaderTest() throws IOException {
@@ -96,6 +98,38 @@ class RecordReaderTest {
     assertThat(json(reader.readOrWait(record)))
         .isEqualTo(
             "{'id':'é1','time':'2027-01-04T10:00:00.000001Z','state':'PAID','parts':[{'amount':2.58}],'tags':{'fee':0.1}}");
+  }
+
+  @Test
+  void theTypesOfAChangesColumnsComeFromItsAvroSchema() throws IOException {
+    String envelope =
+        """
+        {"type":"record","name":"Envelope","fields":[
+          {"name":"after","type":["null",{"type":"record","name":"Value","fields":[
+            {"name":"code","type":["null",{"type":"string",
+              "connect.parameters":{"__debezium.source.column.type":"BPCHAR"}}]},
+            {"name":"amount","type":["null",
+              {"type":"bytes","logicalType":"decimal","precision":9,"scale":2}]}]}]},
+          {"name":"source","type":{"type":"record","name":"Source","fields":[
+            {"name":"connector","type":"string"},{"name":"ts_ms","type":"long"}]}},
+          {"name":"op","type":"string"}]}\
+        """;
+    answers.put("/schemas/ids/3", Map.of("schema", envelope));
+    String change =
+        """
+        {"after":{"Value":{"code":{"string":"AB  "},"amount":null}},
+         "source":{"connector":"postgresql","ts_ms":1},"op":"c"}\
+        """;
+    List<URI> urls = List.of(URI.create("http://127.0.0.1:" + server.getAddress().getPort()));
+    RecordReader reader =
+        new RecordReader(
+            new TopicFormat(urls, true, false, null, 0, false),
+            TraceOptions.DEFAULT,
+            new SchemaRegistry(urls, Map.of("basic.auth.user.info", "a:b")));
+    byte[] value = framed(3, avro(new Schema.Parser().parse(envelope), change));
+
+    assertThat(json(reader.readOrWait(record(null, value))))
+        .contains("'row':{'code':'AB','amount':['@unknown']}");
   }
 
   @Test
@@ -128,6 +162,70 @@ class RecordReaderTest {
   }
 
   @Test
+  void aRegistryMayGiveProtobufsSchemasOnlyAsText() {
+    String value =
+        """
+        syntax = "proto3";
+        package shop.common;
+        message Value { oneof kind { string text = 1; int64 number = 3; } }
+        """;
+    String span =
+        """
+        // A span, as far as it is used.
+        syntax = "proto3";
+        package shop;
+        import "value.proto";
+        option java_package = "com.example";
+        message First {}
+        message Span {
+          map<string, common.Value> attributes = 9;
+          enum Kind { NONE = 0; INTERNAL = 1; SERVER = 2; }
+          message Link { optional string state = 3; fixed32 flags = 6; }
+          Kind kind = 6 [deprecated = true];
+          optional string name = 5;
+          optional string state = 3;
+          repeated Link links = 13;
+          fixed64 end = 8;
+          reserved 20 to 30;
+        }
+        """;
+    Map<String, Object> answer =
+        Map.of("schemaType", "PROTOBUF", "schema", span, "references", reference("value.proto"));
+    answers.put("/schemas/ids/2", answer);
+    answers.put("/schemas/ids/2?format=serialized", answer);
+    answers.put(
+        "/subjects/value.proto/versions/3?deleted=true&format=serialized", Map.of("schema", value));
+    Span.Builder sent = Span.newBuilder().setName("pay").setKind(Span.SpanKind.SPAN_KIND_SERVER);
+    sent.addAttributesBuilder().setKey("n").getValueBuilder().setIntValue(7);
+    Span.Link link = sent.addLinksBuilder().setFlags(1).build();
+    RecordReader reader = reader("a:b", false, null);
+
+    assertThat(
+            json(
+                reader.readOrWait(
+                    record(null, framed(2, new byte[] {2, 2}, sent.build().toByteArray())))))
+        .isEqualTo(
+            "{'attributes':{'n':{'number':'7'}},'kind':'SERVER','name':'pay','links':[{'flags':1}],'end':'0'}");
+    assertThat(
+            json(
+                reader.readOrWait(
+                    record(null, framed(2, new byte[] {4, 2, 0}, link.toByteArray())))))
+        .isEqualTo("{'flags':1}");
+  }
+
+  @Test
+  void aSchemaThatIsNoProtobufStopsTheCommand() {
+    Map<String, Object> answer = Map.of("schemaType", "PROTOBUF", "schema", "message A { int }");
+    answers.put("/schemas/ids/2", answer);
+    answers.put("/schemas/ids/2?format=serialized", answer);
+
+    assertThatThrownBy(
+            () -> reader("a:b", false, null).readOrWait(record(null, framed(2, new byte[1]))))
+        .hasCauseInstanceOf(KafkaProblem.class)
+        .hasMessageContainingAll("schema 2", "Syntax error");
+  }
+
+  @Test
   void aDamagedRecordOrAnUnknownSchemaIsAGapThatSaysWhy() throws IOException {
     RecordReader reader = reader("a:b", false, null);
     byte[] whole = payment();
@@ -155,7 +253,7 @@ class RecordReaderTest {
         .hasMessageContaining("basic.auth.user.info");
     RecordReader without =
         new RecordReader(
-            new TopicFormat(List.of(), false, false, null, 0), TraceOptions.DEFAULT, null);
+            new TopicFormat(List.of(), false, false, null, 0, false), TraceOptions.DEFAULT, null);
     assertThat(without.readOrWait(record).problem()).contains("--schema-registry");
   }
 
@@ -167,7 +265,7 @@ class RecordReaderTest {
 
     assertThat(json(reader.readOrWait(record)))
         .isEqualTo("{'n':1.10,'@topic':'pay','@key':'007','@header':{'ce_id':'e1','empty':null}}");
-    assertThat(reader.readOrWait(record, new Repeats(1)).repetition()).isEqualTo(NONE);
+    assertThat(reader.readOrWait(record, idsOf(reader)).repetition()).isEqualTo(NONE);
     assertThat(json(reader.readOrWait(record(utf8("{'id':4}"), utf8("{}")))))
         .contains("'@key':{'id':4}");
     assertThat(json(reader.readOrWait(record(payment(), utf8("{}")))))
@@ -180,7 +278,7 @@ class RecordReaderTest {
     assertThat(search(reader, 0, "{'meta':{'id':42}}")).isEqualTo(NONE);
     assertThat(search(reader, 1, "{'meta':{'id':'042'}}")).isEqualTo(NONE);
     assertThat(search(reader, 10, "{'meta.id':'42','try':2}")).isEqualTo(REPEAT);
-    assertThat(search(reader, 12, "{'meta':{'id':'042'}}")).isEqualTo(NONE);
+    assertThat(search(reader, 12, "{'meta':{'id':'042'}}")).isEqualTo(BEYOND_WINDOW);
     for (String none : List.of("{}", "{'meta':{'id':null}}", "{'meta':{'id':''}}")) {
       assertThat(search(reader, 13, none)).isEqualTo(NO_ID);
     }
@@ -201,13 +299,15 @@ class RecordReaderTest {
   void eachWrappedEventMayHaveItsOwnId() {
     RecordReader reader =
         new RecordReader(
-            new TopicFormat(List.of(), false, false, "id", 10),
-            new TraceOptions("event", "time", null, null, null, null, null, false, null, "e", null),
+            new TopicFormat(List.of(), false, false, "id", 10, false),
+            new TraceOptions(
+                "event", "time", null, null, null, null, null, false, null, "e", null, Set.of()),
             null);
 
     assertThat(search(reader, 0, "{'e':{'id':1}}")).isEqualTo(NONE);
     assertThat(search(reader, 1, "{'e':{'id':1}}")).isEqualTo(REPEAT);
-    assertThat(json(reader.readOrWait(record(null, utf8("{'e':[{'id':1},{'id':2}]}")), repeats)))
+    assertThat(
+            json(reader.readOrWait(record(null, utf8("{'e':[{'id':1},{'id':2}]}")), idsOf(reader))))
         .isEqualTo("{'e':[{'id':2}]}");
   }
 
@@ -227,7 +327,7 @@ class RecordReaderTest {
                                     2,
                                     new byte[1],
                                     Money.newBuilder().setUnits(units).build().toByteArray())),
-                            repeats)
+                            idsOf(reader))
                         .repetition()))
         .containsExactly(NO_ID, NO_ID, NONE, REPEAT);
   }
@@ -326,7 +426,7 @@ class RecordReaderTest {
   void aNumberOfEightBytesIsAKeyThoughItSeemsToNameASchema() {
     RecordReader without =
         new RecordReader(
-            new TopicFormat(List.of(), false, true, null, 0), TraceOptions.DEFAULT, null);
+            new TopicFormat(List.of(), false, true, null, 0, false), TraceOptions.DEFAULT, null);
     for (long number : new long[] {42, 99L << 24}) {
       ConsumerRecord<byte[], byte[]> record =
           record(ByteBuffer.allocate(8).putLong(number).array(), utf8("{}"));
@@ -384,9 +484,13 @@ class RecordReaderTest {
         Map.of("schema", Base64.getEncoder().encodeToString(file.toByteArray())));
   }
 
+  private PartitionIds idsOf(RecordReader reader) {
+    return partitions.computeIfAbsent(reader, _ -> reader.newIds(0, () -> 0));
+  }
+
   private RecordReader.Repetition search(RecordReader reader, long offset, String json) {
     return reader
-        .readOrWait(new ConsumerRecord<>("pay", 0, offset, new byte[0], utf8(json)), repeats)
+        .readOrWait(new ConsumerRecord<>("pay", 0, offset, new byte[0], utf8(json)), idsOf(reader))
         .repetition();
   }
 
@@ -398,12 +502,16 @@ class RecordReaderTest {
         """
         {"id":{"string":"é1"},"time":1799056800000001,"state":"PAID","parts":[{"amount":"\\u0001\\u0002"}],"tags":{"fee":0.1}}\
         """;
-    Object payment =
+    return framed(1, avro(schema, json));
+  }
+
+  private static byte[] avro(Schema schema, String json) throws IOException {
+    Object value =
         new GenericDatumReader<>(schema).read(null, DecoderFactory.get().jsonDecoder(schema, json));
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     new GenericDatumWriter<>(schema)
-        .write(payment, EncoderFactory.get().directBinaryEncoder(bytes, null));
-    return framed(1, bytes.toByteArray());
+        .write(value, EncoderFactory.get().directBinaryEncoder(bytes, null));
+    return bytes.toByteArray();
   }
 
   private static byte[] framed(int id, byte[]... parts) {
@@ -424,7 +532,7 @@ class RecordReaderTest {
   private RecordReader reader(String userInfo, boolean addsMetadata, @Nullable String id) {
     List<URI> urls = List.of(URI.create("http://127.0.0.1:" + server.getAddress().getPort() + "/"));
     return new RecordReader(
-        new TopicFormat(urls, false, addsMetadata, id, 10),
+        new TopicFormat(urls, false, addsMetadata, id, 10, false),
         TraceOptions.DEFAULT,
         new SchemaRegistry(urls, Map.of("basic.auth.user.info", userInfo)));
   }

@@ -11,6 +11,7 @@ import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.Deadline;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -105,10 +106,11 @@ final class RuleHistory {
             .forEach(rule -> histories.putIfAbsent(rule.name(), new RuleHistory(hasHoles)));
         histories.forEach((name, history) -> {
           boolean isSuspended = change.suspended().containsKey(name);
-          boolean wasRunning =
-              !history.versions.isEmpty() && history.versions.getLast().removedNs == Long.MAX_VALUE;
-          boolean isAdded = rules.rule(name).isPresent() && !namesBefore.contains(name);
-          if (isSuspended && (wasRunning || isAdded)) {
+          if (isSuspended && !namesBefore.contains(name)) {
+            // A rule that is added while its name is suspended starts and stops at once.
+            history.follow(change, rules, rules.rule(name).orElse(null));
+          }
+          if (isSuspended && history.versions.getLast().removedNs == Long.MAX_VALUE) {
             history.suspensionsNs.add(change.effectiveNs());
           }
           history.follow(change, rules, isSuspended ? null : rules.rule(name).orElse(null));
@@ -181,8 +183,9 @@ final class RuleHistory {
       if (rule != null) {
         boolean hasPast =
             !change.fresh()
-                && rule.triggers().stream()
-                    .anyMatch(on -> change.typesBefore().contains(on.event()));
+                && (change.typesBefore().contains(AppliedRules.EVERY_TYPE)
+                    || rule.triggers().stream()
+                        .anyMatch(on -> change.typesBefore().contains(on.event())));
         version.successors.add(new Successor(fromNs, rule, hasPast));
       }
       version.removedNs = Math.min(version.removedNs, rule == null ? fromNs : Long.MAX_VALUE);
