@@ -54,7 +54,8 @@ final class RuleCrashes {
 
   /**
    * Runs some work, and tells whether it was finished. If not, the state must be loaded again. What
-   * is thrown outside any rule's work, by a disk, or for a table that all rules share, is passed on.
+   * is thrown outside any rule's work, by a disk, or for a table that all rules share, is passed
+   * on.
    */
   boolean finishes(Runnable work) {
     atWork(NONE.rules, 0, 0);

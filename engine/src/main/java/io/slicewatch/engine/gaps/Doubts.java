@@ -252,7 +252,8 @@ public final class Doubts implements GapHooks {
     reach(rule, notice.atNs());
     Tracker tracker = find(index);
     switch (notice) {
-      case Opened opened -> open(rule, new Stretch(opened.atNs(), opened.gap(), Timeline.OPEN), slices);
+      case Opened opened ->
+          open(rule, new Stretch(opened.atNs(), opened.gap(), Timeline.OPEN), slices);
       case Stretch stretch -> open(rule, stretch, slices);
       case Ended ended when tracker != null -> tracker.end(ended);
       case Dismissed word when tracker != null ->

@@ -81,7 +81,11 @@ final class LateNewsMaker {
     if (news != null && isNewsToStopped(rule, news)) {
       Gap gap = news.gap().seenBy(rule, rule.untilNs() - 1);
       if (!Collections.disjoint(gap.types(), rule.eventNames())) {
-        tell(rule, new Stretch(news.atNs(), gap, news.untilNs(), news.lostEvents()), Doubts.ANY_KEYS, null);
+        tell(
+            rule,
+            new Stretch(news.atNs(), gap, news.untilNs(), news.lostEvents()),
+            Doubts.ANY_KEYS,
+            null);
         pastDoubts(rule).anyKey(gap.fromNs(), rule.untilNs());
       }
     }

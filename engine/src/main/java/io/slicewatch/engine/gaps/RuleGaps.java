@@ -59,8 +59,9 @@ public final class RuleGaps {
   }
 
   /**
-   * Adds a lost or late event to the few drops that a window's doubt names. They have no {@linkplain
-   * Stretch#parts parts}, because a window stores none, and twins store it at different times.
+   * Adds a lost or late event to the few drops that a window's doubt names. They have no
+   * {@linkplain Stretch#parts parts}, because a window stores none, and twins store it at different
+   * times.
    */
   public static List<Stretch> withDrop(
       List<Stretch> drops, Route route, Sources sources, EventBlock block, int event) {

@@ -70,8 +70,7 @@ final class RingPages {
   RingPage add(RowRing ring, @Nullable RingPage next) {
     int id = used.nextClearBit(1);
     if (id >= MOST_PAGES) {
-      throw new TableFullException(
-          "one engine's rings cannot have more pages than " + MOST_PAGES);
+      throw new TableFullException("one engine's rings cannot have more pages than " + MOST_PAGES);
     } else if (id >= byId.length) {
       byId = Arrays.copyOf(byId, id + id / 2);
     }

@@ -54,7 +54,9 @@ class LookupsPropertyTest {
     }
   }
 
-  /** Several events of any types are late, from one source, and some by more than a look-up lasts. */
+  /**
+   * Several events of any types are late, from one source, and some by more than a look-up lasts.
+   */
   @ParameterizedTest
   @MethodSource("seeds")
   void lateEventsWithdrawEveryFalseViolationHoweverTheLogIsCut(int seed) {

@@ -40,7 +40,10 @@ class WindowScenariosTest extends StampedScenarios {
     notice(new GapNotice.Ended(at(untilMs), 9, at(untilMs), wasEmpty));
   }
 
-  /** A binding's windows are stored after each entry of the log, so at times that twins do not share. */
+  /**
+   * A binding's windows are stored after each entry of the log, so at times that twins do not
+   * share.
+   */
   @Test
   void aSuspectNamesTheSameDropsHoweverTheLogIsCut() {
     for (long ms : new long[] {1000, 2000, 3000, 4000, 4100, 4200}) {

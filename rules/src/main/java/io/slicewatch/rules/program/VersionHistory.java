@@ -182,7 +182,9 @@ final class VersionHistory {
     }
   }
 
-  /** The type that a trigger's steps would get, for a version that never ran. It is in no program. */
+  /**
+   * The type that a trigger's steps would get, for a version that never ran. It is in no program.
+   */
   RoutedType unconnectedType(int trigger) {
     String event = triggers().get(trigger).event();
     EventDeclaration declaration = Objects.requireNonNull(firstDeclarations.get(event));
