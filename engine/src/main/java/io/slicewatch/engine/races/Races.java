@@ -506,12 +506,10 @@ public final class Races implements Lookahead, VerdictSink {
   }
 
   RuleRaces ofRule(int rule) {
-    RuleRaces races = byRule[rule];
-    if (races == null) {
-      races = new RuleRaces(engine, engine.program().rule(rule), room, scratch);
-      byRule[rule] = races;
+    if (byRule[rule] == null) {
+      byRule[rule] = new RuleRaces(engine, engine.program().rule(rule), room, scratch);
     }
-    return races;
+    return Objects.requireNonNull(byRule[rule]);
   }
 
   /** Writes what a snapshot must carry besides its {@linkplain #snapshotEntries entries}. */
