@@ -20,12 +20,11 @@ import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -53,7 +52,7 @@ public final class Doubts implements GapHooks {
   private static final int FORMAT_WITHOUT_LOSSES = 4;
   private static final int FORMAT_WITHOUT_OVERHANGS = 3;
   private static final int FORMAT_WITHOUT_MARKS = 1;
-  private static final int REMEMBERED_REPORTS = 1 << 16;
+  static final List<Binding> ANY_KEYS = List.of(Binding.EMPTY);
 
   /** A version that has yet to start must be told of its first event. */
   private static final Interest UNSTARTED = Editions.everyEvent();
@@ -61,17 +60,15 @@ public final class Doubts implements GapHooks {
   private static final Interest FAILURES =
       new Interest(new boolean[1], new boolean[0][], new boolean[0], Interest.ByKey.ALL, false);
 
-  /** A gap of dropped events that has been reported for a rule. */
-  private record Told(int rule, long gapId) {}
-
   private final EngineCore engine;
   private final VerdictSink sink;
   private final Editions editions;
   private final Room room = new Room();
   private final Ledger ledger = new Ledger();
   private final LateNewsMaker newsMaker;
+  private final GapReports reports;
+  private final GivenUpRules givenUp = new GivenUpRules();
   private final BitSet started = new BitSet();
-  private final Set<Told> told = new HashSet<>();
   private boolean keepsPasts;
   private @Nullable Tracker[] trackers = {};
 
@@ -80,6 +77,7 @@ public final class Doubts implements GapHooks {
     this.engine = engine;
     this.sink = sink;
     this.editions = new Editions(engine);
+    this.reports = new GapReports(engine, sink);
     this.newsMaker = new LateNewsMaker(engine);
   }
 
@@ -89,8 +87,10 @@ public final class Doubts implements GapHooks {
       Tracker tracker = trackerForStretch(rule);
       Interest own =
           tracker == null ? Interest.IDLE : Editions.interestOf(tracker, tracker.interest());
-      return own.isIdle()
-              && (isGapComing(rule) || engine.program().rule(rule).hasWindowsOrLookups())
+      RuleVersion version = engine.program().rule(rule);
+      // An idle rule would not hear that it has stopped, and would keep its tracker.
+      boolean isToStop = tracker != null && version.untilNs() != Long.MAX_VALUE;
+      return own.isIdle() && (isToStop || isGapComing(rule) || version.hasWindowsOrLookups())
           ? FAILURES
           : own;
     }
@@ -202,15 +202,7 @@ public final class Doubts implements GapHooks {
     if (!route.isInput()) {
       take(tracker, dropped, drop);
     }
-    if (told.size() == REMEMBERED_REPORTS) {
-      told.clear();
-    }
-    Told report = new Told(rule.index(), drop.gapId());
-    if (!told.contains(report) && !hasHandedOver(rule, drop)) {
-      told.add(report);
-      Stretch second = Drops.wholeSecond(drop, List.of());
-      tracker.judge.gap(second, Math.max(second.untilNs(), dropped.timeNs()));
-    }
+    reports.reportDrop(rule, drop, dropped.timeNs());
   }
 
   private void take(Tracker tracker, Occasion.Event dropped, Stretch drop) {
@@ -245,6 +237,11 @@ public final class Doubts implements GapHooks {
 
   /** A notice has reached its place. Earlier timers have fired. */
   public void notice(int index, GapNotice notice) {
+    notice(index, notice, ANY_KEYS);
+  }
+
+  /** The same for a stretch that can have averted only the violations of some slices. */
+  public void notice(int index, GapNotice notice, Collection<Binding> slices) {
     RuleVersion rule = engine.program().rule(index);
     if (notice.atNs() < rule.fromNs()) {
       return;
@@ -255,8 +252,9 @@ public final class Doubts implements GapHooks {
     reach(rule, notice.atNs());
     Tracker tracker = find(index);
     switch (notice) {
-      case Opened opened -> open(rule, new Stretch(opened.atNs(), opened.gap(), Timeline.OPEN));
-      case Stretch stretch -> open(rule, stretch);
+      case Opened opened ->
+          open(rule, new Stretch(opened.atNs(), opened.gap(), Timeline.OPEN), slices);
+      case Stretch stretch -> open(rule, stretch, slices);
       case Ended ended when tracker != null -> tracker.end(ended);
       case Dismissed word when tracker != null ->
           tracker.dismiss(
@@ -267,7 +265,7 @@ public final class Doubts implements GapHooks {
     }
   }
 
-  private void open(RuleVersion rule, Stretch news) {
+  private void open(RuleVersion rule, Stretch news, Collection<Binding> slices) {
     Gap gap = news.gap().seenBy(rule, news.atNs());
     Stretch stretch =
         new Stretch(news.atNs(), gap, news.untilNs(), news.lostEvents()).adding(news.addedEvents());
@@ -277,25 +275,15 @@ public final class Doubts implements GapHooks {
     Tracker tracker = tracker(rule);
     tracker.reach(stretch.atNs());
     if (stretch.atNs() > rule.fromNs() && tracker.isSurprisedBy(stretch.during(news.openGapId()))) {
-      newsMaker.tell(rule, stretch, tracker.cases.timeline);
+      newsMaker.tell(rule, stretch, slices, tracker.cases.timeline);
     }
     if (tracker.open(stretch, rule.fromNs())
         && (engine.range().contains(rule.layout().basePosition())
             || gap.isLocal()
             || gap.reason() == Gap.Reason.FORGOTTEN)
-        && !hasHandedOver(rule, news)) {
-      tracker.judge.gap(stretch, stretch.atNs());
+        && !reports.hasHandedOver(rule, news)) {
+      reports.report(rule, stretch, stretch.atNs());
     }
-  }
-
-  /** Whether a newer version of a rule reports a gap, so that this one need not. */
-  private boolean hasHandedOver(RuleVersion rule, Stretch stretch) {
-    return engine.program().rulesNamed(rule.name()).stream()
-        .anyMatch(newer ->
-            newer.index() > rule.index()
-                && newer.fromNs() <= stretch.gap().fromNs()
-                && newer.eventNames().containsAll(rule.eventNames())
-                && !stretch.gap().seenBy(newer, stretch.atNs()).types().isEmpty());
   }
 
   private boolean hasStarted(int rule) {
@@ -319,9 +307,9 @@ public final class Doubts implements GapHooks {
           rule.eventNames().stream().filter(rule.pastGapTypes()::contains).toList();
       long id = (rule.key() + fromNs * 0x9E37_79B9_7F4A_7C15L) | 1;
       Gap past = new Gap(id, Gap.SEVERAL_SOURCES, types, Presumption.BEGINNING_NS, Gap.Reason.PAST);
-      open(rule, new Stretch(fromNs, past, fromNs - 1));
+      open(rule, new Stretch(fromNs, past, fromNs - 1), ANY_KEYS);
     }
-    ledger.reaching(fromNs).forEach(stretch -> open(rule, stretch));
+    ledger.reaching(fromNs).forEach(stretch -> open(rule, stretch, ANY_KEYS));
   }
 
   @Override
@@ -388,44 +376,38 @@ public final class Doubts implements GapHooks {
       tracker.advanced(Math.min(timeNs, rule.untilNs() - 1));
     }
     if (timeNs >= rule.untilNs() && rule.untilNs() != Long.MAX_VALUE) {
-      if (tracker != null) {
-        newsMaker.stop(rule, tracker.cases.timeline);
-        tracker.close();
-        trackers[index] = null;
-      }
-      started.set(index);
+      stop(rule);
     }
   }
 
   @Override
   public void abandoned(int index, long checkedNs) {
     RuleVersion rule = engine.program().rule(index);
-    newsMaker.stop(rule, tracker(rule).cases.timeline);
-    tracker(rule).close();
-    trackers[index] = null;
+    stop(rule);
+    Stretch endless = givenUp.add(rule, checkedNs);
+    reports.report(rule, endless, endless.atNs());
+  }
+
+  private void stop(RuleVersion rule) {
+    int index = rule.index();
+    Tracker tracker = index < trackers.length ? trackers[index] : null;
+    if (tracker != null) {
+      newsMaker.stop(rule, tracker.cases.timeline);
+      tracker.close();
+      trackers[index] = null;
+    }
     started.set(index);
-    long fromNs = Math.max(Math.max(checkedNs + 1, rule.fromNs()), Presumption.BEGINNING_NS);
-    long id = (rule.key() - fromNs * 0x9E37_79B9_7F4A_7C15L) | 1;
-    Gap gap = new Gap(id, Gap.SEVERAL_SOURCES, rule.eventNames(), fromNs, Gap.Reason.ABANDONED);
-    Stretch endless = new Stretch(fromNs, gap, Timeline.OPEN);
-    Tracker tracker = tracker(rule);
-    tracker.cases.timeline.add(endless, Cause.ALL_TYPES);
-    tracker.judge.gap(endless, fromNs);
   }
 
   @Override
   public List<Verdict.Gap> gapsDoubting(int rule, Binding binding) {
-    Tracker tracker = find(rule);
-    if (tracker != null && engine.cutNs(rule) != EngineCore.ABANDONED) {
-      List<Stretch> own = tracker.gapsDoubting(binding, engine.cutNs(rule) + 1);
-      return own.isEmpty()
-          ? engine.others().gapsDoubting(rule, binding)
-          : Explanations.describe(own);
-    } else if (tracker == null) {
-      return engine.others().gapsDoubting(rule, binding);
+    if (engine.cutNs(rule) == EngineCore.ABANDONED) {
+      return Explanations.describe(givenUp.gapsOf(engine.program().rule(rule)));
     }
-    boolean isInForce = engine.program().rule(rule).untilNs() == Long.MAX_VALUE;
-    return Explanations.describe(isInForce ? gapsOf(tracker) : List.of());
+    Tracker tracker = find(rule);
+    List<Stretch> own =
+        tracker == null ? List.of() : tracker.gapsDoubting(binding, engine.cutNs(rule) + 1);
+    return own.isEmpty() ? engine.others().gapsDoubting(rule, binding) : Explanations.describe(own);
   }
 
   @Override
@@ -484,6 +466,7 @@ public final class Doubts implements GapHooks {
       tracker.cases.lossTally.write(out);
     }
     newsMaker.write(out);
+    givenUp.write(out);
     return out.toArray();
   }
 
@@ -524,6 +507,10 @@ public final class Doubts implements GapHooks {
         tracker = new Tracker(editions.current(rule), engine, sink, room, ledger, new PastDoubts());
       }
       tracker.read(in, format > FORMAT_WITHOUT_LOSSES);
+      if (engine.cutNs(rule) == EngineCore.ABANDONED) {
+        // Releases before 0.4.0 kept the rule's endless gap in a tracker.
+        gapsOf(tracker).forEach(gap -> givenUp.keep(rule, gap));
+      }
       tracker.cases.quiet.read(format > FORMAT_WITHOUT_OVERHANGS ? in : null, engine.cutNs(rule));
       if (format > FORMAT_WITHOUT_LOSSES) {
         tracker.cases.lossTally.read(in);
@@ -534,6 +521,7 @@ public final class Doubts implements GapHooks {
     }
     if (format > FORMAT_WITHOUT_OVERHANGS) {
       newsMaker.read(in);
+      givenUp.read(in);
     } else {
       engine.program().rules().forEach(rule -> newsMaker.forget(rule, find(rule.index()) != null));
     }
@@ -553,7 +541,9 @@ public final class Doubts implements GapHooks {
 
   @Override
   public boolean holdsNothing(int rule) {
-    return Stream.ofNullable(find(rule)).allMatch(one -> one.holdsNothing(engine.cutNs(rule)));
+    return engine.cutNs(rule) == EngineCore.ABANDONED
+        ? givenUp.gapsOf(engine.program().rule(rule)).isEmpty()
+        : Stream.ofNullable(find(rule)).allMatch(one -> one.holdsNothing(engine.cutNs(rule)));
   }
 
   /**

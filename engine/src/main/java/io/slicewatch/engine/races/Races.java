@@ -31,6 +31,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -505,12 +506,10 @@ public final class Races implements Lookahead, VerdictSink {
   }
 
   RuleRaces ofRule(int rule) {
-    RuleRaces races = byRule[rule];
-    if (races == null) {
-      races = new RuleRaces(engine, engine.program().rule(rule), room, scratch);
-      byRule[rule] = races;
+    if (byRule[rule] == null) {
+      byRule[rule] = new RuleRaces(engine, engine.program().rule(rule), room, scratch);
     }
-    return races;
+    return Objects.requireNonNull(byRule[rule]);
   }
 
   /** Writes what a snapshot must carry besides its {@linkplain #snapshotEntries entries}. */
@@ -585,11 +584,12 @@ public final class Races implements Lookahead, VerdictSink {
     }
   }
 
-  /** Frees what is held for one rule. */
+  /** Frees what is held for one rule, without analysing it. */
   public void forget(int rule) {
     followProgram();
     deferred.remove(rule);
-    ofRule(rule).clear();
+    keeping.clear(rule);
+    Optional.ofNullable(byRule[rule]).ifPresent(RuleRaces::clear);
   }
 
   /** Frees what is held. */
