@@ -50,4 +50,4 @@ The operator has already said that retries and restarts take at most `--max-dela
 ## The form of the gap
 
 A stretch in the batch's header would have been for all types, and needed its own care through retries. An empty record would have been placed at Kafka's timestamp, and so have missed a late event's own time.
-A record that is cut down to its type and time is a gap for just that type and time, on nodes of any release, and is ignored if its type is undeclared.
+A record that is cut down to its type and time is a gap for just that type and time, and is ignored if its type is undeclared. Cutting alone was wrong for an event that needs no field, so it is also marked ([N5450](bugs/N5450-doubted-record-is-an-event.md)).

@@ -17,4 +17,4 @@ and so is a change with no key in a topic of several partitions. See [the decisi
 **Cost.** The connector writes two more records for each transaction, to a topic that nothing reads. Each insert of Postgres and each change of MySQL keeps a second hash in the window.
 
 **Left.** A file has no keys, so without numbers its equal rows of one `COPY` still count once, with a note. Doubting them would have made a gap of every repeated insert in such a file.
-A truncation has no key, and may count again in another partition. Doubting it would have cost every rule that forbids truncation its violation.
+A truncation has no key either, so in a topic of several partitions it is a gap for its type. It was at first let through, since a rule that forbids truncation loses its violation, but a repeat then counted twice.

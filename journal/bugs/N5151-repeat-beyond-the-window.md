@@ -20,6 +20,6 @@ Records with no time of their own are all gaps while the window spans less than 
 **Left.** A record with no time counts twice if its repeat is written over `--max-delay` later and from beyond the window, which breaks the stated delay.
 So does the rest of a long replay if a command takes over in its middle and Kafka has no note.
 
-**Other partitions.** `--id-column` looks only within a partition, and Kafka may put the repeat of a record with no key in another. Such a record is now a gap, as Debezium's are.
+**Other partitions.** `--id-column` looks only within a partition, and Kafka may put the repeat of a record with no key in another. Such a record is now a gap for its type, as are Debezium's changes and truncations.
 A producer that chooses its partitions looks the same, so its operator states that with `--assume same-partition`. `PartitionTest` has the case.
 One table for all of a command's partitions was rejected. Several commands may share a topic, and after a crash an ID recalled from a dropped repeat would also drop its original, which had not been accepted yet.

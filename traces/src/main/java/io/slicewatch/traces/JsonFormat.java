@@ -57,7 +57,7 @@ final class JsonFormat implements Format {
   static int endOfString(byte[] bytes, int start, int length) {
     int at = start;
     while (at < length && bytes[at] != '"' && bytes[at] != '\n') {
-      at += bytes[at] == '\\' ? 2 : 1;
+      at += bytes[at] == '\\' && at + 1 < length && bytes[at + 1] != '\n' ? 2 : 1;
     }
     return at;
   }

@@ -21,10 +21,12 @@ public final class JsonRecords {
     this.body = body;
     this.end = TraceInput.markLength(body);
     int first = skipBlanks(end);
-    // A line of a log may start with a bracket too, as in "[INFO]".
-    this.isArray = at(first) == '[' && "{]\"".indexOf(at(skipBlanks(first + 1))) >= 0;
+    int inner = at(skipBlanks(first + 1));
+    // A line of a log may start with a bracket too, as in "[INFO]", or be a lone brace.
+    this.isArray =
+        at(first) == '[' && (inner == '{' || inner == ']' || (inner == '"' && lastMark() == ']'));
     int second = at(ValueParser.skipSpaces(body, first + 1, body.length));
-    this.objectsSpanLines = isArray || (at(first) == '{' && (second == '\n' || second == '\r'));
+    this.objectsSpanLines = isArray || (at(first) == '{' && inner != '{' && (second == '\n' || second == '\r'));
   }
 
   /** Moves to the next record, or returns false at the end of the body. */
@@ -85,12 +87,25 @@ public final class JsonRecords {
     return Math.min(i, body.length);
   }
 
+  /** The last byte that is not blank, or -1. */
+  private int lastMark() {
+    int i = body.length - 1;
+    while (i >= 0 && isBlank(at(i))) {
+      i--;
+    }
+    return i < 0 ? -1 : at(i);
+  }
+
   private int skipBlanks(int from) {
     int i = from;
-    while (at(i) == ' ' || at(i) == '\n' || at(i) == '\r' || at(i) == '\t') {
+    while (isBlank(at(i))) {
       i++;
     }
     return i;
+  }
+
+  private static boolean isBlank(int c) {
+    return c == ' ' || c == '\n' || c == '\r' || c == '\t';
   }
 
   /** The byte at an offset, or -1 beyond the end. */

@@ -1,5 +1,7 @@
 package io.slicewatch.traces;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.slicewatch.engine.Sources;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,11 +12,20 @@ public final class RecordDecoder {
   /** In place of a type: the record does not say which it has. */
   public static final int ANY_TYPE = -2;
 
+  /**
+   * A feed puts this member first in a record that may or may not have happened. Such a record is
+   * never an event, nor a drop with keys, since either would count.
+   */
+  public static final String DOUBTED = "@doubted";
+
+  private static final byte[] DOUBTED_START = ("{\"" + DOUBTED + "\":").getBytes(UTF_8);
+
   private final Declarations declared;
   private final EventDecoder decoder;
   private final JsonScanner scanner;
   private byte[] padded = new byte[1024];
   private boolean scanned;
+  private boolean isDoubted;
 
   public RecordDecoder(Declarations declared, Sources sources) {
     this.declared = declared;
@@ -64,6 +75,11 @@ public final class RecordDecoder {
       throw new TraceException("a record must be one JSON object");
     }
     scanned = true;
+    int length = DOUBTED_START.length;
+    isDoubted = Arrays.equals(value, 0, Math.min(length, value.length), DOUBTED_START, 0, length);
+    if (isDoubted) {
+      throw new TraceException("its feed could not tell it from a repeat");
+    }
     decoder.decode(0);
   }
 
@@ -78,10 +94,11 @@ public final class RecordDecoder {
   /** Appends the record that was just refused as a dropped event, if its keys can be read. */
   public boolean salvageKeys() {
     try {
-      if (scanned) {
-        decoder.decode(0, true);
+      if (!scanned || isDoubted) {
+        return false;
       }
-      return scanned;
+      decoder.decode(0, true);
+      return true;
     } catch (TraceException unreadable) {
       return false;
     }

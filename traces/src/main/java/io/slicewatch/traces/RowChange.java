@@ -248,11 +248,6 @@ public final class RowChange {
     return isSnapshot() && !source.path("snapshot").asString("").equals("incremental");
   }
 
-  /** Whether this is an insert, an update or a delete. */
-  public boolean isOfARow() {
-    return suffix().isEmpty();
-  }
-
   ObjectNode envelope() {
     return envelope;
   }

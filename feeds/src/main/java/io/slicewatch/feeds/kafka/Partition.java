@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.slicewatch.feeds.Nodes;
 import io.slicewatch.feeds.RareWarning;
 import io.slicewatch.feeds.Relay;
-import io.slicewatch.traces.Assumption;
 import io.slicewatch.traces.Events;
 import io.slicewatch.traces.RowChange;
 import io.slicewatch.traces.relay.RelayBatch;
@@ -127,6 +126,7 @@ final class Partition {
       Reading reading) {
     this.reading = reading;
     this.topic = topic;
+    reading.ids.setPartitions(topic.partitions());
     this.policy = policy;
     this.log = log;
     this.errorNs = errorNs;
@@ -199,21 +199,7 @@ final class Partition {
     if (change != null) {
       reading.reader.requireAssumptions(change);
     }
-    boolean hasId =
-        change != null ? change.isOfARow() : content.repetition() != RecordReader.Repetition.NO_ID;
-    if (content.problem() != null
-        || !hasId
-        || record.key() != null
-        || topic.partitions() == 1
-        || !reading.reader.mayMissRepeatsWithNoKey()) {
-      return content;
-    }
-    return RecordReader.Content.unreadable(
-        "it has no key, so it may repeat a record in another partition. "
-            + (change != null
-                ? "Give its table a primary key, or name columns in the connector's message.key.columns"
-                : "Give records a key. If producers choose partitions, pass --assume "
-                    + Assumption.SAME_PARTITION));
+    return content;
   }
 
   private void passTo(Place next, int records, long nowNs) {
@@ -234,6 +220,13 @@ final class Partition {
       unreadable.warn(
           nameOf(record)
               + " is a gap, since it may repeat one whose ID has been forgotten. Raise --id-window");
+    } else if (content.repetition() == RecordReader.Repetition.ELSEWHERE) {
+      unreadable.warn(
+          nameOf(record)
+              + " is a gap: it has no key, so it may repeat one in another partition. "
+              + (change != null
+                  ? "Give its table a primary key, or name columns in the connector's message.key.columns"
+                  : "Give records a key, or pass --assume same-partition if producers choose partitions"));
     } else if (content.repetition() == RecordReader.Repetition.NO_ID) {
       lacksId.warn(nameOf(record) + " has no --id-column, so a repeat of it would count again");
     } else if (content.repetition() == RecordReader.Repetition.REPEAT) {

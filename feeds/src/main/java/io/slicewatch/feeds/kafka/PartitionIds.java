@@ -3,8 +3,10 @@ package io.slicewatch.feeds.kafka;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.slicewatch.feeds.kafka.RecordReader.Repetition;
+import io.slicewatch.traces.Assumption;
 import io.slicewatch.traces.ChangeIds;
 import io.slicewatch.traces.ExactJson;
+import io.slicewatch.traces.RecordDecoder;
 import io.slicewatch.traces.Repeats;
 import io.slicewatch.traces.Repeats.Moment;
 import io.slicewatch.traces.RowChange;
@@ -52,6 +54,9 @@ final class PartitionIds {
   /** Whether records are missing before the next one that is recalled. */
   private boolean hasMissed;
 
+  /** Whether a record with no key may repeat one that Kafka put in another partition. */
+  private boolean mayScatter;
+
   private String note = "";
 
   /** Takes the stated delay, which also bounds how long after a record its repeat is written. */
@@ -62,6 +67,10 @@ final class PartitionIds {
     this.clock = clock;
     this.times = new TimeParser(layout);
     this.repeats = new Repeats(format.idWindow());
+  }
+
+  void setPartitions(int ofTopic) {
+    mayScatter = ofTopic > 1 && !layout.assumed().contains(Assumption.SAME_PARTITION);
   }
 
   /**
@@ -118,10 +127,13 @@ final class PartitionIds {
     Moment original = ownNs != Long.MAX_VALUE || isAhead ? moment : new Moment(timeNs - delayNs, 0);
     if (seen == Repeats.Seen.YES) {
       return Repetition.REPEAT;
+    } else if (mayScatter && record.key() == null && (change == null || !change.isSnapshot())) {
+      events.forEach(this::doubt);
+      return Repetition.ELSEWHERE;
     } else if (seen == Repeats.Seen.NO && !repeats.mayHaveForgotten(original)) {
       return Repetition.NONE;
     }
-    events.forEach(this::keepOnlyTypeAndTime);
+    events.forEach(this::doubt);
     return seen == Repeats.Seen.NO ? Repetition.BEYOND_WINDOW : Repetition.PERHAPS;
   }
 
@@ -139,10 +151,10 @@ final class PartitionIds {
     return earliestNs;
   }
 
-  /** An event without its keys is a gap for its type, at its time. */
-  private void keepOnlyTypeAndTime(JsonNode event) {
+  /** Makes an event into a gap for its type, at its time. */
+  private void doubt(JsonNode event) {
     if (event instanceof ObjectNode whole) {
-      ObjectNode kept = whole.objectNode();
+      ObjectNode kept = whole.objectNode().put(RecordDecoder.DOUBTED, true);
       for (String member : List.of(layout.eventColumn(), layout.timeColumn())) {
         ExactJson.find(whole, member).asOptional().ifPresent(value -> kept.set(member, value));
       }

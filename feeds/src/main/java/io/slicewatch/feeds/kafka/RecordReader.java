@@ -2,7 +2,6 @@ package io.slicewatch.feeds.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.slicewatch.traces.Assumption;
 import io.slicewatch.traces.Declarations;
 import io.slicewatch.traces.Events;
 import io.slicewatch.traces.ExactJson;
@@ -44,13 +43,14 @@ final class RecordReader {
     }
   }
 
-  /** What the search for a record's ID has found. Of the last two, only a gap is left. */
+  /** What the search for a record's ID has found. Of the last three, only a gap is left. */
   enum Repetition {
     NONE,
     NO_ID,
     REPEAT,
     PERHAPS,
-    BEYOND_WINDOW
+    BEYOND_WINDOW,
+    ELSEWHERE
   }
 
   /** The bytes of a number and of a UUID, as keys. */
@@ -86,11 +86,6 @@ final class RecordReader {
         .ifPresent(refusal -> {
           throw new KafkaProblem(refusal, true);
         });
-  }
-
-  /** Repeats are sought within a partition, and Kafka puts a record with no key in any. */
-  boolean mayMissRepeatsWithNoKey() {
-    return format.dropsRepeats() && !layout.assumed().contains(Assumption.SAME_PARTITION);
   }
 
   /** How many questions about a topic's schemas the registry has answered. */

@@ -51,8 +51,9 @@ final class ExportReader {
    * @param identity what its sender has given to it alone, or null
    * @param context the IDs of its trace and span
    * @param ownTimeNs 0 if it has only been observed
+   * @param observedNs when it was read, which a retry keeps, or 0
    */
-  private record Origin(@Nullable String identity, String context, long ownTimeNs) {}
+  private record Origin(@Nullable String identity, String context, long ownTimeNs, long observedNs) {}
 
   /** OpenTelemetry's conventions make these arrays, since a header may be given several times. */
   private static final Pattern CAPTURED_HEADER = Pattern.compile("\\.(header|metadata)\\.");
@@ -111,7 +112,7 @@ final class ExportReader {
         log.getTimeUnixNano() != 0 ? log.getTimeUnixNano() : log.getObservedTimeUnixNano();
     String uid = event.path(LOG_ID).asString("");
     String context = contextOf(log.getTraceId(), log.getSpanId());
-    Origin origin = new Origin(uid.isEmpty() ? null : "log " + uid, context, log.getTimeUnixNano());
+    Origin origin = new Origin(uid.isEmpty() ? null : "log " + uid, context, log.getTimeUnixNano(), log.getObservedTimeUnixNano());
     add(origin, type, timeNs, log.getTraceId(), event);
   }
 
@@ -123,7 +124,7 @@ final class ExportReader {
     String context = contextOf(span.getTraceId(), span.getSpanId()) + " " + span.getKindValue();
     boolean hasId = !hex(span.getSpanId()).chars().allMatch(digit -> digit == '0');
     long timeNs = span.getEndTimeUnixNano();
-    Origin origin = new Origin(hasId ? "span " + context : null, context, timeNs);
+    Origin origin = new Origin(hasId ? "span " + context : null, context, timeNs, 0);
     add(origin, span.getName(), timeNs, span.getTraceId(), event);
   }
 
@@ -152,7 +153,7 @@ final class ExportReader {
     Repeats.Id id =
         identity != null
             ? OtlpIds.ofNamed(identity, type, origin.ownTimeNs)
-            : OtlpIds.ofContent(event, origin.context, origin.ownTimeNs == 0, resourceHash);
+            : OtlpIds.ofContent(event, origin.context, origin.ownTimeNs == 0, origin.observedNs, resourceHash);
     int copy = copies.merge(id, 1, Integer::sum);
     if (copy > 1 && identity != null) {
       return;

@@ -30,9 +30,10 @@ final class OtlpIds {
    *
    * @param context the IDs of the span that it was written in
    * @param isObserved whether its time is only when it was observed
+   * @param observedNs differs for a line that is read again, but also for a second, equal line
    */
   static Repeats.Id ofContent(
-      ObjectNode event, String context, boolean isObserved, long resourceHash) {
+      ObjectNode event, String context, boolean isObserved, long observedNs, long resourceHash) {
     // A line that is read again is observed again.
     boolean hasReadersTime =
         isObserved && event.propertyNames().stream().anyMatch(OtlpIds::namesItsFile);
@@ -43,7 +44,7 @@ final class OtlpIds {
                 || (hasReadersTime && name.equals(OtlpRecord.LAYOUT.timeColumn()));
     HashValue128 hash = putMembers(stream(), event, isOfRoute.negate()).putString(context).get();
     return new Repeats.Id(
-        hash, putMembers(stream(), event, isOfRoute).putLong(resourceHash).getAsLong(), null);
+        hash, putMembers(stream(), event, isOfRoute).putLong(observedNs).putLong(resourceHash).getAsLong(), null);
   }
 
   /** A hash that does not depend on the order of members. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.slicewatch.feeds.Nodes;
 import io.slicewatch.feeds.Relay;
+import io.slicewatch.traces.RecordDecoder;
 import io.slicewatch.traces.Assumption;
 import io.slicewatch.traces.TraceOptions;
 import io.slicewatch.traces.relay.RelayBatch;
@@ -77,11 +78,12 @@ class PartitionTest implements Nodes {
       Partition partition = open(false, 0, changeReader(false, Set.of()));
       relay(partition, null, change("postgresql", 1));
       relay(partition, new byte[0], change("postgresql", 2));
+      relay(partition, null, change("postgresql", 3).replace("\"c\"", "\"t\""));
     }
 
     assertThat(taken.stream().flatMap(batch -> batch.records().stream()))
-        .extracting(entry -> entry.value().length > 0)
-        .containsExactly(true, true, false, true);
+        .extracting(PartitionTest::counts)
+        .containsExactly(true, true, true, false, true, false);
   }
 
   @Test
@@ -97,8 +99,13 @@ class PartitionTest implements Nodes {
     }
 
     assertThat(taken.stream().flatMap(batch -> batch.records().stream()))
-        .extracting(entry -> entry.value().length > 0)
+        .extracting(PartitionTest::counts)
         .containsExactly(false, true, true, true, true, true);
+  }
+
+  private static boolean counts(RelayBatch.Entry entry) {
+    String json = new String(entry.value(), UTF_8);
+    return !json.isEmpty() && !json.contains(RecordDecoder.DOUBTED);
   }
 
   private static String change(String database, long ms) {

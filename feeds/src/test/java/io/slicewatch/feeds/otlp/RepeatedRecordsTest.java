@@ -88,7 +88,7 @@ class RepeatedRecordsTest implements Nodes {
   @Test
   void aLogIsKnownByWhatItsApplicationWrote() throws Exception {
     send(log("a", LOG + ",'observedTimeUnixNano':'6'", "order=1", "n=2", "log.file.name=x.log"));
-    send(log("a", LOG + ",'observedTimeUnixNano':'7'", "n=2", "order=1", "log.file.name=x.log"));
+    send(log("a", LOG + ",'observedTimeUnixNano':'6'", "n=2", "order=1", "log.file.name=x.log"));
     assertThat(relayed).containsExactly("event");
 
     send(log("a", LOG, "order=2", "n=2", "log.file.name=x.log"));
@@ -103,6 +103,15 @@ class RepeatedRecordsTest implements Nodes {
     send(log("b", LOG, "order=1", "log.file.name=x.log"));
 
     assertThat(relayed).containsExactly("event", "gap", "gap");
+  }
+
+  /** It may have been read twice, or written twice within one tick of a coarse clock. */
+  @Test
+  void soIsOneThatWasObservedAtAnotherTime() throws Exception {
+    send(log("a", LOG + ",'observedTimeUnixNano':'6'", "order=1"));
+    send(log("a", LOG + ",'observedTimeUnixNano':'7'", "order=1"));
+
+    assertThat(relayed).containsExactly("event", "gap");
   }
 
   @Test

@@ -80,7 +80,7 @@ final class PostedEvents implements PostLines {
     }
     if (records.isCutShort()) {
       throw refusal(new TraceException(records.line(), "", "the array has no closing ']'"));
-    } else if (malformed + typeless > 0 && RefusedBody.isBinary(body)) {
+    } else if (malformed + typeless > 0 && size() == 0 && RefusedBody.isBinary(body)) {
       throw refusal(
           new TraceException(
               1, "", "this is not JSON in UTF-8. The only compression is gzip or deflate"));

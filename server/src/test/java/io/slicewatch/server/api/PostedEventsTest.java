@@ -55,6 +55,9 @@ class PostedEventsTest {
         "{'event':'started','time':'noon'}",
         "{'event':'started','time':1799056800,'source':7.5}",
         "[INFO] paid 'in full",
+        "['GET /x' 200",
+        "\0\0\0\0",
+        "\b\b\b\b 40%",
         "\u001b[32mready\u001b[0m",
         "\tat Shop.paid(Shop.java:1)"
       })
@@ -116,7 +119,7 @@ class PostedEventsTest {
     assertThatThrownBy(() -> read(PAID + "\n{}", SHIPPED))
         .hasMessageContaining("'time' is missing");
     assertThatThrownBy(() -> read("[" + TIMED + ",", SHIPPED)).hasMessageContaining("no closing");
-    assertThatThrownBy(() -> read("\1\2\n" + TIMED, SHIPPED)).hasMessageContaining("not JSON");
+    assertThatThrownBy(() -> read("\1\2" + TIMED, SHIPPED)).hasMessageContaining("not JSON");
     assertThat(read("{'msg':'up'}", SHIPPED).ignored()).isOne();
   }
 
@@ -146,6 +149,14 @@ class PostedEventsTest {
     assertThat(
             HexFormat.of().formatHex(events.values(), line.traceOffset(), line.traceOffset() + 16))
         .isEqualTo(id);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{", "{'msg':'cut after \\"})
+  void aBrokenFirstLineCostsAShipperOnlyThatLine(String broken) {
+    PostedEvents events = read(String.join("\n", broken, TIMED, TIMED), SHIPPED);
+
+    assertThat(List.of(events.wanted(), events.malformed())).containsExactly(2, 1);
   }
 
   /** Whatever stands around it on other lines, or on its own, an event is taken or is a gap. */
