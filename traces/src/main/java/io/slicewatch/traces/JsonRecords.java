@@ -26,7 +26,8 @@ public final class JsonRecords {
     this.isArray =
         at(first) == '[' && (inner == '{' || inner == ']' || (inner == '"' && lastMark() == ']'));
     int second = at(ValueParser.skipSpaces(body, first + 1, body.length));
-    this.objectsSpanLines = isArray || (at(first) == '{' && inner != '{' && (second == '\n' || second == '\r'));
+    this.objectsSpanLines =
+        isArray || (at(first) == '{' && inner != '{' && (second == '\n' || second == '\r'));
   }
 
   /** Moves to the next record, or returns false at the end of the body. */

@@ -15,7 +15,8 @@ class DoubtedRecordTest {
     RecordDecoder decoder = new RecordDecoder(declared, new Sources());
     String record = "{\"%s\":true,\"event\":\"payout\",\"time\":1799056800}";
 
-    assertThatThrownBy(() -> decoder.decode(record.formatted(RecordDecoder.DOUBTED).getBytes(UTF_8)))
+    assertThatThrownBy(
+            () -> decoder.decode(record.formatted(RecordDecoder.DOUBTED).getBytes(UTF_8)))
         .hasMessageContaining("repeat");
     assertThat(decoder.salvageKeys()).isFalse();
     assertThat(decoder.events().size()).isZero();

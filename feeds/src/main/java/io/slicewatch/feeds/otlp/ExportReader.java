@@ -53,7 +53,8 @@ final class ExportReader {
    * @param ownTimeNs 0 if it has only been observed
    * @param observedNs when it was read, which a retry keeps, or 0
    */
-  private record Origin(@Nullable String identity, String context, long ownTimeNs, long observedNs) {}
+  private record Origin(
+      @Nullable String identity, String context, long ownTimeNs, long observedNs) {}
 
   /** OpenTelemetry's conventions make these arrays, since a header may be given several times. */
   private static final Pattern CAPTURED_HEADER = Pattern.compile("\\.(header|metadata)\\.");
@@ -112,7 +113,12 @@ final class ExportReader {
         log.getTimeUnixNano() != 0 ? log.getTimeUnixNano() : log.getObservedTimeUnixNano();
     String uid = event.path(LOG_ID).asString("");
     String context = contextOf(log.getTraceId(), log.getSpanId());
-    Origin origin = new Origin(uid.isEmpty() ? null : "log " + uid, context, log.getTimeUnixNano(), log.getObservedTimeUnixNano());
+    Origin origin =
+        new Origin(
+            uid.isEmpty() ? null : "log " + uid,
+            context,
+            log.getTimeUnixNano(),
+            log.getObservedTimeUnixNano());
     add(origin, type, timeNs, log.getTraceId(), event);
   }
 
@@ -153,7 +159,8 @@ final class ExportReader {
     Repeats.Id id =
         identity != null
             ? OtlpIds.ofNamed(identity, type, origin.ownTimeNs)
-            : OtlpIds.ofContent(event, origin.context, origin.ownTimeNs == 0, origin.observedNs, resourceHash);
+            : OtlpIds.ofContent(
+                event, origin.context, origin.ownTimeNs == 0, origin.observedNs, resourceHash);
     int copy = copies.merge(id, 1, Integer::sum);
     if (copy > 1 && identity != null) {
       return;

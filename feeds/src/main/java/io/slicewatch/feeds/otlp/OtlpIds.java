@@ -44,7 +44,12 @@ final class OtlpIds {
                 || (hasReadersTime && name.equals(OtlpRecord.LAYOUT.timeColumn()));
     HashValue128 hash = putMembers(stream(), event, isOfRoute.negate()).putString(context).get();
     return new Repeats.Id(
-        hash, putMembers(stream(), event, isOfRoute).putLong(observedNs).putLong(resourceHash).getAsLong(), null);
+        hash,
+        putMembers(stream(), event, isOfRoute)
+            .putLong(observedNs)
+            .putLong(resourceHash)
+            .getAsLong(),
+        null);
   }
 
   /** A hash that does not depend on the order of members. */

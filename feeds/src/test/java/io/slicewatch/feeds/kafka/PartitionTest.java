@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.slicewatch.feeds.Nodes;
 import io.slicewatch.feeds.Relay;
-import io.slicewatch.traces.RecordDecoder;
 import io.slicewatch.traces.Assumption;
+import io.slicewatch.traces.RecordDecoder;
 import io.slicewatch.traces.TraceOptions;
 import io.slicewatch.traces.relay.RelayBatch;
 import io.slicewatch.traces.relay.RelayedLog;
