@@ -198,7 +198,7 @@ class RefusedPostsTest {
   }
 
   @Test
-  void anIdempotencyKeyIsNotGoodForAnotherSource() {
+  void eachSourceHasItsOwnIdempotencyKeys() {
     order("shared");
     String[] key = {"Idempotency-Key", "k-2"};
 
@@ -206,9 +206,10 @@ class RefusedPostsTest {
     Described.Reply other = second.post("/v1/events?source=two", payment("shared", "b", "1"), key);
     Described.Reply again = second.post("/v1/events?source=one", payment("shared", "a", "1"), key);
 
-    assertThat(other.status()).isEqualTo(422);
+    assertThat(other.status()).isEqualTo(200);
+    assertThat(other.json().path("repeated").asInt()).isZero();
     assertThat(again.json().path("repeated").asInt()).isOne();
-    assertThat(audit("shared")).containsExactlyInAnyOrder("b unsure", "c unpaid");
+    assertThat(audit("shared")).containsExactly("c unpaid");
   }
 
   @Test

@@ -170,10 +170,9 @@ class DelayedPostsTest {
     bystander().pause();
     run(10);
     post("capture", "a");
-    if (hasLease) {
-      // A holder's gap lasts for as long as it is away.
-      cluster.hosts().forEach(Host::resume);
-    }
+    // The gap lasts for as long as the node is away.
+    run(60);
+    cluster.hosts().forEach(Host::resume);
 
     assertNoViolationUntilTheDoubtHasEnded();
   }

@@ -4,22 +4,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.OperatorReply;
 import io.slicewatch.cluster.control.OperatorRequest;
+import io.slicewatch.cluster.lane.KeptOut;
 import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.lane.Post;
+import io.slicewatch.cluster.lane.LaneReach;
 import io.slicewatch.cluster.lane.PostDesk;
+import io.slicewatch.cluster.lane.PostWatermark;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.simulator.cluster.FakePort;
 import io.slicewatch.simulator.world.FakeDisk;
-import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -78,7 +81,7 @@ class PostLeasesTest extends LeaseScenario {
     assertOnlyAPlantedViolationStands();
   }
 
-  /** The node's long absence is no part of the gap. */
+  /** The gap ends within the time for retries after the node's return. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void orOneThatLostPowerJustAfterItsAnswerOrBeforeIt(boolean hasAnswered) {
@@ -93,21 +96,19 @@ class PostLeasesTest extends LeaseScenario {
       run(1000);
     }
     world.host(troubled).losePower();
-    long absentNs = world.trueTimeNs() + Duration.ofSeconds(30).toNanos();
     run(60_000);
     assertThat(subscriber.violations()).isEmpty();
+    long endNs = world.trueTimeNs() + Duration.ofSeconds(20).toNanos();
     cluster.boot(world.host(troubled));
     world.network().healAll();
 
     assertOnlyAPlantedViolationStands();
     assertThat(subscriber.verdicts())
         .flatMap(Verdict::gaps)
-        .filteredOn(gap -> gap.fromNs() < absentNs)
         .isNotEmpty()
-        .allMatch(gap -> gap.untilNs() < absentNs);
+        .allMatch(gap -> gap.untilNs() < endNs);
   }
 
-  /** Its client reached no part of the cluster, so only the node's return can tell of the post. */
   @Test
   void orOneThatHadLongBeenDownWhenThePostCame() {
     loseANodeThatWasLongCutOffAndKeptACaptureOut();
@@ -118,11 +119,12 @@ class PostLeasesTest extends LeaseScenario {
   }
 
   @Test
-  @KnownBug("N4081")
   void alsoIfItNeverReturns() {
     loseANodeThatWasLongCutOffAndKeptACaptureOut();
 
-    assertThat(standing()).isEmpty();
+    assertThat(subscriber.violations()).isEmpty();
+    assertThat(subscriber.verdicts())
+        .anyMatch(each -> each.suspect() && each.binding().containsValue("a"));
   }
 
   private void loseANodeThatWasLongCutOffAndKeptACaptureOut() {
@@ -203,13 +205,32 @@ class PostLeasesTest extends LeaseScenario {
   }
 
   @Test
-  @KnownBug("N4082")
   void butItLeavesAViolationFromBeforeItsDiskWasEmptied() {
     plant();
     turnAPostAwayOnAnEmptyDiskAndReboot();
     run(45_000);
 
     assertThat(standing()).containsExactly("planted");
+  }
+
+  /** Its end made no gap, and the primary that saw it has gone too. */
+  @Test
+  void orFromBeforeItWasSeenToEnd() {
+    plant();
+    world.host(troubled).kill();
+    run(10_000);
+    restartFirstLanesPrimary();
+    run(30_000);
+    turnAPostAwayOnAnEmptyDiskAndReboot();
+    run(45_000);
+
+    assertThat(standing()).containsExactly("planted");
+  }
+
+  private void restartFirstLanesPrimary() {
+    var primary = world.host(cluster.map().log(0).primary().node());
+    primary.kill();
+    cluster.boot(primary);
   }
 
   private void turnAPostAwayOnAnEmptyDiskAndReboot() {
@@ -301,15 +322,13 @@ class PostLeasesTest extends LeaseScenario {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aLostHoldersGapOutlivesFailoversUntilItIsDrainedOrDismissed(boolean isDrained) {
-    post(troubled, "charge", "second");
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void aLostNodesGapOutlivesFailoversUntilItIsDrainedOrDismissed(boolean hasLease, boolean isDrained) {
+    post(hasLease ? troubled : healthy, "charge", "second");
     run(1000);
     world.host(troubled).losePower();
     run(30_000);
-    var primary = world.host(cluster.map().log(0).primary().node());
-    primary.kill();
-    cluster.boot(primary);
+    restartFirstLanesPrimary();
     run(90_000);
     post(healthy, "hold", "a");
     run(7000);
@@ -321,14 +340,16 @@ class PostLeasesTest extends LeaseScenario {
     } else {
       dismissAll();
     }
+    run(5000);
+    restartFirstLanesPrimary();
     plant();
     assertThat(standing()).isEqualTo(isDrained ? List.of("planted") : List.of("a", "planted"));
   }
 
-  /** The capture may be waiting in that node, so the failure is a suspect. The doubt soon ends. */
+  /** The capture may be waiting in that node, so the failure is a suspect. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void theLossOfANodeWithoutALeaseIsAGapThatEndsByItself(boolean onceHadOne) {
+  void theLossOfANodeWithoutALeaseIsAGapUntilItReturns(boolean onceHadOne) {
     post(onceHadOne ? troubled : healthy, "charge", "second");
     run(onceHadOne ? 602_000 : 2000);
     post(healthy, "hold", "a");
@@ -338,6 +359,7 @@ class PostLeasesTest extends LeaseScenario {
 
     assertThat(subscriber.verdicts())
         .anyMatch(each -> each.suspect() && each.binding().containsValue("a"));
+    cluster.boot(world.host(troubled));
     assertOnlyAPlantedViolationStands();
     assertThat(subscriber.violations()).hasSize(1);
   }
@@ -539,21 +561,80 @@ class PostLeasesTest extends LeaseScenario {
   }
 
   @Test
-  @KnownBug("N1521")
-  void postsToOneNodeDoNotMakeEveryNodeReportToALane() {
-    Address lane = cluster.map().lanes().getFirst().primary();
+  void aNodeWithoutALeaseThatIsSeenToEndMakesNoGapThoughItsHostGoesLater() {
+    world.host(troubled).kill();
+    postHolds(0, 20);
+    world.network().isolate(troubled);
+    postHolds(20, 200);
+    run(7000);
+
+    assertThat(subscriber.verdicts()).hasSize(200).allMatch(Verdict::isViolation);
+  }
+
+  @Test
+  void everyNodeReportsToOneLaneAlone() {
     Set<Integer> reporters = new HashSet<>();
+    Set<Address> lanes = new HashSet<>();
     world
         .network()
         .addObserver((from, to, message) -> {
-          if (message instanceof PostDesk.Report && to.equals(lane)) {
+          boolean isIdleProbe = message instanceof LaneReach.Probe && from.equals(PostDesk.address(troubled));
+          if (message instanceof PostDesk.Report || isIdleProbe) {
             reporters.add(from.node());
+            lanes.add(to);
           }
         });
 
-    postHolds(0, 10);
+    postHolds(0, 30);
 
-    assertThat(reporters).hasSizeLessThan(cluster.hosts().size());
+    assertThat(cluster.map().lanes()).hasSizeGreaterThan(1);
+    assertThat(reporters).hasSameSizeAs(cluster.hosts());
+    assertThat(lanes).hasSize(1);
+  }
+
+  @Test
+  void aLaneThatCannotHearTheWatchingOneGoesOnWithAGap() {
+    post(healthy, "hold", "a");
+    world.network().setFilter((_, _, message) -> message instanceof PostWatermark.Reached);
+    run(12_000);
+
+    assertThat(subscriber.verdicts())
+        .anyMatch(each -> each.suspect() && each.binding().containsValue("a"));
+    world.network().setFilter((_, _, _) -> false);
+    assertOnlyAPlantedViolationStands();
+  }
+
+  /**
+   * The answer to a post takes 1.5 s, though its lane is prompt. The client's capture was in time,
+   * but waits for that answer, and then goes to another node.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100, 700})
+  void aCaptureThatWaitsBehindASlowAnswerIsNeverBlamed(int pauseMs) {
+    post(healthy, "hold", "a");
+    run(3700);
+    long arrivedNs = world.host(troubled).monotonicNs();
+    sweepUntil(arrivedNs, null);
+    post(troubled, "charge", "second");
+    run(1500);
+    long answeredNs = world.host(troubled).monotonicNs();
+    sweepUntil(answeredNs, new KeptOut(arrivedNs, answeredNs, true));
+    world.schedule(0, this::keepSweeping);
+    run(pauseMs);
+    post(healthy, "capture", "a");
+
+    assertOnlyAPlantedViolationStands();
+    assertThat(subscriber.verdicts()).noneMatch(each -> each.withdraws() != null);
+  }
+
+  private void keepSweeping() {
+    sweepUntil(world.host(troubled).monotonicNs(), null);
+    world.schedule(Duration.ofMillis(40).toNanos(), this::keepSweeping);
+  }
+
+  private void sweepUntil(long untilNs, @Nullable KeptOut slow) {
+    var swept = new PostDesk.Swept(untilNs, false, slow, null);
+    operator.ask(PostDesk.address(troubled), swept, _ -> {});
   }
 
   private void postHolds(int from, int until) {

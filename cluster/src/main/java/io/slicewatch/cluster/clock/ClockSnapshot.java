@@ -15,6 +15,9 @@ import java.util.Optional;
 public record ClockSnapshot(
     ClockMemory.Saved clocks, long errorNs, boolean isWitnessed, long floorNs) {
 
+  /** The earliest time of a moment that nothing dates. */
+  public static final long ANY_TIME_NS = 1;
+
   /** The cluster times between which a moment lay. */
   public record Dating(long earliestNs, long latestNs) {}
 
@@ -38,7 +41,7 @@ public record ClockSnapshot(
     if (uptime.isPresent() && clock.guess().atNs() <= clocks.guessedAtNs()) {
       return back;
     }
-    Dating anyTime = new Dating(Math.max(1, floorNs), nowNs);
+    Dating anyTime = new Dating(Math.max(ANY_TIME_NS, floorNs), nowNs);
     if (!isWitnessed && uptime.isEmpty()) {
       return anyTime;
     }

@@ -2,6 +2,7 @@ package io.slicewatch.cluster.lane;
 
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.map.Release;
 import java.util.List;
 
 /**
@@ -14,6 +15,11 @@ public final class HomeLanes {
   public static List<LogChain> all(ClusterMap map) {
     List<LogChain> lanes = map.lanes();
     return lanes.stream().filter(lane -> lane.fromNs() == lanes.getFirst().fromNs()).toList();
+  }
+
+  /** The lanes that run a {@link NodeWatch}. Those of release 0.3.0 cannot follow another. */
+  static List<LogChain> watchers(ClusterMap map) {
+    return map.level() < Release.THIRD_LEVEL ? all(map) : List.of(map.lanes().getFirst());
   }
 
   static LogChain of(ClusterMap map, long hash) {

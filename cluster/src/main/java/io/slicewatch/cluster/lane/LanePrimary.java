@@ -140,9 +140,9 @@ final class LanePrimary implements ClientListener {
     senderDelays =
         new SenderDelays(clock, draft, postedTypes, () -> services.programs().latest(this.map));
     postTrouble = new PostTrouble(clock, draft, gaps, postedTypes);
-    postWatermark = new PostWatermark(context, clock, draft, postedTypes, postTrouble);
+    postWatermark = new PostWatermark(context, clock, draft, postedTypes, postTrouble, map, lane);
     if (watch.isInOutage() && (newSourceWait.areAwaited() || !postedTypes.all().isEmpty())) {
-      postWatermark.afterOutage(map);
+      postWatermark.afterOutage();
     }
     refusedPosts = new RefusedPosts(draft, gaps, intake, bridges, context.random(), clock.nowNs());
     misfits = new Misfits(services.programs(), map);
@@ -225,7 +225,7 @@ final class LanePrimary implements ClientListener {
         registry.standIns().dismissed();
         posts.relays().logSamplingsAgain();
         if (dismiss.gapId() == Gap.ALL) {
-          postWatermark.forgetOverdueNodes();
+          postWatermark.nodes().dismissOverdueNodes(map);
         }
         afterCommit(() -> context.send(from, new LaneMessage.Dismissed()));
       }
@@ -241,11 +241,12 @@ final class LanePrimary implements ClientListener {
       case PostDesk.Forward forward ->
           overtaking.ask(forward.post(), map, mayBeLate -> take(from, forward, mayBeLate));
       case KeyClaims.Claim claim ->
-          context.send(from, KeyClaims.rule(claim, draft, clock.nowNs() <= admission.horizonNs()));
+          context.send(from, new KeyClaims.Ruling(claim.id(), false));
       case LaneMessage.Past past -> overtaking.heard(past);
       case LaneReach.Probe probe -> afterCommit(() -> context.send(from, probe), false);
       case Post.Expect expect -> {
         postedTypes.add(expect.types());
+        postWatermark.ask(map);
         afterCommit(() -> context.send(from, expect), false);
       }
       case Post.ExpectDelays expect -> {
@@ -260,6 +261,8 @@ final class LanePrimary implements ClientListener {
         postWatermark.heard(from.node(), report);
         newSourceWait.heard(from.node(), report.bootId());
       }
+      case PostWatermark.Ask ask -> postWatermark.answer(from, ask);
+      case PostWatermark.Reached reached -> postWatermark.follow(reached);
       case LogMessage.AtHome _ -> majority.heard(from.node());
       case FeedMessage.Subscribing subscribe -> {
         subscribe
@@ -560,7 +563,7 @@ final class LanePrimary implements ClientListener {
         committed.frontier(),
         admission.pressure(),
         watch.recoversFromOutage() || newSourceWait.areAwaited(),
-        postWatermark.overdueNodes(),
+        postWatermark.nodes().overdueNodes(),
         state.openSources(),
         connections,
         standbys.parked(),

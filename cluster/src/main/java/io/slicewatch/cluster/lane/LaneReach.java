@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -13,6 +14,8 @@ import java.util.function.Supplier;
  *
  * <p>Clients may still reach a node that is cut off. It should refuse their posts at once, so that
  * they try another node, and not keep each until it times out.
+ *
+ * <p>A node that gets no posts probes only the first lane, and takes the others to be as that is.
  */
 public final class LaneReach {
   private static final long PROBE_EVERY_NS = Duration.ofSeconds(1).toNanos();
@@ -25,10 +28,12 @@ public final class LaneReach {
 
   private final Context context;
   private final Supplier<List<LogChain>> lanes;
+  private final BooleanSupplier getsPosts;
   private final Map<Integer, Integer> unanswered = new HashMap<>();
   private boolean hasStarted;
 
-  LaneReach(Context context, Supplier<List<LogChain>> lanes) {
+  LaneReach(Context context, Supplier<List<LogChain>> lanes, BooleanSupplier getsPosts) {
+    this.getsPosts = getsPosts;
     this.context = context;
     this.lanes = lanes;
   }
@@ -42,9 +47,15 @@ public final class LaneReach {
   }
 
   private void probe() {
-    for (LogChain lane : lanes.get()) {
+    List<LogChain> all = lanes.get();
+    boolean probesAll = getsPosts.getAsBoolean();
+    for (LogChain lane : probesAll ? all : all.subList(0, 1)) {
       unanswered.merge(lane.id(), 1, Integer::sum);
       context.send(lane.primary(), new Probe(lane.id()));
+    }
+    if (!probesAll) {
+      int ofFirst = unanswered.getOrDefault(all.getFirst().id(), 0);
+      all.forEach(lane -> unanswered.put(lane.id(), ofFirst));
     }
   }
 

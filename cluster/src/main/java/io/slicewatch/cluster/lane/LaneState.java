@@ -55,6 +55,7 @@ final class LaneState implements RecordSink {
 
   private final NoticePlaces noticePlaces = new NoticePlaces();
   private final Map<Integer, Long> leases = new TreeMap<>();
+  private final Map<Integer, Note.NodeEnded> endedNodes = new TreeMap<>();
   private final Map<String, Note.SenderDelay> senderDelays = new TreeMap<>();
   private final GapsAhead gapsAhead = new GapsAhead();
   private final LastTimes lastTimes = new LastTimes();
@@ -62,7 +63,6 @@ final class LaneState implements RecordSink {
   private DeclaredTypes passingTypes = new DeclaredTypes(List.of());
   private @Nullable Source passing;
   private Receipts receipts = new Receipts();
-  private KeyOwners keyOwners = new KeyOwners();
   private Note.Voters voters = Note.Voters.UNKNOWN;
   private Note.Unsettled unsettled = new Note.Unsettled(Map.of());
   private Note.Trouble trouble = Note.Trouble.NONE;
@@ -208,10 +208,6 @@ final class LaneState implements RecordSink {
     return recentRefusals;
   }
 
-  KeyOwners keyOwners() {
-    return keyOwners;
-  }
-
   /** See {@link Note.Guessed}. */
   long guessedAtNs() {
     return guessedAtNs;
@@ -259,6 +255,10 @@ final class LaneState implements RecordSink {
   /** By node, the process that holds a {@link Note.Lease}. */
   Map<Integer, Long> leases() {
     return leases;
+  }
+
+  Map<Integer, Note.NodeEnded> endedNodes() {
+    return endedNodes;
   }
 
   Map<String, Note.SenderDelay> senderDelays() {
@@ -395,7 +395,7 @@ final class LaneState implements RecordSink {
       case Note.Rehosted moved -> source(moved.ref()).rehost(moved.host());
       case Note.Bookmarked marked -> source(marked.ref()).bookmark = marked.bookmark();
       case Note.RefusedLines lines -> recentRefusals.put(lines);
-      case Note.Obsolete _ -> {}
+      case Note.Obsolete _, Note.Claimed _ -> {}
       case Note.Silent silent -> source(silent.ref()).silentNs = silent.forNs();
       case Note.Returned returned -> source(returned.ref()).isBack = returned.isBack();
       case Note.BackWithoutNews back -> source(back.ref()).isBackWithoutNews = back.isSo();
@@ -419,6 +419,8 @@ final class LaneState implements RecordSink {
       case Note.Posted posted -> postedNs.put(posted.type(), posted.atNs());
       case Note.Lease over when over.bootId() == Member.NO_BOOT -> leases.remove(over.node());
       case Note.Lease lease -> leases.put(lease.node(), lease.bootId());
+      case Note.NodeEnded back when back.bootId() == Member.NO_BOOT -> endedNodes.remove(back.node());
+      case Note.NodeEnded end -> endedNodes.put(end.node(), end);
       case Note.SenderDelay none when none.delayNs() == 0 -> senderDelays.remove(none.type());
       case Note.SenderDelay delay -> senderDelays.put(delay.type(), delay);
       case Note.Trouble newer -> trouble = newer;
@@ -428,7 +430,6 @@ final class LaneState implements RecordSink {
           source(kept.ref()).promiseBeforeGuessNs = kept.promiseNs();
       case Note.Began began -> beganNs = began.atNs();
       case Note.Guessed guessed -> guessedAtNs = guessed.atNs();
-      case Note.Claimed claimed -> keyOwners.add(claimed);
       case Note.Voters newer -> voters = newer;
       case Note.Unsettled newer -> unsettled = newer;
       case Note.Lost lost -> accepted -= lost.records();
@@ -513,9 +514,9 @@ final class LaneState implements RecordSink {
         lastTimes.stored(),
         noticePlaces.stretches(),
         guessedAtNs,
-        keyOwners.stored(),
         sources().stream().filter(source -> source.isBack).map(Source::ref).toList(),
         leases,
+        List.copyOf(endedNodes.values()),
         trouble,
         postGap,
         gapsAhead.stored(),
@@ -535,6 +536,9 @@ final class LaneState implements RecordSink {
     state.leases.putAll(Objects.requireNonNullElse(head.leases(), Map.of()));
     state.trouble = Objects.requireNonNullElse(head.trouble(), state.trouble);
     state.postGap = Objects.requireNonNullElse(head.postGap(), state.postGap);
+    if (head.endedNodes() != null) {
+      head.endedNodes().forEach(state::note);
+    }
     if (head.senderDelays() != null) {
       head.senderDelays().forEach(state::note);
     }
@@ -551,9 +555,6 @@ final class LaneState implements RecordSink {
     state.receipts = head.receipts() == null ? state.receipts : new Receipts(head.receipts());
     state.lastPostedRef = head.lastPostedRef();
     state.noticePlaces.restore(head);
-    if (head.keyOwners() != null) {
-      state.keyOwners = new KeyOwners(head.keyOwners());
-    }
     if (head.lastTimes() != null) {
       state.lastTimes.restore(head.lastTimes());
     }

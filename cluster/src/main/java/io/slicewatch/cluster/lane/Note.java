@@ -46,7 +46,8 @@ sealed interface Note {
           ActsOnceAccepted.class,
           PromisedBeforeGuess.class,
           RefusedLines.class,
-          Widened.class);
+          Widened.class,
+          NodeEnded.class);
 
   /**
    * A source's first contact.
@@ -85,11 +86,18 @@ sealed interface Note {
   record Posted(String type, long atNs) implements Note {}
 
   /**
-   * A node's process that has lately had posts. See {@link PostWatermark}.
+   * A node's process that has lately had posts. See {@link NodeWatch}.
    *
    * @param bootId 0 if the node no longer has a lease
    */
   record Lease(int node, long bootId) implements Note {}
+
+  /**
+   * A node that is no longer waited for, after this promise. See {@link NodeWatch}. Level 3.
+   *
+   * @param bootId its process as the map had it, or 0 if the node is back or has left the cluster
+   */
+  record NodeEnded(int node, long bootId, long promiseNs) implements Note {}
 
   /**
    * Posts that arrive until {@code untilNs} may have been kept out since {@code sinceNs}.
@@ -188,7 +196,7 @@ sealed interface Note {
   /** See {@link Source#promiseBeforeGuessNs}. */
   record PromisedBeforeGuess(int ref, long promiseNs) implements Note {}
 
-  /** The first source of an idempotency key. See {@link KeyClaims}. */
+  /** Only releases up to 0.3.0 write it, and it is passed over. See {@link KeyClaims}. */
   record Claimed(long key, int source) implements Note {}
 
   /** Whether a source whose gap is still open has been heard again, and so is awaited. */

@@ -66,7 +66,11 @@ public record Post(
    * @param readNs when the node read it
    * @param errorNs how wrong the node's clock may have been about both
    */
-  public record Arrival(long earliestNs, long readNs, long errorNs) {}
+  public record Arrival(long earliestNs, long readNs, long errorNs) {
+    long latestNs() {
+      return readNs + errorNs;
+    }
+  }
 
   /**
    * The incarnation and numbers that a node lends to the events of one post after another, so that
@@ -133,7 +137,7 @@ public record Post(
      * number is the body's.
      */
     KEY,
-    /** The same, but the key was first used for another source. The post can only be a repeat. */
+    /** The same. Only nodes up to release 0.3.0 send it. */
     ANOTHERS_KEY,
     /** The receiving node, so that it can send the post again. See {@link PostDesk}. */
     NODE
@@ -205,10 +209,6 @@ public record Post(
 
     private boolean startsRecord(int line) {
       return line == 0 || lines.get(line).number != lines.get(line - 1).number;
-    }
-
-    Part withAnothersKey() {
-      return new Part(source, Numbering.ANOTHERS_KEY, incarnation, firstSequence, ownTimes, lines);
     }
 
     Part numbered(long newIncarnation, long newFirstSequence) {

@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A post without times happened when it reached the node, so a lane's frontier must not pass
  * that moment while the post is on its way. The desk therefore {@linkplain Report reports} the time
- * before which every post that reached the node has been committed or turned away. Lanes wait for
- * that only while the node has a lease, which lasts for 10 minutes after its last such post.
+ * before which every post that reached the node has been committed or turned away. That is the
+ * node's promise to the {@link NodeWatch}. Its lease lasts for 10 minutes after its last such post.
  *
  * <p>The desk holds back each answer until the post's time has provably passed. So whatever a
  * client posts after an answer is ordered after that post, on any node and whatever its tags were.
@@ -48,7 +48,7 @@ public final class PostDesk implements Actor {
    * @param change the newest change that the node knew when it read the events
    * @param again the answer that made the node read this post again, if one did
    * @param home what chooses its lane, or null for the name of its first source
-   * @param key the hash of its idempotency key alone, if it has one
+   * @param key not read. It keeps the shape that was released
    */
   public record Submit(
       Post post,
@@ -61,7 +61,7 @@ public final class PostDesk implements Actor {
       @Nullable String home,
       @Nullable Long key)
       implements Message {
-    /** Submits a post that has no idempotency key, to the lane of its first source. */
+    /** Submits a post to the lane of its first source. */
     public Submit(
         Post post,
         boolean refused,
@@ -96,9 +96,9 @@ public final class PostDesk implements Actor {
    * never told so has no port, and gets each post as it arrives. If the port has lately turned
    * posts away, it also tells the node's agent, since there may be no desk yet.
    *
-   * @param holdsPost whether the port has a post without times that is yet to be submitted
-   * @param lately the posts that the port has told to come back later, since its last sweep
-   * @param ever all such posts, since sweeps are lost until the node is ready
+   * @param holdsPost whether the port has a post without times that is yet to be answered
+   * @param lately the posts that the port has kept out or answered slowly, since its last sweep
+   * @param ever all that it has kept out, since sweeps are lost until the node is ready
    */
   public record Swept(
       long untilNs, boolean holdsPost, @Nullable KeptOut lately, @Nullable KeptOut ever)
@@ -114,9 +114,10 @@ public final class PostDesk implements Actor {
    * @param errorNs how wrong its clock may be
    * @param hasLease whether it has lately had a post without times
    * @param keptOut what this lane has yet to say is {@link Logged}
+   * @param lastPostNs when its last post without times had come, or 0
    */
   public record Report(
-      long bootId, long doneNs, long errorNs, boolean hasLease, @Nullable KeptOut keptOut)
+      long bootId, long doneNs, long errorNs, boolean hasLease, @Nullable KeptOut keptOut, long lastPostNs)
       implements LaneMessage {}
 
   /** A lane has committed its gap for these posts. */
@@ -186,7 +187,6 @@ public final class PostDesk implements Actor {
     /** Whether a copy that was read by older rules got no answer, and so may have been taken. */
     boolean mayBeTaken;
 
-    /** Null while its key is being claimed. */
     Context.@Nullable Timer resending;
 
     Open(Address caller, Forward forward, int lane, long earliestNs, long submittedNs) {
@@ -202,7 +202,6 @@ public final class PostDesk implements Actor {
   private final NodeServices services;
   private final ClusterClock clock;
   private final LaneReach reach;
-  private final KeyClaims claims;
   private final Map<Long, Open> open = new LinkedHashMap<>();
   private final Map<Long, Open> rereading = new LinkedHashMap<>();
   private final Deque<Post.Loan> spareLoans = new ArrayDeque<>();
@@ -212,6 +211,7 @@ public final class PostDesk implements Actor {
   private ClusterMap map;
   private long nextId;
   private long leaseEndNs;
+  private long lastPostNs;
   private @Nullable Swept swept;
 
   public PostDesk(Context context, NodeServices services, ClusterMap map) {
@@ -219,11 +219,10 @@ public final class PostDesk implements Actor {
     this.services = services;
     this.clock = services.clock();
     this.map = map;
-    this.reach = new LaneReach(context, this::postLanes);
-    this.unlogged = new UnloggedPosts(context, clock, this::postLanes, this::oldestOpenNs);
+    this.reach = new LaneReach(context, this::postLanes, this::hasLease);
+    this.unlogged = new UnloggedPosts(this::watchers);
     this.slowUploads = new SlowUploads(context, services, unlogged);
     this.announcer = new PostAnnouncer(context, services, () -> this.map);
-    this.claims = new KeyClaims(context);
     this.leaseEndNs = context.monotonicNs();
     // A late answer to an earlier process must find no post.
     this.nextId = context.random().nextLong();
@@ -235,7 +234,7 @@ public final class PostDesk implements Actor {
 
   @Override
   public void start() {
-    unlogged.load(services.bootId());
+    unlogged.load(context, clock, services.bootId());
   }
 
   @Override
@@ -243,7 +242,6 @@ public final class PostDesk implements Actor {
     switch (message) {
       case Submit submit -> submit(from, submit);
       case Return answer -> answered(answer);
-      case KeyClaims.Ruling ruling -> claims.heard(ruling);
       case Ask _ -> {
         reach.start();
         context.send(from, report((int) from.id()));
@@ -270,24 +268,24 @@ public final class PostDesk implements Actor {
     if (posts != null) {
       long untilNs = posts.untilNs() + clock.offsetNs();
       long fromNs = startAt(posts.fromNs());
-      unlogged.add(new KeptOut(fromNs, Math.max(fromNs, untilNs)));
+      unlogged.add(new KeptOut(fromNs, Math.max(fromNs, untilNs), posts.wereOnlySlow()));
     }
     if (posts != null || newer.holdsPost()) {
       renewLease();
     }
   }
 
-  /** Lanes seldom ask a node that has no lease, so they are told of a new one. */
+  /** A new lease is told at once, since the node's death must now be a gap. */
   private void renewLease() {
     boolean isNew = !hasLease();
     leaseEndNs = context.monotonicNs() + LEASE_NS;
     if (isNew) {
-      reportToAll();
+      reportToWatchers();
     }
   }
 
-  private void reportToAll() {
-    postLanes().forEach(lane -> context.send(lane.primary(), report(lane.id())));
+  private void reportToWatchers() {
+    watchers().forEach(lane -> context.send(lane.primary(), report(lane.id())));
   }
 
   private boolean hasLease() {
@@ -315,12 +313,12 @@ public final class PostDesk implements Actor {
     boolean timedByArrival = first.ownTimes() == null && !submit.onArrival();
     if (timedByArrival) {
       reach.start();
+      lastPostNs = Math.max(lastPostNs, arrival.latestNs());
     }
     if (timedByArrival && before == null && reach.hasLost(lane)) {
       unlogged.add(new KeptOut(arrival.earliestNs() - arrival.errorNs(), clock.nowNs()));
       renewLease();
-      Message refusal = reach.hasLostAll() ? new CutOff() : new Unanswered(lane);
-      unlogged.whenSaved(() -> context.send(caller, refusal));
+      context.send(caller, reach.hasLostAll() ? new CutOff() : new Unanswered(lane));
       return;
     }
     Post post = submit.post();
@@ -352,24 +350,6 @@ public final class PostDesk implements Actor {
     if (timedByArrival) {
       renewLease();
     }
-    Long key = submit.key();
-    if (key == null || submit.refused()) {
-      send(sent, FIRST_RESEND_NS);
-    } else {
-      var claim = new KeyClaims.Claim(sent.forward.id(), key, (int) Post.hash(first.source()));
-      claims.ask(laneOf(key), claim, isAnothers -> claimed(sent, isAnothers));
-    }
-  }
-
-  /** Only the post's own lane can tell whether it is a repeat, and make it a gap if it is not. */
-  private void claimed(Open sent, boolean isAnothers) {
-    if (isAnothers) {
-      Post post = sent.forward.post();
-      List<Post.Part> parts = post.parts().stream().map(Post.Part::withAnothersKey).toList();
-      sent.forward =
-          new Forward(
-              sent.forward.id(), post.with(parts, post.arrival()), false, sent.forward.change());
-    }
     send(sent, FIRST_RESEND_NS);
   }
 
@@ -392,6 +372,10 @@ public final class PostDesk implements Actor {
     return HomeLanes.all(map);
   }
 
+  private List<LogChain> watchers() {
+    return HomeLanes.watchers(map);
+  }
+
   private LogChain laneOf(long hash) {
     return HomeLanes.of(map, hash);
   }
@@ -408,15 +392,12 @@ public final class PostDesk implements Actor {
 
   private void resend(Open post) {
     if (context.monotonicNs() - post.submittedNs < PATIENCE.toNanos()) {
-      if (post.forward.post().arrival() != null) {
-        unlogged.overdue(post.earliestNs);
-      }
       send(post, Math.min(2 * post.pauseNs, 4 * FIRST_RESEND_NS));
       return;
     }
     open.remove(post.forward.id());
     turnAway(post);
-    unlogged.whenSaved(() -> context.send(post.caller, new Unanswered(post.lane)));
+    context.send(post.caller, new Unanswered(post.lane));
   }
 
   private void turnAway(@Nullable Open post) {
@@ -430,14 +411,14 @@ public final class PostDesk implements Actor {
     boolean hadLease = hasLease();
     map = newer;
     if (hadLease && !hasLease()) {
-      reportToAll();
+      reportToWatchers();
     }
     before.stream()
         .filter(lane -> map.log(lane.id()).open().epoch() != lane.open().epoch())
         .forEach(lane -> reach.trust(lane.id()));
     for (Open post : open.values()) {
-      if (post.resending != null && map.log(post.lane).open().epoch() != post.epoch) {
-        post.resending.cancel();
+      if (map.log(post.lane).open().epoch() != post.epoch) {
+        requireNonNull(post.resending).cancel();
         send(post, FIRST_RESEND_NS);
       }
     }
@@ -539,8 +520,8 @@ public final class PostDesk implements Actor {
     long doneNs = swept == null ? clock.nowNs() : earliestAt(swept.untilNs());
     long errorNs = clock.errorNs();
     doneNs = Math.min(doneNs - errorNs, oldestOpenNs());
-    boolean takesPosts = postLanes().stream().anyMatch(each -> each.id() == lane);
+    boolean isWatcher = watchers().stream().anyMatch(each -> each.id() == lane);
     return new Report(
-        services.bootId(), doneNs - 1, errorNs, hasLease() && takesPosts, unlogged.of(lane));
+        services.bootId(), doneNs - 1, errorNs, hasLease() && isWatcher, unlogged.of(lane), lastPostNs);
   }
 }

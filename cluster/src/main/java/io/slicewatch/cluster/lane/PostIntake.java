@@ -107,7 +107,7 @@ final class PostIntake {
       }
       refusedPosts.add(post, skipping, nowNs);
       if (post.arrival() != null) {
-        trouble.postArrived(post.arrival());
+        trouble.postArrived(post.arrival().latestNs());
       }
       return answer;
     }
@@ -192,8 +192,6 @@ final class PostIntake {
       boolean continues = part.numbering() == Post.Numbering.CLIENT && first > 0;
       if (receipts.hasForgotten(PostedSources.info(part)) || (continues && receipts.hasDropped())) {
         return Post.Conflict.Cause.FORGOTTEN;
-      } else if (part.numbering() == Post.Numbering.ANOTHERS_KEY) {
-        return Post.Conflict.Cause.KEY_REUSED;
       }
       return continues ? Post.Conflict.Cause.OUT_OF_SEQUENCE : null;
     } else if (part.numbering() != Post.Numbering.CLIENT) {
@@ -384,14 +382,13 @@ final class PostIntake {
       if (wasPassed || firstNs - earliestNs > Protocol.MAX_ERROR_NS) {
         trouble.keptOut(new KeptOut(earliestNs, nowNs));
       }
-      trouble.postArrived(arrival);
+      trouble.postArrived(arrival.latestNs());
       if (trouble.covers(earliestNs)) {
         // The gap stands for the wait, so the bound need not.
         earliestNs = Math.max(earliestNs, Math.max(latestOpenNs, firstNs - arrival.errorNs()));
       }
     }
-    long latestNs = arrival.readNs() + arrival.errorNs();
-    return new PostStamps(post, firstNs, earliestNs, latestNs, mayBeLate, nowNs);
+    return new PostStamps(post, firstNs, earliestNs, arrival.latestNs(), mayBeLate, nowNs);
   }
 
   /** The types of the events that are not repeats. */

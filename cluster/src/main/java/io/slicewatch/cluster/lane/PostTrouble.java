@@ -32,11 +32,15 @@ final class PostTrouble {
   /** Trouble is extended by this much more, so that it is logged at most once a second. */
   private static final long STEP_NS = Duration.ofSeconds(1).toNanos();
 
+  /** A client with a backlog posts it within this time of its last answer. */
+  private static final long NEXT_POST_NS = Duration.ofSeconds(1).toNanos();
+
   private final ClusterClock clock;
   private final EntryDraft draft;
   private final SourceGaps gaps;
   private final PostedTypes types;
   private long lastPostNs;
+  private long nextPostDueNs;
 
   PostTrouble(ClusterClock clock, EntryDraft draft, SourceGaps gaps, PostedTypes types) {
     this.clock = clock;
@@ -55,6 +59,8 @@ final class PostTrouble {
     }
     if (isGap) {
       logGap(posts.fromNs(), Math.min(untilNs, clock.nowNs()), untilNs + STEP_NS);
+    } else {
+      nextPostDueNs = Math.max(nextPostDueNs, posts.untilNs() + NEXT_POST_NS);
     }
   }
 
@@ -87,13 +93,30 @@ final class PostTrouble {
     }
   }
 
-  /** A post has come, which may be a retry whether or not it is accepted. */
-  void postArrived(Post.Arrival arrival) {
-    lastPostNs = Math.max(lastPostNs, arrival.readNs() + arrival.errorNs());
+  /** A post had come by this time, which may be a retry whether or not it is accepted. */
+  void postArrived(long arrivalNs) {
+    lastPostNs = Math.max(lastPostNs, arrivalNs);
     if (lasts()) {
       extend(trouble().sinceNs(), 0, true);
       logGap();
     }
+  }
+
+  /** A node tells of its last post with every promise, however long ago that came. */
+  void lastPostWas(long arrivalNs) {
+    if (arrivalNs > lastPostNs && arrivalNs >= trouble().sinceNs()) {
+      postArrived(arrivalNs);
+    }
+    lastPostNs = Math.max(lastPostNs, arrivalNs);
+  }
+
+  /**
+   * Takes the nodes' promise, and gives how far posts may be judged. A client that had a slow
+   * answer may have kept events back, so the stretch is judged only once it has had time to post.
+   */
+  long hold(long promiseNs) {
+    boolean waits = promiseNs < nextPostDueNs && lasts() && !trouble().isGap();
+    return waits ? Math.min(promiseNs, trouble().sinceNs() - 1) : promiseNs;
   }
 
   /** Call this with each next frontier, so that none passes the trouble before its gap is there. */

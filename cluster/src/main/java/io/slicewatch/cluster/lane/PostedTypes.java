@@ -21,11 +21,12 @@ final class PostedTypes {
   }
 
   void add(Collection<String> types) {
-    long nowNs = clock.nowNs();
-    for (String type : types) {
-      if (nowNs - draft.state().postedNs().getOrDefault(type, 0L) > NOTED_EVERY_NS) {
-        draft.note(new Note.Posted(type, nowNs));
-      }
+    types.forEach(type -> add(type, clock.nowNs()));
+  }
+
+  void add(String type, long postedNs) {
+    if (postedNs - draft.state().postedNs().getOrDefault(type, 0L) > NOTED_EVERY_NS) {
+      draft.note(new Note.Posted(type, postedNs));
     }
   }
 

@@ -5,6 +5,7 @@ import io.slicewatch.cluster.clock.ClockSnapshot;
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.cluster.map.StoredRecords;
 import io.slicewatch.cluster.runtime.Context;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -14,10 +15,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps on disk when a process that is not ready turned posts away, in case it never becomes ready.
  * It has no {@link PostDesk} and no cluster time, so the file has what its clocks read. The next
- * desk dates the stretch, and moves it to its {@link UnloggedPosts}.
+ * desk dates the stretch, and takes it among its {@link UnloggedPosts}.
  */
 public final class UnreadyPosts {
   public static final String PATH = "kept-out-unready";
+
+  /** A saved stretch ends this far ahead, so that lasting trouble seldom needs a sync. */
+  private static final long AHEAD_NS = Duration.ofSeconds(4).toNanos();
 
   /** The stretch of one process, on its monotonic clock. */
   record OfProcess(long bootId, KeptOut posts, ClockSnapshot clocks) {
@@ -48,7 +52,7 @@ public final class UnreadyPosts {
     if (saved != null && saved.equals(posts.and(saved))) {
       return;
     }
-    KeptOut own = new KeptOut(posts.fromNs(), posts.untilNs() + UnloggedPosts.AHEAD_NS).and(saved);
+    KeptOut own = new KeptOut(posts.fromNs(), posts.untilNs() + AHEAD_NS).and(saved);
     saved = own;
     context
         .disk()

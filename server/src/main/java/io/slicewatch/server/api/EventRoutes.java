@@ -202,7 +202,6 @@ final class EventRoutes {
       throws Outdated {
     List<CompletableFuture<Message>> gaps = leaveGapsForOutspelt(call, options, rules);
     CompletableFuture<Message> reply = submit(post);
-    call.arrival().passedOn();
     Message answer = answerOf(reply);
     for (CompletableFuture<Message> gap : gaps) {
       // A 429 would say that nothing was taken.
@@ -229,7 +228,7 @@ final class EventRoutes {
         change,
         again,
         null,
-        options.key() == null ? null : Post.hash(options.key()));
+        null);
   }
 
   CompletableFuture<Message> submit(PostDesk.Submit submit) {

@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * for. So the sweep waits for a post that is half sent, and after a moment tells of it as kept out.
  * A post that states its delay arrives with its last byte, unless the node stood still meanwhile.
  *
+ * <p>A client may keep its next events until it has its answer. So the sweep also waits until that
+ * is written, and tells of a post that took over a second, wherever in the node the time went.
+ *
  * <p>Times are {@link System#nanoTime}'s. Only the port's loop may call this class.
  */
 public final class Arrivals {
@@ -127,6 +130,7 @@ public final class Arrivals {
       if (isAwaited && awaitsUpload) {
         untoldNs = beganNs;
         uploading.add(this);
+        silentClients.posted(channel, types, readNs);
       }
       if (!isAwaited) {
         queued.remove(this);
@@ -162,11 +166,12 @@ public final class Arrivals {
     private final long readNs;
     private final long backlogEndNs;
     private final boolean isAwaited;
-    private volatile boolean passedOn;
+    private final List<String> types;
 
-    private Arrival(long earliestNs, long readNs, long backlogEndNs, boolean isAwaited) {
+    private Arrival(long earliestNs, long readNs, long backlogEndNs, Incoming post) {
       this.earliestNs = earliestNs;
-      this.isAwaited = isAwaited;
+      this.isAwaited = post.isAwaited;
+      this.types = post.types;
       this.readNs = readNs;
       this.backlogEndNs = backlogEndNs;
     }
@@ -178,11 +183,6 @@ public final class Arrivals {
 
     public long readNs() {
       return readNs;
-    }
-
-    /** Another part of the node answers for the post from now on. */
-    public void passedOn() {
-      passedOn = true;
     }
 
     /** Waits until the client's next post could not be taken for one that sat in the same stall. */
@@ -199,6 +199,7 @@ public final class Arrivals {
   private final Set<Incoming> queued = new HashSet<>();
   private final Set<Incoming> uploading = new HashSet<>();
   private final KernelWaits kernel = new KernelWaits();
+  private final SilentClients silentClients = new SilentClients(kernel::unansweredNs, this::keptWaiting);
   private final Set<Arrival> unanswered = new HashSet<>();
   private long tickNs = System.nanoTime();
   private long tickBeforeNs = tickNs;
@@ -237,7 +238,7 @@ public final class Arrivals {
     long earliestNs =
         metStall ? earlier(post.chunkNs, later(post.beganNs, stallStartNs)) : post.chunkNs;
     earliestNs = uploading.contains(post) ? earlier(post.untoldNs, earliestNs) : earliestNs;
-    Arrival arrival = new Arrival(earliestNs, nowNs, backlogEndNs, post.isAwaited);
+    Arrival arrival = new Arrival(earliestNs, nowNs, backlogEndNs, post);
     unanswered.add(arrival);
     return arrival;
   }
@@ -260,14 +261,36 @@ public final class Arrivals {
 
   void answered(Arrival arrival, int status) {
     unanswered.remove(arrival);
-    if (arrival.isAwaited && !arrival.passedOn && (status == 429 || status == 503)) {
+    if (!arrival.isAwaited) {
+      return;
+    }
+    long nowNs = System.nanoTime();
+    boolean wasSlow = nowNs - arrival.earliestNs > Protocol.MAX_ERROR_NS;
+    if (status == 429 || status == 503) {
       keptOutSince(arrival.earliestNs);
+    } else if (wasSlow && arrival.types.isEmpty()) {
+      turnedAwayLately = new KeptOut(arrival.earliestNs, nowNs, true).and(turnedAwayLately);
+    } else if (wasSlow) {
+      keptWaiting(arrival.types, arrival.earliestNs, arrival.earliestNs);
     }
   }
 
+  /** One client has been held up, perhaps by itself. That is a gap for the types it may send. */
+  private void keptWaiting(List<String> types, long beganNs, long untoldNs) {
+    if (types.isEmpty()) {
+      keptOutSince(beganNs);
+      return;
+    }
+    long nowNs = System.nanoTime();
+    slowUploads.accept(new SlowUploads.Stretch(types, beganNs, untoldNs, nowNs));
+    // A node that is not ready yet has no desk to hear that.
+    turnedAwayEver = new KeptOut(beganNs, nowNs).and(turnedAwayEver);
+  }
+
   private void keptOutSince(long fromNs) {
-    turnedAwayLately = new KeptOut(fromNs, System.nanoTime()).and(turnedAwayLately);
-    turnedAwayEver = turnedAwayLately.and(turnedAwayEver);
+    KeptOut posts = new KeptOut(fromNs, System.nanoTime());
+    turnedAwayLately = posts.and(turnedAwayLately);
+    turnedAwayEver = posts.and(turnedAwayEver);
   }
 
   private static long earlier(long aNs, long bNs) {
@@ -307,9 +330,7 @@ public final class Arrivals {
     boolean holdsPost = !uploading.isEmpty();
     for (Incoming post : uploading) {
       if (!post.types.isEmpty() && nowNs - post.untoldNs >= STRETCH_NS) {
-        slowUploads.accept(new SlowUploads.Stretch(post.types, post.beganNs, post.untoldNs, nowNs));
-        // A node that is not ready yet has no desk to hear that.
-        turnedAwayEver = new KeptOut(post.beganNs, nowNs).and(turnedAwayEver);
+        keptWaiting(post.types, post.beganNs, post.untoldNs);
         post.untoldNs = nowNs;
       }
       if (nowNs - post.untoldNs < UPLOAD_PATIENCE_NS) {
@@ -319,11 +340,12 @@ public final class Arrivals {
       }
     }
     for (Arrival arrival : unanswered) {
-      if (arrival.isAwaited && !arrival.passedOn) {
+      if (arrival.isAwaited) {
         holdsPost = true;
         untilNs = earlier(untilNs, arrival.earliestNs);
       }
     }
+    untilNs = earlier(untilNs, silentClients.sweep(nowNs));
     listener.swept(new PostDesk.Swept(untilNs, holdsPost, turnedAwayLately, turnedAwayEver));
     turnedAwayLately = null;
   }

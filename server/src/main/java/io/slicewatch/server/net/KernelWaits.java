@@ -15,6 +15,17 @@ public final class KernelWaits {
   private final EpollTcpInfo tcpInfo = new EpollTcpInfo();
   private long tickMs = 10;
 
+  /** How long ago a peer was last heard, if it has left a probe or data unanswered, or else 0. */
+  public synchronized long unansweredNs(Channel channel) {
+    if (!(channel instanceof EpollSocketChannel socket) || !channel.isOpen()) {
+      return 0;
+    }
+    EpollTcpInfo info = socket.tcpInfo(tcpInfo);
+    return info.probes() == 0 && info.retransmits() == 0
+        ? 0
+        : MILLISECONDS.toNanos(Math.min(info.lastAckRecv(), info.lastDataRecv()));
+  }
+
   /** It is empty if the kernel cannot be asked. */
   public synchronized OptionalLong waitedNs(Channel channel) {
     if (!(channel instanceof EpollSocketChannel socket) || !channel.isOpen()) {

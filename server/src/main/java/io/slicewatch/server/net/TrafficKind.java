@@ -1,6 +1,5 @@
 package io.slicewatch.server.net;
 
-import io.slicewatch.cluster.lane.KeyClaims;
 import io.slicewatch.cluster.lane.LaneReach;
 import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.cluster.runtime.Address;
@@ -37,8 +36,6 @@ enum TrafficKind {
     } else if (envelope.message() instanceof PostDesk.Ask
         || envelope.message() instanceof PostDesk.Report
         || envelope.message() instanceof PostDesk.Logged
-        || envelope.message() instanceof KeyClaims.Claim
-        || envelope.message() instanceof KeyClaims.Ruling
         || envelope.message() instanceof LaneReach.Probe) {
       return LOG;
     }

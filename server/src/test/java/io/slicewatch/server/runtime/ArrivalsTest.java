@@ -108,7 +108,7 @@ class ArrivalsTest {
               });
 
       try (TestNode node = new TestNode(folder, 1, 0, port, null, List.of(events))) {
-        while (!node.hasTurnedAway) {
+        while (node.lately == null) {
           LockSupport.parkNanos(PAUSE_NS / 10);
         }
 
@@ -149,6 +149,42 @@ class ArrivalsTest {
       }
 
       assertThat(node.kept).isNotNull().matches(kept -> kept.fromNs() - beganNs < 0);
+    }
+  }
+
+  /** Its client may keep other events back meanwhile, whichever part of the node is slow. */
+  @Test
+  void aPostIsWaitedForUntilItsAnswerIsWrittenAndASlowOneIsTold() throws Exception {
+    try (TestNode node = start(null);
+        Socket client = node.connect()) {
+      send(client, POST);
+      long arrivedNs = arrivals.take().earliestNs();
+      long middleNs = pauseFromTheMiddle();
+      long sweptNs = node.sweptNs;
+      answers.release();
+      while (node.sweptNs - middleNs < 0) {
+        LockSupport.parkNanos(PAUSE_NS / 10);
+      }
+
+      assertThat(sweptNs - arrivedNs).isNotPositive();
+      assertThat(node.lately)
+          .isNotNull()
+          .matches(slow -> slow.fromNs() == arrivedNs && slow.wereOnlySlow());
+    }
+  }
+
+  @Test
+  void aClientThatIsOnlyIdleKeepsNothingOut() throws Exception {
+    try (TestNode node = start(null);
+        Socket client = node.connect()) {
+      answers.release();
+      send(client, POST);
+      long idleUntilNs = arrivals.take().readNs() + 5 * PAUSE_NS;
+      while (node.sweptNs - idleUntilNs < 0) {
+        LockSupport.parkNanos(PAUSE_NS / 10);
+      }
+
+      assertThat(node.kept).isNull();
     }
   }
 
@@ -269,7 +305,6 @@ class ArrivalsTest {
   }
 
   private Answer take(Call call) {
-    call.arrival().passedOn();
     arrivals.add(call.arrival());
     answers.acquireUninterruptibly();
     return Answer.json(Map.of());

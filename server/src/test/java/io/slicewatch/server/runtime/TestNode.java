@@ -42,7 +42,7 @@ final class TestNode implements AutoCloseable {
   /** Every post that had reached the port by then has been passed on. */
   volatile long sweptNs = System.nanoTime();
 
-  volatile boolean hasTurnedAway;
+  volatile @Nullable KeptOut lately;
   volatile @Nullable KeptOut kept;
 
   private final FileDisk disk;
@@ -80,7 +80,7 @@ final class TestNode implements AutoCloseable {
             swept -> {
               kept = swept.ever();
               if (swept.lately() != null) {
-                hasTurnedAway = true;
+                lately = swept.lately();
               }
               sweptNs = swept.untilNs();
             },

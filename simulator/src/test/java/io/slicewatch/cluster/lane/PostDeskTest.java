@@ -2,7 +2,6 @@ package io.slicewatch.cluster.lane;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.rules.RuleSet;
@@ -84,7 +83,7 @@ class PostDeskTest {
   }
 
   @Test
-  void andEveryLaneIsToldThatAPostWasTurnedAway() {
+  void andTheFirstLaneIsToldThatAPostWasTurnedAway() {
     answer(BUSY);
     answer(BUSY);
     Set<Address> told = new HashSet<>();
@@ -97,7 +96,7 @@ class PostDeskTest {
         });
     world.runFor(Duration.ofMillis(500));
 
-    assertThat(told).containsAll(cluster.map().lanes().stream().map(LogChain::primary).toList());
+    assertThat(told).containsExactly(cluster.map().lanes().getFirst().primary());
   }
 
   @Test

@@ -1,0 +1,114 @@
+package io.slicewatch.server.http;
+
+import io.netty.channel.Channel;
+import io.netty.channel.epoll.EpollChannelOption;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+
+/**
+ * Notices that a client which posts without times has been cut off, while its connection is open.
+ *
+ * <p>Such a client keeps its events until it reaches a node again, and they are then dated too
+ * late. Its posts cannot show that, since an idle client sends none either. But its host answers
+ * TCP's keep-alive probes. So the connection is probed every second, and posts count as kept out
+ * from its last answer until the next, until it is reset, or until the kernel gives it up.
+ *
+ * <p>Times are {@link System#nanoTime}'s. Only the port's loop may call this class.
+ */
+final class SilentClients {
+  private static final int PROBE_EVERY_S = 1;
+
+  /** The most that Linux allows. A host that is lost for good is a gap for about two minutes. */
+  private static final int MOST_PROBES = 127;
+
+  /** The first probe has had time to be answered, so the sweep waits. */
+  private static final long OVERDUE_NS = Duration.ofMillis(1200).toNanos();
+
+  /** So has the second: one lost packet makes no gap. */
+  private static final long SILENT_NS = Duration.ofMillis(2200).toNanos();
+
+  /** The kernel is asked this often about each connection. */
+  private static final long CHECK_EVERY_NS = Duration.ofMillis(200).toNanos();
+
+  /** The sweep waits for what is untold, but for limited types each telling is a gap. */
+  private static final long TELL_EVERY_NS = Duration.ofMillis(750).toNanos();
+
+  /** Hears that a client has been silent since {@code beganNs}. */
+  interface Listener {
+    /**
+     * @param types those that it may send, or none for all
+     * @param untoldNs where the part begins that has not been told before
+     */
+    void silent(List<String> types, long beganNs, long untoldNs);
+  }
+
+  private static final class Client {
+    List<String> types = List.of();
+    long checkAtNs;
+    boolean isOverdue;
+    boolean isTold;
+
+    // These count only while it is overdue.
+    long beganNs;
+    long untoldNs;
+  }
+
+  private final ToLongFunction<Channel> unansweredNs;
+  private final Listener listener;
+  private final Map<Channel, Client> clients = new HashMap<>();
+
+  /** {@code unansweredNs} tells how long ago a peer that owes an answer was heard, or else 0. */
+  SilentClients(ToLongFunction<Channel> unansweredNs, Listener listener) {
+    this.unansweredNs = unansweredNs;
+    this.listener = listener;
+  }
+
+  /** A post without times has begun on this connection, from a client that may send these types. */
+  void posted(Channel channel, List<String> types, long nowNs) {
+    clients.computeIfAbsent(channel, _ -> probe(channel, nowNs)).types = types;
+  }
+
+  private static Client probe(Channel channel, long nowNs) {
+    channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, PROBE_EVERY_S);
+    channel.config().setOption(EpollChannelOption.TCP_KEEPINTVL, PROBE_EVERY_S);
+    channel.config().setOption(EpollChannelOption.TCP_KEEPCNT, MOST_PROBES);
+    Client client = new Client();
+    client.checkAtNs = nowNs;
+    return client;
+  }
+
+  /** Tells of the silent ones, and gives the time from which some client may be, untold. */
+  long sweep(long nowNs) {
+    long untilNs = nowNs;
+    for (var all = clients.entrySet().iterator(); all.hasNext(); ) {
+      Map.Entry<Channel, Client> each = all.next();
+      Client client = each.getValue();
+      if (!each.getKey().isOpen()) {
+        all.remove();
+        check(client, 0, nowNs);
+      } else if (nowNs - client.checkAtNs >= 0) {
+        check(client, unansweredNs.applyAsLong(each.getKey()), nowNs);
+      }
+      untilNs = client.isOverdue && client.untoldNs - untilNs < 0 ? client.untoldNs : untilNs;
+    }
+    return untilNs;
+  }
+
+  private void check(Client client, long quietNs, long nowNs) {
+    boolean isOverdue = quietNs > OVERDUE_NS;
+    if (isOverdue && !client.isOverdue) {
+      client.beganNs = client.untoldNs = nowNs - quietNs;
+    }
+    boolean isSilent = quietNs > SILENT_NS;
+    if (isSilent ? nowNs - client.untoldNs >= TELL_EVERY_NS : client.isTold) {
+      listener.silent(client.types, client.beganNs, client.untoldNs);
+      client.untoldNs = nowNs;
+    }
+    client.isTold = isSilent;
+    client.isOverdue = isOverdue;
+    client.checkAtNs = nowNs + CHECK_EVERY_NS;
+  }
+}

@@ -1,0 +1,87 @@
+package io.slicewatch.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A connection whose host was last heard at time 0. The test stands for the kernel. */
+class SilentClientsTest {
+  private static final long MS = 1_000_000;
+  private static final List<String> TYPES = List.of("capture");
+
+  private record Told(long beganNs, long fromNs, long untilNs) {}
+
+  private final EmbeddedChannel channel = new EmbeddedChannel();
+  private final List<Told> told = new ArrayList<>();
+  private final SilentClients clients = new SilentClients(_ -> unansweredNs(), this::hear);
+  private boolean isCutOff;
+  private long nowNs;
+  private long sweptNs;
+
+  SilentClientsTest() {
+    clients.posted(channel, TYPES, 0);
+  }
+
+  @Test
+  void anIdleClientHoldsNothingUp() {
+    run(10_000);
+
+    assertThat(sweptNs).isEqualTo(nowNs);
+    assertThat(told).isEmpty();
+  }
+
+  @Test
+  void oneLostProbeIsWaitedForAndIsNoGap() {
+    isCutOff = true;
+    run(2000);
+    assertThat(sweptNs).isZero();
+    isCutOff = false;
+    run(400);
+
+    assertThat(sweptNs).isEqualTo(nowNs);
+    assertThat(told).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void silenceIsToldWithoutABreakUntilTheHostAnswersOrResets(boolean resets) {
+    isCutOff = true;
+    run(22_000);
+    long healedNs = nowNs;
+    assertThat(sweptNs).isEqualTo(told.getLast().untilNs).isGreaterThan(healedNs - 1000 * MS);
+    isCutOff = false;
+    if (resets) {
+      channel.finish();
+    }
+    run(5000);
+
+    long untilNs = 0;
+    for (Told stretch : told) {
+      assertThat(stretch).isEqualTo(new Told(0, untilNs, stretch.untilNs));
+      untilNs = stretch.untilNs;
+    }
+    assertThat(untilNs).isBetween(healedNs, healedNs + 200 * MS);
+    assertThat(sweptNs).isEqualTo(nowNs);
+  }
+
+  private long unansweredNs() {
+    return isCutOff && nowNs >= 1000 * MS ? nowNs : 0;
+  }
+
+  private void hear(List<String> types, long beganNs, long untoldNs) {
+    assertThat(types).isEqualTo(TYPES);
+    told.add(new Told(beganNs, untoldNs, nowNs));
+  }
+
+  private void run(int ms) {
+    for (int left = ms; left > 0; left -= 40) {
+      nowNs += 40 * MS;
+      sweptNs = clients.sweep(nowNs);
+    }
+  }
+}
