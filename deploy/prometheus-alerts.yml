@@ -37,7 +37,9 @@ groups:
         annotations:
           summary: "Some data has had fewer than two copies for 10 minutes."
       - alert: SlicewatchRuleStalled
-        expr: max by (cluster, namespace, job, rule) (slicewatch_rule_lag_seconds) > 60
+        expr: >-
+          max by (cluster, namespace, job, rule) (slicewatch_rule_lag_seconds)
+          - max by (cluster, namespace, job, rule) (slicewatch_rule_stated_delay_seconds) > 60
         for: 1m
         labels: {severity: page}
         annotations:

@@ -573,6 +573,7 @@ final class LanePrimary implements ClientListener {
         refused,
         heldBackFrames,
         LaneStatus.describeSources(state, watch, allSources),
-        feed.awaitsFinalize());
+        feed.awaitsFinalize(),
+        senderDelays.withRelays());
   }
 }

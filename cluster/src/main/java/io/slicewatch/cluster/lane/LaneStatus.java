@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import tools.jackson.databind.annotation.JsonDeserialize;
@@ -21,7 +22,7 @@ import tools.jackson.databind.util.StdConverter;
  * A lane as its primary sees it. Counts by type and of frames start again with each primary.
  *
  * @param waitsForNewcomers whether the frontier stands still after an outage
- * @param overdueNodes those that lately had posts and have not accounted for them, which is a gap
+ * @param overdueNodes those that have not accounted for their posts, which is a gap
  * @param standbyConnections how many of the connections have another one waiting at the backup
  * @param isReadyToHandOver whether that is nearly all of them, or no more are to be expected
  * @param acceptedByType has every type that a source declares, whether or not a rule uses it
@@ -31,6 +32,7 @@ import tools.jackson.databind.util.StdConverter;
  * @param sources the least promise first, and unless all were asked for, only {@link #MAX_SOURCES}
  *     and those that show more types
  * @param awaitsFinalize whether it has an entry that it can send only at the next level
+ * @param statedDelayNsByType how long senders and relayed logs say that they may hold events
  */
 public record LaneStatus(
     int lane,
@@ -49,9 +51,15 @@ public record LaneStatus(
     long heldBackFrames,
     @JsonSerialize(converter = Packing.class) @JsonDeserialize(converter = Unpacking.class)
         List<SourceStatus> sources,
-    boolean awaitsFinalize)
+    boolean awaitsFinalize,
+    Map<String, Long> statedDelayNsByType)
     implements Message {
   public static final int MAX_SOURCES = 200;
+
+  /** A lane of release 0.3.0 tells of no delays. */
+  public LaneStatus {
+    statedDelayNsByType = Objects.requireNonNullElse(statedDelayNsByType, Map.of());
+  }
 
   /** Why a lane is refusing its newest events for now. */
   public enum Pressure {

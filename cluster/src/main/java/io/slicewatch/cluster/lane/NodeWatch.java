@@ -25,8 +25,11 @@ import org.jspecify.annotations.Nullable;
  * holder's clients may know no other node, so its death counts as silence.
  */
 final class NodeWatch {
-  /** A node that leaves a question unanswered for this long may be keeping posts out. */
-  private static final long SILENCE_NS = Duration.ofSeconds(1).toNanos();
+  /** A node that has not been heard for this long may be keeping posts out. */
+  private static final long SILENCE_NS = Duration.ofMillis(1200).toNanos();
+
+  /** It must also have left a question unanswered for this long, as the lane may have stalled. */
+  private static final long UNANSWERED_NS = Duration.ofMillis(800).toNanos();
 
   /** A process that is found gone any later after a question may have hung before it ended. */
   private static final long PROMPT_END_NS = Duration.ofMillis(500).toNanos();
@@ -34,7 +37,7 @@ final class NodeWatch {
   private static final long NO_QUESTION = Long.MAX_VALUE;
 
   /** One process of a node. */
-  private static final class Watched {
+  private final class Watched {
     final long bootId;
 
     /** The last promise of the node's earlier processes, or 0 if that is not known. */
@@ -45,6 +48,7 @@ final class NodeWatch {
 
     long promiseNs;
     long errorNs;
+    long heardNs = clock.nowNs();
 
     /** When the oldest question that it has not answered was sent. */
     long askedNs = NO_QUESTION;
@@ -145,6 +149,7 @@ final class NodeWatch {
     }
     process.promiseNs = report.doneNs();
     process.errorNs = report.errorNs();
+    process.heardNs = clock.nowNs();
     process.askedNs = NO_QUESTION;
     watched.put(node, process);
     forgetEnd(map, node);
@@ -215,7 +220,7 @@ final class NodeWatch {
   }
 
   private boolean isSilent(Watched process) {
-    return waitedNs(process) > SILENCE_NS;
+    return clock.nowNs() - process.heardNs > SILENCE_NS && waitedNs(process) > UNANSWERED_NS;
   }
 
   private long waitedNs(Watched process) {

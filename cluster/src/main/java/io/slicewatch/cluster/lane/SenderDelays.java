@@ -83,6 +83,17 @@ final class SenderDelays {
         .collect(Collectors.toMap(type -> type, types::delayNs));
   }
 
+  /** The same, with the delays of the relayed logs that are waited for. */
+  Map<String, Long> withRelays() {
+    Map<String, Long> all = new HashMap<>(inForce());
+    for (Source source : draft.state().sources()) {
+      if (source.holdsFrontier && source.usualLagNs > 0) {
+        source.awaitedTypes().forEach(type -> all.merge(type, source.usualLagNs, Math::max));
+      }
+    }
+    return all;
+  }
+
   private boolean hasRoomFor(String type) {
     Map<String, Long> postedNs = draft.state().postedNs();
     return postedNs.size() < PostIntake.MAX_AWAITED_NAMES

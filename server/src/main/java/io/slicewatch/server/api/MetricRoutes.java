@@ -253,6 +253,12 @@ final class MetricRoutes {
         "rule_lag_seconds",
         "How far behind the cluster's time a rule has been judged, at worst.",
         lag);
+    Samples stated = new Samples();
+    StatedDelays.of(survey).msByRule().forEach((rule, ms) -> stated.add(ms / 1000.0, "rule", rule));
+    out.gauge(
+        "rule_stated_delay_seconds",
+        "How long a rule waits on purpose, for the senders that this node's lanes know.",
+        stated);
     out.gauge("rule_instances", "A rule's live instances in this node's copies.", instances);
     out.gauge("rule_steps_per_second", "A rule's work in this node's copies.", steps);
     out.gauge("rule_over_share", "1 while a rule has more work than its share of a copy.", storms);

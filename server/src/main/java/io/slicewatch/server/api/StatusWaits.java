@@ -67,12 +67,13 @@ final class StatusWaits {
     survey.map().shards().forEach(copy -> addShard(waits, copy, survey));
     survey.map().lanes().forEach(lane -> addLane(waits, lane, survey));
     sources.stream().limit(MAX_SOURCES).forEach(source -> addSource(waits, source));
+    StatedDelays delays = StatedDelays.of(survey);
     if (waits.isEmpty()
         || survey.lanes().values().stream()
             .anyMatch(lane -> lane.pressure() == LaneStatus.Pressure.SHARDS)) {
-      addLag(waits, survey);
+      addLag(waits, survey, delays);
     }
-    rules.forEach(rule -> addRule(waits, rule, survey));
+    rules.forEach(rule -> addRule(waits, rule, survey, delays));
     if (!waits.isEmpty() && !survey.refusers().isEmpty()) {
       waits.replaceAll(wait ->
           Collections.disjoint(wait.nodes(), survey.refusers())
@@ -241,10 +242,10 @@ final class StatusWaits {
   }
 
   /** Checking can fall behind for reasons that no other wait knows of. */
-  private static void addLag(List<Wait> waits, Survey survey) {
+  private static void addLag(List<Wait> waits, Survey survey, StatedDelays delays) {
     ShardCopy slowest = survey.slowestCopy().orElse(null);
-    Long lagMs = slowest == null ? null : survey.lagMs(slowest);
-    if (slowest != null && lagMs != null && lagMs > NANOSECONDS.toMillis(NOTABLE_NS)) {
+    long lagMs = unstatedLagMs(survey, delays);
+    if (slowest != null && lagMs > NANOSECONDS.toMillis(NOTABLE_NS)) {
       ShardStatus shard = survey.shards().get(slowest.id());
       String outlook =
           shard == null || shard.speed() < LEAST_GAINING_SPEED
@@ -257,7 +258,16 @@ final class StatusWaits {
     }
   }
 
-  private static void addRule(List<Wait> waits, RuleView rule, Survey survey) {
+  /** How much further behind the slowest range is than its senders' delays explain. */
+  private static long unstatedLagMs(Survey survey, StatedDelays delays) {
+    return survey
+        .slowestCopy()
+        .map(survey::lagMs)
+        .map(lagMs -> lagMs - delays.leastMs(survey.map().inForce().suspended().keySet()))
+        .orElse(0L);
+  }
+
+  private static void addRule(List<Wait> waits, RuleView rule, Survey survey, StatedDelays delays) {
     String reason = null;
     String command = "slicewatch rules suspend " + rule.name();
     if (rule.suspended() != null) {
@@ -265,7 +275,7 @@ final class StatusWaits {
       command = "slicewatch rules resume " + rule.name();
     } else if (RuleView.OWN_WORK.equals(rule.waitsFor())
         && rule.lagMs() != null
-        && rule.lagMs() - survey.slowestCopy().map(survey::lagMs).orElse(0L)
+        && rule.lagMs() - delays.ofRuleMs(rule.name()) - unstatedLagMs(survey, delays)
             > NANOSECONDS.toMillis(NOTABLE_NS)) {
       reason = "is " + rule.lagMs() / 1000 + " s behind, with more work than a rule's share";
     }
@@ -322,8 +332,8 @@ final class StatusWaits {
     }
     for (int node : lane == null ? List.<Integer>of() : lane.overdueNodes()) {
       String posts =
-          "lane %d has a gap for posted types until node %d accounts for its posts"
-              .formatted(chain.id(), node);
+          "posted types have a gap until node %d accounts for its posts. If it is lost for good, drain it"
+              .formatted(node);
       waits.add(Wait.onNodes(posts, List.of(node), "slicewatch gaps dismiss --all"));
     }
   }

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.shard.ShardStatus;
 import io.slicewatch.cluster.shard.ShardStatus.RuleStatus;
+import io.slicewatch.rules.RuleSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What {@code status} makes of how far rules have been judged. */
@@ -25,6 +28,24 @@ class ReportedLagsTest {
   void aShardThatHasJudgedNothingHasNoLag() {
     assertThat(Survey.leadingLagMs(shardAt(0), NOW_NS + MS)).isNull();
     assertThat(Survey.leadingLagMs(shardAt(NOW_NS - 900 * MS), NOW_NS + MS)).isEqualTo(900);
+  }
+
+  @Test
+  void aRuleMayLagByTheLongestDelayOfItsTypesInAnyLane() {
+    RuleSet rules =
+        RuleSet.compile(
+            """
+            event hold(id: key) event capture(id: key) event login(id: key)
+            rule settled per id { expect hold followed by capture within 5s }
+            rule once per id { expect login at most once in any 1h }
+            """);
+    StatedDelays delays =
+        StatedDelays.of(
+            Stream.of(Map.of("hold", 20_000 * MS), Map.of("hold", MS, "capture", 9000 * MS)), rules);
+
+    assertThat(delays.msByRule()).isEqualTo(Map.of("settled", 20_000L, "once", 0L));
+    assertThat(delays.leastMs(Set.of())).isZero();
+    assertThat(delays.leastMs(Set.of("once"))).isEqualTo(20_000);
   }
 
   private static ShardStatus shardAt(long cutNs) {
