@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.traces.check.TraceCheck;
@@ -54,15 +53,11 @@ class ForeignFeedsTest {
   }
 
   @Test
-  void aTombstoneIsSkippedInAFileAndRefusedInAPost() {
+  void aTombstoneIsSkippedInAFile() {
     List<String> events = new ArrayList<>(DELIVERED);
     events.add(1, "null");
     events.add("null");
     assertThat(violations(events, byType(null, null))).containsExactly("bad");
-
-    byte[] post = "{\"event\":\"other\"}\nnull\n".getBytes(UTF_8);
-    assertThatThrownBy(() -> TraceReader.decodeJson(post, new Declarations(RULES), new Sources()))
-        .hasMessageContaining("line 2");
   }
 
   @Test

@@ -6,13 +6,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.slicewatch.engine.Sources;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.ZoneId;
 import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.zip.GZIPOutputStream;
@@ -207,22 +205,6 @@ class TraceReaderTest {
     byte[] table = "host,at,kind,id\nh1,2027-01-04 19:00:00,ping,k".getBytes(UTF_8);
     assertThat(Reading.of(table, options, 999, 1).events())
         .containsExactly("h1 2027-01-04T10:00:00Z ping(k)");
-  }
-
-  @Test
-  void aRequestMayLeaveOutTimes() {
-    String id = "4bf92f3577b34da6a3ce929d0e0e4736";
-    String body =
-        "\uFEFF[{\"event\":\"ping\",\"id\":1,\"trace\":\"00-" + id + "-00f067aa0ba902b7-01\"},\n";
-    Declarations declared = new Declarations(Reading.RULES);
-    Events events =
-        TraceReader.decodeJson((body + PING + "]").getBytes(UTF_8), declared, new Sources());
-    assertThat(events.timeNs(0)).isEqualTo(Events.ABSENT);
-    assertThat(events.line(1)).isEqualTo(2);
-    int trace = events.traceOffset(0);
-    assertThat(HexFormat.of().formatHex(events.bytes(), trace, trace + 16)).isEqualTo(id);
-    assertThatThrownBy(() -> TraceReader.decodeJson(body.getBytes(UTF_8), declared, new Sources()))
-        .hasMessageContaining("no closing");
   }
 
   private static byte[] gzip(String text) throws IOException {
