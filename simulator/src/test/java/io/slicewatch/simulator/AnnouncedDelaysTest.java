@@ -3,6 +3,8 @@ package io.slicewatch.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.OperatorRequest;
+import io.slicewatch.cluster.lane.LaneMessage;
+import io.slicewatch.cluster.lane.LaneStatus;
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.cluster.runtime.Message;
@@ -50,6 +52,16 @@ class AnnouncedDelaysTest extends ClusterScenario {
       Posted batch = new Posted(RULES).line("shop" + shop, "hold", "a", timeNs, Post.ABSENT, false);
       assertThat(((Post.Taken) submit(batch.unnumbered(), 60_000)).refused()).isEmpty();
     }
+  }
+
+  @Test
+  void lanesTellOfTheDelaySoThatStatusCanAllowForIt() {
+    announce(60_000);
+
+    var lane = cluster.map().log(0).primary();
+    var status = operator.await(lane, new LaneMessage.Query(false), Duration.ofSeconds(1));
+    assertThat(((LaneStatus) status.orElseThrow()).statedDelayNsByType())
+        .hasEntrySatisfying("hold", ns -> assertThat(ns).isGreaterThanOrEqualTo(60_000 * MS));
   }
 
   @Test

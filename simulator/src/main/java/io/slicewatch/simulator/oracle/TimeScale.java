@@ -43,13 +43,14 @@ final class TimeScale {
 
   /**
    * Converts one end of a lost event's bounds. For a while after a guess, sources that have taken
-   * it and sources that have not are on different scales.
+   * it and sources that have not are on different scales. A newcomer has only the guess's.
    */
   long toClusterTime(TrueEvent lost, long endNs) {
     long guessedNs = nearest(aheadByGuess, lost.timeNs());
+    boolean isNewcomers = lost.timeNs() < history.firstContactNs(lost.emission().client());
     boolean readsTheGuess =
         aheadByGuess.floorKey(lost.timeNs()) != null
-            && Math.abs(lost.emission().readingNs() - lost.timeNs() - guessedNs) <= lost.widthNs();
+            && (isNewcomers || Math.abs(lost.emission().readingNs() - lost.timeNs() - guessedNs) <= lost.widthNs());
     return readsTheGuess ? endNs + guessedNs : toClusterTime(endNs);
   }
 
