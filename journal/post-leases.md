@@ -81,3 +81,4 @@ A time from the future moves no other event. Its own event is a gap, between its
 ## Since
 
 [N2410](bugs/N2410-posts-without-times-during-fault.md) has lanes wait for every node for as long as a type counts as posted, and dates a post from its first byte again. [N2415](bugs/N2415-refused-posts-and-planned-restarts.md) ends a lease at a planned stop.
+[Nodes as sources](nodes-as-sources.md) makes every node's silence a lasting gap, and has one lane gather the reports.

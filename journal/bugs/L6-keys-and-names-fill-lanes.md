@@ -1,6 +1,6 @@
 # L6: keys, source names and lists of types filled lanes and shards
 
-State: partly fixed
+State: fixed
 
 **Found by** models, in reviews of the cluster's and the server's code and of what the docs admit. Each part was then reproduced on real processes or in a unit test.
 
@@ -33,21 +33,15 @@ twice on a primary. Emitters past a lane's first million are named in every batc
 
 It got 200, not 422, since the first source chooses the lane and is part of the receipt.
 
-**Fix.** The node first claims the key in a lane that the key chooses (`KeyClaims`). If another source has it, the post is marked, and its own lane takes it only as a repeat.
-Receipts are as they were, so no retry can count twice or be refused for this. The claim is answered before it is committed. A node waits 0.3 s for the answer, and then stops waiting for that lane until it answers in time, or for 5 s after its last miss.
+**The first fix** claimed the key in a lane that the key chose, before the post went to its own. That cost a round trip for each keyed post, and 1.5 MiB in each lane's head. The answer was still 200 if that lane was silent, applied backpressure or had just failed over.
 
 | Way | Why not |
 |---|---|
 | Choose the post's lane by the key | A refused post that is mended under a new key would reach another lane, and stay a gap. Receipts from before an upgrade would be out of reach, so a retry would count twice |
-| Keep the claim as a second receipt | It would halve the keys that a lane remembers |
 | Ask all other lanes for their receipts | A cluster may begin with 128, and two posts at once would both pass |
+| Answer 503 unless the claim is committed | Each keyed post waits for two commits in turn, and one lane's fault refuses every source's posts. Only a client that reuses keys gains |
 
-**Tests.** `KeyClaimsTest` and `RefusedPostsTest.anIdempotencyKeyIsNotGoodForAnotherSource`. The first replaces a case of `RetriesTest`, which had one lane and no node.
+**Fix.** Each source has its own keys, which is what the receipts always meant. The same key under another first source is a new post, at all times, so its 200 is true. A retry has the same body, and so the same first source. Two services that both count their keys from 1 no longer refuse each other's posts.
+The claims are deleted. A lane still answers those of a 0.3.0 node, which would otherwise wait 0.3 s.
 
-**Cost.** One more round trip for each keyed post, and a scan of up to 1 MiB in the key's lane. Up to 1.5 MiB in each lane's head and state. Two sources that chose the same keys now get 422.
-
-**Left.** The answer is still 200 if the key's lane was silent or applied backpressure at either use, or failed over within about 0.1 s of the first. Both bodies are then applied once, so nothing is lost or doubled: each source has its own receipt, a retry finds that whatever the claim says, and no change of rules alters a body's first source.
-A node that cannot reach that lane cannot know, and refusing instead would let one lane's fault refuse every source's posts. `KeyClaimsTest.aKeyIsGoodForOneBodyEvenWhileItsLaneIsSilent` is expected to fail.
-
-**Why it stays.** Take two runs in which the key's lane and another are cut off. In one, that other lane took the key under another source just before. The node and the post's own lane get the same messages in both, so they must accept both posts or refuse both.
-The only fix is therefore a 503 for every keyed post whose key's lane is silent, which `KeyClaimsTest.aSilentLaneRefusesNoPostOfAnotherAndDelaysOnlyTheFirst` forbids. Each such 503 is a `delayed` gap for clients that did nothing wrong, and only a client that reuses keys would gain. It was not built.
+**Tests.** `IdempotencyKeysTest`, and `RefusedPostsTest.eachSourceHasItsOwnIdempotencyKeys`. They replace tests that wanted 422 for another source.

@@ -1,6 +1,6 @@
 # N4081: a post without a time is blamed if it reached only a node that was long cut off, and that node is then lost
 
-State: open
+State: fixed
 
 **Found by** a model that checked the proof in [N2410](N2410-posts-without-times-during-fault.md) against the limit that rested on it.
 
@@ -8,8 +8,9 @@ State: open
 
 **Cause.** The gap for a silent node that has had no such posts lately ends 15 s after it is marked down.
 
-**Why it is no limit.** N2410 proves that a client which reached no node cannot be told from healthy traffic. Here the cluster knows that a member is missing, so it could go on doubting. That is a choice.
+**Fix.** Silence is not death, for a node as for any source. Its gap lasts until it returns, is drained, or an operator dismisses it, whether or not it has had posts. See [nodes as sources](../nodes-as-sources.md).
+[N2410](N2410-posts-without-times-during-fault.md)'s first design did the same, and was dropped for its cost. That traded a false violation for fewer suspects, which is the wrong way round.
 
-**Tried.** N2410's first design did so. The other nodes get the same bytes whether that member is dead or cut off. So every lost node then blinded the posted types until an operator drained it, and the design was dropped. A fix needs the sender's help, such as a time or a mark on a retry.
+**Cost.** A node that is lost for good, with its host, makes failures on posted types suspects until it is drained. `status` says so. A process that is told to stop, or that had no posts and whose host refuses connections, still makes no gap.
 
-**Test.** `PostLeasesTest.alsoIfItNeverReturns` is expected to fail.
+**Test.** `PostLeasesTest.alsoIfItNeverReturns`, which failed before. Three tests demanded that the gap end while the node was away, and now demand that it ends once the node is back.

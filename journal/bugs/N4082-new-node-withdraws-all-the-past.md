@@ -1,6 +1,6 @@
 # N4082: a new node that reboots before it is ready withdraws every violation on posted types
 
-State: open
+State: fixed
 
 **Found by** seed 8000000078 of the simulator, before those seeds had upgrades.
 
@@ -8,6 +8,11 @@ State: open
 
 **Cause.** It is the stated cost of the last fix of [N1241](N1241-unready-posts-dated-by-the-wall-clock.md). Of that boot, only a monotonic time and a wall clock are on disk. The first means nothing after a reboot, and the second may be wrong by any amount. So two runs in which that boot came a day apart can leave the same file, and nothing in it gives a start.
 
-That proves the limit for a node that heard nobody. But for a member with an emptied disk, the cluster knows when it last heard that member. And one that was admitted before it turned the post away could have been given a time with its admission. No fix was tried: it changes a message of the join, and helps only in that order.
+**Fix.** The node cannot date that boot, but the lane can: whatever a process tells of came after the last promise of the node's earlier processes. `NodeWatch` cuts the stretch there. For a node that ended without a gap, that promise is in the lane's log at level 3, so it outlives a failover.
+The same bound applies to a node that comes back on an old copy of its folder, whose saved time may be days old.
 
-**Test.** `PostLeasesTest.butItLeavesAViolationFromBeforeItsDiskWasEmptied` is expected to fail.
+A node that never gave a promise was no part of the cluster. An undated stretch of its own starts when the lane began to wait for it.
+
+**Test.** `PostLeasesTest.butItLeavesAViolationFromBeforeItsDiskWasEmptied`, which failed before, and `orFromBeforeItWasSeenToEnd`. `norDoesItOnANodeThatNeverHadTheTime` still finds the post in the gap.
+
+**Left.** A post that a node turned away before it had ever joined, in a boot that nothing dates, is in no gap. Its client reached no part of the cluster.

@@ -32,3 +32,13 @@ tests:
       - {series: 'slicewatch_rule_suspended{job="s", namespace="well", rule="r"}', values: "0x9"}
     promql_expr_test:
       - {expr: 'count by (namespace) (ALERTS{alertname="SlicewatchRuleSuspended"})', eval_time: 5m, exp_samples: [{labels: '{namespace="ill"}', value: 1}]}
+  # Two rules are 5 minutes behind, and the senders of one have said that they would be.
+  - interval: 1m
+    input_series:
+      - {series: 'slicewatch_rule_lag_seconds{job="s", instance="a", rule="batched"}', values: "301x9"}
+      - {series: 'slicewatch_rule_lag_seconds{job="s", instance="a", rule="stalled"}', values: "301x9"}
+      - {series: 'slicewatch_rule_stated_delay_seconds{job="s", instance="a", rule="batched"}', values: "0x9"}
+      - {series: 'slicewatch_rule_stated_delay_seconds{job="s", instance="b", rule="batched"}', values: "300x9"}
+      - {series: 'slicewatch_rule_stated_delay_seconds{job="s", instance="a", rule="stalled"}', values: "0x9"}
+    promql_expr_test:
+      - {expr: 'count by (rule) (ALERTS{alertname="SlicewatchRuleStalled"})', eval_time: 5m, exp_samples: [{labels: '{rule="stalled"}', value: 1}]}
