@@ -78,6 +78,21 @@ class OwnTimesOverHttpTest {
     post("max_delay_ms=600000", line("scan", "a", scanned));
   }
 
+  /** It has a cluster of its own, whose only rule stands still for the delay. */
+  @Test
+  void aStatedDelayIsNoTrouble() throws IOException {
+    try (ScratchCluster own = new ScratchCluster(2, LocalCluster.freePorts(2))) {
+      String node = own.cluster().endpoints().getFirst();
+      new ClusterClient(List.of(node), null).applyRules(Map.of("all.rules", RULES), true, false);
+      Described http = new Described(node);
+      assertThat(http.post("/v1/events?max_delay_ms=600000&types=lock", "").status()).isEqualTo(200);
+
+      eventually(
+          () -> http.get("/v1/status").json(),
+          status -> status.path("lag_ms").asLong() > 12_000 && status.path("waits").isEmpty());
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({
     "max_delay_ms=900001, from 0 to 900000",

@@ -68,16 +68,19 @@ final class SilentClients {
 
   /** A post without times has begun on this connection, from a client that may send these types. */
   void posted(Channel channel, List<String> types, long nowNs) {
-    clients.computeIfAbsent(channel, _ -> probe(channel, nowNs)).types = types;
+    if (channel.isOpen()) {
+      Client client = clients.computeIfAbsent(channel, SilentClients::probe);
+      client.types = types;
+      // A busy connection costs no system calls.
+      client.checkAtNs = client.isOverdue ? nowNs : nowNs + OVERDUE_NS;
+    }
   }
 
-  private static Client probe(Channel channel, long nowNs) {
+  private static Client probe(Channel channel) {
     channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, PROBE_EVERY_S);
     channel.config().setOption(EpollChannelOption.TCP_KEEPINTVL, PROBE_EVERY_S);
     channel.config().setOption(EpollChannelOption.TCP_KEEPCNT, MOST_PROBES);
-    Client client = new Client();
-    client.checkAtNs = nowNs;
-    return client;
+    return new Client();
   }
 
   /** Tells of the silent ones, and gives the time from which some client may be, untold. */
