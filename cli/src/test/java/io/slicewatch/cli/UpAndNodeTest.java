@@ -346,10 +346,11 @@ class UpAndNodeTest {
   void aReplacedMachineStaysOutAlsoWhileItsSuccessorRestarts() throws IOException {
     int port = LocalCluster.freePorts(4);
     Process successor = replaceTheThirdOfThreeNodes(port);
-    successor.destroyForcibly().onExit().join();
     String[] elsewhere = {
       "node", "--data", folder.resolve("old").toString(), "--port=" + (port + 3)
     };
+    assertRefused(slicewatch(elsewhere), "has replaced this one");
+    successor.destroyForcibly().onExit().join();
 
     assertRefused(slicewatch(elsewhere), "has replaced this one");
     stop();
@@ -532,6 +533,8 @@ class UpAndNodeTest {
     awaitMembers(client, first, 2);
     Process old = startNode("old", port + 2, "--join=" + first);
     awaitMembers(client, first, 3);
+    File storedMaps = folder.resolve("old/state/controller").toFile();
+    eventually(() -> hasCheckpoint(storedMaps), isStored -> isStored);
     old.destroyForcibly().onExit().join();
     Process successor = startNode("successor", port + 2, "--join=" + first);
     eventually(client::status, status -> status.at("/nodes/2/pid").asLong(0) == successor.pid());

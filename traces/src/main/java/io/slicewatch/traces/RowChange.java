@@ -260,4 +260,17 @@ public final class RowChange {
   ObjectNode source() {
     return source;
   }
+
+  /**
+   * A number that rises along the changes of one time, and that a change keeps when it is sent
+   * again.
+   */
+  public long rank() {
+    if (isOfPostgres()) {
+      return source.path("lsn").asLong(0);
+    }
+    long inBinlog = (source.path("pos").asLong(0) << 24) + source.path("row").asLong(0);
+    long inTransaction = envelope.path("transaction").path("total_order").asLong(0);
+    return inBinlog + (source.path("ord").asLong(0) << 24) + inTransaction;
+  }
 }
