@@ -85,7 +85,8 @@ class OwnTimesOverHttpTest {
       String node = own.cluster().endpoints().getFirst();
       new ClusterClient(List.of(node), null).applyRules(Map.of("all.rules", RULES), true, false);
       Described http = new Described(node);
-      assertThat(http.post("/v1/events?max_delay_ms=600000&types=lock", "").status()).isEqualTo(200);
+      assertThat(http.post("/v1/events?max_delay_ms=600000&types=lock", "").status())
+          .isEqualTo(200);
 
       eventually(
           () -> http.get("/v1/status").json(),

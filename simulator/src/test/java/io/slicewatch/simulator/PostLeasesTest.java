@@ -6,8 +6,8 @@ import io.slicewatch.cluster.control.OperatorReply;
 import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.lane.KeptOut;
 import io.slicewatch.cluster.lane.LaneMessage;
-import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.cluster.lane.LaneReach;
+import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.cluster.lane.PostWatermark;
 import io.slicewatch.cluster.runtime.Address;
@@ -323,7 +323,8 @@ class PostLeasesTest extends LeaseScenario {
 
   @ParameterizedTest
   @CsvSource({"true, true", "true, false", "false, true", "false, false"})
-  void aLostNodesGapOutlivesFailoversUntilItIsDrainedOrDismissed(boolean hasLease, boolean isDrained) {
+  void aLostNodesGapOutlivesFailoversUntilItIsDrainedOrDismissed(
+      boolean hasLease, boolean isDrained) {
     post(hasLease ? troubled : healthy, "charge", "second");
     run(1000);
     world.host(troubled).losePower();
@@ -578,7 +579,8 @@ class PostLeasesTest extends LeaseScenario {
     world
         .network()
         .addObserver((from, to, message) -> {
-          boolean isIdleProbe = message instanceof LaneReach.Probe && from.equals(PostDesk.address(troubled));
+          boolean isIdleProbe =
+              message instanceof LaneReach.Probe && from.equals(PostDesk.address(troubled));
           if (message instanceof PostDesk.Report || isIdleProbe) {
             reporters.add(from.node());
             lanes.add(to);

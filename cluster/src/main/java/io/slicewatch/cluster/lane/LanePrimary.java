@@ -240,8 +240,7 @@ final class LanePrimary implements ClientListener {
       case LaneMessage.Shed shed -> shedder.plan(shed);
       case PostDesk.Forward forward ->
           overtaking.ask(forward.post(), map, mayBeLate -> take(from, forward, mayBeLate));
-      case KeyClaims.Claim claim ->
-          context.send(from, new KeyClaims.Ruling(claim.id(), false));
+      case KeyClaims.Claim claim -> context.send(from, new KeyClaims.Ruling(claim.id(), false));
       case LaneMessage.Past past -> overtaking.heard(past);
       case LaneReach.Probe probe -> afterCommit(() -> context.send(from, probe), false);
       case Post.Expect expect -> {

@@ -419,7 +419,8 @@ final class LaneState implements RecordSink {
       case Note.Posted posted -> postedNs.put(posted.type(), posted.atNs());
       case Note.Lease over when over.bootId() == Member.NO_BOOT -> leases.remove(over.node());
       case Note.Lease lease -> leases.put(lease.node(), lease.bootId());
-      case Note.NodeEnded back when back.bootId() == Member.NO_BOOT -> endedNodes.remove(back.node());
+      case Note.NodeEnded back when back.bootId() == Member.NO_BOOT ->
+          endedNodes.remove(back.node());
       case Note.NodeEnded end -> endedNodes.put(end.node(), end);
       case Note.SenderDelay none when none.delayNs() == 0 -> senderDelays.remove(none.type());
       case Note.SenderDelay delay -> senderDelays.put(delay.type(), delay);

@@ -125,7 +125,12 @@ public final class PostDesk implements Actor {
    * @param lastPostNs when its last post without times had come, or 0
    */
   public record Report(
-      long bootId, long doneNs, long errorNs, boolean hasLease, @Nullable KeptOut keptOut, long lastPostNs)
+      long bootId,
+      long doneNs,
+      long errorNs,
+      boolean hasLease,
+      @Nullable KeptOut keptOut,
+      long lastPostNs)
       implements LaneMessage {}
 
   /** A lane has committed its gap for these posts. */
@@ -530,6 +535,11 @@ public final class PostDesk implements Actor {
     doneNs = Math.min(doneNs - errorNs, oldestOpenNs());
     boolean isWatcher = watchers().stream().anyMatch(each -> each.id() == lane);
     return new Report(
-        services.bootId(), doneNs - 1, errorNs, hasLease() && isWatcher, unlogged.of(lane), lastPostNs);
+        services.bootId(),
+        doneNs - 1,
+        errorNs,
+        hasLease() && isWatcher,
+        unlogged.of(lane),
+        lastPostNs);
   }
 }

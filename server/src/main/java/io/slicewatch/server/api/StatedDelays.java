@@ -2,8 +2,8 @@ package io.slicewatch.server.api;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.ast.Rule;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;

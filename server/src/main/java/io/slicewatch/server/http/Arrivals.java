@@ -199,7 +199,8 @@ public final class Arrivals {
   private final Set<Incoming> queued = new HashSet<>();
   private final Set<Incoming> uploading = new HashSet<>();
   private final KernelWaits kernel = new KernelWaits();
-  private final SilentClients silentClients = new SilentClients(kernel::unansweredNs, this::keptWaiting);
+  private final SilentClients silentClients =
+      new SilentClients(kernel::unansweredNs, this::keptWaiting);
   private final Set<Arrival> unanswered = new HashSet<>();
   private long tickNs = System.nanoTime();
   private long tickBeforeNs = tickNs;

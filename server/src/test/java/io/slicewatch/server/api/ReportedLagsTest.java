@@ -41,7 +41,8 @@ class ReportedLagsTest {
             """);
     StatedDelays delays =
         StatedDelays.of(
-            Stream.of(Map.of("hold", 20_000 * MS), Map.of("hold", MS, "capture", 9000 * MS)), rules);
+            Stream.of(Map.of("hold", 20_000 * MS), Map.of("hold", MS, "capture", 9000 * MS)),
+            rules);
 
     assertThat(delays.msByRule()).isEqualTo(Map.of("settled", 20_000L, "once", 0L));
     assertThat(delays.leastMs(Set.of())).isZero();

@@ -79,7 +79,9 @@ class IdempotencyKeysTest {
   @Test
   void aKeyIsGoodForOneBodyEvenWhileAnotherLaneIsSilent() {
     var primary = cluster.map().lanes().getFirst().primary();
-    world.network().setFilter((from, to, _) -> from.equals(PostDesk.address(node.id())) && to.equals(primary));
+    world
+        .network()
+        .setFilter((from, to, _) -> from.equals(PostDesk.address(node.id())) && to.equals(primary));
     long startNs = world.trueTimeNs();
 
     assertThat(repeated(post(sourceIn(1, 0), BODY))).isZero();
@@ -97,7 +99,8 @@ class IdempotencyKeysTest {
   }
 
   private static boolean isReuse(Message answer) {
-    return answer instanceof Post.Conflict conflict && conflict.cause() == Post.Conflict.Cause.KEY_REUSED;
+    return answer instanceof Post.Conflict conflict
+        && conflict.cause() == Post.Conflict.Cause.KEY_REUSED;
   }
 
   private String sourceIn(int lane, int index) {
