@@ -12,7 +12,7 @@ There was a second fault. A slow answer is a gap only if another post follows, b
 
 **Fix.** The port times a post from its arrival until its answer is written, and the node promises nothing past it meanwhile. After a slow answer, the lane waits a second for the next post before it judges that stretch.
 
-**Test.** `ArrivalsTest.aPostIsWaitedForUntilItsAnswerIsWrittenAndASlowOneIsTold`, and `PostLeasesTest.aCaptureThatWaitsBehindASlowAnswerIsNeverBlamed`.
+**Test.** `ArrivalsTest.aPostIsWaitedForUntilItsAnswerIsWrittenAndASlowOneIsTold`, and `PostWatermarkTest.aCaptureThatWaitsBehindASlowAnswerIsNeverBlamed`.
 
 **Cost.** After a slow answer that no post follows, alerts on posted types come a second later. An `after` that is nearly a second ahead makes its own answer slow.
 

@@ -76,6 +76,13 @@ abstract class LeaseScenario extends ClusterScenario {
     assertThat(submit(node, type, key, 0)).isInstanceOf(Post.Taken.class);
   }
 
+  void postHolds(int from, int until) {
+    for (int i = from; i < until; i++) {
+      post(healthy, "hold", "k" + i);
+      run(100);
+    }
+  }
+
   Message submit(int node, String type, String key, int waitedMs) {
     long nowNs = world.host(node).monotonicNs();
     Post post = new Posted(RULES).event("shop", type, key).unnumbered();

@@ -36,9 +36,10 @@ final class SilentClients {
   /** The sweep waits for what is untold, but for limited types each telling is a gap. */
   private static final long TELL_EVERY_NS = Duration.ofMillis(750).toNanos();
 
-  /** Hears that a client has been silent since {@code beganNs}. */
   interface Listener {
     /**
+     * A client has been silent since {@code beganNs}.
+     *
      * @param types those that it may send, or none for all
      * @param untoldNs where the part begins that has not been told before
      */

@@ -1,0 +1,99 @@
+package io.slicewatch.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.cluster.control.OperatorReply;
+import io.slicewatch.cluster.control.OperatorRequest;
+import io.slicewatch.cluster.lane.KeptOut;
+import io.slicewatch.cluster.lane.LaneMessage;
+import io.slicewatch.cluster.lane.LaneReach;
+import io.slicewatch.cluster.lane.Post;
+import io.slicewatch.cluster.lane.PostDesk;
+import io.slicewatch.cluster.lane.PostWatermark;
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.gaps.Gap;
+import io.slicewatch.simulator.cluster.FakePort;
+import io.slicewatch.simulator.world.FakeDisk;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** How the promises of nodes reach the lanes, and hold the posted types back. */
+class PostWatermarkTest extends LeaseScenario {
+  @Test
+  void everyNodeReportsToOneLaneAlone() {
+    Set<Integer> reporters = new HashSet<>();
+    Set<Address> lanes = new HashSet<>();
+    world
+        .network()
+        .addObserver((from, to, message) -> {
+          boolean isIdleProbe =
+              message instanceof LaneReach.Probe && from.equals(PostDesk.address(troubled));
+          if (message instanceof PostDesk.Report || isIdleProbe) {
+            reporters.add(from.node());
+            lanes.add(to);
+          }
+        });
+
+    postHolds(0, 30);
+
+    assertThat(cluster.map().lanes()).hasSizeGreaterThan(1);
+    assertThat(reporters).hasSameSizeAs(cluster.hosts());
+    assertThat(lanes).hasSize(1);
+  }
+
+  @Test
+  void aLaneThatCannotHearTheWatchingOneGoesOnWithAGap() {
+    post(healthy, "hold", "a");
+    world.network().setFilter((_, _, message) -> message instanceof PostWatermark.Reached);
+    run(12_000);
+
+    assertThat(subscriber.verdicts())
+        .anyMatch(each -> each.suspect() && each.binding().containsValue("a"));
+    world.network().setFilter((_, _, _) -> false);
+    assertOnlyAPlantedViolationStands();
+  }
+
+  /**
+   * The answer to a post takes 1.5 s, though its lane is prompt. The client's capture was in time,
+   * but waits for that answer, and then goes to another node.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100, 700})
+  void aCaptureThatWaitsBehindASlowAnswerIsNeverBlamed(int pauseMs) {
+    post(healthy, "hold", "a");
+    run(3700);
+    long arrivedNs = world.host(troubled).monotonicNs();
+    sweepUntil(arrivedNs, null);
+    post(troubled, "charge", "second");
+    run(1500);
+    long answeredNs = world.host(troubled).monotonicNs();
+    sweepUntil(answeredNs, new KeptOut(arrivedNs, answeredNs, true));
+    world.schedule(0, this::keepSweeping);
+    run(pauseMs);
+    post(healthy, "capture", "a");
+
+    assertOnlyAPlantedViolationStands();
+    assertThat(subscriber.verdicts()).noneMatch(each -> each.withdraws() != null);
+  }
+
+  private void keepSweeping() {
+    sweepUntil(world.host(troubled).monotonicNs(), null);
+    world.schedule(Duration.ofMillis(40).toNanos(), this::keepSweeping);
+  }
+
+  private void sweepUntil(long untilNs, @Nullable KeptOut slow) {
+    var swept = new PostDesk.Swept(untilNs, false, slow, null);
+    operator.ask(PostDesk.address(troubled), swept, _ -> {});
+  }
+}
