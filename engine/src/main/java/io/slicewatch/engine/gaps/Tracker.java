@@ -400,7 +400,7 @@ final class Tracker {
     return judged.types() != 0
         && judged.fromNs() <= judged.untilNs()
         && !presumption.allowsFor(judged)
-        && !timeline.closedCovers(stretch, judged)
+        && !timeline.closedCovers(stretch, judged, cases.shape().version.hasLookups())
         && !timeline.isInSilenceOfItsSource(stretch);
   }
 
@@ -477,8 +477,9 @@ final class Tracker {
   void dismiss(Predicate<Stretch> covered, long atNs) {
     reachNotice(atNs);
     List<Cause> before = timeline.coverage();
-    if (cases.shape().version.isAtSecondLevel(atNs)) {
-      judge.heldBack.forgetUnder(timeline.knownLossesEndedBy(covered));
+    RuleVersion rule = cases.shape().version;
+    if (rule.isAtSecondLevel(atNs)) {
+      judge.heldBack.forgetUnder(timeline.knownLossesEndedBy(covered, rule.hasLookups()));
     }
     timeline.bequeath(covered, cases.shape(), atNs);
     judge.forgetWordings();

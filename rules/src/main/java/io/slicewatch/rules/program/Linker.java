@@ -258,6 +258,9 @@ final class Linker {
     Set<String> past = AppliedRules.eventsWithAPast(rule, change.pastTypes());
     VersionHistory version =
         new VersionHistory(versions.size(), RuleKey.of(rule), rule, change, past);
+    for (String event : rule.eventNames()) {
+      version.firstDeclarations.put(event, Objects.requireNonNull(declared.get(event)));
+    }
     versions.add(version);
     versionsByName.computeIfAbsent(rule.name(), _ -> new ArrayList<>()).add(version);
     current.put(rule.name(), version);
