@@ -2,30 +2,17 @@ package io.slicewatch.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.cluster.control.OperatorReply;
-import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.lane.KeptOut;
-import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.lane.LaneReach;
-import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.cluster.lane.PostWatermark;
 import io.slicewatch.cluster.runtime.Address;
-import io.slicewatch.cluster.runtime.Message;
-import io.slicewatch.engine.Verdict;
-import io.slicewatch.engine.gaps.Gap;
-import io.slicewatch.simulator.cluster.FakePort;
-import io.slicewatch.simulator.world.FakeDisk;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** How the promises of nodes reach the lanes, and hold the posted types back. */
