@@ -126,6 +126,7 @@ final class Partition {
       Reading reading) {
     this.reading = reading;
     this.topic = topic;
+    reading.ids.setPartitions(topic.partitions());
     this.policy = policy;
     this.log = log;
     this.errorNs = errorNs;
@@ -195,16 +196,10 @@ final class Partition {
       throws SchemaRegistry.Awaited {
     RecordReader.Content content = reading.reader.read(record, reading.ids);
     RowChange change = content.change();
-    if (change == null) {
-      return content;
+    if (change != null) {
+      reading.reader.requireAssumptions(change);
     }
-    reading.reader.requireAssumptions(change);
-    boolean isScattered = record.key() == null && change.isOfARow() && topic.partitions() > 1;
-    return isScattered && reading.reader.format().dropsRepeats()
-        ? RecordReader.Content.unreadable(
-            "it has no key, so it may repeat a change in another partition. Give its table a primary"
-                + " key, or name columns in the connector's message.key.columns")
-        : content;
+    return content;
   }
 
   private void passTo(Place next, int records, long nowNs) {
@@ -225,6 +220,13 @@ final class Partition {
       unreadable.warn(
           nameOf(record)
               + " is a gap, since it may repeat one whose ID has been forgotten. Raise --id-window");
+    } else if (content.repetition() == RecordReader.Repetition.ELSEWHERE) {
+      unreadable.warn(
+          nameOf(record)
+              + " is a gap: it has no key, so it may repeat one in another partition. "
+              + (change != null
+                  ? "Give its table a primary key, or name columns in the connector's message.key.columns"
+                  : "Give records a key, or pass --assume same-partition if producers choose partitions"));
     } else if (content.repetition() == RecordReader.Repetition.NO_ID) {
       lacksId.warn(nameOf(record) + " has no --id-column, so a repeat of it would count again");
     } else if (content.repetition() == RecordReader.Repetition.REPEAT) {

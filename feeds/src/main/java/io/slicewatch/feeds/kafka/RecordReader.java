@@ -43,13 +43,14 @@ final class RecordReader {
     }
   }
 
-  /** What the search for a record's ID has found. Of the last two, only a gap is left. */
+  /** What the search for a record's ID has found. Of the last three, only a gap is left. */
   enum Repetition {
     NONE,
     NO_ID,
     REPEAT,
     PERHAPS,
-    BEYOND_WINDOW
+    BEYOND_WINDOW,
+    ELSEWHERE
   }
 
   /** The bytes of a number and of a UUID, as keys. */

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import io.slicewatch.feeds.Nodes;
 import io.slicewatch.feeds.Relay;
 import io.slicewatch.traces.Assumption;
+import io.slicewatch.traces.RecordDecoder;
 import io.slicewatch.traces.TraceOptions;
 import io.slicewatch.traces.relay.RelayBatch;
 import io.slicewatch.traces.relay.RelayedLog;
@@ -77,11 +78,34 @@ class PartitionTest implements Nodes {
       Partition partition = open(false, 0, changeReader(false, Set.of()));
       relay(partition, null, change("postgresql", 1));
       relay(partition, new byte[0], change("postgresql", 2));
+      relay(partition, null, change("postgresql", 3).replace("\"c\"", "\"t\""));
     }
 
     assertThat(taken.stream().flatMap(batch -> batch.records().stream()))
-        .extracting(entry -> entry.value().length > 0)
-        .containsExactly(true, true, false, true);
+        .extracting(PartitionTest::counts)
+        .containsExactly(true, true, true, false, true, false);
+  }
+
+  @Test
+  void soIsARecordWithAnIdUnlessProducersChoosePartitions() throws InterruptedException {
+    partitions = 2;
+    for (Set<Assumption> assumed :
+        List.of(Set.<Assumption>of(), Set.of(Assumption.SAME_PARTITION))) {
+      TopicFormat format = new TopicFormat(List.of(), false, false, "id", 10, false);
+      Partition partition = open(false, 0, reader(format, assumed));
+      relay(partition, null, "{\"id\":1}");
+      relay(partition, new byte[0], "{\"id\":2}");
+      relay(partition, null, "{}");
+    }
+
+    assertThat(taken.stream().flatMap(batch -> batch.records().stream()))
+        .extracting(PartitionTest::counts)
+        .containsExactly(false, true, true, true, true, true);
+  }
+
+  private static boolean counts(RelayBatch.Entry entry) {
+    String json = new String(entry.value(), UTF_8);
+    return !json.isEmpty() && !json.contains(RecordDecoder.DOUBTED);
   }
 
   private static String change(String database, long ms) {
@@ -90,8 +114,12 @@ class PartitionTest implements Nodes {
   }
 
   private static RecordReader changeReader(boolean hasWholeSeconds, Set<Assumption> assumed) {
+    return reader(new TopicFormat(List.of(), true, false, null, 10, hasWholeSeconds), assumed);
+  }
+
+  private static RecordReader reader(TopicFormat format, Set<Assumption> assumed) {
     return new RecordReader(
-        new TopicFormat(List.of(), true, false, null, 10, hasWholeSeconds),
+        format,
         new TraceOptions(
             "event", "time", null, null, null, null, null, false, null, null, null, assumed),
         null);

@@ -250,7 +250,6 @@ final class EventRoutes {
     }
     CompletableFuture<Message> reply =
         submit(submission(call, options, lines, rules.change(), again));
-    call.arrival().passedOn();
     if (saysNothingWasTaken(ClusterAccess.await(reply))) {
       call.setMayHaveHadEffect(false);
     }
@@ -280,7 +279,7 @@ final class EventRoutes {
         change,
         again,
         null,
-        options.key() == null ? null : Post.hash(options.key()));
+        null);
   }
 
   CompletableFuture<Message> submit(PostDesk.Submit submit) {
