@@ -50,6 +50,22 @@ seconds. No record shows any of that, and each gave false violations ([N5101](bu
 There is one option, `--assume`, with a word for each fact, and the refusal gives the words to add. One word for all would be pasted unread, and MySQL 8 with GTIDs needs fewer than MariaDB.
 A refusal comes before the record's offset is passed, so it loses nothing. Records that are only searched, for IDs or for another connector's progress, are not refused.
 
+## A column that is not in the row
+
+Postgres 15 does not publish a generated column. It is in neither the row nor the schema, so the record is the same as that of a table which has no such column, before
+or after a migration ([N5453](bugs/N5453-unsent-columns-read-as-absent.md)). No reader can doubt the one and trust the other.
+
+| Option | Why, or why not |
+|---|---|
+| Absent, as before | It gives false violations |
+| Refuse Postgres until the operator says that no column is generated | Every user needs a new option, though few events declare such a column |
+| Remember the columns that a table has had | It knows a dropped column until the next restart, and never one that is yet to be added |
+| Have the heartbeat's query list the generated columns | Exact, and not built. Each change would wait for a later heartbeat, every heartbeats' table would need a new column, and a file may have no heartbeats |
+| **Unknown, unless the operator gives `--assume all-columns`** | Chosen. Only an event that declares a column which its row lacks is a gap. A NULL is sent as null, and is still absent |
+
+The command does not know which fields are declared. So it marks each row with `"@partial"`, and the reader takes an optional member that such an object lacks for unknown.
+A required one is an error as before, which names a misspelt column. A node of 0.3.0 ignores the mark.
+
 ## Telling a change from a repeat
 
 A place in the log is not unique ([N5102](bugs/N5102-equal-changes-pass-for-repeats.md)).

@@ -12,9 +12,9 @@ any partition, so its repeat counted twice if it went to another.
 **Fix.** The recipe has the connector number each transaction's changes, and `ChangeIds` uses that. What cannot be told from a repeat is a gap,
 and so is a change with no key in a topic of several partitions. See [the decision](../debezium.md#telling-a-change-from-a-repeat).
 
-**Test.** `ChangeIdsTest`, and `PartitionTest.aChangeWithNoKeyIsAGapIfItsRepeatMayBeInAnotherPartition`.
+**Test.** `ChangeIdsTest`, `RowChangeTest` for files, and `PartitionTest.aChangeWithNoKeyIsAGapIfItsRepeatMayBeInAnotherPartition`.
 
 **Cost.** The connector writes two more records for each transaction, to a topic that nothing reads. Each insert of Postgres and each change of MySQL keeps a second hash in the window.
 
-**Left.** A file has no keys, so without numbers its equal rows of one `COPY` still count once, with a note. Doubting them would have made a gap of every repeated insert in such a file.
+A file has no keys, so without numbers each repeated insert of Postgres in it is a gap, unless `--assume primary-keys` is given. At first they counted once, which lost equal rows of one `COPY`. The recipe's files have numbers.
 A truncation has no key either, so in a topic of several partitions it is a gap for its type. It was at first let through, since a rule that forbids truncation loses its violation, but a repeat then counted twice.

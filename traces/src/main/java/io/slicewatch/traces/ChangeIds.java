@@ -28,9 +28,9 @@ public final class ChangeIds {
     return of(change, key, key != null, offset);
   }
 
-  /** A file has no keys. Unless its changes are numbered, each table is taken to have one. */
-  static Repeats.Id inFile(RowChange change, long index) {
-    return of(change, null, true, index);
+  /** A file has no keys, so only its reader can say whether each table has one. */
+  static Repeats.Id inFile(RowChange change, boolean hasPrimaryKey, long index) {
+    return of(change, null, hasPrimaryKey, index);
   }
 
   private static Repeats.Id of(

@@ -2,6 +2,7 @@ package io.slicewatch.traces;
 
 import java.math.BigDecimal;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.DecimalNode;
@@ -9,40 +10,101 @@ import tools.jackson.databind.node.DecimalNode;
 /**
  * What a change's schema says of one column. It gives values that are equal in the database one
  * spelling, and makes an {@link UnknownValue} of one that could stand for two different things.
- *
- * @param sqlName the database's name for the type, or empty if the connector does not send it
- * @param isBinaryDecimal whether it is a number in a form that has no NaN and no infinity
  */
-public record ColumnType(String sqlName, boolean isBinaryDecimal) {
-  /** The parameter of a column's schema that has {@link #sqlName}. */
-  public static final String SQL_NAME = "__debezium.source.column.type";
+public enum ColumnType {
+  /** A number in a form that has no NaN and no infinity. */
+  BINARY_DECIMAL,
+  /** A number, which may come as a string. */
+  NUMBER,
+  /** Text that the database pads with spaces. */
+  PADDED,
+  /** A date, with or without a time of day. */
+  DATE,
+  /** A type whose strings mean what they say. */
+  TEXT,
+  /** A type with any other name, which may be that of a domain over any of these. */
+  OTHER,
+  /** The connector or the format does not name the type. */
+  UNSTATED;
 
-  static final ColumnType UNSTATED = new ColumnType("", false);
+  /** The parameter of a column's schema that has the database's name for its type. */
+  static final String SQL_NAME = "__debezium.source.column.type";
 
-  private static final Set<String> NUMBERS = Set.of("NUMERIC", "DECIMAL", "NUMBER");
-  private static final Set<String> PADDED = Set.of("BPCHAR", "CHAR", "CHARACTER", "NCHAR");
-  private static final Pattern UNPADDED = Pattern.compile("VAR|TEXT|CLOB|JSON|XML");
+  private static final String SQL_LENGTH = "__debezium.source.column.length";
+  private static final String SQL_SCALE = "__debezium.source.column.scale";
+
+  /** Postgres gives this length to a {@code numeric} that has no limit, and to no other type. */
+  private static final String UNLIMITED_NUMERIC = "131089";
+
+  // Names match whole, since a domain's may contain any word.
+  private static final Pattern NUMBERS =
+      Pattern.compile("(NUMERIC|DECIMAL|NUMBER|MONEY|SMALLMONEY)([ (].*)?");
+  private static final Pattern TEXTS =
+      Pattern.compile(
+          "[NL]?VARCHAR2?|VARGRAPHIC|(CHARACTER|N?CHAR) VARYING|(N|CI)?TEXT|(N|DB)?CLOB|JSONB?|XML");
+  private static final Set<String> PADDED_TEXTS = Set.of("BPCHAR", "CHAR", "CHARACTER", "NCHAR");
+  private static final Set<String> DATES = Set.of("DATE", "DATETIME", "TIMESTAMP");
+
+  /** The strings that Debezium writes for a number, and that read otherwise as a number. */
+  private static final Pattern NUMBER_UNLIKE_ITS_TEXT =
+      Pattern.compile("-?(0|[1-9]\\d*)\\.\\d*0|NAN|(POSITIVE|NEGATIVE)_INFINITY");
+
+  private static final Pattern EPOCH = Pattern.compile("0|1970-01-01[T0:.]*Z?");
 
   /**
-   * Reads a value of this column.
+   * Finds the type from a column's schema.
    *
-   * @param dropsNaN whether the connector sends null for a number that it has no form for
-   * @param mayPad whether the database may have a column that is padded with spaces
+   * @param form Kafka Connect's name for the schema, or empty
+   * @param parameters gives a parameter of the schema by its name, or else the empty string
    */
-  JsonNode read(JsonNode value, boolean dropsNaN, boolean mayPad) {
-    if (value.isNull() && isBinaryDecimal && dropsNaN) {
-      return UnknownValue.node();
-    } else if (!value.isString()) {
-      return value;
-    } else if (NUMBERS.contains(sqlName)) {
-      return number(value.asString());
-    } else if (!value.asString().endsWith(" ")) {
-      return value;
-    } else if (PADDED.contains(sqlName)) {
-      return withoutPadding(value.asString());
+  public static ColumnType of(String form, UnaryOperator<String> parameters) {
+    String name = parameters.apply(SQL_NAME);
+    if (form.equals(RowChange.DECIMAL) || form.equals(RowChange.VARIABLE_DECIMAL)) {
+      return BINARY_DECIMAL;
+    } else if (name.isEmpty()) {
+      return UNSTATED;
+    } else if (DATES.contains(name)) {
+      return DATE;
+    } else if (!form.isEmpty() || TEXTS.matcher(name).matches()) {
+      return TEXT;
+    } else if (PADDED_TEXTS.contains(name)) {
+      return PADDED;
     }
-    // The name may be that of a domain over char(n).
-    return mayPad && !UNPADDED.matcher(sqlName).find() ? UnknownValue.node() : value;
+    // A domain has its own name, but the length and scale of its base type.
+    boolean isNumber =
+        NUMBERS.matcher(name).matches()
+            || !Set.of("", "0").contains(parameters.apply(SQL_SCALE))
+            || parameters.apply(SQL_LENGTH).equals(UNLIMITED_NUMERIC);
+    return isNumber ? NUMBER : OTHER;
+  }
+
+  /** Reads a value of this column in a change. */
+  JsonNode read(JsonNode value, RowChange change, Set<Assumption> assumed) {
+    if (isAmbiguous(value, change, assumed)) {
+      return UnknownValue.node();
+    } else if (this == NUMBER && value.isString()) {
+      return number(value.asString());
+    }
+    return this == PADDED && value.isString() ? withoutPadding(value.asString()) : value;
+  }
+
+  private boolean isAmbiguous(JsonNode value, RowChange change, Set<Assumption> assumed) {
+    String text = value.asString("");
+    boolean mayBeZeroDate = change.isOfBinlog() && !assumed.contains(Assumption.NO_ZERO_DATES);
+    boolean mayBePadded =
+        text.endsWith(" ") && change.sendsPadding() && !assumed.contains(Assumption.NO_PADDING);
+    return switch (this) {
+      case NUMBER, PADDED, TEXT -> false;
+      // The connector sends null for NaN.
+      case BINARY_DECIMAL -> value.isNull() && change.isOfPostgres();
+      case DATE -> mayBeZeroDate && (value.isNull() || EPOCH.matcher(text).matches());
+      case UNSTATED -> mayBePadded || (mayBeZeroDate && value.isNull());
+      case OTHER ->
+          mayBePadded
+              || (change.isOfPostgres()
+                  && value.isString()
+                  && NUMBER_UNLIKE_ITS_TEXT.matcher(text).matches());
+    };
   }
 
   /** As a key, 1000.0 is the same as an integer column's 1000. */

@@ -380,7 +380,7 @@ final class EventDecoder {
   /** A member that cannot be read must not pass for an absent one. */
   private boolean mayHaveValue(int id) {
     try {
-      return line.hasValue(line.find(id));
+      return line.hasValue(line.findOptional(id));
     } catch (TraceException unreadable) {
       return true;
     }
@@ -397,12 +397,13 @@ final class EventDecoder {
 
   private int value(FieldLayout layout, int field, int offset) {
     FieldType type = layout.types[field];
-    int member = line.find(layout.ids[field]);
+    int id = layout.ids[field];
+    int member = layout.roles[field] == Role.REQUIRED ? line.find(id) : line.findOptional(id);
     if (!line.hasValue(member)) {
       if (layout.roles[field] == Role.OPTIONAL) {
         return write(Values.filler(type), offset);
       } else if (type != FieldType.TEXT || member < 0 || line.kind(member) != Kind.CELL) {
-        throw missing(layout.ids[field], member, "; '" + layout.spelling + "' declares it");
+        throw missing(id, member, "; '" + layout.spelling + "' declares it");
       }
     }
     if (checksKeys && type == FieldType.TEXT) {

@@ -38,6 +38,7 @@ final class Members {
   private static final int SHOWN_BYTES = 60;
   private static final int MAX_MEMBERS = 1 << 16;
   private static final Pattern EMPTY_ARRAY = Pattern.compile("\\[\\s*]");
+  private static final byte[] PARTIAL = UnknownValue.PARTIAL.getBytes(UTF_8);
 
   /** Holds the values. */
   byte[] bytes = {};
@@ -71,6 +72,12 @@ final class Members {
   /** The members that are an {@link UnknownValue}, and have a declared name or lead to one. */
   private final BitSet unknown = new BitSet();
 
+  /** The numbers of the names of the objects that are {@link UnknownValue#PARTIAL}. */
+  private final BitSet partialIds = new BitSet();
+
+  /** Whether an optional member was looked for in such an object, and was not there. */
+  private boolean lacksUnsent;
+
   /** The members that are no objects, and whose content has been added as if they were. */
   private final BitSet opened = new BitSet();
 
@@ -101,6 +108,8 @@ final class Members {
     }
     unknown.clear();
     opened.clear();
+    partialIds.clear();
+    lacksUnsent = false;
     this.count = 0;
     this.values = 0;
     this.nameBytes = nameBytes;
@@ -163,8 +172,11 @@ final class Members {
     return id >= 0 && parents.get(id);
   }
 
-  /** The number of the path to a member of a nested object, or -1. */
+  /** The number of the path to a member of a nested object, or -1. It notes a partial object. */
   int idInside(int parent, int nameStart, int nameEnd) {
+    if (Arrays.equals(nameBytes, nameStart, nameEnd, PARTIAL, 0, PARTIAL.length)) {
+      partialIds.set(parent);
+    }
     byte[] prefix = names.utf8(parent);
     int length = prefix.length + 1 + nameEnd - nameStart;
     path = length > path.length ? new byte[length] : path;
@@ -217,6 +229,27 @@ final class Members {
     return givenOnce(id);
   }
 
+  /** Does as {@link #find}, for a member whose absence means something, and so must be certain. */
+  int findOptional(int id) {
+    int member = find(id);
+    if (member != ABSENT || partialIds.isEmpty()) {
+      return member;
+    }
+    int innermost = Declarations.NONE;
+    for (int parent : parentsById[id]) {
+      innermost = memberById[parent] == ABSENT ? innermost : parent;
+    }
+    if (innermost != Declarations.NONE && partialIds.get(innermost)) {
+      lacksUnsent = true;
+      throw new TraceException(
+          1,
+          names.name(id),
+          "was not sent, so it may have a value. Is it generated, excluded or misspelt, or is the old row not logged? If its table lacks it, give --assume "
+              + Assumption.ALL_COLUMNS);
+    }
+    return ABSENT;
+  }
+
   private int givenOnce(int id) {
     if (memberById[id] == REPEATED) {
       throw new TraceException(1, names.name(id), "is given twice");
@@ -252,7 +285,7 @@ final class Members {
   }
 
   boolean hasUnknown() {
-    return !unknown.isEmpty();
+    return lacksUnsent || !unknown.isEmpty();
   }
 
   /** Whether a member is there, and is neither null nor an empty cell. */

@@ -23,8 +23,10 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** One change of a database's row, in Debezium's envelope. See journal/debezium.md. */
 public final class RowChange {
-  private static final String DECIMAL = "org.apache.kafka.connect.data.Decimal";
-  private static final String VARIABLE_DECIMAL = "io.debezium.data.VariableScaleDecimal";
+  /** Kafka Connect's names for the schemas of decimals. */
+  public static final String DECIMAL = "org.apache.kafka.connect.data.Decimal";
+
+  public static final String VARIABLE_DECIMAL = "io.debezium.data.VariableScaleDecimal";
 
   private static final int MOST_PLACES_KEPT = 40;
 
@@ -81,12 +83,11 @@ public final class RowChange {
     for (JsonNode member : schema.path("fields")) {
       if (member.path("field").asString("").equals("after")) {
         for (JsonNode column : member.path("fields")) {
-          String form = column.path("name").asString("");
           columns.put(
               column.path("field").asString(""),
-              new ColumnType(
-                  column.path("parameters").path(ColumnType.SQL_NAME).asString(""),
-                  form.equals(DECIMAL) || form.equals(VARIABLE_DECIMAL)));
+              ColumnType.of(
+                  column.path("name").asString(""),
+                  name -> column.path("parameters").path(name).asString("")));
         }
       }
     }
@@ -155,7 +156,6 @@ public final class RowChange {
 
   /** The envelope's members, with the table as its type, the database's time, and {@code row}. */
   public ObjectNode toEvent(Set<Assumption> assumed) {
-    boolean mayPad = OF_PADDING.contains(database()) && !assumed.contains(Assumption.NO_PADDING);
     ObjectNode event = envelope.objectNode().setAll(envelope);
     String table = source.path(source.has("collection") ? "collection" : "table").asString("");
     event
@@ -163,16 +163,22 @@ public final class RowChange {
         .put("time", time().toString());
     for (String side : List.of("before", "after")) {
       if (envelope.get(side) instanceof ObjectNode row) {
-        event.set(side, readRow(row, mayPad));
+        event.set(side, readRow(row, assumed));
+      } else if (operation.equals("u") && !envelope.hasNonNull(side)) {
+        // An update has both rows, even if the database has logged only one.
+        event.putObject(side).put(UnknownValue.PARTIAL, true);
       }
     }
     return event.set("row", event.get(operation.equals("d") ? "before" : "after"));
   }
 
   /** A value that an update has left alone is the old row's, if that has it. */
-  private ObjectNode readRow(ObjectNode row, boolean mayPad) {
+  private ObjectNode readRow(ObjectNode row, Set<Assumption> assumed) {
     ObjectNode known = row.objectNode();
-    row.forEachEntry((column, value) -> {
+    // Protobuf leaves out a column that is NULL.
+    ObjectNode whole = row.objectNode().setAll(row);
+    columns.keySet().forEach(column -> whole.putIfAbsent(column, whole.nullNode()));
+    whole.forEachEntry((column, value) -> {
       JsonNode old = envelope.path("before").path(column);
       boolean hasOld =
           !old.isMissingNode()
@@ -181,9 +187,9 @@ public final class RowChange {
               && !isPlaceholder(old);
       JsonNode sent = !isPlaceholder(value) ? value : hasOld ? old : UnknownValue.node();
       ColumnType type = columns.getOrDefault(column, ColumnType.UNSTATED);
-      known.set(column, type.read(sent, isOfPostgres(), mayPad));
+      known.set(column, type.read(sent, this, assumed));
     });
-    return known;
+    return assumed.contains(Assumption.ALL_COLUMNS) ? known : known.put(UnknownValue.PARTIAL, true);
   }
 
   /** Gives the suffix also to a type that an option takes from another member of the event. */
@@ -227,6 +233,10 @@ public final class RowChange {
 
   boolean isOfPostgres() {
     return database().equals("postgresql");
+  }
+
+  boolean sendsPadding() {
+    return OF_PADDING.contains(database());
   }
 
   boolean isOfBinlog() {

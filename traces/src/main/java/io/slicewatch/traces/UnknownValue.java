@@ -14,6 +14,12 @@ public final class UnknownValue {
   /** The marker is an array with only this text. */
   public static final String TEXT = "@unknown";
 
+  /**
+   * A nested object with this member may have had others, which its feed did not get. So a member
+   * that it lacks is unknown, and only one that is null is absent.
+   */
+  static final String PARTIAL = "@partial";
+
   private static final byte[] JSON = ("[\"" + TEXT + "\"]").getBytes(UTF_8);
 
   private UnknownValue() {}

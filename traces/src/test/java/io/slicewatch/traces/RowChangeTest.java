@@ -83,6 +83,15 @@ class RowChangeTest {
   }
 
   @Test
+  void inAFileEqualRowsOfOneCopyAreDoubtedUnlessTablesHaveKeys() {
+    String rules = EVENTS + "rule r per id { expect made at most once in any 1h }";
+    String row = timed("postgresql", null, "c", 0);
+
+    assertThat(check(rules, "event", row, row)).isNotEmpty().containsOnly("inconclusive");
+    assertThat(check(rules, options("event", "time", Assumption.PRIMARY_KEYS), row, row)).isEmpty();
+  }
+
+  @Test
   void inAFileASnapshotAfterChangesIsAGap() {
     String rules = EVENTS + "rule r per id { expect made followed by changed within 2s }";
     String last = change("u", 20, "{'id':9}");
@@ -212,12 +221,114 @@ class RowChangeTest {
           postgresql | NUMERIC | 'POSITIVE_INFINITY' | ['@unknown']
           postgresql | NUMERIC | null                | null
           postgresql | TEXT    | '1000.00'           | '1000.00'
+          postgresql | VARCODE | 'AB12  '            | ['@unknown']
+          postgresql | MONEY   | '1000.00'           | 1000
+          mysql      | DECIMAL UNSIGNED          | '1000.00' | 1000
+          mysql      | DECIMAL UNSIGNED ZEROFILL | '1000.00' | 1000
           """)
   void valuesThatTheDatabaseTakesForEqualReadAlike(
       String database, String sqlName, String sent, String read) {
     String column = "'parameters':{'" + ColumnType.SQL_NAME + "':'" + sqlName + "'}";
 
     assertThat(valueOf(database, column, sent)).isEqualTo(read);
+  }
+
+  /** The lengths and scales are those that Debezium 3.7 gives a domain over each type. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          numeric(9,2)  | 9          | 2 | '1000.00' | 1000
+          numeric(9,2)  | 9          | 2 | 'NAN'     | ['@unknown']
+          numeric       | 131089     | 0 | '12.50'   | 12.5
+          numeric(9)    | 9          | 0 | '1000'    | '1000'
+          numeric(9)    | 9          | 0 | 'NAN'     | ['@unknown']
+          text or money | 2147483647 | 0 | '1000.00' | ['@unknown']
+          text          | 2147483647 | 0 | '007.10'  | '007.10'
+          text          | 2147483647 | 0 | '1.5'     | '1.5'
+          """)
+  void aDomainsNumberHasOneSpellingOrIsUnknown(
+      String base, int length, int scale, String sent, String read) {
+    String column =
+        "'parameters':{'%1$s.type':'BILL','%1$s.length':'%2$d','%1$s.scale':'%3$d'}"
+            .formatted("__debezium.source.column", length, scale);
+
+    assertThat(valueOf("postgresql", column, sent)).as(base).isEqualTo(read);
+    assertThat(valueOf("postgresql", column + ",'name':'io.debezium.data.Enum'", sent))
+        .isEqualTo(sent);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          DATE      | null                   | true
+          DATETIME  | 0                      | true
+          TIMESTAMP | '1970-01-01T00:00:00Z' | true
+          ``        | null                   | true
+          DATETIME  | 1                      | false
+          TIMESTAMP | '1970-01-01T00:00:01Z' | false
+          INT       | 0                      | false
+          VARCHAR   | null                   | false
+          """)
+  void whatMayStandForAZeroDateIsUnknown(String sqlName, String sent, boolean isUnknown) {
+    String column = "'parameters':{'" + ColumnType.SQL_NAME + "':'" + sqlName + "'}";
+
+    assertThat(valueOf("mysql", column, sent)).isEqualTo(isUnknown ? "['@unknown']" : sent);
+    assertThat(valueOf("mysql", column, sent, Assumption.NO_ZERO_DATES)).isEqualTo(sent);
+    assertThat(valueOf("postgresql", column, sent)).isEqualTo(sent);
+  }
+
+  /** The escape in a name sends a line to the general reader of JSON. */
+  @ParameterizedTest
+  @CsvSource({"row.v,x", "after.v,x", "row.v.inner,x", "row.v,x\\t"})
+  void aColumnThatWasNotSentIsNotAbsent(String path, String otherMember) {
+    String rules = failsWithout(path);
+    String lacking = change("c", 1, "{'id':1},'" + otherMember + "':1");
+
+    assertThat(check(rules, "event", lacking)).isNotEmpty().containsOnly("inconclusive");
+    assertThat(check(rules, options("event", "time", Assumption.ALL_COLUMNS), lacking))
+        .containsExactly("violation");
+    assertThat(check(rules, "event", change("c", 1, "{'id':1,'v':null}")))
+        .containsExactly("violation");
+  }
+
+  @Test
+  void whatARowShowsToBeAbsentStillIs() {
+    assertThat(check(failsWithout("row.v.inner"), "event", change("c", 1, "{'id':1,'v':'{}'}")))
+        .containsExactly("violation");
+    assertThat(check(failsWithout("before.v"), "event", change("c", 1, "{'id':1},'before':null")))
+        .containsExactly("violation");
+    assertThat(check(failsWithout("after.v"), "event", change("d", 1, "null,'before':{'id':1}")))
+        .containsExactly("violation");
+  }
+
+  @Test
+  void aMigrationHarmsNoEventThatDeclaresOtherColumns() {
+    String earlier = change("c", 1, "{'id':1,'v':null,'dropped':1}");
+    String later = change("c", 2, "{'id':2,'v':null,'added':1}");
+
+    assertThat(check(failsWithout("row.v"), "event", earlier, later))
+        .containsExactly("violation", "violation");
+  }
+
+  @Test
+  void anOldRowThatWasNotLoggedIsNotAbsent() {
+    assertThat(check(failsWithout("before.v"), "event", change("u", 1, "{'id':1},'before':null")))
+        .isNotEmpty()
+        .containsOnly("inconclusive");
+  }
+
+  private static String failsWithout(String path) {
+    return """
+    event e from "t"(id: key from "row.id", v: optional text from "%s")
+    rule r per id { state s { on e if not has(v) fail "no value" } }\
+    """
+        .formatted(path);
   }
 
   @Test

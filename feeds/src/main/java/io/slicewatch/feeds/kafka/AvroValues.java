@@ -10,6 +10,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.LogicalTypes;
@@ -28,7 +29,6 @@ import tools.jackson.databind.node.ObjectNode;
  */
 final class AvroValues implements SchemaRegistry.ValueReader {
   private static final JsonNodeFactory JSON = JsonNodeFactory.instance;
-  private static final String VARIABLE_DECIMAL = "io.debezium.data.VariableScaleDecimal";
   private static final int MAX_DEPTH = 100;
 
   /** Items can take no bytes, so a record's size does not bound their number. */
@@ -61,13 +61,15 @@ final class AvroValues implements SchemaRegistry.ValueReader {
   }
 
   private static ColumnType typeOf(Schema column) {
-    return new ColumnType(
-        column.getObjectProp("connect.parameters") instanceof Map<?, ?> parameters
-                && parameters.get(ColumnType.SQL_NAME) instanceof String name
-            ? name
-            : "",
+    Map<?, ?> parameters =
+        column.getObjectProp("connect.parameters") instanceof Map<?, ?> map ? map : Map.of();
+    String form =
         column.getLogicalType() instanceof LogicalTypes.Decimal
-            || column.getFullName().equals(VARIABLE_DECIMAL));
+            ? RowChange.DECIMAL
+            : column.getType() == Schema.Type.RECORD
+                ? column.getFullName()
+                : Objects.toString(column.getProp("connect.name"), "");
+    return ColumnType.of(form, name -> Objects.toString(parameters.get(name), ""));
   }
 
   @Override
@@ -129,7 +131,7 @@ final class AvroValues implements SchemaRegistry.ValueReader {
     }
 
     private JsonNode struct(Schema schema, int depth) throws IOException {
-      if (schema.getFullName().equals(VARIABLE_DECIMAL)) {
+      if (schema.getFullName().equals(RowChange.VARIABLE_DECIMAL)) {
         int scale = input.readInt();
         return RowChange.exactly(new BigInteger(bytes(input.readLong())), scale);
       }

@@ -13,6 +13,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.TypeRegistry;
 import com.google.protobuf.util.JsonFormat;
+import io.slicewatch.traces.ColumnType;
 import io.slicewatch.traces.ExactJson;
 import io.slicewatch.traces.RowChange;
 import io.slicewatch.traces.UnknownValue;
@@ -38,6 +39,7 @@ final class ProtobufValues implements SchemaRegistry.ValueReader {
 
   private final FileDescriptor file;
   private final JsonFormat.Printer printer;
+  private final Map<String, ColumnType> columns = new HashMap<>();
 
   ProtobufValues(SchemaRegistry.Registered registered) {
     Map<String, FileDescriptor> files = new HashMap<>();
@@ -50,6 +52,17 @@ final class ProtobufValues implements SchemaRegistry.ValueReader {
             .preservingProtoFieldNames()
             .alwaysPrintFieldsWithNoPresence()
             .omittingInsignificantWhitespace();
+    file.getMessageTypes().stream()
+        .flatMap(type -> type.getFields().stream())
+        .filter(field -> field.getName().equals("after") && field.getJavaType() == FieldDescriptor.JavaType.MESSAGE)
+        .limit(1)
+        .flatMap(after -> after.getMessageType().getFields().stream())
+        .forEach(column -> columns.put(column.getName(), ColumnType.UNSTATED));
+  }
+
+  @Override
+  public Map<String, ColumnType> columns() {
+    return columns;
   }
 
   /** A field whose type is from an import that is not known does not spoil the others. */

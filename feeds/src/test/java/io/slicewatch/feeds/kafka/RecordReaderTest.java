@@ -129,7 +129,35 @@ class RecordReaderTest {
     byte[] value = framed(3, avro(new Schema.Parser().parse(envelope), change));
 
     assertThat(json(reader.readOrWait(record(null, value))))
-        .contains("'row':{'code':'AB','amount':['@unknown']}");
+        .contains("'row':{'code':'AB','amount':['@unknown'],'@partial':true}");
+  }
+
+  @Test
+  void aColumnThatProtobufLeavesUnsetIsNull() {
+    String envelope =
+        """
+        syntax = "proto3";
+        message Envelope {
+          message Value { int32 id = 1; optional string note = 2; }
+          message Source { string connector = 1; int64 ts_ms = 2; }
+          Value after = 1;
+          Source source = 2;
+          string op = 3;
+        }
+        """;
+    Map<String, Object> answer = Map.of("schemaType", "PROTOBUF", "schema", envelope);
+    answers.put("/schemas/ids/2", answer);
+    answers.put("/schemas/ids/2?format=serialized", answer);
+    List<URI> urls = List.of(URI.create("http://127.0.0.1:" + server.getAddress().getPort()));
+    RecordReader reader =
+        new RecordReader(
+            new TopicFormat(urls, true, false, null, 0, false),
+            TraceOptions.DEFAULT,
+            new SchemaRegistry(urls, Map.of("basic.auth.user.info", "a:b")));
+    byte[] insertOfSeven = {0x0a, 2, 0x08, 7, 0x12, 2, 0x10, 1, 0x1a, 1, 'c'};
+
+    assertThat(json(reader.readOrWait(record(null, framed(2, new byte[1], insertOfSeven)))))
+        .contains("'row':{'id':7,'note':null,");
   }
 
   @Test
