@@ -20,6 +20,6 @@ In the last two, a string is unknown if Debezium could have written it for a num
 
 **Test.** `RowChangeTest`.
 
-**Cost.** In a domain over text or `money`, `1.50` is a gap. A domain over `numeric` now loses its trailing zeros in a `text` field, as a plain one does.
+**Cost.** In a domain over text or `money`, `1.50` is a gap. These numbers no longer fit a `text` field, as a plain `numeric` does not.
 
 **Left.** Where types are not sent, as in JSON without schemas, `7` and `7.0` are still two keys. The manual says so.
