@@ -51,3 +51,17 @@ The hop hides in the 0.6 s by which the watermark already trailed the clock: a p
 The hoped-for deletion did not come. The file of kept-out posts, the second pace of questions and the [claims of keys](bugs/L6-keys-and-names-fill-lanes.md) went. The following lanes and the probes of clients came. `PostTrouble` and `RefusedPosts` stay, for the reasons in the first table.
 
 A node that is lost with its host blinds the posted types until it is drained.
+
+## Runs on real processes
+
+A checker that is not in this repository ran each of these once, on four cores.
+
+| Scenario | Build | Result |
+|---|---|---|
+| A client is cut off for 22 s | 0.3.0 | 30 false violations, in a tester's run |
+| | This, twice | None |
+| Starved nodes are killed | 0.3.0, on a quieter machine | It passed, so N5000 did not show again |
+| The same, at a load of 100 on 32 cores | 0.3.0 | It failed: an application's buffer overflowed. A `delayed` gap also withdrew a violation |
+| | This, twice | Both failed by that overflow. Neither had a false or withdrawn violation |
+
+One of those two lost 1.7 million events and took over 90 s to recover. 527 violations of emitters' rules then had no verdict. Suspects are sampled after such a loss, which probably explains them, but that was not shown.

@@ -6,7 +6,7 @@ State: fixed
 
 **How it showed.** A client posts without times, one request at a time. One post was stamped 0.1 s after it was sent, and got its 200 after 1.5 s. Two orders were settled meanwhile, and went in the next post, which got a 429. The gap began with that post. Both deadlines had passed by then, and two false violations stood.
 
-**Cause.** The manual says that a post which takes over 1 s is a gap. But only the desk timed it, from taking it to its lane's answer. Nothing timed the rest: the request's thread, the desk's queue, the wait for the post's time to pass, and the port's loop. A starved node loses time in each.
+**Cause.** The manual says that a post which takes over 1 s is a gap. But only the desk timed it, from taking it to its lane's answer. Nothing timed the rest: the request's thread, the desk's queue, the wait for the post's time to pass, and the port's loop. A starved node loses time in each. This was read from the code: that run's records cannot say which of them took the time, and two more runs of 0.3.0 did not repeat it.
 
 There was a second fault. A slow answer is a gap only if another post follows, but its stretch was judged as soon as the answer was out. So the violation could come first, and be withdrawn.
 
