@@ -8,11 +8,13 @@ State: fixed
 
 **Cause.** [N5151](N5151-repeat-beyond-the-window.md)'s fix cut such a record down to its type and time, and relied on the missing keys to make it a gap. An event with no required field was then whole.
 
-**Fix.** The record gets the first member `@doubted`, for which `RecordDecoder` gives neither an event nor a drop with keys. A drop would count too.
+**Fix.** The record is wrapped in a member `@doubted`, for which `RecordDecoder` gives neither an event nor a drop with keys. A drop would count too.
 OTLP's mark, an unreadable tag, was not used: `kafka` may have been told that no member is the tag.
 
 **Test.** `DoubtedRecordTest` and `PartitionIdsTest`, written after the fix. The tester's two cases on real processes showed the bug before, and pass now.
 
 **Cost.** One comparison of 12 bytes for each record.
 
-**Left.** A node of 0.3.0 ignores the mark, so upgrade nodes before `kafka`.
+The first fix only added that member beside the others. The tester then showed that a node of 0.3.0 ignored it, and counted the record (N5455). Wrapped, it has no type for such a node, which makes a gap for all.
+
+**Left.** Nothing.

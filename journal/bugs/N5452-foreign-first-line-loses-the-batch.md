@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** The layout of a body, and whether it is binary, were guessed from its first bytes. An escape could skip a line break.
 
-**Fix.** A body is binary only if no record of it can be read. A bracket and a quote open an array only if a bracket ends the body. A lone brace opens an object only if no other brace comes next. Nothing escapes a line break.
+**Fix.** A body is binary only if no record of it can be read. A bracket and a quote open an array only if a bracket ends the body. A lone brace opens an object only if a quote or its end comes next. Nothing escapes a line break.
 
 **Test.** New cases of `PostedEventsTest`. One of its checks demanded that control characters on a line of their own refuse the post. It now has them on the event's line.
 

@@ -13,8 +13,9 @@ public final class RecordDecoder {
   public static final int ANY_TYPE = -2;
 
   /**
-   * A feed puts this member first in a record that may or may not have happened. Such a record is
-   * never an event, nor a drop with keys, since either would count.
+   * A feed wraps a record that may or may not have happened in an object with only this member. It
+   * then has a type and a time, but is neither an event nor a drop with keys, which would count. To
+   * a node that does not know the wrapping, it has no type, and so is a gap too.
    */
   public static final String DOUBTED = "@doubted";
 
@@ -60,7 +61,10 @@ public final class RecordDecoder {
    * @param writtenNs stands for its time in the choice of a declaration, if it has none
    * @throws TraceException if it is wrong, and then nothing is appended
    */
-  public void decode(byte[] value, long writtenNs) {
+  public void decode(byte[] record, long writtenNs) {
+    int start = DOUBTED_START.length;
+    isDoubted = record.length > start && Arrays.equals(record, 0, start, DOUBTED_START, 0, start);
+    byte[] value = isDoubted ? Arrays.copyOfRange(record, start, record.length - 1) : record;
     decoder.untimedNs = writtenNs;
     decoder.readAtNs = writtenNs;
     if (padded.length <= value.length + Pieces.PADDING) {
@@ -75,8 +79,6 @@ public final class RecordDecoder {
       throw new TraceException("a record must be one JSON object");
     }
     scanned = true;
-    int length = DOUBTED_START.length;
-    isDoubted = Arrays.equals(value, 0, Math.min(length, value.length), DOUBTED_START, 0, length);
     if (isDoubted) {
       throw new TraceException("its feed could not tell it from a repeat");
     }

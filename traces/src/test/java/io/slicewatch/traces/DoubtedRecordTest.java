@@ -13,17 +13,18 @@ class DoubtedRecordTest {
   void keepsItsTypeAndTimeButIsNoEventEvenIfThatNeedsNoField() {
     Declarations declared = new Declarations(RuleSet.compile("event payout(by: optional text)"));
     RecordDecoder decoder = new RecordDecoder(declared, new Sources());
-    String record = "{\"%s\":true,\"event\":\"payout\",\"time\":1799056800}";
+    String record = "{\"event\":\"payout\",\"time\":1799056800}";
+    String wrapped = "{\"" + RecordDecoder.DOUBTED + "\":" + record + "}";
 
     assertThatThrownBy(
-            () -> decoder.decode(record.formatted(RecordDecoder.DOUBTED).getBytes(UTF_8)))
+            () -> decoder.decode(wrapped.getBytes(UTF_8)))
         .hasMessageContaining("repeat");
     assertThat(decoder.salvageKeys()).isFalse();
     assertThat(decoder.events().size()).isZero();
     assertThat(decoder.lastEventNames()).containsExactly("payout");
     assertThat(decoder.lastTimeNs()).isEqualTo(1_799_056_800_000_000_000L);
 
-    decoder.decode(record.formatted("other").getBytes(UTF_8));
+    decoder.decode(record.getBytes(UTF_8));
     assertThat(decoder.events().size()).isOne();
   }
 }

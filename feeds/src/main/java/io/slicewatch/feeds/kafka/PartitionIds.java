@@ -154,11 +154,11 @@ final class PartitionIds {
   /** Makes an event into a gap for its type, at its time. */
   private void doubt(JsonNode event) {
     if (event instanceof ObjectNode whole) {
-      ObjectNode kept = whole.objectNode().put(RecordDecoder.DOUBTED, true);
+      ObjectNode kept = whole.objectNode();
       for (String member : List.of(layout.eventColumn(), layout.timeColumn())) {
         ExactJson.find(whole, member).asOptional().ifPresent(value -> kept.set(member, value));
       }
-      whole.removeAll().setAll(kept);
+      whole.removeAll().set(RecordDecoder.DOUBTED, kept);
     }
   }
 

@@ -45,7 +45,7 @@ class PartitionIdsTest {
     assertThat(read("{'all':[" + event(1) + "," + event(19) + "," + event(20) + "]}").json())
         .asString(UTF_8)
         .isEqualTo(
-            "{'all':[{'@doubted':true,'event':'pay','time':%d},%s]}"
+            "{'all':[{'@doubted':{'event':'pay','time':%d}},%s]}"
                 .formatted(START_MS + 1, event(20))
                 .replace('\'', '"'));
   }

@@ -152,7 +152,7 @@ class PostedEventsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"{", "{'msg':'cut after \\"})
+  @ValueSource(strings = {"{", "{\n  host: 1,", "{'msg':'cut after \\"})
   void aBrokenFirstLineCostsAShipperOnlyThatLine(String broken) {
     PostedEvents events = read(String.join("\n", broken, TIMED, TIMED), SHIPPED);
 
