@@ -27,7 +27,10 @@ public final class JsonRecords {
         at(first) == '[' && (inner == '{' || inner == ']' || (inner == '"' && lastMark() == ']'));
     int second = at(ValueParser.skipSpaces(body, first + 1, body.length));
     this.objectsSpanLines =
-        isArray || (at(first) == '{' && (inner == '"' || inner == '}') && (second == '\n' || second == '\r'));
+        isArray
+            || (at(first) == '{'
+                && (inner == '"' || inner == '}')
+                && (second == '\n' || second == '\r'));
   }
 
   /** Moves to the next record, or returns false at the end of the body. */

@@ -16,8 +16,7 @@ class DoubtedRecordTest {
     String record = "{\"event\":\"payout\",\"time\":1799056800}";
     String wrapped = "{\"" + RecordDecoder.DOUBTED + "\":" + record + "}";
 
-    assertThatThrownBy(
-            () -> decoder.decode(wrapped.getBytes(UTF_8)))
+    assertThatThrownBy(() -> decoder.decode(wrapped.getBytes(UTF_8)))
         .hasMessageContaining("repeat");
     assertThat(decoder.salvageKeys()).isFalse();
     assertThat(decoder.events().size()).isZero();
