@@ -2,6 +2,7 @@ package io.slicewatch.engine;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.slicewatch.engine.memory.TableFullException;
 import io.slicewatch.wire.Tags;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;

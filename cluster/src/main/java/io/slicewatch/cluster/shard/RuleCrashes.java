@@ -1,6 +1,6 @@
 package io.slicewatch.cluster.shard;
 
-import io.slicewatch.engine.TableFullException;
+import io.slicewatch.engine.memory.TableFullException;
 import io.slicewatch.engine.rows.Engine;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;

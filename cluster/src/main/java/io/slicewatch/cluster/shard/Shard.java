@@ -14,7 +14,7 @@ import io.slicewatch.cluster.shard.ShardMessage.Digest;
 import io.slicewatch.cluster.shard.ShardMessage.FetchState;
 import io.slicewatch.cluster.shard.ShardMessage.StateRefused;
 import io.slicewatch.cluster.shard.StateReader.Part;
-import io.slicewatch.engine.TableFullException;
+import io.slicewatch.engine.memory.TableFullException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;

@@ -2,7 +2,6 @@ package io.slicewatch.engine.memory;
 
 import static java.util.Objects.requireNonNull;
 
-import io.slicewatch.engine.TableFullException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;

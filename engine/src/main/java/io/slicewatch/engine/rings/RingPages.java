@@ -3,7 +3,7 @@ package io.slicewatch.engine.rings;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.engine.ErrorGrade;
-import io.slicewatch.engine.TableFullException;
+import io.slicewatch.engine.memory.TableFullException;
 import io.slicewatch.engine.memory.Slabs;
 import java.util.Arrays;
 import java.util.BitSet;

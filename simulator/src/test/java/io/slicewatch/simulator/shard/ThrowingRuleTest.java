@@ -13,7 +13,7 @@ import io.slicewatch.cluster.shard.ShardMessage;
 import io.slicewatch.cluster.shard.ShardMessage.PeriodDigest;
 import io.slicewatch.cluster.shard.ShardStatus;
 import io.slicewatch.cluster.verdicts.VerdictMessage;
-import io.slicewatch.engine.TableFullException;
+import io.slicewatch.engine.memory.TableFullException;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.Host;

@@ -1,4 +1,4 @@
-package io.slicewatch.engine;
+package io.slicewatch.engine.memory;
 
 /**
  * A table that all of an engine's rules share has no number left for another entry. The rule that
