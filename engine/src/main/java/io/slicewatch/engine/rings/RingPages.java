@@ -3,8 +3,8 @@ package io.slicewatch.engine.rings;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.engine.ErrorGrade;
-import io.slicewatch.engine.memory.TableFullException;
 import io.slicewatch.engine.memory.Slabs;
+import io.slicewatch.engine.memory.TableFullException;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
