@@ -8,6 +8,7 @@ enum Alert {
   DEADLINE,
   HOT_KEY,
   FANOUT,
+  OLD_KEY,
 
   /** With stragglers: no overdue source could have changed it. */
   UNAFFECTED,
@@ -21,7 +22,7 @@ enum Alert {
 
   /** Every alert is of exactly one of these. */
   static List<Alert> byOrigin() {
-    return List.of(EVENT, DEADLINE, HOT_KEY, FANOUT);
+    return List.of(EVENT, DEADLINE, HOT_KEY, FANOUT, OLD_KEY);
   }
 
   /** With stragglers, every alert is also of exactly one of these. */

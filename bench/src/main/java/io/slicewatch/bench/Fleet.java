@@ -32,11 +32,13 @@ final class Fleet {
   Fleet(Workload workload, List<Team> teams, int player, Starter starter) {
     int count = workload.sourcesOf(player);
     List<EventType> forHolding = workload.has(Profile.TIMERS) ? List.of(Team.LEASE) : List.of();
+    List<EventType> forSettling =
+        workload.oldShare() > 0 ? List.of(Team.REVIEW, Team.IMPORTED) : List.of();
     List<EventType> forClosing = workload.hasAudit() ? List.of(Team.AUDIT) : List.of();
     List<Role> roles =
         List.of(
             new Role(team -> List.of(team.hold()), forHolding),
-            new Role(team -> List.of(team.capture(), team.release()), List.of()),
+            new Role(team -> List.of(team.capture(), team.release()), forSettling),
             new Role(team -> List.of(team.close(), team.reopen()), forClosing));
     double rate = workload.ratePerPlayer() / 2;
     if (count < roles.size()) {

@@ -44,7 +44,7 @@ final class Payments {
   }
 
   /** The first of some consecutive numbers that no other hold, lease or account has. */
-  long fresh(int count) {
+  long fresh(long count) {
     nextNumber += count;
     return nextNumber - count;
   }
@@ -125,6 +125,15 @@ final class Payments {
     LoadSource source = fleet.closing.draw(random, team);
     return emit(
         source.event(teams.get(team).reopen()).set("account", ids.account(account)), afterNs);
+  }
+
+  long review(long hold, long amount) {
+    LoadSource event = fleet.settling.draw(random, 0).event(Team.REVIEW);
+    return emit(event.set("hold", ids.uuid(hold)).set("amount", amount), 0);
+  }
+
+  long imported(long hold) {
+    return emit(fleet.settling.draw(random, 0).event(Team.IMPORTED).set("hold", ids.uuid(hold)), 0);
   }
 
   void lease(long lease, long dueNs, boolean planted) {

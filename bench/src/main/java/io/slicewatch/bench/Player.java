@@ -47,6 +47,7 @@ final class Player {
   /** The tags of the open holds that will be settled that soon. Only text keeps a proof so long. */
   private final Map<Long, String> tagByHold = new HashMap<>();
 
+  private final @Nullable OldHolds old;
   private final Planter planter;
   private final CrowdProfiles crowds;
   private final @Nullable Churn churn;
@@ -66,6 +67,8 @@ final class Player {
     this.random = new SplittableRandom(Ids.mix(workload.seed()) + index).split();
     this.payments = new Payments(workload, fleet, teams, ids, random, index);
     this.accounts = new Accounts(workload);
+    this.old =
+        workload.oldShare() > 0 ? new OldHolds(workload, payments, expectations, random) : null;
     this.planter = new Planter(workload, script, payments, expectations, random);
     this.crowds = new CrowdProfiles(workload, script, payments, expectations);
     this.churn =
@@ -137,6 +140,9 @@ final class Player {
       return;
     }
     boolean ending = slotsLeft < open.size() + script.stepsLeft() + 2;
+    if (!ending && old != null && old.playIfDrawn(slotNs)) {
+      return;
+    }
     if (open.take(ending ? Long.MAX_VALUE : slotNs)) {
       long tag =
           open.heldAtNs == CausalTag.NONE
@@ -148,7 +154,7 @@ final class Player {
         payments.release(open.team, open.account, open.hold, tag);
       }
     } else if (!ending) {
-      long hold = payments.fresh(1);
+      long hold = old == null ? payments.fresh(1) : old.add(slotNs);
       int team = payments.anyTeam();
       int account = accounts.draw(random, slotNs);
       long timeNs = payments.hold(team, account, hold, Payments.amountOf(hold), 0);

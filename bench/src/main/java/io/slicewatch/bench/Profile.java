@@ -29,7 +29,11 @@ public enum Profile {
   /** There is no running total, and captures and releases name only the hold. */
   HOLD_ONLY,
   /** Settled holds are remembered for ever. */
-  PILE_UP;
+  PILE_UP,
+  /** Two more rules keep every hold for 7 days, and 1% of the events name a hold of any age. */
+  LONG_LIVED,
+  /** The same, with 10% of the events on such holds. */
+  MANY_OLD;
 
   /** The name on the command line. */
   @Override

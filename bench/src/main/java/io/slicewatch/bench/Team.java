@@ -29,6 +29,13 @@ record Team(
   static final EventType LEASE =
       EventType.named("lease" + Workload.SUFFIX).key("lease").integer("due").bool("planted");
 
+  /** Somebody has looked at a hold, of any age, and found this amount. */
+  static final EventType REVIEW =
+      EventType.named("review" + Workload.SUFFIX).key("hold").integer("amount");
+
+  /** A hold has been taken over from another system. */
+  static final EventType IMPORTED = EventType.named("imported" + Workload.SUFFIX).key("hold");
+
   /** No account's real total comes near this. */
   static final long LIMIT = 1_000_000_000_000_000L;
 
@@ -109,6 +116,23 @@ record Team(
       }
       """;
 
+  /** A row that is lost or damaged while it is old fails the next review of its hold. */
+  private static final String LONG_LIVED_RULES =
+      """
+      rule hold_is_reviewed$ per hold {
+        var held: int = 0
+        state start { on hold$ set held = amount -> kept
+                      on review$ fail "reviewed but never held" }
+        state kept  { on review$ if amount != held fail "reviewed with another amount"
+                      on review$ -> kept
+                      after 7d fail "not reviewed for 7 days" -> done }
+      }
+
+      rule hold_is_unique$ per hold {
+        expect hold$ or imported$ at most once in any 7d else fail "the ID was in use"
+      }
+      """;
+
   private static final String ACCOUNT_RULE =
       """
       rule closed_once_MINUTES$ per account {
@@ -161,6 +185,11 @@ record Team(
     if (workload.has(Profile.TIMERS)) {
       declare(LEASE, text);
       text.append(LEASE_RULE.replace("$", Workload.SUFFIX));
+    }
+    if (workload.oldShare() > 0) {
+      declare(REVIEW, text);
+      declare(IMPORTED, text);
+      text.append(LONG_LIVED_RULES.replace("$", Workload.SUFFIX));
     }
     return text.toString();
   }

@@ -36,6 +36,10 @@ public record Workload(
   private static final List<Profile> KINDS_OF_SOURCE =
       List.of(Profile.STRAGGLERS, Profile.CHURN, Profile.UNTAGGED, Profile.SHARED_SENDER);
 
+  /** These lose holds, or know only the standard rules. */
+  private static final List<Profile> NOT_WITH_OLD_KEYS =
+      List.of(Profile.STRAGGLERS, Profile.CHURN, Profile.OVERLOAD, Profile.MANY_RULES);
+
   private static final int EVENTS_PER_SECOND_PER_PLAYER = 300_000;
 
   /** One that holds, one that settles and one that closes accounts. */
@@ -81,6 +85,10 @@ public record Workload(
       throw new IllegalArgumentException(
           "a run has at most one of the profiles " + KINDS_OF_SOURCE);
     }
+    if (oldShare(profiles) > 0 && NOT_WITH_OLD_KEYS.stream().anyMatch(profiles::contains)) {
+      throw new IllegalArgumentException(
+          "long-lived and many-old go with none of the profiles " + NOT_WITH_OLD_KEYS);
+    }
   }
 
   /** The fewest processes that can hold this many sources. */
@@ -90,6 +98,18 @@ public record Workload(
 
   boolean has(Profile profile) {
     return profiles.contains(profile);
+  }
+
+  /** The share of the events that name an old hold. */
+  double oldShare() {
+    return oldShare(profiles);
+  }
+
+  private static double oldShare(Set<Profile> profiles) {
+    if (profiles.contains(Profile.MANY_OLD)) {
+      return 0.1;
+    }
+    return profiles.contains(Profile.LONG_LIVED) ? 0.01 : 0;
   }
 
   boolean hasSourceFaults() {

@@ -59,6 +59,29 @@ class PlayerTest {
     assertThat(sent.size() / (rate * (200 + factor * seconds))).isBetween(0.99, 1.01);
   }
 
+  @ParameterizedTest
+  @CsvSource({"LONG_LIVED, 0.01", "MANY_OLD, 0.1"})
+  void shareOfTheEventsNamesOldHoldsOfEveryAge(Profile profile, double share) {
+    play(new Workload(2000, 3, 120, 0, 1, Set.of(profile), 1));
+
+    Map<String, Long> heldAtNs = new HashMap<>();
+    List<Double> agesInSeconds = new ArrayList<>();
+    for (Sent event : sent) {
+      String hold = event.keys().getOrDefault("hold", "");
+      if (event.type().equals("hold")) {
+        heldAtNs.put(hold, event.tag());
+      } else if (Set.of("review", "imported").contains(event.type())) {
+        assertThat(heldAtNs).containsKey(hold);
+        if (event.tag() > 90 * SECOND_NS && event.tag() < 110 * SECOND_NS) {
+          agesInSeconds.add((event.tag() - heldAtNs.getOrDefault(hold, 0L)) / 1e9);
+        }
+      }
+    }
+    assertThat(agesInSeconds.size() / (20 * 2000 * share)).isBetween(0.85, 1.15);
+    assertThat(agesInSeconds).allMatch(age -> age > 29.9).anyMatch(age -> age < 35);
+    assertThat(agesInSeconds).anyMatch(age -> age > 90);
+  }
+
   /** Plays a run that is long overdue, so with no waits, on a clock that each event moves on. */
   private void play(Workload workload) {
     Target target =
