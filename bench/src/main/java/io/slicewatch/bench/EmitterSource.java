@@ -102,6 +102,12 @@ final class EmitterSource implements LoadSource {
     return this;
   }
 
+  @Override
+  public LoadSource setMillionths(String field, long millionths) {
+    Objects.requireNonNull(event).setMillionths(field, millionths);
+    return this;
+  }
+
   /** Gives the event a time of its own. */
   void at(long timeNs) {
     Objects.requireNonNull(event).at(timeNs);

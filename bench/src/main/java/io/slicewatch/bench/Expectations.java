@@ -75,6 +75,7 @@ final class Expectations {
   private long latestNs;
   private long clusterStartNs;
   private long freshAlerts;
+  private boolean healthyStepsRace;
 
   Expectations(long warmupNs, Stalls stalls, List<Long> hostLossesNs) {
     this.stalls = stalls;
@@ -84,6 +85,11 @@ final class Expectations {
 
   synchronized void startAt(long clusterTimeNs) {
     clusterStartNs = clusterTimeNs;
+  }
+
+  /** From now on, a suspect that was not planted is put down to a race between healthy steps. */
+  synchronized void allowRaces() {
+    healthyStepsRace = true;
   }
 
   /** Takes the events that a lost host had no answer for, and their keys. */
@@ -211,13 +217,13 @@ final class Expectations {
   }
 
   /**
-   * A race accounts only for a planted violation's suspect. A lost host accounts for that too, for
+   * A race accounts only for a suspect. A lost host accounts for a planted violation's too, for
    * the report of its gap, and for a failure that the lack of its events brought about.
    */
   private boolean isExplained(Doubt doubt) {
     Identity identity = doubt.identity;
     Expected planted = doubt.suspect ? awaited.get(identity) : null;
-    if (planted != null && planted.mayBeSuspect) {
+    if (planted == null ? doubt.suspect && healthyStepsRace : planted.mayBeSuspect) {
       return true;
     }
     return losses.mayHaveBegunBy(doubt.timeNs - clusterStartNs)

@@ -20,6 +20,10 @@ public interface LoadSource {
 
   LoadSource set(String field, boolean value);
 
+  default LoadSource setMillionths(String field, long millionths) {
+    throw new UnsupportedOperationException("this source takes no decimals");
+  }
+
   /** Emits the event after a causal tag, or 0, and tells whether it was kept. */
   boolean emit(long afterNs);
 

@@ -16,6 +16,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +45,10 @@ public final class Part {
   private final Consumer<String> log;
   private final List<Team> teams;
   private final Set<String> rules;
-  private final List<Fleet> fleets = new ArrayList<>();
+
+  /** Each makes a player, whose sources have been started, from the salt of the run's keys. */
+  private final List<LongFunction<LoadPlayer>> playerMakers = new ArrayList<>();
+
   private final List<LoadSource> sources = new ArrayList<>();
   private final Expectations expectations;
   private final @Nullable Stragglers stragglers;
@@ -69,13 +73,35 @@ public final class Part {
       target.applyRules(Team.rules(workload));
     }
     for (int i = 0; i < workload.playersPerPart(); i++) {
-      fleets.add(new Fleet(workload, teams, playerNumber(i), starter));
-      sources.addAll(fleets.getLast().sources());
-      keepPromising(fleets.getLast().clock);
+      int number = playerNumber(i);
+      playerMakers.add(
+          workload.shape() == null ? startTallyfin(number, starter) : startShape(number));
     }
     if (!awaitAll(sources.stream().map(LoadSource::connected).toList())) {
       throw new CannotStart("not every source could connect: " + problem());
     }
+  }
+
+  private LongFunction<LoadPlayer> startTallyfin(int number, Fleet.Starter starter) {
+    Fleet fleet = new Fleet(workload, teams, number, starter);
+    sources.addAll(fleet.sources());
+    keepPromising(fleet.clock);
+    return salt -> {
+      Ids ids = new Ids(salt, index, workload.parts());
+      return new Player(workload, number, fleet, teams, ids, expectations, target, log);
+    };
+  }
+
+  private LongFunction<LoadPlayer> startShape(int number) {
+    List<LoadSource> own = ShapePlayer.start(workload, number, target::source);
+    sources.addAll(own);
+    // Posted times are all from one clock, so they are never out of order.
+    if (workload.shapeTraffic().mayRace() && !workload.has(Profile.POSTED)) {
+      expectations.allowRaces();
+    }
+    ShapePlayer.Expecting expecting =
+        (identity, time, kind, atNs) -> expectations.expect(identity, time, kind, atNs, atNs);
+    return salt -> new ShapePlayer(workload, number, own, salt, expecting);
   }
 
   private static void keepPromising(@Nullable ProducerClock clock) {
@@ -92,17 +118,14 @@ public final class Part {
     startNanos = System.nanoTime() + untilStart.toNanos();
     clusterStartNs = sources.getFirst().clusterTimeNs() + untilStart.toNanos();
     expectations.startAt(clusterStartNs);
-    List<Player> players = new ArrayList<>();
+    List<LoadPlayer> players = new ArrayList<>();
     List<CompletableFuture<Void>> playing = new ArrayList<>();
     long judgedNs;
     try (VerdictSubscriber subscriber =
         new VerdictSubscriber(target, expectations, rules, index, workload.parts())) {
       subscriber.start(startNanos, clusterStartNs, log);
-      for (int i = 0; i < fleets.size(); i++) {
-        Ids ids = new Ids(start.toEpochMilli() + workload.seed(), index, workload.parts());
-        Player player =
-            new Player(
-                workload, playerNumber(i), fleets.get(i), teams, ids, expectations, target, log);
+      for (int i = 0; i < playerMakers.size(); i++) {
+        LoadPlayer player = playerMakers.get(i).apply(start.toEpochMilli() + workload.seed());
         players.add(player);
         playing.add(inBackground("player-" + i, () -> player.play(startNanos, clusterStartNs)));
       }
@@ -118,13 +141,13 @@ public final class Part {
       if (stragglers != null) {
         stragglers.finish();
       }
-      players.forEach(Player::finish);
+      players.forEach(LoadPlayer::finish);
       closeSources();
       judgedNs = awaitVerdicts(players, subscriber);
     }
     expectations.addTo(tally, judgedNs);
     expectations.examples(judgedNs).forEach(log);
-    for (Player player : players) {
+    for (LoadPlayer player : players) {
       tally.add(Count.EMITTED, player.emitted());
       tally.add(Count.MAX_PLAYER_LAG_MS, player.maxLagNs() / MILLISECOND_NS);
     }
@@ -137,7 +160,7 @@ public final class Part {
     long reportAtNs = REPORT_NS;
     long longestMs = 0;
     while (!playing.stream().allMatch(CompletableFuture::isDone)) {
-      LockSupport.parkNanos(Math.clamp(workload.endNs() - nowNs(), MILLISECOND_NS, POLL_NS));
+      LockSupport.parkNanos(Math.clamp(Math.abs(workload.endNs() - nowNs()), MILLISECOND_NS, POLL_NS));
       probe.probe();
       long tookMs = probe.takeLongestMs();
       longestMs = Math.max(longestMs, tookMs);
@@ -167,16 +190,16 @@ public final class Part {
   }
 
   /** Measures this process, its events and its clock's bound. */
-  private void meter(List<Player> players) {
+  private void meter(List<LoadPlayer> players) {
     Histogram clockErrorsUs = PartTally.newHistogram();
     long cpuMs = 0;
     long warmupEvents = 0;
     long emitted = 0;
     for (int second = 0; second * SECOND_NS <= workload.endNs(); second++) {
       sleepUntil(second * SECOND_NS);
-      emitted = players.stream().mapToLong(Player::emitted).sum();
+      emitted = players.stream().mapToLong(LoadPlayer::emitted).sum();
       tally.add(Series.OFFERED, second, emitted);
-      tally.add(Series.KEPT, second, players.stream().mapToLong(Player::kept).sum());
+      tally.add(Series.KEPT, second, players.stream().mapToLong(LoadPlayer::kept).sum());
       if (second == workload.warmupSeconds()) {
         cpuMs = ownCpuMs();
         warmupEvents = emitted;
@@ -232,9 +255,9 @@ public final class Part {
   }
 
   /** Waits until the cluster has judged the whole run, and returns how far it has judged. */
-  private long awaitVerdicts(List<Player> players, VerdictSubscriber subscriber) {
+  private long awaitVerdicts(List<LoadPlayer> players, VerdictSubscriber subscriber) {
     boolean longRun = workload.warmupSeconds() + workload.seconds() >= LONG_RUN_SECONDS;
-    long lastEventNs = players.stream().mapToLong(Player::latestNs).max().orElse(0);
+    long lastEventNs = players.stream().mapToLong(LoadPlayer::latestNs).max().orElse(0);
     long lastNs = Math.max(expectations.latestNs(), lastEventNs + (longRun ? 30 * SECOND_NS : 0));
     sleepUntil(lastNs - clusterStartNs);
     long fromNs = nowNs();

@@ -14,14 +14,14 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One thread's share of the load, in an open loop.
+ * One thread's share of Tallyfin's load, in an open loop.
  *
  * <p>Time is cut into equal slots, and each takes one event: a step of the script if one is due,
  * else a settlement if one is due, else a new hold. Towards the end, open holds are settled early
  * in place of new ones. So the rate is the same from the first second to the last, and nothing is
  * left open to time out.
  */
-final class Player {
+final class Player implements LoadPlayer {
   private static final double CAPTURED_SHARE = 0.85;
 
   private static final long LEAST_OPEN_NS = 50 * MILLISECOND_NS;
@@ -77,27 +77,28 @@ final class Player {
             : null;
   }
 
-  /** The furthest that it has been behind its plan. */
-  long maxLagNs() {
+  @Override
+  public long maxLagNs() {
     return maxLagNs;
   }
 
-  long emitted() {
+  @Override
+  public long emitted() {
     return payments.emitted();
   }
 
-  /** The events that emitters did not drop. */
-  long kept() {
+  @Override
+  public long kept() {
     return payments.emitted() - payments.dropped();
   }
 
-  /** No event so far is later than this. */
-  long latestNs() {
+  @Override
+  public long latestNs() {
     return payments.latestNs();
   }
 
-  /** Plays the whole run, which starts at these readings of the host's and the cluster's clocks. */
-  void play(long startNanos, long clusterStartNs) {
+  @Override
+  public void play(long startNanos, long clusterStartNs) {
     if (workload.has(Profile.FANOUT) && index == 0) {
       crowds.fanOut();
     }
@@ -128,8 +129,8 @@ final class Player {
     }
   }
 
-  /** Waits for what the run's faults have left to do. */
-  void finish() {
+  @Override
+  public void finish() {
     if (churn != null) {
       churn.finish();
     }

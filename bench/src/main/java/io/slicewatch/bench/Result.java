@@ -79,6 +79,13 @@ public record Result(Workload workload, PartTally tally) {
     json.put(
         "events_per_s",
         Math.round(ratio(tally.get(Count.ACCEPTED) * 1000, tally.get(Count.MAX_PLAYED_MS))));
+    json.put("measured_events_per_s", measured / workload.seconds());
+    int from = workload.warmupSeconds();
+    RunTimeline line = tally.timeline();
+    if (line.has(Series.JUDGED_MS)) {
+      double checked = line.checked(from + workload.seconds()) - line.checked(from);
+      json.put("checked_per_s", Math.round(checked / workload.seconds()));
+    }
     json.put("refused", tally.get(Count.REFUSED));
     json.put("alerts", alerts);
     json.put("false_alerts", tally.get(Count.FALSE_ALERTS));
@@ -127,6 +134,9 @@ public record Result(Workload workload, PartTally tally) {
         .sorted()
         .map(Profile::toString)
         .forEach(json.putArray("profiles")::add);
+    if (workload.shape() != null) {
+      json.put("shape", workload.shape().toString());
+    }
     if (workload.has(Profile.CHURN)) {
       long fresh = tally.get(Count.FRESH_ALERTS);
       json.put("lost_with_hosts", tally.get(Count.LOST_WITH_HOSTS));
@@ -137,8 +147,8 @@ public record Result(Workload workload, PartTally tally) {
     if (workload.has(Profile.FANOUT)) {
       json.put("fanout_holds", CrowdProfiles.fanoutHolds(workload));
     }
-    if (workload.has(Profile.OVERLOAD) && tally.timeline().has(Series.JUDGED_MS)) {
-      putOverload(json, tally.timeline());
+    if (workload.has(Profile.OVERLOAD) && line.has(Series.JUDGED_MS)) {
+      putOverload(json, line);
     }
     return json.toString();
   }

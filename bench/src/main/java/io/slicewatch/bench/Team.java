@@ -1,8 +1,13 @@
 package io.slicewatch.bench;
 
 import io.slicewatch.emitter.EventType;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -154,6 +159,10 @@ record Team(
 
   /** The rule file for a workload. */
   static String rules(Workload workload) {
+    RuleShape shape = workload.shape();
+    if (shape != null && shape != RuleShape.TALLYFIN) {
+      return resource(shape + ".rules");
+    }
     StringBuilder text = new StringBuilder();
     for (Team team : all(workload)) {
       List.of(team.hold, team.capture, team.release, team.close, team.reopen)
@@ -201,6 +210,14 @@ record Team(
         .results()
         .map(match -> match.group(1))
         .collect(Collectors.toSet());
+  }
+
+  private static String resource(String name) {
+    try (InputStream in = Objects.requireNonNull(Team.class.getResourceAsStream(name), name)) {
+      return new String(in.readAllBytes(), StandardCharsets.UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static void declare(EventType type, StringBuilder text) {

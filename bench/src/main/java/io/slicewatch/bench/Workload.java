@@ -1,7 +1,9 @@
 package io.slicewatch.bench;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a run plays, in all of its processes together.
@@ -10,6 +12,7 @@ import java.util.Set;
  * @param warmupSeconds played before the measured seconds. Its verdicts are checked too
  * @param parts the number of load processes
  * @param overload counts only with {@link Profile#OVERLOAD}
+ * @param shape rules and traffic to play in place of Tallyfin's
  */
 public record Workload(
     long rate,
@@ -19,7 +22,8 @@ public record Workload(
     long seed,
     Set<Profile> profiles,
     int parts,
-    Overload overload) {
+    Overload overload,
+    @Nullable RuleShape shape) {
   /**
    * Ends the name of every event type and rule. So a cluster's own rules neither clash with the
    * workload's nor see its events.
@@ -41,6 +45,7 @@ public record Workload(
       List.of(Profile.STRAGGLERS, Profile.CHURN, Profile.OVERLOAD, Profile.MANY_RULES);
 
   private static final int EVENTS_PER_SECOND_PER_PLAYER = 300_000;
+  private static final int EVENTS_PER_SECOND_PER_SHAPE_PLAYER = 100_000;
 
   /** One that holds, one that settles and one that closes accounts. */
   private static final int LEAST_SOURCES = 3;
@@ -62,7 +67,7 @@ public record Workload(
       long seed,
       Set<Profile> profiles,
       int parts) {
-    this(rate, sources, seconds, warmupSeconds, seed, profiles, parts, Overload.usual(seconds));
+    this(rate, sources, seconds, warmupSeconds, seed, profiles, parts, Overload.usual(seconds), null);
   }
 
   public Workload {
@@ -89,11 +94,24 @@ public record Workload(
       throw new IllegalArgumentException(
           "long-lived and many-old go with none of the profiles " + NOT_WITH_OLD_KEYS);
     }
+    if (shape == null && profiles.contains(Profile.POSTED)) {
+      throw new IllegalArgumentException("the profile posted needs a shape");
+    }
+    if (shape != null && !Set.of(Profile.POSTED).containsAll(profiles)) {
+      throw new IllegalArgumentException("a shape takes no profile but posted");
+    }
+    if (shape != null && (parts > 1 || sources < ShapePlayer.LEAST_SOURCES)) {
+      throw new IllegalArgumentException("a shape has one part, with 4 to 4,000 sources");
+    }
   }
 
   /** The fewest processes that can hold this many sources. */
   public static int partsFor(int sources) {
     return Math.max(1, Math.ceilDiv(sources, SOURCES_PER_PART));
+  }
+
+  ShapeTraffic shapeTraffic() {
+    return ShapeTraffic.at(rate, Objects.requireNonNull(shape));
   }
 
   boolean has(Profile profile) {
@@ -126,6 +144,10 @@ public record Workload(
   }
 
   int playersPerPart() {
+    if (shape != null) {
+      long wanted = Math.ceilDiv(rate, EVENTS_PER_SECOND_PER_SHAPE_PLAYER);
+      return Math.clamp(wanted, 1, sources / ShapePlayer.LEAST_SOURCES);
+    }
     double peak = rate * (has(Profile.OVERLOAD) ? Math.max(1, overload.factor) : 1);
     long wanted = Math.ceilDiv((long) peak / parts + 1, EVENTS_PER_SECOND_PER_PLAYER);
     return Math.clamp(wanted, 1, Math.max(1, sources / parts / LEAST_SOURCES));

@@ -45,6 +45,17 @@ class ExpectationsTest {
   }
 
   @Test
+  void racesBetweenHealthyStepsAccountOnlyForSuspectsThatWereNotPlanted() {
+    expectations.allowRaces();
+    expectations.inconclusive(new Identity("rule", "hold=b", "broken"), 15, true, "a race");
+    assertThat(failures()).containsExactly("1 alerts never came");
+
+    expectations.inconclusive(PLANTED, 15, true, "a race");
+    expectations.inconclusive(new Identity("rule", "", ""), 15, false, "a gap");
+    assertThat(failures()).containsExactly("2 verdicts were inconclusive though nothing was lost");
+  }
+
+  @Test
   void repeatUnderAnotherIdIsFalse() {
     expectations.violation("1", PLANTED, 15, 100);
     expectations.violation("2", PLANTED, 15, 200);

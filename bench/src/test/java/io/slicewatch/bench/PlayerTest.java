@@ -41,7 +41,8 @@ class PlayerTest {
             1,
             Set.of(Profile.OVERLOAD),
             1,
-            new Workload.Overload(factor, seconds));
+            new Workload.Overload(factor, seconds),
+            null);
 
     play(workload);
 

@@ -4,6 +4,8 @@ import io.slicewatch.bench.Part;
 import io.slicewatch.bench.PartTally;
 import io.slicewatch.bench.Profile;
 import io.slicewatch.bench.Result;
+import io.slicewatch.bench.RuleShape;
+import io.slicewatch.bench.ShapeFiles;
 import io.slicewatch.bench.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,7 +13,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
@@ -87,6 +88,19 @@ final class BenchCommand implements Callable<Integer> {
   Set<Profile> profiles = EnumSet.noneOf(Profile.class);
 
   @Option(
+      names = "--shape",
+      paramLabel = "NAME",
+      converter = ShapeName.class,
+      description = "Other rules and traffic to play. One of: ${COMPLETION-CANDIDATES}.")
+  @Nullable RuleShape shape;
+
+  @Option(
+      names = "--write",
+      paramLabel = "DIR",
+      description = "Use no cluster, and write the shape's rules, events and expected violations.")
+  @Nullable Path write;
+
+  @Option(
       names = "--overload-factor",
       paramLabel = "X",
       description = "What the overload profile multiplies the rate by. Default: 2.")
@@ -139,6 +153,13 @@ final class BenchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Workload workload = workload();
+    if (write != null) {
+      if (shape == null || cluster != null || !profiles.isEmpty()) {
+        throw CommandFailure.badInput("--write needs --shape, and takes no --cluster or --profile");
+      }
+      Terminal.println("{\"events\":" + ShapeFiles.write(workload, write) + "}");
+      return 0;
+    }
     if (part != null) {
       if (cluster == null) {
         throw CommandFailure.badInput("--part needs --cluster on the command line");
@@ -178,7 +199,8 @@ final class BenchCommand implements Callable<Integer> {
               parts == null ? Workload.partsFor(sources) : parts,
               new Workload.Overload(
                   Objects.requireNonNullElse(overloadFactor, usual.factor()),
-                  Objects.requireNonNullElse(overloadSeconds, usual.seconds())));
+                  Objects.requireNonNullElse(overloadSeconds, usual.seconds())),
+              shape);
       if (part != null && (part < 0 || part >= workload.parts())) {
         throw new IllegalArgumentException("--part must be below --parts");
       }
@@ -213,6 +235,9 @@ final class BenchCommand implements Callable<Integer> {
     if (profiles.contains(Profile.OVERLOAD)) {
       arguments.add("--overload-factor=" + workload.overload().factor());
       arguments.add("--overload-seconds=" + workload.overload().seconds());
+    }
+    if (shape != null) {
+      arguments.add("--shape=" + shape);
     }
     if (bufferKib != null) {
       arguments.add("--buffer-kib=" + bufferKib);
@@ -263,11 +288,21 @@ final class BenchCommand implements Callable<Integer> {
   static final class ProfileName implements ITypeConverter<Profile> {
     @Override
     public Profile convert(String name) {
-      return Arrays.stream(Profile.values())
-          .filter(profile -> profile.toString().equals(name))
-          .findFirst()
-          .orElseThrow(
-              () -> new TypeConversionException("expected one of " + List.of(Profile.values())));
+      return named(name, List.of(Profile.values()));
     }
+  }
+
+  static final class ShapeName implements ITypeConverter<RuleShape> {
+    @Override
+    public RuleShape convert(String name) {
+      return named(name, List.of(RuleShape.values()));
+    }
+  }
+
+  private static <T> T named(String name, List<T> choices) {
+    return choices.stream()
+        .filter(choice -> choice.toString().equals(name))
+        .findFirst()
+        .orElseThrow(() -> new TypeConversionException("expected one of " + choices));
   }
 }
