@@ -26,6 +26,8 @@ class Run:
         self.server_cores = 0
         self.nodes = []
         """The nodes' process IDs."""
+        self.cluster = self.spare_cores = None
+        """With NO_LOAD, once the nodes are up."""
         self.p99_ms = {}
         """By the second at which a period ended: the worst load process's, or 0 with no alert."""
         self.result = {}
@@ -66,6 +68,8 @@ class Run:
             elif nodes := re.match(r"nodes have (\d+) cores, as processes (.*)", line):
                 self.server_cores = int(nodes[1])
                 self.nodes = [int(word) for word in nodes[2].split()]
+            elif idle := re.match(r"the cluster is at (\S+), and leaves cores (\S+)", line):
+                self.spare_cores, self.cluster = idle[2], idle[1]
             elif line.startswith("killed the last node"):
                 self.killed = time.time()
             elif "servers use" not in line:

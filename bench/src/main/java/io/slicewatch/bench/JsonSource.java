@@ -1,17 +1,18 @@
 package io.slicewatch.bench;
 
 import io.slicewatch.emitter.EventType;
+import io.slicewatch.wire.FieldType;
 import java.math.BigDecimal;
 import java.util.function.LongSupplier;
 
 /**
- * Writes events as lines of JSON, with times of their own and no causal tags. The load's names and
- * values never need escapes.
+ * Writes events as JSON, with times of their own and no causal tags. They are lines in Slicewatch's
+ * own form, unless a subclass has another. The load's names and values never need escapes.
  */
 abstract class JsonSource implements LoadSource {
   private final String name;
   private final LongSupplier clockNs;
-  private final StringBuilder line = new StringBuilder();
+  private final StringBuilder event = new StringBuilder();
   private long lastNs;
 
   JsonSource(String name, LongSupplier clockNs) {
@@ -19,58 +20,71 @@ abstract class JsonSource implements LoadSource {
     this.clockNs = clockNs;
   }
 
-  /** Takes an event's line, with its line break. */
-  abstract void take(String event);
+  /** Takes a whole event. */
+  abstract void take(String text);
 
-  @Override
-  public LoadSource event(EventType type) {
-    line.setLength(0);
-    line.append("{\"event\":\"").append(type.schema().name()).append('"');
-    return set("source", name);
+  void begin(StringBuilder text, String type) {
+    text.append('{');
+    addField(text, "event", FieldType.TEXT, type);
+    addField(text, "source", FieldType.TEXT, name);
+  }
+
+  void addField(StringBuilder text, String field, FieldType type, CharSequence value) {
+    String quote = type == FieldType.TEXT ? "\"" : "";
+    text.append('"').append(field).append("\":").append(quote).append(value).append(quote);
+    text.append(',');
+  }
+
+  void end(StringBuilder text, long timeNs) {
+    text.append("\"time\":").append(timeNs).append("}\n");
   }
 
   @Override
-  public LoadSource set(String field, CharSequence value) {
-    member(field).append('"').append(value).append('"');
+  public final LoadSource event(EventType type) {
+    event.setLength(0);
+    begin(event, type.schema().name());
     return this;
   }
 
   @Override
-  public LoadSource set(String field, long value) {
-    member(field).append(value);
+  public final LoadSource set(String field, CharSequence value) {
+    addField(event, field, FieldType.TEXT, value);
     return this;
   }
 
   @Override
-  public LoadSource set(String field, boolean value) {
-    member(field).append(value);
+  public final LoadSource set(String field, long value) {
+    addField(event, field, FieldType.INT, Long.toString(value));
     return this;
   }
 
   @Override
-  public LoadSource setMillionths(String field, long millionths) {
-    member(field).append(BigDecimal.valueOf(millionths, 6).toPlainString());
+  public final LoadSource set(String field, boolean value) {
+    addField(event, field, FieldType.BOOL, Boolean.toString(value));
+    return this;
+  }
+
+  @Override
+  public final LoadSource setMillionths(String field, long millionths) {
+    addField(event, field, FieldType.DECIMAL, BigDecimal.valueOf(millionths, 6).toPlainString());
     return this;
   }
 
   @Override
   public boolean emit(long afterNs) {
     lastNs = Math.max(lastNs + 1, clockNs.getAsLong());
-    take(member("time").append(lastNs).append("}\n").toString());
+    end(event, lastNs);
+    take(event.toString());
     return true;
   }
 
   @Override
-  public long tag() {
+  public final long tag() {
     return lastNs;
   }
 
   @Override
-  public long clusterTimeNs() {
+  public final long clusterTimeNs() {
     return clockNs.getAsLong();
-  }
-
-  private StringBuilder member(String field) {
-    return line.append(",\"").append(field).append("\":");
   }
 }

@@ -95,8 +95,8 @@ public final class Part {
   private LongFunction<LoadPlayer> startShape(int number) {
     List<LoadSource> own = ShapePlayer.start(workload, number, target::source);
     sources.addAll(own);
-    // Posted times are all from one clock, so they are never out of order.
-    if (workload.shapeTraffic().mayRace() && !workload.has(Profile.POSTED)) {
+    // Other sources' times are all from one clock, so they are never out of order.
+    if (workload.shapeTraffic().mayRace() && own.getFirst() instanceof EmitterSource) {
       expectations.allowRaces();
     }
     ShapePlayer.Expecting expecting =

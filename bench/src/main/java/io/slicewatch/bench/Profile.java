@@ -33,9 +33,7 @@ public enum Profile {
   /** Two more rules keep every hold for 7 days, and 1% of the events name a hold of any age. */
   LONG_LIVED,
   /** The same, with 10% of the events on such holds. */
-  MANY_OLD,
-  /** A shape's sources post JSON, and have no emitters. */
-  POSTED;
+  MANY_OLD;
 
   /** The name on the command line. */
   @Override

@@ -42,7 +42,7 @@ record ShapeTraffic(
   private static final long CENT = 10_000;
 
   /** The traffic at so many events a second, which sets how many clients there are. */
-  static ShapeTraffic at(long rate, RuleShape shape) {
+  static ShapeTraffic at(long rate, BenchShape shape) {
     // The busiest has about 45 events in 10 s at any rate, which is far from every limit.
     LongUnaryOperator client = story -> zipf(story, 1, 1 + rate / 25.0, 250 + 10.0 * rate);
     return switch (shape) {

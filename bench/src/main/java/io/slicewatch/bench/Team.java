@@ -159,8 +159,8 @@ record Team(
 
   /** The rule file for a workload. */
   static String rules(Workload workload) {
-    RuleShape shape = workload.shape();
-    if (shape != null && shape != RuleShape.TALLYFIN) {
+    BenchShape shape = workload.shape();
+    if (shape != null && shape != BenchShape.TALLYFIN) {
       return resource(shape + ".rules");
     }
     StringBuilder text = new StringBuilder();

@@ -23,7 +23,7 @@ public record Workload(
     Set<Profile> profiles,
     int parts,
     Overload overload,
-    @Nullable RuleShape shape) {
+    @Nullable BenchShape shape) {
   /**
    * Ends the name of every event type and rule. So a cluster's own rules neither clash with the
    * workload's nor see its events.
@@ -94,11 +94,8 @@ public record Workload(
       throw new IllegalArgumentException(
           "long-lived and many-old go with none of the profiles " + NOT_WITH_OLD_KEYS);
     }
-    if (shape == null && profiles.contains(Profile.POSTED)) {
-      throw new IllegalArgumentException("the profile posted needs a shape");
-    }
-    if (shape != null && !Set.of(Profile.POSTED).containsAll(profiles)) {
-      throw new IllegalArgumentException("a shape takes no profile but posted");
+    if (shape != null && !profiles.isEmpty()) {
+      throw new IllegalArgumentException("a shape takes no profile");
     }
     if (shape != null && (parts > 1 || sources < ShapePlayer.LEAST_SOURCES)) {
       throw new IllegalArgumentException("a shape has one part, with 4 to 4,000 sources");

@@ -4,7 +4,7 @@ import io.slicewatch.bench.Part;
 import io.slicewatch.bench.PartTally;
 import io.slicewatch.bench.Profile;
 import io.slicewatch.bench.Result;
-import io.slicewatch.bench.RuleShape;
+import io.slicewatch.bench.BenchShape;
 import io.slicewatch.bench.ShapeFiles;
 import io.slicewatch.bench.Workload;
 import java.io.IOException;
@@ -92,7 +92,15 @@ final class BenchCommand implements Callable<Integer> {
       paramLabel = "NAME",
       converter = ShapeName.class,
       description = "Other rules and traffic to play. One of: ${COMPLETION-CANDIDATES}.")
-  @Nullable RuleShape shape;
+  @Nullable BenchShape shape;
+
+  @Option(
+      names = "--through",
+      paramLabel = "WAY",
+      description =
+          "Send the shape without emitters: posts, otlp=HOST:PORT, or pipe=FILE for lines of JSON"
+              + " that another program sends on.")
+  @Nullable String through;
 
   @Option(
       names = "--write",
@@ -154,9 +162,6 @@ final class BenchCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Workload workload = workload();
     if (write != null) {
-      if (shape == null || cluster != null || !profiles.isEmpty()) {
-        throw CommandFailure.badInput("--write needs --shape, and takes no --cluster or --profile");
-      }
       Terminal.println("{\"events\":" + ShapeFiles.write(workload, write) + "}");
       return 0;
     }
@@ -182,6 +187,15 @@ final class BenchCommand implements Callable<Integer> {
         && !profiles.contains(Profile.OVERLOAD)) {
       throw CommandFailure.badInput(
           "--overload-factor and --overload-seconds need --profile overload");
+    }
+    if (shape == null && (through != null || write != null)) {
+      throw CommandFailure.badInput("--through and --write need --shape");
+    }
+    if (write != null && (through != null || cluster != null)) {
+      throw CommandFailure.badInput("--write takes no --cluster or --through");
+    }
+    if (through != null && !through.matches(BenchFeeds.FORMS)) {
+      throw CommandFailure.badInput("--through is posts, otlp=HOST:PORT or pipe=FILE");
     }
     if (bufferKib != null && (bufferKib < 64 || bufferKib > 1 << 20)) {
       throw CommandFailure.badInput("--buffer-kib is from 64 to " + (1 << 20));
@@ -236,6 +250,9 @@ final class BenchCommand implements Callable<Integer> {
       arguments.add("--overload-factor=" + workload.overload().factor());
       arguments.add("--overload-seconds=" + workload.overload().seconds());
     }
+    if (through != null) {
+      arguments.add("--through=" + through);
+    }
     if (shape != null) {
       arguments.add("--shape=" + shape);
     }
@@ -257,7 +274,7 @@ final class BenchCommand implements Callable<Integer> {
           workload,
           index,
           new BenchTarget(
-              workload, endpoints, credentials, bufferKib == null ? null : bufferKib << 10),
+              workload, endpoints, credentials, bufferKib == null ? null : bufferKib << 10, through),
           line -> System.err.println(prefix + Terminal.safe(line)));
     } catch (Part.CannotStart cause) {
       throw CommandFailure.unfinished(String.valueOf(cause.getMessage()));
@@ -292,10 +309,10 @@ final class BenchCommand implements Callable<Integer> {
     }
   }
 
-  static final class ShapeName implements ITypeConverter<RuleShape> {
+  static final class ShapeName implements ITypeConverter<BenchShape> {
     @Override
-    public RuleShape convert(String name) {
-      return named(name, List.of(RuleShape.values()));
+    public BenchShape convert(String name) {
+      return named(name, List.of(BenchShape.values()));
     }
   }
 

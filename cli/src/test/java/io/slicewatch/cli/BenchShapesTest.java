@@ -2,7 +2,7 @@ package io.slicewatch.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.bench.RuleShape;
+import io.slicewatch.bench.BenchShape;
 import io.slicewatch.bench.ShapeFiles;
 import io.slicewatch.bench.Workload;
 import java.io.IOException;
@@ -23,8 +23,8 @@ class BenchShapesTest {
   @TempDir Path folder;
 
   @ParameterizedTest
-  @EnumSource(RuleShape.class)
-  void checkRaisesExactlyTheExpectedViolations(RuleShape shape) throws IOException {
+  @EnumSource(BenchShape.class)
+  void checkRaisesExactlyTheExpectedViolations(BenchShape shape) throws IOException {
     Workload.Overload none = Workload.Overload.usual(0);
     long events = ShapeFiles.write(new Workload(1000, 8, 20, 0, 5, Set.of(), 1, none, shape), folder);
 

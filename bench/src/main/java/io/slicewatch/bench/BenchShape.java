@@ -3,7 +3,7 @@ package io.slicewatch.bench;
 import java.util.Locale;
 
 /** A kind of rule, with traffic of its own, whose cost is compared with Tallyfin's. */
-public enum RuleShape {
+public enum BenchShape {
   /** The standard rules, played in the same way as the others. */
   TALLYFIN,
   /** A response within 10 s of its request. */
