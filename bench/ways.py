@@ -62,7 +62,10 @@ class Cluster(contextlib.ExitStack):
         return self
 
     def call(self, *arguments):
-        return subprocess.check_output([SLICEWATCH, *arguments, self.option], text=True)
+        done = subprocess.run([SLICEWATCH, *arguments, self.option], capture_output=True, text=True)
+        if done.returncode:
+            sys.exit(done.stderr)
+        return done.stdout
 
     def start(self, command, **more):
         pinned = ["taskset", "-c", self.nodes.spare_cores, *command]

@@ -66,6 +66,18 @@ class BenchTest {
   }
 
   @Test
+  void shapeThatIsPostedHasItsVerdictsChecked() throws IOException {
+    String out =
+        runBesideAnotherCluster(
+                "bench", "--shape=ledger", "--through=posts", "--rate=1000", "--sources=4", "--seconds=3", "--nodes=2")
+            .out();
+
+    JsonNode result = JsonMapper.shared().readTree(out.lines().toList().getLast());
+    assertThat(result.path("accepted").asLong()).isGreaterThan(2900);
+    assertThat(result.path("alerts").asLong()).isEqualTo(3);
+  }
+
+  @Test
   void benchThatIsKilledLeavesNoSpools() throws IOException {
     try (ScratchCluster scratch = new ScratchCluster(2, LocalCluster.freePorts(2))) {
       String cluster = "--cluster=" + scratch.cluster().endpoints().getFirst();
