@@ -217,8 +217,8 @@ final class Expectations {
   }
 
   /**
-   * A race accounts only for a suspect. A lost host accounts for a planted violation's too, for
-   * the report of its gap, and for a failure that the lack of its events brought about.
+   * A race accounts only for a suspect. A lost host accounts for a planted violation's too, for the
+   * report of its gap, and for a failure that the lack of its events brought about.
    */
   private boolean isExplained(Doubt doubt) {
     Identity identity = doubt.identity;

@@ -23,14 +23,21 @@ public record JsonSources(LongSupplier clockNs) {
    * @param poster posts a body to a path, tries again as a client should, and throws on a refusal
    */
   public LoadSource posting(String name, List<EventType> types, BiConsumer<String, byte[]> poster) {
-    String names = types.stream().map(type -> type.schema().name()).collect(Collectors.joining(","));
-    String path = "/v1/events?source=%s&incarnation=%s&types=%s".formatted(name, UUID.randomUUID(), names);
+    String names =
+        types.stream().map(type -> type.schema().name()).collect(Collectors.joining(","));
+    String path =
+        "/v1/events?source=%s&incarnation=%s&types=%s".formatted(name, UUID.randomUUID(), names);
     return new BatchingSource(name, clockNs) {
       @Override
       void send(List<String> batch, long untilNs, boolean isLast) {
         long sequence = stats().accepted() + stats().refused();
         poster.accept(
-            path + "&sequence=" + sequence + "&promise=" + (untilNs - 1) + (isLast ? "&close=true" : ""),
+            path
+                + "&sequence="
+                + sequence
+                + "&promise="
+                + (untilNs - 1)
+                + (isLast ? "&close=true" : ""),
             String.join("", batch).getBytes(UTF_8));
       }
     }.start();

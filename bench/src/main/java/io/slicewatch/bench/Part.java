@@ -160,7 +160,8 @@ public final class Part {
     long reportAtNs = REPORT_NS;
     long longestMs = 0;
     while (!playing.stream().allMatch(CompletableFuture::isDone)) {
-      LockSupport.parkNanos(Math.clamp(Math.abs(workload.endNs() - nowNs()), MILLISECOND_NS, POLL_NS));
+      LockSupport.parkNanos(
+          Math.clamp(Math.abs(workload.endNs() - nowNs()), MILLISECOND_NS, POLL_NS));
       probe.probe();
       long tookMs = probe.takeLongestMs();
       longestMs = Math.max(longestMs, tookMs);

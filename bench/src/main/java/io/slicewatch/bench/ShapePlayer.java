@@ -144,7 +144,8 @@ final class ShapePlayer implements LoadPlayer {
 
   /** They have the numbers below the healthy ones, and take turns by kind. */
   private void planBrokenStories() {
-    double perSecond = Math.min(BROKEN_PER_SECOND, MOST_BROKEN_PER_EVENT * (double) workload.rate());
+    double perSecond =
+        Math.min(BROKEN_PER_SECOND, MOST_BROKEN_PER_EVENT * (double) workload.rate());
     double periodNs = SECOND_NS * workload.players() / perSecond;
     for (int nth = 0; nth * periodNs < workload.endNs(); nth++) {
       Broken broken = traffic.broken().get(nth % traffic.broken().size());
@@ -153,7 +154,9 @@ final class ShapePlayer implements LoadPlayer {
       long lastStepNs = fromNs + broken.steps().getLast().pauses() * BROKEN_PAUSE_NS;
       if (lastStepNs + broken.secondsLater().applyAsLong(story) * SECOND_NS < workload.endNs()) {
         BrokenStory playing = new BrokenStory(broken, story);
-        broken.steps().forEach(step -> script.at(fromNs + step.pauses() * BROKEN_PAUSE_NS, playing));
+        broken
+            .steps()
+            .forEach(step -> script.at(fromNs + step.pauses() * BROKEN_PAUSE_NS, playing));
       }
     }
   }

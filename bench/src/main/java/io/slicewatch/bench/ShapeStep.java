@@ -13,7 +13,8 @@ import java.util.function.LongPredicate;
  * @param pauses how many of the story's pauses come before it
  * @param happens which stories have it
  */
-record ShapeStep(EventType type, int service, int pauses, LongPredicate happens, List<Field> fields) {
+record ShapeStep(
+    EventType type, int service, int pauses, LongPredicate happens, List<Field> fields) {
   /** A value is a String, a Boolean or a Long, which for a decimal is in millionths. */
   record Field(String name, FieldType type, LongFunction<Object> value) {}
 

@@ -106,7 +106,9 @@ record ShapeTraffic(
         true,
         List.of(50, 120, 280, 650, 1500, 3600, 8500, 15_000),
         List.of(
-            hold, capture.when(s -> pick(s, 4, 100) < 85), release.when(s -> pick(s, 4, 100) >= 85)),
+            hold,
+            capture.when(s -> pick(s, 4, 100) < 85),
+            release.when(s -> pick(s, 4, 100) >= 85)),
         List.of(
             atOnce("capture_within_hold", "hold", "captured more than was held", hold, tooMuch),
             atOnce(
@@ -135,7 +137,8 @@ record ShapeTraffic(
   private static ShapeTraffic leases() {
     LongUnaryOperator ttl = story -> 5 + pick(story, 3, 5);
     List<ShapeStep> steps = new ArrayList<>();
-    steps.add(of("acquired", 0, 0, id("lease"), uneven("worker"), number("ttl_s", ttl::applyAsLong)));
+    steps.add(
+        of("acquired", 0, 0, id("lease"), uneven("worker"), number("ttl_s", ttl::applyAsLong)));
     for (int beat = 1; beat <= 8; beat++) {
       steps.add(of("renewed", 1, beat, id("lease"), uneven("worker")));
     }
@@ -343,6 +346,7 @@ record ShapeTraffic(
   }
 
   private static Field oneOf(String name, String... values) {
-    return new Field(name, FieldType.TEXT, s -> values[(int) pick(s, name.hashCode(), values.length)]);
+    return new Field(
+        name, FieldType.TEXT, s -> values[(int) pick(s, name.hashCode(), values.length)]);
   }
 }

@@ -67,7 +67,16 @@ public record Workload(
       long seed,
       Set<Profile> profiles,
       int parts) {
-    this(rate, sources, seconds, warmupSeconds, seed, profiles, parts, Overload.usual(seconds), null);
+    this(
+        rate,
+        sources,
+        seconds,
+        warmupSeconds,
+        seed,
+        profiles,
+        parts,
+        Overload.usual(seconds),
+        null);
   }
 
   public Workload {

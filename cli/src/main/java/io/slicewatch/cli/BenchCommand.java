@@ -1,10 +1,10 @@
 package io.slicewatch.cli;
 
+import io.slicewatch.bench.BenchShape;
 import io.slicewatch.bench.Part;
 import io.slicewatch.bench.PartTally;
 import io.slicewatch.bench.Profile;
 import io.slicewatch.bench.Result;
-import io.slicewatch.bench.BenchShape;
 import io.slicewatch.bench.ShapeFiles;
 import io.slicewatch.bench.Workload;
 import java.io.IOException;
@@ -274,7 +274,11 @@ final class BenchCommand implements Callable<Integer> {
           workload,
           index,
           new BenchTarget(
-              workload, endpoints, credentials, bufferKib == null ? null : bufferKib << 10, through),
+              workload,
+              endpoints,
+              credentials,
+              bufferKib == null ? null : bufferKib << 10,
+              through),
           line -> System.err.println(prefix + Terminal.safe(line)));
     } catch (Part.CannotStart cause) {
       throw CommandFailure.unfinished(String.valueOf(cause.getMessage()));

@@ -27,7 +27,8 @@ final class BenchTarget implements Target {
       Workload workload,
       List<String> endpoints,
       @Nullable Path credentials,
-      @Nullable Integer bufferBytes, @Nullable String through) {
+      @Nullable Integer bufferBytes,
+      @Nullable String through) {
     ClusterEndpoint cluster = ClusterEndpoint.of(String.join(",", endpoints), credentials, null);
     this.launcher = new Launcher(workload, cluster, bufferBytes);
     this.control = new ClusterClient(endpoints, credentials);

@@ -26,7 +26,8 @@ class BenchShapesTest {
   @EnumSource(BenchShape.class)
   void checkRaisesExactlyTheExpectedViolations(BenchShape shape) throws IOException {
     Workload.Overload none = Workload.Overload.usual(0);
-    long events = ShapeFiles.write(new Workload(1000, 8, 20, 0, 5, Set.of(), 1, none, shape), folder);
+    long events =
+        ShapeFiles.write(new Workload(1000, 8, 20, 0, 5, Set.of(), 1, none, shape), folder);
 
     Processes.Ended checked =
         Processes.slicewatch(

@@ -69,7 +69,13 @@ class BenchTest {
   void shapeThatIsPostedHasItsVerdictsChecked() throws IOException {
     String out =
         runBesideAnotherCluster(
-                "bench", "--shape=ledger", "--through=posts", "--rate=1000", "--sources=4", "--seconds=3", "--nodes=2")
+                "bench",
+                "--shape=ledger",
+                "--through=posts",
+                "--rate=1000",
+                "--sources=4",
+                "--seconds=3",
+                "--nodes=2")
             .out();
 
     JsonNode result = JsonMapper.shared().readTree(out.lines().toList().getLast());
