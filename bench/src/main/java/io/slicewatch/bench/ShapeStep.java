@@ -18,7 +18,7 @@ record ShapeStep(
   /** A value is a String, a Boolean or a Long, which for a decimal is in millionths. */
   record Field(String name, FieldType type, LongFunction<Object> value) {}
 
-  static ShapeStep of(String event, int service, int pauses, Field... fields) {
+  static ShapeStep step(String event, int service, int pauses, Field... fields) {
     EventType type = EventType.named(event + Workload.SUFFIX);
     for (Field field : fields) {
       type =

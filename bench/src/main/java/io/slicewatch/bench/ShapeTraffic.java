@@ -1,6 +1,6 @@
 package io.slicewatch.bench;
 
-import static io.slicewatch.bench.ShapeStep.of;
+import static io.slicewatch.bench.ShapeStep.step;
 
 import io.slicewatch.bench.ShapeStep.Field;
 import io.slicewatch.wire.FieldType;
@@ -52,8 +52,8 @@ record ShapeTraffic(
               CALLS,
               "answered",
               "not answered",
-              of("request", 0, 0, id("call"), uneven("tenant"), oneOf("route", ROUTES)),
-              of("response", 1, 1, id("call"), number("status", _ -> 200L)));
+              step("request", 0, 0, id("call"), uneven("tenant"), oneOf("route", ROUTES)),
+              step("response", 1, 1, id("call"), number("status", _ -> 200L)));
       case SAGA -> saga();
       case LEASES -> leases();
       case RATE_LIMIT -> rateLimit(client);
@@ -63,8 +63,8 @@ record ShapeTraffic(
               STAGES,
               "is_delivered",
               "not delivered",
-              of("packed", 0, 0, id("purchase"), id("parcel")),
-              of("delivered", 1, 1, id("parcel")));
+              step("packed", 0, 0, id("purchase"), id("parcel")),
+              step("delivered", 1, 1, id("parcel")));
       case THREE_LEVELS -> threeLevels();
       case LEDGER -> ledger();
       case WIDE -> wide();
@@ -98,9 +98,9 @@ record ShapeTraffic(
 
   private static ShapeTraffic tallyfin() {
     Field account = key("account", s -> "a" + (pick(s, 1, 10) < 3 ? 0 : zipf(s, 2, 1, 5e6)));
-    ShapeStep hold = of("hold", 0, 0, account, id("hold"), amount("amount"));
-    ShapeStep capture = of("capture", 1, 1, account, id("hold"), amount("amount"));
-    ShapeStep release = of("release", 2, 1, account, id("hold"));
+    ShapeStep hold = step("hold", 0, 0, account, id("hold"), amount("amount"));
+    ShapeStep capture = step("capture", 1, 1, account, id("hold"), amount("amount"));
+    ShapeStep release = step("release", 2, 1, account, id("hold"));
     ShapeStep tooMuch = capture.with("amount", s -> amountOf(s) + 1);
     return new ShapeTraffic(
         true,
@@ -127,22 +127,22 @@ record ShapeTraffic(
         STAGES,
         "order_saga",
         "not confirmed",
-        of("placed", 0, 0, order, uneven("customer"), currency, amount("total")),
-        of("reserved", 1, 1, order, oneOf("warehouse", PLACES)),
-        of("charged", 2, 2, order, currency, amount("total")),
-        of("shipped", 1, 3, order, oneOf("warehouse", PLACES)),
-        of("confirmed", 3, 4, order, oneOf("outcome", "delivered", "collected")));
+        step("placed", 0, 0, order, uneven("customer"), currency, amount("total")),
+        step("reserved", 1, 1, order, oneOf("warehouse", PLACES)),
+        step("charged", 2, 2, order, currency, amount("total")),
+        step("shipped", 1, 3, order, oneOf("warehouse", PLACES)),
+        step("confirmed", 3, 4, order, oneOf("outcome", "delivered", "collected")));
   }
 
   private static ShapeTraffic leases() {
     LongUnaryOperator ttl = story -> 5 + pick(story, 3, 5);
     List<ShapeStep> steps = new ArrayList<>();
     steps.add(
-        of("acquired", 0, 0, id("lease"), uneven("worker"), number("ttl_s", ttl::applyAsLong)));
+        step("acquired", 0, 0, id("lease"), uneven("worker"), number("ttl_s", ttl::applyAsLong)));
     for (int beat = 1; beat <= 8; beat++) {
-      steps.add(of("renewed", 1, beat, id("lease"), uneven("worker")));
+      steps.add(step("renewed", 1, beat, id("lease"), uneven("worker")));
     }
-    steps.add(of("freed", 1, 9, id("lease"), uneven("worker")));
+    steps.add(step("freed", 1, 9, id("lease"), uneven("worker")));
     Broken expired =
         new Broken(steps.subList(0, 3), "lease_is_kept", List.of("lease"), _ -> "expired", ttl);
     return new ShapeTraffic(true, List.of(500, 1000, 1000, 1500), steps, List.of(expired));
@@ -150,7 +150,7 @@ record ShapeTraffic(
 
   private static ShapeTraffic rateLimit(LongUnaryOperator client) {
     Field caller = key("client", s -> "c" + client.applyAsLong(s));
-    ShapeStep call = of("api_call", 0, 0, caller, oneOf("route", ROUTES));
+    ShapeStep call = step("api_call", 0, 0, caller, oneOf("route", ROUTES));
     ShapeStep own = call.with("client", ShapeTraffic::ownKey);
     List<ShapeStep> burst = new ArrayList<>(Collections.nCopies(100, own));
     burst.add(own.after(1));
@@ -159,7 +159,7 @@ record ShapeTraffic(
   }
 
   private static ShapeTraffic windowSum() {
-    ShapeStep payout = of("payout", 0, 0, uneven("merchant"), amount("amount"));
+    ShapeStep payout = step("payout", 0, 0, uneven("merchant"), amount("amount"));
     ShapeStep large =
         payout.with("merchant", ShapeTraffic::ownKey).with("amount", _ -> 600_000_000_000L);
     return single(
@@ -170,8 +170,8 @@ record ShapeTraffic(
   private static ShapeTraffic threeLevels() {
     Field org = key("org", s -> "o" + zipf(s, 1, 1, 1e4));
     Field project = key("project", s -> "p" + zipf(s, 2, 1, 50));
-    ShapeStep started = of("job_started", 0, 0, org, project, id("job"));
-    ShapeStep suspended = of("suspended", 2, 2, key("org", ShapeTraffic::ownKey));
+    ShapeStep started = step("job_started", 0, 0, org, project, id("job"));
+    ShapeStep suspended = step("suspended", 2, 2, key("org", ShapeTraffic::ownKey));
     List<ShapeStep> barred =
         List.of(suspended.after(0), started.with("org", ShapeTraffic::ownKey).after(1));
     List<String> keys = List.of("job", "org", "project");
@@ -180,9 +180,9 @@ record ShapeTraffic(
         STAGES,
         List.of(
             started,
-            of("job_ended", 1, 1, org, project, id("job")),
+            step("job_ended", 1, 1, org, project, id("job")),
             suspended.when(s -> pick(s, 5, 20_000) == 0),
-            of("archived", 2, 2, org, key("project", ShapeTraffic::ownKey))
+            step("archived", 2, 2, org, key("project", ShapeTraffic::ownKey))
                 .when(s -> pick(s, 6, 5000) == 0)),
         List.of(
             new Broken(List.of(started), "jobs_are_allowed", keys, _ -> "never ended", _ -> 10),
@@ -192,8 +192,8 @@ record ShapeTraffic(
   private static ShapeTraffic ledger() {
     Field more = new Field("amount", FieldType.DECIMAL, s -> (amountOf(s) + 100) * CENT);
     Field less = new Field("amount", FieldType.DECIMAL, s -> amountOf(s) * CENT);
-    ShapeStep credit = of("credited", 0, 0, uneven("wallet"), more);
-    ShapeStep debit = of("debited", 1, 1, uneven("wallet"), less);
+    ShapeStep credit = step("credited", 0, 0, uneven("wallet"), more);
+    ShapeStep debit = step("debited", 1, 1, uneven("wallet"), less);
     Broken overdrawn =
         atOnce(
             "never_overdrawn",
@@ -216,8 +216,8 @@ record ShapeTraffic(
         CALLS,
         "wide_answered",
         "not answered",
-        of("wide_request", 0, 0, fields),
-        of("wide_response", 1, 1, fields));
+        step("wide_request", 0, 0, fields),
+        step("wide_response", 1, 1, fields));
   }
 
   private static ShapeTraffic handOffs() {
@@ -226,15 +226,15 @@ record ShapeTraffic(
             List.of(1, 2, 3, 5, 10, 20, 50, 200),
             "task_flows",
             "not finished",
-            of("queued", 0, 0, id("task"), uneven("queue")),
-            of("picked", 1, 1, id("task")),
-            of("finished", 2, 2, id("task")));
+            step("queued", 0, 0, id("task"), uneven("queue")),
+            step("picked", 1, 1, id("task")),
+            step("finished", 2, 2, id("task")));
     return new ShapeTraffic(false, tagged.pausesMs, tagged.steps, tagged.broken);
   }
 
   private static ShapeTraffic perAll() {
     Field status = number("status", s -> pick(s, 3, 100) == 0 ? 500L : 200L);
-    ShapeStep served = of("served", 0, 0, uneven("server"), status);
+    ShapeStep served = step("served", 0, 0, uneven("server"), status);
     List<ShapeStep> last =
         List.of(served.with("server", ShapeTraffic::ownKey).with("status", _ -> 599L));
     return single(
@@ -243,14 +243,14 @@ record ShapeTraffic(
 
   private static ShapeTraffic distinct(LongUnaryOperator client) {
     Field user = key("user", s -> "u" + client.applyAsLong(s));
-    ShapeStep signIn = of("signed_in", 0, 0, user, homeOf(client));
+    ShapeStep signIn = step("signed_in", 0, 0, user, homeOf(client));
     ShapeStep own = signIn.with("user", ShapeTraffic::ownKey);
     return single(signIn, travelling("few_countries", "user", own));
   }
 
   private static ShapeTraffic twentyRules(LongUnaryOperator card) {
     ShapeStep purchase =
-        of(
+        step(
             "purchase",
             0,
             0,
