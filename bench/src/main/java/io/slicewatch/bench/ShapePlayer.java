@@ -54,7 +54,7 @@ final class ShapePlayer implements LoadPlayer {
   private final String[] tags;
 
   private long slot;
-  private volatile long lostNs;
+  private long lostNs;
   private long emitted;
   private long dropped;
   private long latestNs;
