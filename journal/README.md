@@ -23,6 +23,9 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [debezium](debezium.md): Debezium's changes, and other wrapped events
 - [otlp](otlp.md): Receiving OpenTelemetry's logs and spans
 - [unknown-values](unknown-values.md): Values that a feed cannot read
+- [nodes-as-sources](nodes-as-sources.md): Nodes as sources of posted types
+- [answers-for-log-shippers](answers-for-log-shippers.md): Answers that a log shipper can act on
+- [repeats](repeats.md): Telling repeats from new records
 
 ## Time and order
 
@@ -31,6 +34,7 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [frontiers](frontiers.md): Frontiers and admission at the lane
 - [doubt-and-levels](doubt-and-levels.md): Changing verdicts while twins run two releases
 - [ordering](ordering.md): Putting a shard's input in order
+- [clock-bounds-after-a-stall](clock-bounds-after-a-stall.md): Clock bounds after a stall
 
 ## Lanes and logs
 
@@ -53,6 +57,8 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [lengthening-timers](lengthening-timers.md): Lengthening a timer in place
 - [early-stops](early-stops.md): Stopping a removed rule before its removal
 - [backtests](backtests.md): Trying a rule on past traffic
+- [past-of-new-rules](past-of-new-rules.md): Which rules have a past
+- [fields-as-sent](fields-as-sent.md): Reading one JSON line for several texts
 
 ## Trace files
 
@@ -154,6 +160,7 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [sixty-four-machines](sixty-four-machines.md): Failover and throughput on 64 machines
 - [large-clusters](large-clusters.md): Hundreds of small machines
 - [hundreds-of-machines](hundreds-of-machines.md): The main job on 256 and 1,000 machines
+- [measuring-tools](measuring-tools.md): One checked load under every measurement
 
 ## Tests and the code
 
@@ -167,3 +174,6 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [names-and-layers](names-and-layers.md): Names of classes, and layers of packages
 - [manual](manual.md): A manual by reader
 - [switches](switches.md): Switches that are off by default
+- [unsure-verdicts-under-faults](unsure-verdicts-under-faults.md): Are the `unsure` verdicts under faults needed?
+- [promises-checked-later](promises-checked-later.md): Promises checked from 725afd6a on
+- [promise-numbers](promise-numbers.md): The promises, by number

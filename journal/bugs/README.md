@@ -54,7 +54,7 @@ fix is possible, but nobody else has checked that.
 | [L3](L3-state-of-another-cluster.md) | fixed | another cluster's `state/` took over the cluster that its node joined |
 | [L4](L4-override-forgets.md) | fixed | a true override forgot failovers, rules and revocations |
 | [L5](L5-edited-message.md) | fixed | editing a rule's message killed both twins |
-| [L6](L6-keys-and-names-fill-lanes.md) | partly fixed | keys, source names and lists of types filled lanes and shards |
+| [L6](L6-keys-and-names-fill-lanes.md) | fixed | keys, source names and lists of types filled lanes and shards |
 | [L7](L7-large-parents.md) | fixed | one event of a parent with 500,000 children killed both twins |
 | [L8](L8-heap-under-overload.md) | fixed | overload, or a backlog, exhausted the heap in place of pushing back |
 | [L9](L9-busy-receiver.md) | fixed | a receiver that was only busy lost violations for good |
@@ -245,7 +245,7 @@ fix is possible, but nobody else has checked that.
 | [N101](N101-paused-node-dismisses-later-gaps.md) | fixed | a node that was paused inside `gaps dismiss --all` dismissed later gaps |
 | [N102](N102-handover-loses-a-state.md) | fixed | after an edit, keys that broke both texts got no verdict, with no sliding window |
 | [N104](N104-few-keys-blind-every-key.md) | fixed | one restart put every key in doubt with fewer than 16,384 keys |
-| [N105](N105-leaders-drift-proved-too-slowly.md) | partly fixed | a leader's drifting clock still shortened timers |
+| [N105](N105-leaders-drift-proved-too-slowly.md) | fixed | a leader's drifting clock still shortened timers |
 | [N110](N110-withdrawn-alerts-after-failover.md) | fixed | after a failover, a withdrawal did not resolve its alert in Alertmanager |
 | [N111](N111-agent-stuck-on-413.md) | fixed | the agent sent a batch that got 413 again for ever |
 | [N112](N112-newcomer-late-in-its-own-lane.md) | fixed | when a node paused, new Python sources were late though their agent ran |
@@ -455,14 +455,14 @@ fix is possible, but nobody else has checked that.
 | [N1330](N1330-partly-late-event-races-only-in-a-replay.md) | fixed | a partly late event races with an earlier step only in a copy that replays |
 | [N1360](N1360-upgrade-makes-a-poster-late.md) | fixed | the upgrade made a poster's first events partly late |
 | [N1361](N1361-doubt-takes-no-turns.md) | partly fixed | work on bindings in doubt is not cut into turns |
-| [N1470](N1470-virtual-hook-is-late.md) | fixed. It was in no release. | a shutdown hook on a virtual thread caused a false violation |
-| [N1471](N1471-inspect-shows-the-old-deadline.md) | fixed. It was in no release. | `inspect` showed the old deadline after a timer was lengthened |
-| [N1472](N1472-takeover-never-ends.md) | fixed. It was in no release. | `kafka` never finished taking over partitions with full windows of IDs |
+| [N1470](N1470-virtual-hook-is-late.md) | fixed | a shutdown hook on a virtual thread caused a false violation |
+| [N1471](N1471-inspect-shows-the-old-deadline.md) | fixed | `inspect` showed the old deadline after a timer was lengthened |
+| [N1472](N1472-takeover-never-ends.md) | fixed | `kafka` never finished taking over partitions with full windows of IDs |
 | [N1500](N1500-demo-ends-with-an-error.md) | fixed | the demo ended with an error message |
 | [N1520](N1520-leader-that-loses-packets.md) | open | alerts are late while the controller's leader loses packets |
-| [N1521](N1521-every-node-reports-to-each-lane.md) | open | under posts without times, every node reports to each lane that takes them |
+| [N1521](N1521-every-node-reports-to-each-lane.md) | fixed | under posts without times, every node reports to each lane that takes them |
 | [N1522](N1522-a-parents-set-steps-each-child.md) | open | a parent's `set` costs a step for each child |
-| [N1523](N1523-doubt-from-look-ups.md) | partly fixed | doubt from a look-up is wider than it need be, and `inspect` does not show it |
+| [N1523](N1523-doubt-from-look-ups.md) | partly fixed | doubt from a look-up is wider than it need be |
 | [N1570](N1570-sources-start-on-too-little-cpu.md) | fixed | thousands of sources that start together on half a core do not all connect |
 | [N1590](N1590-waiting-shards-are-cut.md) | fixed | shards that only waited were cut, and the hot one was cut late |
 | [N1591](N1591-leader-changes-every-second.md) | fixed | a large cluster's leader changed every second |
@@ -478,7 +478,7 @@ fix is possible, but nobody else has checked that.
 | [N2111](N2111-kafka-alerts.md) | fixed | `kafka-alerts` stopped behind one verdict, and missed others without a word |
 | [N2113](N2113-kafka-promises-stand-still.md) | fixed | healthy Kafka partitions promised nothing |
 | [N2115](N2115-check-reads-changes-otherwise.md) | fixed | `check --debezium` gave violations that a cluster does not |
-| [N2116](N2116-the-check-of-formats-failed.md) | open | the check of Kafka's formats failed three times with no cause found |
+| [N2116](N2116-the-check-of-formats-failed.md) | fixed | the check of Kafka's formats failed three times with no cause found |
 | [N2201](N2201-one-post-stops-the-cluster.md) | fixed | one accepted post ran nodes out of heap, and again at each restart |
 | [N2203](N2203-short-disk-deletes-verdicts.md) | fixed | a short fault deleted most verdicts, for a disk that held none of them |
 | [N2204](N2204-flood-of-several-rules.md) | fixed | a flood of several rules deleted a quiet rule's verdicts |
@@ -601,7 +601,7 @@ fix is possible, but nobody else has checked that.
 | [N3962](N3962-restore-forgets-what-senders-rely-on.md) | fixed | `restore` forgets what running senders rely on |
 | [N3963](N3963-twins-differ-after-finalize.md) | fixed | twins differ after all nodes are killed inside `upgrade finalize` |
 | [N3971](N3971-send-omits-debeziums-gap.md) | fixed | `send --debezium` leaves out the gap of a snapshot |
-| [N3972](N3972-wall-step-blames-otlp-records.md) | partly fixed | A step of the wall clocks blames relayed records |
+| [N3972](N3972-wall-step-blames-otlp-records.md) | fixed | A step of the wall clocks blames relayed records |
 | [N3973](N3973-suspended-receiver-cuts-a-gap-short.md) | fixed | A suspended receiver cuts the gap of missing numbers short |
 | [N3974](N3974-second-receiver-discards-its-types.md) | fixed | A second numbered receiver answers 200 and discards its types |
 | [N3975](N3975-next-agent-forgets-a-suspension.md) | fixed | The next agent forgets a suspension |
@@ -615,39 +615,72 @@ fix is possible, but nobody else has checked that.
 | [N3992](N3992-joined-gaps-stop-a-withdrawal.md) | fixed | after 33 gaps, a late event no longer withdraws a false violation |
 | [N3993](N3993-dismissing-a-race-forgets-a-drop.md) | fixed | dismissing a race's `unsure` gap also ends the doubt from drops that nobody dismissed |
 | [N4020](N4020-retried-batch-repeats-its-gap.md) | fixed | A retried batch repeats its gap |
-| [N4060](N4060-rename-requires-an-added-field.md) | partly fixed | renaming an event made its added fields required |
+| [N4060](N4060-rename-requires-an-added-field.md) | fixed | renaming an event made its added fields required |
 | [N4080](N4080-count-after-a-delayed-gap.md) | open | after a `delayed` gap, a count gives only suspects, even for a key that breaks it afterwards |
-| [N4081](N4081-post-to-a-node-that-was-long-cut-off.md) | open | a post without a time is blamed if it reached only a node that was long cut off, and that node is then lost |
-| [N4082](N4082-new-node-withdraws-all-the-past.md) | open | a new node that reboots before it is ready withdraws every violation on posted types |
-| [N4083](N4083-feed-went-on-past-a-cut-entry.md) | fixed. It was in no release, and needs less memory than a real node may have. | below level 2, a feed with almost no memory skipped the rest of an entry |
+| [N4081](N4081-post-to-a-node-that-was-long-cut-off.md) | fixed | a post without a time is blamed if it reached only a node that was long cut off, and that node is then lost |
+| [N4082](N4082-new-node-withdraws-all-the-past.md) | fixed | a new node that reboots before it is ready withdraws every violation on posted types |
+| [N4083](N4083-feed-went-on-past-a-cut-entry.md) | fixed | below level 2, a feed with almost no memory skipped the rest of an entry |
 | [N4084](N4084-suspension-alert-names-no-cluster.md) | fixed | the Prometheus alert for a suspended rule did not say which cluster had it |
 | [N4085](N4085-look-up-just-before-a-gap.md) | open | a look-up at the edge of a gap stays a suspect though the gap held nothing |
-| [N4086](N4086-twins-name-joined-drops-differently.md) | open | twins can give a suspect's joined drops different IDs |
+| [N4086](N4086-twins-name-joined-drops-differently.md) | fixed | twins can give a suspect's joined drops different IDs |
 | [N4100](N4100-reused-name-misleads-an-old-text.md) | fixed | a rename that frees a name for another spelling gives the old text false violations |
-| [N4101](N4101-third-team-loses-its-field.md) | partly fixed | a field that one team lacks costs other teams the fields that were sent |
-| [N4102](N4102-optional-field-looks-absent.md) | partly fixed | an optional field that was sent reads as absent |
+| [N4101](N4101-third-team-loses-its-field.md) | fixed | a field that one team lacks costs other teams the fields that were sent |
+| [N4102](N4102-optional-field-looks-absent.md) | fixed | an optional field that was sent reads as absent |
 | [N4103](N4103-unread-field-refuses-a-backlog.md) | fixed | a backlog is refused for a field that no rule read at its time |
-| [N4104](N4104-new-case-refuses-anothers-records.md) | partly fixed | a new case of a record gets the posts for another team's rule refused |
+| [N4104](N4104-new-case-refuses-anothers-records.md) | fixed | a new case of a record gets the posts for another team's rule refused |
 | [N4105](N4105-rule-in-doubt-stops-all-checking.md) | fixed | failures of one large rule in doubt hold up all other rules |
 | [N4106](N4106-resumed-rule-calls-its-gap-judged.md) | fixed | `inspect` calls the time of a suspension judged, once the rule is resumed |
 | [N4107](N4107-console-calls-a-sent-withdrawal-muted.md) | fixed | the console says that a mute kept back a withdrawal which was sent |
-| [N4120](N4120-lone-secured-node-names-no-others.md) | open | a secured node that is cut off names no other nodes |
+| [N4120](N4120-lone-secured-node-names-no-others.md) | fixed | a secured node that is cut off names no other nodes |
 | [N4121](N4121-trace-that-starts-with-null.md) | fixed | `check` refuses a trace whose first line is `null` |
-| [N4122](N4122-mistyped-gap-is-dismissed.md) | open | dismissing a mistyped gap exits with 0 while a rule waits for a stated delay |
-| [N4123](N4123-replaced-node-exits-with-3.md) | open | a replaced node exits with 3 while its successor runs |
+| [N4122](N4122-mistyped-gap-is-dismissed.md) | fixed | dismissing a mistyped gap exits with 0 while a rule waits for a stated delay |
+| [N4123](N4123-replaced-node-exits-with-3.md) | fixed | a replaced node exits with 3 while its successor runs |
 | [N4124](N4124-suspension-forgets-held-violations.md) | open | a suspension forgets the violations that a gap held back |
-| [N4125](N4125-scenarios-failed-on-starved-cores.md) | open | four fault scenarios failed on starved cores |
+| [N4125](N4125-scenarios-failed-on-starved-cores.md) | partly fixed | four fault scenarios failed on starved cores |
 | [N4141](N4141-large-post-before-finalize.md) | partly fixed | a large post before `upgrade finalize` stops checking, and `status` does not say why |
 | [N4160](N4160-unread-field-becomes-required.md) | fixed | a second case makes an unread field required |
-| [N4161](N4161-moved-start-ignores-a-bound.md) | fixed. It was in no release. | an event just before a `clock` gap was ignored, though its bound reached into the gap |
+| [N4161](N4161-moved-start-ignores-a-bound.md) | fixed | an event just before a `clock` gap was ignored, though its bound reached into the gap |
 | [N4162](N4162-old-text-keeps-a-dead-spelling.md) | fixed | an old text keeps a spelling that senders have left |
 | [N4163](N4163-resumed-rule-without-keys.md) | fixed | a resumed rule without keys calls its gap judged |
-| [N4164](N4164-dismissal-releases-a-lookups-suspect.md) | open | dismissing a late match reports a look-up's suspect as a violation |
+| [N4164](N4164-dismissal-releases-a-lookups-suspect.md) | fixed | dismissing a late match reports a look-up's suspect as a violation |
 | [N4165](N4165-drain-beside-a-slow-disk.md) | open | a drain does not end if a node that stays has a slow disk |
-| [N4180](N4180-whole-second-hides-later-failures.md) | partly fixed | One precise change on a whole second hides later failures |
+| [N4180](N4180-whole-second-hides-later-failures.md) | fixed | One precise change on a whole second hides later failures |
 | [N4181](N4181-shared-topic-hides-a-transaction.md) | fixed | A second connector in a topic hides a transaction |
 | [N4182](N4182-files-take-whole-seconds-for-exact.md) | fixed | A file's changes in whole seconds are taken for exact |
 | [N4183](N4183-dead-emitters-last-batch.md) | fixed | a dead emitter's last batch made its adopter discard the rest |
-| [N4184](N4184-one-wrong-clock-founds-the-time.md) | open | one wrong wall clock founds the cluster's time |
+| [N4184](N4184-one-wrong-clock-founds-the-time.md) | fixed | one wrong wall clock founded the cluster's time |
 | [N4200](N4200-a-pause-between-two-clocks-shifts-cluster-time.md) | fixed | a pause between the readings of two clocks shifted cluster time |
 | [N4201](N4201-a-filter-kept-two-verdicts.md) | open | the console's filter once kept a verdict too many |
+| [N5000](N5000-events-behind-a-slow-answer.md) | fixed | events that waited behind a slow answer were blamed |
+| [N5001](N5001-poster-cut-off-from-every-node.md) | partly fixed | a client that was cut off from every node was blamed |
+| [N5002](N5002-stated-delay-is-called-a-trouble.md) | fixed | a delay that a sender had stated was called a trouble |
+| [N5003](N5003-oracle-dates-a-newcomers-drop-before-the-guess.md) | fixed | the oracle dated one end of a newcomer's drop by the time before a guess |
+| [N5050](N5050-path-into-a-string-is-absent.md) | fixed | A path into a string or an array passed for an absent field |
+| [N5051](N5051-captured-header-is-no-key.md) | fixed | A captured header could not be a key |
+| [N5052](N5052-strict-tests-skip-files.md) | fixed | `rules test FOLDER --strict` passed a folder that did not compile |
+| [N5053](N5053-error-status-applies-part-of-a-post.md) | fixed | A post got an error though it was applied, so a shipper's retry counted twice |
+| [N5054](N5054-one-foreign-line-loses-the-batch.md) | fixed | One ordinary log line cost its whole post |
+| [N5055](N5055-post-with-a-delay-is-stamped-on-arrival.md) | fixed | A post that stated a delay, and had no times, was stamped on arrival |
+| [N5056](N5056-gzipped-post-is-called-bad-json.md) | fixed | A gzipped post was called bad JSON |
+| [N5057](N5057-kill-between-action-and-emit.md) | fixed | The manual did not say that a kill between an action and its `emit` gives a violation |
+| [N5100](N5100-postgres-columns-and-partitions.md) | fixed | Partitioned tables, padded keys and NaN gave false violations |
+| [N5101](N5101-mysql-log-leaves-things-out.md) | fixed | MySQL and MariaDB gave false violations |
+| [N5102](N5102-equal-changes-pass-for-repeats.md) | fixed | A change that looked like another was dropped with no gap |
+| [N5150](N5150-otlp-repeat-by-content.md) | fixed | a span or log that came again by another route counted twice |
+| [N5151](N5151-repeat-beyond-the-window.md) | fixed | a Kafka record that repeated one from before the window counted twice |
+| [N5152](N5152-client-file-outlasts-the-source-wait.md) | fixed | a vendor's client file made a takeover outlast the source wait |
+| [N5153](N5153-collector-retries-after-the-grace.md) | fixed | the Collector retried after a restarted receiver had stopped waiting |
+| [N5154](N5154-protobuf-schemas-as-text.md) | fixed | one Protobuf record ended the command if the registry gave only text |
+| [N5155](N5155-warning-of-undeclared-types.md) | fixed | healthy feeds warned of undeclared types |
+| [N5156](N5156-kafka-exits-at-a-start-without-brokers.md) | fixed | `kafka` exited if the brokers were down while it started |
+| [N5200](N5200-first-day-blames-the-past.md) | fixed | on a cluster's first day, a refund of last week's charge was a violation |
+| [N5250](N5250-a-rule-that-never-ran-throws.md) | fixed | a rule that is suspended from its start throws, also while it is abandoned |
+| [N5251](N5251-a-full-table-blamed-on-a-rule.md) | fixed | a full table is blamed on the rule that happens to be at work |
+| [N5252](N5252-removed-rule-keeps-its-held-violations.md) | fixed | twins differ for good after a rule is removed |
+| [N5300](N5300-a-stall-widens-clock-bounds.md) | fixed | a stall widened the clock bounds of its whole backlog |
+| [N5350](N5350-crashes-lose-kept-events.md) | fixed | a crash left the last kept events on one disk, or on none |
+| [N5400](N5400-bench-holds-time-out-after-a-surge.md) | fixed | after an overload of over five times, the benchmark's own holds timed out |
+| [N5401](N5401-bench-leaves-spools.md) | fixed | a benchmark that was cut off left its spools in shared memory |
+| [N5450](N5450-doubted-record-is-an-event.md) | fixed | a Kafka record that may have been a repeat still counted |
+| [N5451](N5451-equal-logs-hide-a-second-charge.md) | fixed | a second, equal OTLP log was dropped as a repeat |
+| [N5452](N5452-foreign-first-line-loses-the-batch.md) | fixed | a foreign first line still cost a shipper its batch |
