@@ -1,5 +1,7 @@
 package io.slicewatch.traces;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.slicewatch.engine.Sources;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,11 +12,21 @@ public final class RecordDecoder {
   /** In place of a type: the record does not say which it has. */
   public static final int ANY_TYPE = -2;
 
+  /**
+   * A feed wraps a record that may or may not have happened in an object with only this member. It
+   * then has a type and a time, but is neither an event nor a drop with keys, which would count. To
+   * a node that does not know the wrapping, it has no type, and so is a gap too.
+   */
+  public static final String DOUBTED = "@doubted";
+
+  private static final byte[] DOUBTED_START = ("{\"" + DOUBTED + "\":").getBytes(UTF_8);
+
   private final Declarations declared;
   private final EventDecoder decoder;
   private final JsonScanner scanner;
   private byte[] padded = new byte[1024];
   private boolean scanned;
+  private boolean isDoubted;
 
   public RecordDecoder(Declarations declared, Sources sources) {
     this.declared = declared;
@@ -49,7 +61,10 @@ public final class RecordDecoder {
    * @param writtenNs stands for its time in the choice of a declaration, if it has none
    * @throws TraceException if it is wrong, and then nothing is appended
    */
-  public void decode(byte[] value, long writtenNs) {
+  public void decode(byte[] record, long writtenNs) {
+    int start = DOUBTED_START.length;
+    isDoubted = record.length > start && Arrays.equals(record, 0, start, DOUBTED_START, 0, start);
+    byte[] value = isDoubted ? Arrays.copyOfRange(record, start, record.length - 1) : record;
     decoder.untimedNs = writtenNs;
     decoder.readAtNs = writtenNs;
     if (padded.length <= value.length + Pieces.PADDING) {
@@ -64,6 +79,9 @@ public final class RecordDecoder {
       throw new TraceException("a record must be one JSON object");
     }
     scanned = true;
+    if (isDoubted) {
+      throw new TraceException("its feed could not tell it from a repeat");
+    }
     decoder.decode(0);
   }
 
@@ -78,10 +96,11 @@ public final class RecordDecoder {
   /** Appends the record that was just refused as a dropped event, if its keys can be read. */
   public boolean salvageKeys() {
     try {
-      if (scanned) {
-        decoder.decode(0, true);
+      if (!scanned || isDoubted) {
+        return false;
       }
-      return scanned;
+      decoder.decode(0, true);
+      return true;
     } catch (TraceException unreadable) {
       return false;
     }
