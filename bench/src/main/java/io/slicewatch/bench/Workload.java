@@ -1,7 +1,9 @@
 package io.slicewatch.bench;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a run plays, in all of its processes together.
@@ -10,6 +12,7 @@ import java.util.Set;
  * @param warmupSeconds played before the measured seconds. Its verdicts are checked too
  * @param parts the number of load processes
  * @param overload counts only with {@link Profile#OVERLOAD}
+ * @param shape rules and traffic to play in place of Tallyfin's
  */
 public record Workload(
     long rate,
@@ -19,7 +22,8 @@ public record Workload(
     long seed,
     Set<Profile> profiles,
     int parts,
-    Overload overload) {
+    Overload overload,
+    @Nullable BenchShape shape) {
   /**
    * Ends the name of every event type and rule. So a cluster's own rules neither clash with the
    * workload's nor see its events.
@@ -36,7 +40,12 @@ public record Workload(
   private static final List<Profile> KINDS_OF_SOURCE =
       List.of(Profile.STRAGGLERS, Profile.CHURN, Profile.UNTAGGED, Profile.SHARED_SENDER);
 
+  /** These lose holds, or know only the standard rules. */
+  private static final List<Profile> NOT_WITH_OLD_KEYS =
+      List.of(Profile.STRAGGLERS, Profile.CHURN, Profile.OVERLOAD, Profile.MANY_RULES);
+
   private static final int EVENTS_PER_SECOND_PER_PLAYER = 300_000;
+  private static final int EVENTS_PER_SECOND_PER_SHAPE_PLAYER = 100_000;
 
   /** One that holds, one that settles and one that closes accounts. */
   private static final int LEAST_SOURCES = 3;
@@ -58,7 +67,16 @@ public record Workload(
       long seed,
       Set<Profile> profiles,
       int parts) {
-    this(rate, sources, seconds, warmupSeconds, seed, profiles, parts, Overload.usual(seconds));
+    this(
+        rate,
+        sources,
+        seconds,
+        warmupSeconds,
+        seed,
+        profiles,
+        parts,
+        Overload.usual(seconds),
+        null);
   }
 
   public Workload {
@@ -81,6 +99,16 @@ public record Workload(
       throw new IllegalArgumentException(
           "a run has at most one of the profiles " + KINDS_OF_SOURCE);
     }
+    if (oldShare(profiles) > 0 && NOT_WITH_OLD_KEYS.stream().anyMatch(profiles::contains)) {
+      throw new IllegalArgumentException(
+          "long-lived and many-old go with none of the profiles " + NOT_WITH_OLD_KEYS);
+    }
+    if (shape != null && !profiles.isEmpty()) {
+      throw new IllegalArgumentException("a shape takes no profile");
+    }
+    if (shape != null && (parts > 1 || sources < ShapePlayer.LEAST_SOURCES)) {
+      throw new IllegalArgumentException("a shape has one part, with 4 to 4,000 sources");
+    }
   }
 
   /** The fewest processes that can hold this many sources. */
@@ -88,8 +116,24 @@ public record Workload(
     return Math.max(1, Math.ceilDiv(sources, SOURCES_PER_PART));
   }
 
+  ShapeTraffic shapeTraffic() {
+    return ShapeTraffic.at(rate, Objects.requireNonNull(shape));
+  }
+
   boolean has(Profile profile) {
     return profiles.contains(profile);
+  }
+
+  /** The share of the events that name an old hold. */
+  double oldShare() {
+    return oldShare(profiles);
+  }
+
+  private static double oldShare(Set<Profile> profiles) {
+    if (profiles.contains(Profile.MANY_OLD)) {
+      return 0.1;
+    }
+    return profiles.contains(Profile.LONG_LIVED) ? 0.01 : 0;
   }
 
   boolean hasSourceFaults() {
@@ -106,6 +150,10 @@ public record Workload(
   }
 
   int playersPerPart() {
+    if (shape != null) {
+      long wanted = Math.ceilDiv(rate, EVENTS_PER_SECOND_PER_SHAPE_PLAYER);
+      return Math.clamp(wanted, 1, sources / ShapePlayer.LEAST_SOURCES);
+    }
     double peak = rate * (has(Profile.OVERLOAD) ? Math.max(1, overload.factor) : 1);
     long wanted = Math.ceilDiv((long) peak / parts + 1, EVENTS_PER_SECOND_PER_PLAYER);
     return Math.clamp(wanted, 1, Math.max(1, sources / parts / LEAST_SOURCES));
