@@ -1,8 +1,13 @@
 package io.slicewatch.bench;
 
 import io.slicewatch.emitter.EventType;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -28,6 +33,13 @@ record Team(
 
   static final EventType LEASE =
       EventType.named("lease" + Workload.SUFFIX).key("lease").integer("due").bool("planted");
+
+  /** Somebody has looked at a hold, of any age, and found this amount. */
+  static final EventType REVIEW =
+      EventType.named("review" + Workload.SUFFIX).key("hold").integer("amount");
+
+  /** A hold has been taken over from another system. */
+  static final EventType IMPORTED = EventType.named("imported" + Workload.SUFFIX).key("hold");
 
   /** No account's real total comes near this. */
   static final long LIMIT = 1_000_000_000_000_000L;
@@ -109,6 +121,23 @@ record Team(
       }
       """;
 
+  /** A row that is lost or damaged while it is old fails the next review of its hold. */
+  private static final String LONG_LIVED_RULES =
+      """
+      rule hold_is_reviewed$ per hold {
+        var held: int = 0
+        state start { on hold$ set held = amount -> kept
+                      on review$ fail "reviewed but never held" }
+        state kept  { on review$ if amount != held fail "reviewed with another amount"
+                      on review$ -> kept
+                      after 7d fail "not reviewed for 7 days" -> done }
+      }
+
+      rule hold_is_unique$ per hold {
+        expect hold$ or imported$ at most once in any 7d else fail "the ID was in use"
+      }
+      """;
+
   private static final String ACCOUNT_RULE =
       """
       rule closed_once_MINUTES$ per account {
@@ -130,6 +159,10 @@ record Team(
 
   /** The rule file for a workload. */
   static String rules(Workload workload) {
+    BenchShape shape = workload.shape();
+    if (shape != null && shape != BenchShape.TALLYFIN) {
+      return resource(shape + ".rules");
+    }
     StringBuilder text = new StringBuilder();
     for (Team team : all(workload)) {
       List.of(team.hold, team.capture, team.release, team.close, team.reopen)
@@ -162,6 +195,11 @@ record Team(
       declare(LEASE, text);
       text.append(LEASE_RULE.replace("$", Workload.SUFFIX));
     }
+    if (workload.oldShare() > 0) {
+      declare(REVIEW, text);
+      declare(IMPORTED, text);
+      text.append(LONG_LIVED_RULES.replace("$", Workload.SUFFIX));
+    }
     return text.toString();
   }
 
@@ -172,6 +210,14 @@ record Team(
         .results()
         .map(match -> match.group(1))
         .collect(Collectors.toSet());
+  }
+
+  private static String resource(String name) {
+    try (InputStream in = Objects.requireNonNull(Team.class.getResourceAsStream(name), name)) {
+      return new String(in.readAllBytes(), StandardCharsets.UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static void declare(EventType type, StringBuilder text) {
