@@ -12,7 +12,12 @@ import org.jspecify.annotations.Nullable;
 /** Each rule's frontier: the least over the lanes, and over the event types that it uses. */
 final class Frontiers {
   /** An overdue source of a type in a lane keeps a rule at a time. */
-  record Wait(int lane, String type, long frontierNs) {}
+  record Wait(int lane, String type, long frontierNs) {
+    /** False if most of a rule's lag is input that it is free to judge already. */
+    boolean explainsLag(long cutNs, long nowNs) {
+      return cutNs <= 0 || frontierNs <= cutNs + (nowNs - cutNs) / 2;
+    }
+  }
 
   private final Map<Integer, Wait> waitByRule = new HashMap<>();
   private final Map<String, Long> overdue = new TreeMap<>();

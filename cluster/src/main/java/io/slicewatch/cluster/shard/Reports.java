@@ -184,8 +184,11 @@ final class Reports {
     List<RuleStatus> rules = new ArrayList<>();
     for (RuleVersion rule : engine.program().rules()) {
       if (engine.cutNs(rule.index()) < rule.untilNs()) {
-        rules.add(
-            rule(engine, rule, statsByRule.get(rule.index()), frontiers.waitOf(rule.index())));
+        Frontiers.Wait wait = frontiers.waitOf(rule.index());
+        boolean waits =
+            wait != null
+                && wait.explainsLag(engine.cutNs(rule.index()), site.services.clock().nowNs());
+        rules.add(rule(engine, rule, statsByRule.get(rule.index()), waits ? wait : null));
       }
     }
     return rules;

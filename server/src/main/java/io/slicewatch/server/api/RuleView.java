@@ -1,11 +1,14 @@
 package io.slicewatch.server.api;
 
+import static java.util.Objects.requireNonNull;
+
 import io.slicewatch.cluster.shard.ShardStatus;
 import io.slicewatch.rules.ast.Rule;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -81,6 +84,13 @@ record RuleView(
   /** Whether it is known to have no instance, and no match since its shards started. */
   boolean lacksMatches() {
     return !partial && matches == 0 && instances == 0;
+  }
+
+  /** Of the rules that are being checked, the one that is known to be furthest behind. */
+  static Optional<RuleView> slowest(List<RuleView> rules) {
+    return rules.stream()
+        .filter(rule -> rule.suspended == null && rule.lagMs != null)
+        .max(Comparator.comparing(rule -> requireNonNull(rule.lagMs)));
   }
 
   /** The few rules with the most work, dearest first. */

@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * @param blindRules those that use the events of a source whose gap is open, and so report as
  *     suspects what that source could have averted
  * @param blindness for each of those, until when
- * @param lagMs how far checking is behind the cluster's time, in the range that is furthest behind
+ * @param lagMs how far checking is behind the cluster's time, in the range and the rule that
+ *     are furthest behind
  * @param instances live instances, counting one copy of each
  * @param instanceCopies the same over all copies, which take {@code instanceBytes}
  * @param sources only those that are not on time
@@ -132,7 +133,7 @@ record StatusReport(
             ? null
             : Integer.valueOf(controller.leader()),
         map.changes().isEmpty() ? null : Integer.valueOf(map.level()),
-        survey.slowestCopy().map(survey::lagMs).orElse(null),
+        lagMs(survey.slowestCopy().map(survey::lagMs).orElse(null), ruleViews),
         sum(survey.lanes().values(), LaneStatus::accepted),
         (int) sum(survey.lanes().values(), LaneStatus::openSources),
         sum(once, ShardStatus::rows),
@@ -158,6 +159,14 @@ record StatusReport(
         sources,
         hotKeys(once),
         controller == null ? List.of() : controller.moves());
+  }
+
+  /** A range's own lag is that of its leading rule, and a copy that is busy tells of no rules. */
+  static @Nullable Long lagMs(@Nullable Long ofRangesMs, List<RuleView> rules) {
+    if (ofRangesMs == null) {
+      return null;
+    }
+    return Math.max(ofRangesMs, RuleView.slowest(rules).map(RuleView::lagMs).orElse(0L));
   }
 
   private static List<String> partsLeftOut(Survey survey, List<RuleView> rules) {

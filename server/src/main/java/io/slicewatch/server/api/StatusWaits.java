@@ -1,5 +1,6 @@
 package io.slicewatch.server.api;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -73,6 +75,9 @@ final class StatusWaits {
       addLag(waits, survey);
     }
     rules.forEach(rule -> addRule(waits, rule, survey));
+    if (waits.isEmpty()) {
+      ofLateRule(rules).ifPresent(waits::add);
+    }
     if (!waits.isEmpty() && !survey.refusers().isEmpty()) {
       waits.replaceAll(wait ->
           Collections.disjoint(wait.nodes(), survey.refusers())
@@ -255,6 +260,22 @@ final class StatusWaits {
       waits.add(
           Wait.onNodes("checking is " + lagMs / 1000 + " s behind, and " + outlook, List.of(), ""));
     }
+  }
+
+  /** A rule that waits for a source which is not overdue is as late as that source has stated. */
+  static Optional<Wait> ofLateRule(List<RuleView> rules) {
+    return RuleView.slowest(
+            rules.stream()
+                .filter(rule -> rule.waitsFor() == null || rule.waitsFor().equals(RuleView.OWN_WORK))
+                .toList())
+        .filter(rule -> requireNonNull(rule.lagMs()) > NANOSECONDS.toMillis(NOTABLE_NS))
+        .map(rule ->
+            new Wait(
+                "rule %s is %d s behind".formatted(rule.name(), requireNonNull(rule.lagMs()) / 1000),
+                List.of(),
+                null,
+                List.of(rule.name()),
+                null));
   }
 
   private static void addRule(List<Wait> waits, RuleView rule, Survey survey) {

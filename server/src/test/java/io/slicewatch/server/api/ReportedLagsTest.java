@@ -6,6 +6,7 @@ import io.slicewatch.cluster.shard.ShardStatus;
 import io.slicewatch.cluster.shard.ShardStatus.RuleStatus;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** What {@code status} makes of how far rules have been judged. */
@@ -25,6 +26,40 @@ class ReportedLagsTest {
   void aShardThatHasJudgedNothingHasNoLag() {
     assertThat(Survey.leadingLagMs(shardAt(0), NOW_NS + MS)).isNull();
     assertThat(Survey.leadingLagMs(shardAt(NOW_NS - 900 * MS), NOW_NS + MS)).isEqualTo(900);
+  }
+
+  @Test
+  void theClusterIsAsFarBehindAsItsSlowestRuleAndSaysWhichThatIs() {
+    List<RuleView> rules = List.of(rule("quiet", 491, null, null), rule("busy", 153_000, null, null));
+
+    assertThat(StatusReport.lagMs(491L, rules)).isEqualTo(153_000);
+    assertThat(StatusWaits.ofLateRule(rules).map(StatusWaits.Wait::reason))
+        .contains("rule busy is 153 s behind");
+  }
+
+  @Test
+  void aCopyThatIsTooBusyToTellOfItsRulesCountsToo() {
+    List<RuleView> rules = List.of(rule("r", 491, null, null));
+
+    assertThat(StatusReport.lagMs(7000L, rules)).isEqualTo(7000);
+    assertThat(StatusWaits.ofLateRule(rules)).isEmpty();
+  }
+
+  @Test
+  void aStatedDelayIsLagButNoWaitAndASuspendedRuleIsNeither() {
+    List<RuleView> rules =
+        List.of(
+            rule("posted", 60_000, "a source of hold in lane 1", null),
+            rule("stopped", 153_000, null, "an operator said so"));
+
+    assertThat(StatusReport.lagMs(491L, rules)).isEqualTo(60_000);
+    assertThat(StatusWaits.ofLateRule(rules)).isEmpty();
+  }
+
+  private static RuleView rule(
+      String name, long lagMs, @Nullable String waitsFor, @Nullable String suspended) {
+    return new RuleView(
+        name, "", false, 0, 0, 0, Map.of(), Map.of(), 0, lagMs, 0, waitsFor, suspended, List.of(), false, false);
   }
 
   private static ShardStatus shardAt(long cutNs) {
