@@ -36,3 +36,14 @@ These ways to close it were weighed later, by reading. None was built.
 | Each copy says how far it has stored a rule's verdicts in its range, and the log drops a replay below that | It is the only one that closes it. It needs a mark for each rule and range in the log's head, and two messages. It is safe only if twins give a verdict at the same cut, which scouts, held-back violations and withdrawals do not. A mistake there loses an alert, where today one is repeated with its ID |
 
 The last becomes simple if a copy's position in the log comes to decide all its verdicts.
+
+A second reading weighed keeping the IDs of what is pushed out until the checkpoints have passed them, outside the size limit and with a bound of their own. It was not built either:
+
+- **Only exact IDs are safe.** A filter or a shortened hash can take a new verdict for a repeat, which loses an alert. An ID has 16 bytes that do not compress, and the index finds it by its time, which is 8 more.
+- **No bound covers the case.** A checkpoint may be 18 minutes old. At the 500,000 verdicts a second of [a storm](../sharing-the-verdict-log.md) that is 540 million IDs, or 13 GB. With a bound of 32 MiB, which is the least that the log itself gets,
+  the repeats come back after 1.4 million verdicts, or 3 s of that storm. The test pushes out too few to reach such a bound, so it would pass with the bug still there.
+- **The room is not there.** Where the disk is what pushes verdicts out, "outside the limit" is the reserve that lanes need to accept events.
+- **They would be copied again and again.** The IDs must outlive a failover, so they belong in the log, which can lose only its start. Each turn of a small log would copy them all forward. A log of their own avoids that, and is a new replicated store.
+- **The log does not know the checkpoints.** It would have to keep every ID for 20 minutes, or be told of each copy's checkpoint.
+
+Marks by rule and range remain the one way whose size does not grow with the storm.
