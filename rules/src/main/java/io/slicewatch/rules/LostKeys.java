@@ -166,9 +166,14 @@ public final class LostKeys {
   }
 
   private boolean mintsChild(Trigger trigger) {
+    return mints(trigger, old.parameters(old.fullMask() & ~outermost()), declared);
+  }
+
+  /** Whether an event has one of these parameters as a {@code new key}. */
+  static boolean mints(Trigger trigger, List<String> parameters, RuleSet declared) {
     EventDeclaration event = declared.declarations().get(trigger.event());
     return event != null
-        && old.parameters(old.fullMask() & ~outermost()).stream()
+        && parameters.stream()
             .mapToInt(
                 name -> event.schema().indexOf(trigger.fieldByParameter().getOrDefault(name, name)))
             .anyMatch(field -> field >= 0 && event.isNewKey(field));
