@@ -14,14 +14,14 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One thread's share of the load, in an open loop.
+ * One thread's share of Tallyfin's load, in an open loop.
  *
  * <p>Time is cut into equal slots, and each takes one event: a step of the script if one is due,
  * else a settlement if one is due, else a new hold. Towards the end, open holds are settled early
  * in place of new ones. So the rate is the same from the first second to the last, and nothing is
  * left open to time out.
  */
-final class Player {
+final class Player implements LoadPlayer {
   private static final double CAPTURED_SHARE = 0.85;
 
   private static final long LEAST_OPEN_NS = 50 * MILLISECOND_NS;
@@ -47,6 +47,7 @@ final class Player {
   /** The tags of the open holds that will be settled that soon. Only text keeps a proof so long. */
   private final Map<Long, String> tagByHold = new HashMap<>();
 
+  private final @Nullable OldHolds old;
   private final Planter planter;
   private final CrowdProfiles crowds;
   private final @Nullable Churn churn;
@@ -66,6 +67,8 @@ final class Player {
     this.random = new SplittableRandom(Ids.mix(workload.seed()) + index).split();
     this.payments = new Payments(workload, fleet, teams, ids, random, index);
     this.accounts = new Accounts(workload);
+    this.old =
+        workload.oldShare() > 0 ? new OldHolds(workload, payments, expectations, random) : null;
     this.planter = new Planter(workload, script, payments, expectations, random);
     this.crowds = new CrowdProfiles(workload, script, payments, expectations);
     this.churn =
@@ -74,27 +77,28 @@ final class Player {
             : null;
   }
 
-  /** The furthest that it has been behind its plan. */
-  long maxLagNs() {
+  @Override
+  public long maxLagNs() {
     return maxLagNs;
   }
 
-  long emitted() {
+  @Override
+  public long emitted() {
     return payments.emitted();
   }
 
-  /** The events that emitters did not drop. */
-  long kept() {
+  @Override
+  public long kept() {
     return payments.emitted() - payments.dropped();
   }
 
-  /** No event so far is later than this. */
-  long latestNs() {
+  @Override
+  public long latestNs() {
     return payments.latestNs();
   }
 
-  /** Plays the whole run, which starts at these readings of the host's and the cluster's clocks. */
-  void play(long startNanos, long clusterStartNs) {
+  @Override
+  public void play(long startNanos, long clusterStartNs) {
     if (workload.has(Profile.FANOUT) && index == 0) {
       crowds.fanOut();
     }
@@ -125,8 +129,8 @@ final class Player {
     }
   }
 
-  /** Waits for what the run's faults have left to do. */
-  void finish() {
+  @Override
+  public void finish() {
     if (churn != null) {
       churn.finish();
     }
@@ -137,6 +141,9 @@ final class Player {
       return;
     }
     boolean ending = slotsLeft < open.size() + script.stepsLeft() + 2;
+    if (!ending && old != null && old.playIfDrawn(slotNs)) {
+      return;
+    }
     if (open.take(ending ? Long.MAX_VALUE : slotNs)) {
       long tag =
           open.heldAtNs == CausalTag.NONE
@@ -148,7 +155,7 @@ final class Player {
         payments.release(open.team, open.account, open.hold, tag);
       }
     } else if (!ending) {
-      long hold = payments.fresh(1);
+      long hold = old == null ? payments.fresh(1) : old.add(slotNs);
       int team = payments.anyTeam();
       int account = accounts.draw(random, slotNs);
       long timeNs = payments.hold(team, account, hold, Payments.amountOf(hold), 0);

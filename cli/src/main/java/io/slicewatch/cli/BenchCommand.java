@@ -1,9 +1,11 @@
 package io.slicewatch.cli;
 
+import io.slicewatch.bench.BenchShape;
 import io.slicewatch.bench.Part;
 import io.slicewatch.bench.PartTally;
 import io.slicewatch.bench.Profile;
 import io.slicewatch.bench.Result;
+import io.slicewatch.bench.ShapeFiles;
 import io.slicewatch.bench.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,7 +13,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
@@ -87,6 +88,27 @@ final class BenchCommand implements Callable<Integer> {
   Set<Profile> profiles = EnumSet.noneOf(Profile.class);
 
   @Option(
+      names = "--shape",
+      paramLabel = "NAME",
+      converter = ShapeName.class,
+      description = "Other rules and traffic to play. One of: ${COMPLETION-CANDIDATES}.")
+  @Nullable BenchShape shape;
+
+  @Option(
+      names = "--through",
+      paramLabel = "WAY",
+      description =
+          "Send the shape without emitters: posts, otlp=HOST:PORT, or pipe=FILE for lines of JSON"
+              + " that another program sends on.")
+  @Nullable String through;
+
+  @Option(
+      names = "--write",
+      paramLabel = "DIR",
+      description = "Use no cluster, and write the shape's rules, events and expected violations.")
+  @Nullable Path write;
+
+  @Option(
       names = "--overload-factor",
       paramLabel = "X",
       description = "What the overload profile multiplies the rate by. Default: 2.")
@@ -139,6 +161,10 @@ final class BenchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Workload workload = workload();
+    if (write != null) {
+      Terminal.println("{\"events\":" + ShapeFiles.write(workload, write) + "}");
+      return 0;
+    }
     if (part != null) {
       if (cluster == null) {
         throw CommandFailure.badInput("--part needs --cluster on the command line");
@@ -162,6 +188,15 @@ final class BenchCommand implements Callable<Integer> {
       throw CommandFailure.badInput(
           "--overload-factor and --overload-seconds need --profile overload");
     }
+    if (shape == null && (through != null || write != null)) {
+      throw CommandFailure.badInput("--through and --write need --shape");
+    }
+    if (write != null && (through != null || cluster != null)) {
+      throw CommandFailure.badInput("--write takes no --cluster or --through");
+    }
+    if (through != null && !through.matches(BenchFeeds.FORMS)) {
+      throw CommandFailure.badInput("--through is posts, otlp=HOST:PORT or pipe=FILE");
+    }
     if (bufferKib != null && (bufferKib < 64 || bufferKib > 1 << 20)) {
       throw CommandFailure.badInput("--buffer-kib is from 64 to " + (1 << 20));
     }
@@ -178,7 +213,8 @@ final class BenchCommand implements Callable<Integer> {
               parts == null ? Workload.partsFor(sources) : parts,
               new Workload.Overload(
                   Objects.requireNonNullElse(overloadFactor, usual.factor()),
-                  Objects.requireNonNullElse(overloadSeconds, usual.seconds())));
+                  Objects.requireNonNullElse(overloadSeconds, usual.seconds())),
+              shape);
       if (part != null && (part < 0 || part >= workload.parts())) {
         throw new IllegalArgumentException("--part must be below --parts");
       }
@@ -214,6 +250,12 @@ final class BenchCommand implements Callable<Integer> {
       arguments.add("--overload-factor=" + workload.overload().factor());
       arguments.add("--overload-seconds=" + workload.overload().seconds());
     }
+    if (through != null) {
+      arguments.add("--through=" + through);
+    }
+    if (shape != null) {
+      arguments.add("--shape=" + shape);
+    }
     if (bufferKib != null) {
       arguments.add("--buffer-kib=" + bufferKib);
     }
@@ -232,7 +274,11 @@ final class BenchCommand implements Callable<Integer> {
           workload,
           index,
           new BenchTarget(
-              workload, endpoints, credentials, bufferKib == null ? null : bufferKib << 10),
+              workload,
+              endpoints,
+              credentials,
+              bufferKib == null ? null : bufferKib << 10,
+              through),
           line -> System.err.println(prefix + Terminal.safe(line)));
     } catch (Part.CannotStart cause) {
       throw CommandFailure.unfinished(String.valueOf(cause.getMessage()));
@@ -263,11 +309,21 @@ final class BenchCommand implements Callable<Integer> {
   static final class ProfileName implements ITypeConverter<Profile> {
     @Override
     public Profile convert(String name) {
-      return Arrays.stream(Profile.values())
-          .filter(profile -> profile.toString().equals(name))
-          .findFirst()
-          .orElseThrow(
-              () -> new TypeConversionException("expected one of " + List.of(Profile.values())));
+      return named(name, List.of(Profile.values()));
     }
+  }
+
+  static final class ShapeName implements ITypeConverter<BenchShape> {
+    @Override
+    public BenchShape convert(String name) {
+      return named(name, List.of(BenchShape.values()));
+    }
+  }
+
+  private static <T> T named(String name, List<T> choices) {
+    return choices.stream()
+        .filter(choice -> choice.toString().equals(name))
+        .findFirst()
+        .orElseThrow(() -> new TypeConversionException("expected one of " + choices));
   }
 }

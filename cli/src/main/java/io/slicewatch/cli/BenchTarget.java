@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -20,21 +21,27 @@ final class BenchTarget implements Target {
   private final Launcher launcher;
   private final ClusterClient control;
   private final VerdictPages following;
+  private final BiFunction<String, List<EventType>, LoadSource> sources;
 
   BenchTarget(
       Workload workload,
       List<String> endpoints,
       @Nullable Path credentials,
-      @Nullable Integer bufferBytes) {
+      @Nullable Integer bufferBytes,
+      @Nullable String through) {
     ClusterEndpoint cluster = ClusterEndpoint.of(String.join(",", endpoints), credentials, null);
     this.launcher = new Launcher(workload, cluster, bufferBytes);
     this.control = new ClusterClient(endpoints, credentials);
     this.following = new VerdictPages(new ClusterClient(endpoints, credentials), Map.of(), false);
+    this.sources =
+        through == null
+            ? launcher::source
+            : BenchFeeds.of(through, workload.sources(), endpoints, credentials);
   }
 
   @Override
   public LoadSource source(String name, List<EventType> types) {
-    return launcher.source(name, types);
+    return sources.apply(name, types);
   }
 
   @Override

@@ -69,14 +69,15 @@ final class StatusWaits {
     survey.map().shards().forEach(copy -> addShard(waits, copy, survey));
     survey.map().lanes().forEach(lane -> addLane(waits, lane, survey));
     sources.stream().limit(MAX_SOURCES).forEach(source -> addSource(waits, source));
+    StatedDelays delays = StatedDelays.of(survey);
     if (waits.isEmpty()
         || survey.lanes().values().stream()
             .anyMatch(lane -> lane.pressure() == LaneStatus.Pressure.SHARDS)) {
-      addLag(waits, survey);
+      addLag(waits, survey, delays);
     }
-    rules.forEach(rule -> addRule(waits, rule, survey));
+    rules.forEach(rule -> addRule(waits, rule, survey, delays));
     if (waits.isEmpty()) {
-      ofLateRule(rules).ifPresent(waits::add);
+      ofLateRule(rules, delays).ifPresent(waits::add);
     }
     if (!waits.isEmpty() && !survey.refusers().isEmpty()) {
       waits.replaceAll(wait ->
@@ -246,10 +247,10 @@ final class StatusWaits {
   }
 
   /** Checking can fall behind for reasons that no other wait knows of. */
-  private static void addLag(List<Wait> waits, Survey survey) {
+  private static void addLag(List<Wait> waits, Survey survey, StatedDelays delays) {
     ShardCopy slowest = survey.slowestCopy().orElse(null);
-    Long lagMs = slowest == null ? null : survey.lagMs(slowest);
-    if (slowest != null && lagMs != null && lagMs > NANOSECONDS.toMillis(NOTABLE_NS)) {
+    long lagMs = unstatedLagMs(survey, delays);
+    if (slowest != null && lagMs > NANOSECONDS.toMillis(NOTABLE_NS)) {
       ShardStatus shard = survey.shards().get(slowest.id());
       String outlook =
           shard == null || shard.speed() < LEAST_GAINING_SPEED
@@ -262,13 +263,13 @@ final class StatusWaits {
     }
   }
 
-  /** A rule that waits for a source which is not overdue is as late as that source has stated. */
-  static Optional<Wait> ofLateRule(List<RuleView> rules) {
+  /** The slowest rule whose lag neither a source nor a stated delay explains. */
+  static Optional<Wait> ofLateRule(List<RuleView> rules, StatedDelays delays) {
     return RuleView.slowest(
             rules.stream()
                 .filter(rule -> rule.waitsFor() == null || rule.waitsFor().equals(RuleView.OWN_WORK))
+                .filter(rule -> rule.lagMs() != null && rule.lagMs() - delays.ofRuleMs(rule.name()) > NANOSECONDS.toMillis(NOTABLE_NS))
                 .toList())
-        .filter(rule -> requireNonNull(rule.lagMs()) > NANOSECONDS.toMillis(NOTABLE_NS))
         .map(rule ->
             new Wait(
                 "rule %s is %d s behind".formatted(rule.name(), requireNonNull(rule.lagMs()) / 1000),
@@ -278,7 +279,16 @@ final class StatusWaits {
                 null));
   }
 
-  private static void addRule(List<Wait> waits, RuleView rule, Survey survey) {
+  /** How much further behind the slowest range is than its senders' delays explain. */
+  private static long unstatedLagMs(Survey survey, StatedDelays delays) {
+    return survey
+        .slowestCopy()
+        .map(survey::lagMs)
+        .map(lagMs -> lagMs - delays.leastMs(survey.map().inForce().suspended().keySet()))
+        .orElse(0L);
+  }
+
+  private static void addRule(List<Wait> waits, RuleView rule, Survey survey, StatedDelays delays) {
     String reason = null;
     String command = "slicewatch rules suspend " + rule.name();
     if (rule.suspended() != null) {
@@ -286,7 +296,7 @@ final class StatusWaits {
       command = "slicewatch rules resume " + rule.name();
     } else if (RuleView.OWN_WORK.equals(rule.waitsFor())
         && rule.lagMs() != null
-        && rule.lagMs() - survey.slowestCopy().map(survey::lagMs).orElse(0L)
+        && rule.lagMs() - delays.ofRuleMs(rule.name()) - unstatedLagMs(survey, delays)
             > NANOSECONDS.toMillis(NOTABLE_NS)) {
       reason = "is " + rule.lagMs() / 1000 + " s behind, with more work than a rule's share";
     }
@@ -343,8 +353,8 @@ final class StatusWaits {
     }
     for (int node : lane == null ? List.<Integer>of() : lane.overdueNodes()) {
       String posts =
-          "lane %d has a gap for posted types until node %d accounts for its posts"
-              .formatted(chain.id(), node);
+          "posted types have a gap until node %d accounts for its posts. If it is lost for good, drain it"
+              .formatted(node);
       waits.add(Wait.onNodes(posts, List.of(node), "slicewatch gaps dismiss --all"));
     }
   }

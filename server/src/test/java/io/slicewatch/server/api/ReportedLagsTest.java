@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.shard.ShardStatus;
 import io.slicewatch.cluster.shard.ShardStatus.RuleStatus;
+import io.slicewatch.rules.RuleSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -13,6 +16,7 @@ import org.junit.jupiter.api.Test;
 class ReportedLagsTest {
   private static final long MS = 1_000_000;
   private static final long NOW_NS = 1_800_000_000_000L * MS;
+  private static final StatedDelays DELAYS = new StatedDelays(Map.of("held", 30_000L));
 
   @Test
   void aRuleWaitsForASourceOnlyIfThatMakesItLate() {
@@ -33,7 +37,7 @@ class ReportedLagsTest {
     List<RuleView> rules = List.of(rule("quiet", 491, null, null), rule("busy", 153_000, null, null));
 
     assertThat(StatusReport.lagMs(491L, rules)).isEqualTo(153_000);
-    assertThat(StatusWaits.ofLateRule(rules).map(StatusWaits.Wait::reason))
+    assertThat(StatusWaits.ofLateRule(rules, DELAYS).map(StatusWaits.Wait::reason))
         .contains("rule busy is 153 s behind");
   }
 
@@ -42,7 +46,7 @@ class ReportedLagsTest {
     List<RuleView> rules = List.of(rule("r", 491, null, null));
 
     assertThat(StatusReport.lagMs(7000L, rules)).isEqualTo(7000);
-    assertThat(StatusWaits.ofLateRule(rules)).isEmpty();
+    assertThat(StatusWaits.ofLateRule(rules, DELAYS)).isEmpty();
   }
 
   @Test
@@ -50,16 +54,36 @@ class ReportedLagsTest {
     List<RuleView> rules =
         List.of(
             rule("posted", 60_000, "a source of hold in lane 1", null),
+            rule("held", 31_000, null, null),
             rule("stopped", 153_000, null, "an operator said so"));
 
     assertThat(StatusReport.lagMs(491L, rules)).isEqualTo(60_000);
-    assertThat(StatusWaits.ofLateRule(rules)).isEmpty();
+    assertThat(StatusWaits.ofLateRule(rules, DELAYS)).isEmpty();
   }
 
   private static RuleView rule(
       String name, long lagMs, @Nullable String waitsFor, @Nullable String suspended) {
     return new RuleView(
         name, "", false, 0, 0, 0, Map.of(), Map.of(), 0, lagMs, 0, waitsFor, suspended, List.of(), false, false);
+  }
+
+  @Test
+  void aRuleMayLagByTheLongestDelayOfItsTypesInAnyLane() {
+    RuleSet rules =
+        RuleSet.compile(
+            """
+            event hold(id: key) event capture(id: key) event login(id: key)
+            rule settled per id { expect hold followed by capture within 5s }
+            rule once per id { expect login at most once in any 1h }
+            """);
+    StatedDelays delays =
+        StatedDelays.of(
+            Stream.of(Map.of("hold", 20_000 * MS), Map.of("hold", MS, "capture", 9000 * MS)),
+            rules);
+
+    assertThat(delays.msByRule()).isEqualTo(Map.of("settled", 20_000L, "once", 0L));
+    assertThat(delays.leastMs(Set.of())).isZero();
+    assertThat(delays.leastMs(Set.of("once"))).isEqualTo(20_000);
   }
 
   private static ShardStatus shardAt(long cutNs) {
