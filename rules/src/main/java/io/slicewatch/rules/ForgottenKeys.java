@@ -129,7 +129,9 @@ public final class ForgottenKeys {
 
   /** Texts with no level in common have no binding that could break both. */
   private static List<Set<String>> levels(Rule text) {
-    return Arrays.stream(text.levels()).mapToObj(level -> Set.copyOf(text.parameters(level))).toList();
+    return Arrays.stream(text.levels())
+        .mapToObj(level -> Set.copyOf(text.parameters(level)))
+        .toList();
   }
 
   /** The one-line forms with a window keep a variable for each event up to their limit. */
@@ -315,7 +317,8 @@ public final class ForgottenKeys {
   }
 
   /** Returns 0 unless both runs have a timer. */
-  private int deadlinesAfter(Relation pair, List<Choice> chosen, List<Integer> states, Phase phase) {
+  private int deadlinesAfter(
+      Relation pair, List<Choice> chosen, List<Integer> states, Phase phase) {
     Deadline first = state(pair.first, states).deadline();
     Deadline second = state(pair.second, states).deadline();
     boolean firstStarts = chosen.get(pair.first).target() >= 0;
@@ -333,7 +336,8 @@ public final class ForgottenKeys {
               && sameValuesAfter(pair, chosen, states);
       return areAlike ? EQUAL : EARLIER | EQUAL | LATER;
     } else {
-      // A running timer has from none to all of its time left, or less if it is from before the edit.
+      // A running timer has from none to all of its time left, or less if it is from before the
+      // edit.
       long spentNs = phase == Phase.EARLIER_TIMER ? 1 : 0;
       long leastNs =
           (firstStarts ? firstNs : 0) - secondNs + (pair.second == WITH_PAST ? spentNs : 0);

@@ -1,7 +1,7 @@
 package io.slicewatch.cluster.node;
 
-import io.slicewatch.rules.HandoverSteps;
 import io.slicewatch.rules.ForgottenKeys;
+import io.slicewatch.rules.HandoverSteps;
 import io.slicewatch.rules.LostKeys;
 import io.slicewatch.rules.RepeatingTimers;
 import io.slicewatch.rules.RuleChange;
@@ -73,7 +73,8 @@ record ChangeHazard(List<String> rules, String harm, String remedy) {
   /** See {@link ForgottenKeys}. */
   static ChangeHazard ofForgottenKeys(Program present, RuleSet before, RuleSet after) {
     return new ChangeHazard(
-        changedRules(present, before, after, (old, next) -> ForgottenKeys.mayHideFailures(old, next, after)),
+        changedRules(
+            present, before, after, (old, next) -> ForgottenKeys.mayHideFailures(old, next, after)),
         "the new text would depend on events that the old text has forgotten, so a key"
             + " could break both texts and get no verdict, after this edit of",
         "Add the new text under another name, and remove the old one once the new has run for as"

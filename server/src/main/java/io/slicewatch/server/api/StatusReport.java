@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
  * @param blindRules those that use the events of a source whose gap is open, and so report as
  *     suspects what that source could have averted
  * @param blindness for each of those, until when
- * @param lagMs how far checking is behind the cluster's time, in the range and the rule that
- *     are furthest behind
+ * @param lagMs how far checking is behind the cluster's time, in the range and the rule that are
+ *     furthest behind
  * @param instances live instances, counting one copy of each
  * @param instanceCopies the same over all copies, which take {@code instanceBytes}
  * @param sources only those that are not on time

@@ -267,12 +267,17 @@ final class StatusWaits {
   static Optional<Wait> ofLateRule(List<RuleView> rules, StatedDelays delays) {
     return RuleView.slowest(
             rules.stream()
-                .filter(rule -> rule.waitsFor() == null || rule.waitsFor().equals(RuleView.OWN_WORK))
-                .filter(rule -> rule.lagMs() != null && rule.lagMs() - delays.ofRuleMs(rule.name()) > NANOSECONDS.toMillis(NOTABLE_NS))
+                .filter(
+                    rule -> rule.waitsFor() == null || rule.waitsFor().equals(RuleView.OWN_WORK))
+                .filter(rule ->
+                    rule.lagMs() != null
+                        && rule.lagMs() - delays.ofRuleMs(rule.name())
+                            > NANOSECONDS.toMillis(NOTABLE_NS))
                 .toList())
         .map(rule ->
             new Wait(
-                "rule %s is %d s behind".formatted(rule.name(), requireNonNull(rule.lagMs()) / 1000),
+                "rule %s is %d s behind"
+                    .formatted(rule.name(), requireNonNull(rule.lagMs()) / 1000),
                 List.of(),
                 null,
                 List.of(rule.name()),

@@ -34,7 +34,8 @@ class ReportedLagsTest {
 
   @Test
   void theClusterIsAsFarBehindAsItsSlowestRuleAndSaysWhichThatIs() {
-    List<RuleView> rules = List.of(rule("quiet", 491, null, null), rule("busy", 153_000, null, null));
+    List<RuleView> rules =
+        List.of(rule("quiet", 491, null, null), rule("busy", 153_000, null, null));
 
     assertThat(StatusReport.lagMs(491L, rules)).isEqualTo(153_000);
     assertThat(StatusWaits.ofLateRule(rules, DELAYS).map(StatusWaits.Wait::reason))
@@ -64,7 +65,8 @@ class ReportedLagsTest {
   private static RuleView rule(
       String name, long lagMs, @Nullable String waitsFor, @Nullable String suspended) {
     return new RuleView(
-        name, "", false, 0, 0, 0, Map.of(), Map.of(), 0, lagMs, 0, waitsFor, suspended, List.of(), false, false);
+        name, "", false, 0, 0, 0, Map.of(), Map.of(), 0, lagMs, 0, waitsFor, suspended, List.of(),
+        false, false);
   }
 
   @Test
