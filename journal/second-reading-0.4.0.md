@@ -37,7 +37,7 @@ At level 2, `FieldsAsSentTest` excuses the number 5 reaching a `text` field. Tha
 | `EditsKeepTheirPromiseTest.aKeyThatHadNoInstance…` | Skips edits that `apply` refuses | They cannot reach a cluster unless they are `--fresh`. A new test checks the counts that are still taken, and that they are over half |
 | `RepeatedRecordsTest` | A log that is observed anew is a gap | The old expectation hid a true violation. Reordered attributes are still a repeat |
 | `PostedEventsTest` | Control characters are on the event's own line | The old expectation was the bug. A post with no readable record is still refused |
-| `PartitionTest`, `PartitionIdsTest` | Expect the mark of doubt | They add a truncation. They check only the mark, so they miss [N5455](bugs/N5455-old-node-counts-a-doubted-record.md) |
+| `PartitionTest`, `PartitionIdsTest` | Expect the mark of doubt | They add a truncation. They check only the mark, so they missed [N5455](bugs/N5455-old-node-counts-a-doubted-record.md) |
 | The simulator's `TimeScale` | Dates a newcomer's drop by the guess | Both ends of the bound now have one scale, and its width is kept. [N5003](bugs/N5003-oracle-dates-a-newcomers-drop-before-the-guess.md) traces one history of seed 97002615. The history that `no-past` gave that seed was not traced, by its author or here |
 
 One commit that changed `TimeScale` also excused seed 5181000094 as N3940, in `seeds.csv`. That was not part of this reading.

@@ -1,6 +1,6 @@
 # N5455: a node of 0.3.0 counts a record that `kafka` has marked as doubted
 
-State: open
+State: fixed
 
 **Found by** a tester, which is a model, that tried the fix of [N5450](N5450-doubted-record-is-an-event.md) beside nodes of 0.3.0.
 
@@ -10,8 +10,8 @@ State: open
 **Cause.** By reading: `PartitionIds.doubt` cuts the record down to its type and time, and adds the member `@doubted`. An old node ignores that member. If the event has no required field, the rest is a whole event.
 A `kafka` of 0.3.0 would have counted the repeat too, but with its fields.
 
-**Fix.** None yet. While a node may be old, the command could send an empty record, which every release makes a gap of.
+**Fix.** The record is wrapped in that member. It then has no type for an old node, which makes it a gap for all its partition's types.
 
-**Test.** None in the suite.
+**Test.** `DoubtedRecordTest` has the form, but no test of the suite gives it to an old node. The tester's case with real nodes of 0.3.0 now gives only gaps.
 
-**Left.** All of it. Upgrade every node before `kafka`.
+**Left.** Nothing.

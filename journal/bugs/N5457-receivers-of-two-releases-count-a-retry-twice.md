@@ -9,7 +9,7 @@ Two receivers of 0.3.0 count it once. With new nodes it is no violation, also if
 
 **Cause.** By reading: the two releases hash a record differently. A new lane knows the version of a batch's IDs, and doubts what it cannot compare. An old lane takes both hashes for new records.
 
-**Fix.** None yet. A new receiver could refuse to start while a node is old. That would also settle [N5455](N5455-old-node-counts-a-doubted-record.md), if `kafka` did the same.
+**Fix.** None yet. A new receiver could refuse to start while a node is old.
 
 **Test.** None in the suite.
 
