@@ -32,5 +32,7 @@ After those mends, 2,395 of 2,400 new seeds passed: 1,500 from 8000001000, and 9
 
 The oracle knows only the meaning of level 2, so a sweep will now and then meet a seed like the last. All the others are in `seeds.csv`.
 
+For 0.4.0, 399 of 400 seeds from 8525000000 passed. Seed 8525000358 has a needless guess of the time, the symptom of N1323, and was not traced.
+
 **A weakness that remains.** `apply` now limits a rule set by the nodes' memory, and many seeds have very little. Seed 8000003210 has 256 KiB, and its change of rules was refused for that.
 So such seeds, in every range, test fewer edits than they did. How many was not counted.

@@ -1,9 +1,9 @@
 # N3690: sightings that were not repeated
 
-State: open
+State: partly fixed
 
-**Found by** three testers, which are models, at commit f42c316b, on crowded cores. **All are unconfirmed.** None has a
-script that shows it reliably, a control, or a traced cause. Give one its own file once it repeats.
+**Found by** three testers, which are models, at commit f42c316b, on crowded cores. The first three were [traced later](#what-was-traced).
+The rest are unconfirmed. Give one its own file once it repeats.
 
 | Seen | How | Suspected cause |
 |---|---|---|
@@ -34,3 +34,16 @@ wants a verdict for each true failure under `mixed` or `bad` error bounds. `gap_
 violations (N1523), and was not run again.
 
 The first row is not explained by [N3963](N3963-twins-differ-after-finalize.md), which needs a twin of 0.2.0.
+
+## What was traced
+
+The runs' data is gone, so each result fits its sighting and does not prove it. The last two come from two runs of
+`finds/connectors/clients_under_faults.py`, seed 1, changed to add up each notification's `count` and to list every missed deadline.
+
+| Sighting | Result |
+|---|---|
+| Twins differed | Reproduced in the simulator, and fixed: [N5252](N5252-removed-rule-keeps-its-held-violations.md) |
+| Violations that had not reached the webhook | Under kills of nodes, agents and all at once, 163 of 389 violations were never spelt out. One group had a `count` of 263, and a notification lists 100 of a rule, which accounts for exactly those. The counts came to 408, with 19 sent twice. So the checker is wrong to want every ID. The other run spelt out all 471 |
+| Deadlines with no verdict | In the run with kills, 4 of 740 had none. Each was surely missed by only 3 to 6 ms, between two sources, which bounds may hide. Their bounds were not read. The run with a suspended host had none in 584 |
+
+In that last run, `emit` of the Node client without an agent once returned false. That was not traced.
