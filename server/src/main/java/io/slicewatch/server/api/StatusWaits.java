@@ -1,5 +1,6 @@
 package io.slicewatch.server.api;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -74,6 +76,9 @@ final class StatusWaits {
       addLag(waits, survey, delays);
     }
     rules.forEach(rule -> addRule(waits, rule, survey, delays));
+    if (waits.isEmpty()) {
+      ofLateRule(rules, delays).ifPresent(waits::add);
+    }
     if (!waits.isEmpty() && !survey.refusers().isEmpty()) {
       waits.replaceAll(wait ->
           Collections.disjoint(wait.nodes(), survey.refusers())
@@ -256,6 +261,27 @@ final class StatusWaits {
       waits.add(
           Wait.onNodes("checking is " + lagMs / 1000 + " s behind, and " + outlook, List.of(), ""));
     }
+  }
+
+  /** The slowest rule whose lag neither a source nor a stated delay explains. */
+  static Optional<Wait> ofLateRule(List<RuleView> rules, StatedDelays delays) {
+    return RuleView.slowest(
+            rules.stream()
+                .filter(
+                    rule -> rule.waitsFor() == null || rule.waitsFor().equals(RuleView.OWN_WORK))
+                .filter(rule ->
+                    rule.lagMs() != null
+                        && rule.lagMs() - delays.ofRuleMs(rule.name())
+                            > NANOSECONDS.toMillis(NOTABLE_NS))
+                .toList())
+        .map(rule ->
+            new Wait(
+                "rule %s is %d s behind"
+                    .formatted(rule.name(), requireNonNull(rule.lagMs()) / 1000),
+                List.of(),
+                null,
+                List.of(rule.name()),
+                null));
   }
 
   /** How much further behind the slowest range is than its senders' delays explain. */
