@@ -23,7 +23,9 @@ public enum Assumption {
   /** Debezium sends MySQL's 0000-00-00 as null, or as 1970-01-01 if the column has no NULL. */
   NO_ZERO_DATES("no date has a zero for its month or day"),
 
-  /** A column that is generated or excluded is not sent, and so looks like one that is not there. */
+  /**
+   * A column that is generated or excluded is not sent, and so looks like one that is not there.
+   */
   ALL_COLUMNS("each column that an event declares is sent, if its table has it"),
 
   /** Equal rows of one {@code COPY} look like repeats, and a file does not show keys. */

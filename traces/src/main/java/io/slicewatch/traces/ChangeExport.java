@@ -49,7 +49,8 @@ final class ChangeExport {
     ObjectNode event = change.toEvent(options.assumed());
     change.markType(event, options.eventColumn());
     long timeNs = change.timeNs();
-    Repeats.Id id = ChangeIds.inFile(change, options.assumed().contains(Assumption.PRIMARY_KEYS), changes);
+    Repeats.Id id =
+        ChangeIds.inFile(change, options.assumed().contains(Assumption.PRIMARY_KEYS), changes);
     Repeats.Seen seen = repeats.add(id, changes++);
     if (seen == Repeats.Seen.NO && !everSeen.add(id.hash().getAsLong())) {
       seen = Repeats.Seen.PERHAPS;

@@ -54,7 +54,9 @@ final class ProtobufValues implements SchemaRegistry.ValueReader {
             .omittingInsignificantWhitespace();
     file.getMessageTypes().stream()
         .flatMap(type -> type.getFields().stream())
-        .filter(field -> field.getName().equals("after") && field.getJavaType() == FieldDescriptor.JavaType.MESSAGE)
+        .filter(field ->
+            field.getName().equals("after")
+                && field.getJavaType() == FieldDescriptor.JavaType.MESSAGE)
         .limit(1)
         .flatMap(after -> after.getMessageType().getFields().stream())
         .forEach(column -> columns.put(column.getName(), ColumnType.UNSTATED));
