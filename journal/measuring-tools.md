@@ -21,6 +21,9 @@ So latency leaves out the load's own stalls. `capacity` refuses a rate of which 
 **What failed.** Posts first stated a delay of 1.5 s. Cold nodes on a crowded machine took longer, so posts were refused as late, and both runs failed. They now make promises, and a slow cluster is only a wait.
 Their times still have bounds of 50 ms, which is the suspected cause of their cost. Posts with a stated delay, single posts and OTLP's Protobuf are not timed.
 
+`look-up` first failed through posts, with 1,906 inconclusive verdicts. Posts have no tags, and a quarter of its events come within 100 ms of their match, so that doubt is right.
+Longer pauses would have hidden its cost. The check now allows that doubt on healthy stories in those cells, and the table shows how many there were.
+
 The broker's CPU is not counted, since a user of that way has one already. The relay's is.
 
 ## The highest rate

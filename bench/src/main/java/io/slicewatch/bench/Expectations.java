@@ -25,7 +25,7 @@ final class Expectations {
 
   private record Arrival(Identity identity, long timeNs, long arrivedNs) {}
 
-  private record Doubt(Identity identity, long timeNs, boolean suspect) {}
+  private record Doubt(Identity identity, long timeNs, boolean suspect, boolean matchRaced) {}
 
   /** A violation that has not arrived yet. */
   static final class Expected {
@@ -87,7 +87,7 @@ final class Expectations {
     clusterStartNs = clusterTimeNs;
   }
 
-  /** From now on, a suspect that was not planted is put down to a race between healthy steps. */
+  /** From now on, a race between healthy steps accounts for a suspect that was not planted, and for a look-up's uncertain match. */
   synchronized void allowRaces() {
     healthyStepsRace = true;
   }
@@ -140,7 +140,7 @@ final class Expectations {
       doubted.add(identity.rule + " " + identity.binding);
     }
     if (doubts.size() < MOST_KEPT_DOUBTS) {
-      doubts.add(new Doubt(identity, timeNs, suspect));
+      doubts.add(new Doubt(identity, timeNs, suspect, reason.startsWith("look-up: a race")));
     }
     if (!losses.mayHaveBegunBy(timeNs - clusterStartNs)) {
       note("inconclusive: " + identity.rule + " " + identity.binding + ": " + reason);
@@ -217,13 +217,13 @@ final class Expectations {
   }
 
   /**
-   * A race accounts only for a suspect. A lost host accounts for a planted violation's too, for the
+   * A race accounts only for a suspect or an uncertain match. A lost host accounts for a planted violation's suspect, for the
    * report of its gap, and for a failure that the lack of its events brought about.
    */
   private boolean isExplained(Doubt doubt) {
     Identity identity = doubt.identity;
     Expected planted = doubt.suspect ? awaited.get(identity) : null;
-    if (planted == null ? doubt.suspect && healthyStepsRace : planted.mayBeSuspect) {
+    if (planted == null ? healthyStepsRace && (doubt.suspect || doubt.matchRaced) : planted.mayBeSuspect) {
       return true;
     }
     return losses.mayHaveBegunBy(doubt.timeNs - clusterStartNs)

@@ -95,8 +95,11 @@ public final class Part {
   private LongFunction<LoadPlayer> startShape(int number) {
     List<LoadSource> own = ShapePlayer.start(workload, number, target::source);
     sources.addAll(own);
-    // Other sources' times are all from one clock, so they are never out of order.
-    if (workload.shapeTraffic().mayRace() && own.getFirst() instanceof EmitterSource) {
+    // Other sources' times are from one clock, so never out of order. But they have no tags, and a
+    // look-up is uncertain whenever its match is within their bounds.
+    if (own.getFirst() instanceof EmitterSource
+        ? workload.shapeTraffic().mayRace()
+        : workload.shape() == BenchShape.LOOK_UP) {
       expectations.allowRaces();
     }
     ShapePlayer.Expecting expecting =

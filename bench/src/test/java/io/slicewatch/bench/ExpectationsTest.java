@@ -48,6 +48,7 @@ class ExpectationsTest {
   void racesBetweenHealthyStepsAccountOnlyForSuspectsThatWereNotPlanted() {
     expectations.allowRaces();
     expectations.inconclusive(new Identity("rule", "hold=b", "broken"), 15, true, "a race");
+    expectations.inconclusive(new Identity("rule", "", ""), 15, false, "look-up: a race, or so");
     assertThat(failures()).containsExactly("1 alerts never came");
 
     expectations.inconclusive(PLANTED, 15, true, "a race");
