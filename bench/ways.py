@@ -120,8 +120,11 @@ def cpu_seconds(process):
 
 
 def cell_of(result):
+    if not result:
+        return Cell(None, "no result", passed=False)
+    passed = result["passed"] and result["alerts"] > 0
     if not result.get("checked_per_s"):
-        return Cell(None, "not measured", passed=False)
+        return Cell(None, "too far behind to time", passed)
     offered = result["measured_events_per_s"]
     cores = result["server_cpu_s_per_million"] * offered / 1e6 + result.get("relay_cores", 0)
     # A cluster that fell behind did not pay for all that it was offered.
@@ -130,7 +133,6 @@ def cell_of(result):
     remarks = [f"behind, at {events_per_s:,}/s"] * behind
     remarks += ["the load was slow"] * (offered < 0.9 * result["rate"])
     remarks += [f"{result['inconclusive']:,} inconclusive"] * (result["inconclusive"] > 0)
-    passed = result["passed"] and result["alerts"] > 0
     return Cell(cores / events_per_s * 1e6, ", ".join(remarks), passed)
 
 
