@@ -9,12 +9,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** What {@code status} makes of how far rules have been judged. */
 class ReportedLagsTest {
   private static final long MS = 1_000_000;
   private static final long NOW_NS = 1_800_000_000_000L * MS;
+  private static final StatedDelays DELAYS = new StatedDelays(Map.of("held", 30_000L));
 
   @Test
   void aRuleWaitsForASourceOnlyIfThatMakesItLate() {
@@ -28,6 +30,43 @@ class ReportedLagsTest {
   void aShardThatHasJudgedNothingHasNoLag() {
     assertThat(Survey.leadingLagMs(shardAt(0), NOW_NS + MS)).isNull();
     assertThat(Survey.leadingLagMs(shardAt(NOW_NS - 900 * MS), NOW_NS + MS)).isEqualTo(900);
+  }
+
+  @Test
+  void theClusterIsAsFarBehindAsItsSlowestRuleAndSaysWhichThatIs() {
+    List<RuleView> rules =
+        List.of(rule("quiet", 491, null, null), rule("busy", 153_000, null, null));
+
+    assertThat(StatusReport.lagMs(491L, rules)).isEqualTo(153_000);
+    assertThat(StatusWaits.ofLateRule(rules, DELAYS).map(StatusWaits.Wait::reason))
+        .contains("rule busy is 153 s behind");
+  }
+
+  @Test
+  void aCopyThatIsTooBusyToTellOfItsRulesCountsToo() {
+    List<RuleView> rules = List.of(rule("r", 491, null, null));
+
+    assertThat(StatusReport.lagMs(7000L, rules)).isEqualTo(7000);
+    assertThat(StatusWaits.ofLateRule(rules, DELAYS)).isEmpty();
+  }
+
+  @Test
+  void aStatedDelayIsLagButNoWaitAndASuspendedRuleIsNeither() {
+    List<RuleView> rules =
+        List.of(
+            rule("posted", 60_000, "a source of hold in lane 1", null),
+            rule("held", 31_000, null, null),
+            rule("stopped", 153_000, null, "an operator said so"));
+
+    assertThat(StatusReport.lagMs(491L, rules)).isEqualTo(60_000);
+    assertThat(StatusWaits.ofLateRule(rules, DELAYS)).isEmpty();
+  }
+
+  private static RuleView rule(
+      String name, long lagMs, @Nullable String waitsFor, @Nullable String suspended) {
+    return new RuleView(
+        name, "", false, 0, 0, 0, Map.of(), Map.of(), 0, lagMs, 0, waitsFor, suspended, List.of(),
+        false, false);
   }
 
   @Test
