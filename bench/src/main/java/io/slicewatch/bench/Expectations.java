@@ -87,7 +87,10 @@ final class Expectations {
     clusterStartNs = clusterTimeNs;
   }
 
-  /** From now on, a race between healthy steps accounts for a suspect that was not planted, and for a look-up's uncertain match. */
+  /**
+   * From now on, a race between healthy steps accounts for a suspect that was not planted, and for
+   * a look-up's uncertain match.
+   */
   synchronized void allowRaces() {
     healthyStepsRace = true;
   }
@@ -217,13 +220,16 @@ final class Expectations {
   }
 
   /**
-   * A race accounts only for a suspect or an uncertain match. A lost host accounts for a planted violation's suspect, for the
-   * report of its gap, and for a failure that the lack of its events brought about.
+   * A race accounts only for a suspect or an uncertain match. A lost host accounts for a planted
+   * violation's suspect, for the report of its gap, and for a failure that the lack of its events
+   * brought about.
    */
   private boolean isExplained(Doubt doubt) {
     Identity identity = doubt.identity;
     Expected planted = doubt.suspect ? awaited.get(identity) : null;
-    if (planted == null ? healthyStepsRace && (doubt.suspect || doubt.matchRaced) : planted.mayBeSuspect) {
+    if (planted == null
+        ? healthyStepsRace && (doubt.suspect || doubt.matchRaced)
+        : planted.mayBeSuspect) {
       return true;
     }
     return losses.mayHaveBegunBy(doubt.timeNs - clusterStartNs)
