@@ -7,8 +7,8 @@ It read the diffs and the code under test. It ran only the checks that are marke
 
 | Test | Change | What is lost | Justified | To restore it |
 |---|---|---|---|---|
-| `ExportHandlerTest` | Uses `Repeats` | Its helper `seenBy` now turns "new, but perhaps forgotten" into doubt by itself. The product does that in `ReceiverLog`, beside nodes that do not compare IDs, and no test of that package was found to reach the branch | The old class is gone, so it had to change | Test that branch through `ReceiverLog` |
-| `finds/kafka/formats_under_faults.py` | Debezium's records got keys, after the check had failed. Later it got `--assume same-partition` | Its checks are the same. But changes with no key no longer meet faults | In part. Such changes are now gaps by design, but the option alone would have kept the workload | Take the keys out again |
+| `ExportHandlerTest` | Uses `Repeats` | Its helper `seenBy` now turns "new, but perhaps forgotten" into doubt by itself. The product does that in `ReceiverLog`, beside nodes that do not compare IDs, and no test of that package was found to reach the branch | The old class is gone, so it had to change | Restored: `ReceiverLogTest.aRecordThatAPredecessor…` reaches the branch, and fails without it |
+| `finds/kafka/formats_under_faults.py` | Debezium's records got keys, after the check had failed. Later it got `--assume same-partition` | Its checks are the same. But changes with no key no longer meet faults | In part. Such changes are now gaps by design, but the option alone would have kept the workload | Restored: the keys are out, and the Debezium command has the option too |
 | `finds/connectors/suspended_receiver_cuts_a_gap_short.py` | Beats for 55 s, not 15 s, after it had failed | It allows a verdict 40 s later. Its check for a false violation is the same | Yes. The manual now states a wait of up to 46 s, and `ReceiverLogTest` bounds that from both sides | |
 | `ReadingsTest.aFieldThatOneTextLacks…` | Compares declared names | By itself it would pass if a field had no value | Yes. `FieldsAsSentTest` compares each text's value with what it would read alone, with no excuse at level 3 | |
 | All tests and seeds | Run with no past | Each checks what it did before. But that is no longer the default, which only five test classes have, and no random seed | Yes | Let some seeds draw the default |

@@ -143,8 +143,7 @@ def test(lab):
                     (7, proto((1, us // 10**6), (2, us % 10**6 * 1000))),
                 ),
             )
-        # A change with no key would be a gap, since its repeat could be in another partition.
-        return raw(dict(id=id_)), raw(
+        return raw(
             dict(
                 before=None,
                 after=dict(k=k, n=n, amount=amount),
@@ -178,6 +177,7 @@ def test(lab):
             "kafka",
             "dbz",
             "--debezium",
+            "--assume=same-partition",
             "--heartbeats=dbeats",
             "--types=dtick,daudit,dhold,dcapture",
             "--group=changes",

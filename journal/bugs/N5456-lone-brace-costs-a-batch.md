@@ -1,6 +1,6 @@
 # N5456: a post that starts inside a printed object still gets 400
 
-State: open
+State: fixed
 
 **Found by** a tester, which is a model, that repeated its cases after the fix of [N5452](N5452-foreign-first-line-loses-the-batch.md).
 
@@ -9,8 +9,11 @@ They became a gap, so no verdict was wrong. But a shipper retries such a batch f
 
 **Cause.** By reading: `JsonRecords` lets objects span lines if the body starts with a lone brace and a quote comes next. An object that never closes then takes the rest of the body.
 
-**Fix.** The first case, with Node.js's bare names, was fixed by asking for that quote. For this one, an object that is still open at the end of the body could be read again, line by line.
+**Fix.** An object that is still open at the end of the body now ends at the first line that starts with a brace where JSON allows no value. A document that was cut short has no such line, so all that is nested in it stays a gap.
+Reading it again line by line was the first idea, but would have made events of its nested objects.
 
-**Test.** None in the suite.
+**Test.** `PostedEventsTest`, where seven new cases failed before.
 
-**Left.** The case with quoted names.
+**Cost.** Such a body is scanned twice.
+
+**Left.** If the object was cut just where a value is due, as after a colon, the next event cannot be told from that value and is a gap. So are indented events.

@@ -419,10 +419,8 @@ final class ClusterClient {
   private Answer accept(Answer answer) {
     if (answer.status() >= 500) {
       throw CommandFailure.unfinished(errorIn(answer));
-    } else if (answer.status() == 413) {
-      throw CommandFailure.tooLarge(errorIn(answer));
     } else if (answer.status() >= 300) {
-      throw CommandFailure.badInput(errorIn(answer));
+      throw CommandFailure.refused(answer.status(), errorIn(answer));
     }
     everAnswered = true;
     return answer;

@@ -7,7 +7,7 @@ final class CommandFailure extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   private final int exitStatus;
-  private boolean isTooLarge;
+  private int httpStatus;
 
   private CommandFailure(int exitStatus, String message) {
     super(message);
@@ -19,15 +19,19 @@ final class CommandFailure extends RuntimeException {
     return new CommandFailure(BAD_INPUT, message);
   }
 
-  /** A node has refused a request for its size. */
-  static CommandFailure tooLarge(String message) {
+  /** A node has refused a request. */
+  static CommandFailure refused(int httpStatus, String message) {
     CommandFailure failure = badInput(message);
-    failure.isTooLarge = true;
+    failure.httpStatus = httpStatus;
     return failure;
   }
 
   boolean isTooLarge() {
-    return isTooLarge;
+    return httpStatus == 413;
+  }
+
+  boolean isNotFound() {
+    return httpStatus == 404;
   }
 
   /** The command could not finish. */

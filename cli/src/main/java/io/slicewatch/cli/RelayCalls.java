@@ -29,6 +29,9 @@ final class RelayCalls implements Nodes {
   /** A node whose error is over this and still growing has lost touch with the others. */
   private static final long USUAL_ERROR_NS = 3_000_000;
 
+  /** A node of 0.3.0 would compare IDs whatever their version, and does not have this path. */
+  private static final String PATH_FOR_IDS = "/v1/relay/ids";
+
   private final ClusterClient client;
 
   /** The client that reads the time, and whose node new logs start from. */
@@ -82,7 +85,7 @@ final class RelayCalls implements Nodes {
     int tried = client.node();
     RelayBatch.Receipt receipt =
         call(
-            "/v1/relay?undeclared=true",
+            (batch.header().ids() == null ? "/v1/relay" : PATH_FOR_IDS) + "?undeclared=true",
             batch.encode(),
             BATCH_TIMEOUT_MS,
             !hasRelayed,
@@ -123,6 +126,11 @@ final class RelayCalls implements Nodes {
     } catch (CommandFailure failure) {
       if (failure.exitStatus() == CommandFailure.UNFINISHED) {
         throw new IOException(failure.getMessage(), failure);
+      } else if (failure.isNotFound() && path.startsWith(PATH_FOR_IDS)) {
+        client.turnTo(client.node() + 1);
+        throw new IOException(
+            "a node runs an older release than this receiver, so a retry could count twice. Upgrade every node, or run a receiver of their release",
+            failure);
       }
       throw failure.isTooLarge() ? new TooLarge(String.valueOf(failure.getMessage())) : failure;
     }

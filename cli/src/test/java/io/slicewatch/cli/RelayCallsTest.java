@@ -2,6 +2,7 @@ package io.slicewatch.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -107,6 +108,28 @@ class RelayCallsTest {
     }
 
     assertThat(slowCalls.get()).isBetween(6, 7);
+  }
+
+  @Test
+  void aBatchWithIdsWaitsForANodeThatKnowsTheirVersion() throws IOException {
+    cutOff.removeContext("/");
+    cutOff.createContext("/", this::answerAsAnOldNode);
+    Nodes old = new RelayCalls(new ClusterClient(List.of(endpointOf(cutOff)), null));
+    RelayBatch withIds =
+        new RelayBatch(
+            new RelayBatch.Header(
+                BATCH.header().log(), 0, 0, 0, 0, 0, List.of(), false, null, null, RelayBatch.Ids.NONE),
+            List.of());
+
+    assertThat(old.relay(BATCH).position()).isEqualTo(7);
+    assertThatIOException().isThrownBy(() -> old.relay(withIds)).withMessageContaining("Upgrade every node");
+  }
+
+  private void answerAsAnOldNode(HttpExchange call) throws IOException {
+    byte[] body = Answer.JSON.writeValueAsBytes(new RelayBatch.Receipt(7, 0, 0, 0, 0, null));
+    call.sendResponseHeaders(call.getRequestURI().getPath().equals("/v1/relay") ? 200 : 404, body.length);
+    call.getResponseBody().write(body);
+    call.close();
   }
 
   private void answerSlowly(HttpExchange call) throws IOException {

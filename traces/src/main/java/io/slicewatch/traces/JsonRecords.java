@@ -6,13 +6,18 @@ import java.util.Arrays;
  * Cuts a request's body into records without parsing them, so that a wrong one spoils no other.
  *
  * <p>The body is one array, objects that span lines, or lines. A record is an object up to its
- * closing brace, an array's other member, or any other text up to the end of its line.
+ * closing brace, an array's other member, or any other text up to the end of its line. An object
+ * that never closes keeps all that may be nested in it.
  */
 public final class JsonRecords {
   private final byte[] body;
   private final boolean isArray;
   private final boolean objectsSpanLines;
   private boolean arrayIsOpen;
+
+  /** Once an object has run to the end of the body, no other is followed that far in vain. */
+  private boolean hasUnclosedObject;
+
   private int start;
   private int end;
   private long line = 1;
@@ -62,6 +67,9 @@ public final class JsonRecords {
   }
 
   private int endOfObject() {
+    if (hasUnclosedObject) {
+      return endOfDamagedObject();
+    }
     int depth = 0;
     for (int i = start; i < body.length; i++) {
       i = body[i] == '"' ? JsonFormat.endOfString(body, i + 1, body.length) : i;
@@ -72,6 +80,32 @@ public final class JsonRecords {
       depth += c == '{' ? 1 : c == '}' ? -1 : 0;
       if (depth == 0) {
         return i + 1;
+      }
+    }
+    hasUnclosedObject = objectsSpanLines && !isArray;
+    return hasUnclosedObject ? endOfDamagedObject() : body.length;
+  }
+
+  /**
+   * Where the object at {@link #start} closes, or else where a line starts with a brace that cannot
+   * be one of its values.
+   */
+  private int endOfDamagedObject() {
+    StringBuilder open = new StringBuilder("{");
+    boolean mayBeValue = false;
+    for (int i = start + 1; i < body.length; i++) {
+      int c = at(i);
+      if (open.isEmpty() || (c == '{' && !mayBeValue && at(i - 1) == '\n')) {
+        return i;
+      } else if (c == '"') {
+        i = JsonFormat.endOfString(body, i + 1, body.length);
+      } else if (c == '{' || c == '[') {
+        open.append((char) c);
+      } else if (c == '}' || c == ']') {
+        open.setLength(open.length() - 1);
+      }
+      if (!isBlank(c)) {
+        mayBeValue = c == ':' || c == '[' || (c == ',' && open.charAt(open.length() - 1) == '[');
       }
     }
     return body.length;

@@ -1,10 +1,12 @@
 package io.slicewatch.feeds.otlp;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
 import io.slicewatch.feeds.Nodes;
 import io.slicewatch.feeds.Relay;
+import io.slicewatch.traces.Repeats;
 import io.slicewatch.traces.relay.RelayBatch;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -15,9 +17,11 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,6 +49,9 @@ class ReceiverLogTest implements Nodes {
   private final List<RelayBatch.Header> headers = new ArrayList<>();
   private final List<Long> promisedSeconds = new ArrayList<>();
   private long position = RelayBatch.NO_POSITION;
+  private final List<RelayBatch.Entry> entries = new ArrayList<>();
+  private @Nullable Long bookmark;
+  private @Nullable Set<Integer> uncounted;
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
@@ -190,6 +197,29 @@ class ReceiverLogTest implements Nodes {
     assertThat(first.step()).isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, 90, true", "false, 92, false", "true, 90, false"})
+  void aRecordThatAPredecessorMayHaveHadIsAGapUnlessTheClusterComparesIds(
+      boolean comparesIds, long second, boolean isGap) throws InterruptedException {
+    uncounted = comparesIds ? Set.of() : null;
+    var _ = relayed(receiver(), "first", 91);
+
+    assertThat(relayed(receiver(), "second", second).contains("has been forgotten")).isEqualTo(isGap);
+  }
+
+  /** What the cluster gets for one record. */
+  private String relayed(ReceiverLog log, String id, long second) throws InterruptedException {
+    RelayBatch.Entry entry = new RelayBatch.Entry(second * SECOND, "{}".getBytes(UTF_8));
+    OtlpRecord record = new OtlpRecord("tick", entry, Repeats.Id.of(id), null, 0, 0);
+    log.step();
+    Thread sender = Thread.startVirtualThread(() -> log.add(List.of(record)));
+    while (entries.isEmpty()) {
+      log.step();
+    }
+    sender.join();
+    return new String(entries.removeFirst().value(), UTF_8);
+  }
+
   private ReceiverLog receiver() {
     return new ReceiverLog(
         settings, new Relay(this), nowNs::get, new OpenExports(nowNs::get, nowNs::get));
@@ -226,8 +256,11 @@ class ReceiverLogTest implements Nodes {
       headers.add(batch.header());
       promisedSeconds.add(batch.header().promiseNs() / SECOND);
       position = batch.header().next();
+      bookmark = batch.header().bookmark();
+      entries.addAll(batch.records());
+      return new RelayBatch.Receipt(position, 0, 0, 0, 0, null, null, uncounted, null);
     }
-    return new RelayBatch.Receipt(position, 0, 0, 0, 0, null);
+    return new RelayBatch.Receipt(position, 0, 0, 0, 0, null, bookmark);
   }
 
   @Override

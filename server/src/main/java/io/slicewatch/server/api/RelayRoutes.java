@@ -7,6 +7,9 @@ import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.cluster.lane.KeptOutSource;
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.cluster.lane.PostDesk;
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.HttpFailure;
@@ -47,6 +50,7 @@ final class RelayRoutes {
   List<HttpRoute> routes() {
     return List.of(
         new HttpRoute("POST", "/v1/relay", Role.EMIT, RelayBatch.MAX_BYTES, this::relay),
+        new HttpRoute("POST", "/v1/relay/ids", Role.EMIT, RelayBatch.MAX_BYTES, this::relay),
         new HttpRoute("GET", "/v1/time", Role.EMIT, 0, _ -> time()));
   }
 
@@ -69,8 +73,23 @@ final class RelayRoutes {
   private Answer relay(Call call) {
     BodyLimit.RELAYED.check(call.body(), cluster.map());
     RelayBatch batch = batchIn(call.body());
-
+    ClusterMap map = cluster.map();
+    requireKnownVersion(batch.header().ids(), map.level(), map.members());
     return events.byNewestRules((rules, again) -> relay(call, batch, rules, again));
+  }
+
+  /** Any member may become a lane's primary, and one of 0.3.0 takes IDs of two versions for two records. */
+  static void requireKnownVersion(RelayBatch.@Nullable Ids ids, int level, List<Member> members) {
+    if (ids == null || ids.version() == null || level >= Release.THIRD_LEVEL) {
+      return;
+    }
+    for (Member member : members) {
+      if (member.abilities().level() < Release.THIRD_LEVEL) {
+        throw HttpFailure.unavailable(
+            "node %d runs an older release than this receiver, so a retry could count twice. Upgrade every node, or run a receiver of their release"
+                .formatted(member.id()));
+      }
+    }
   }
 
   private Answer relay(Call call, RelayBatch batch, Readings rules, PostDesk.@Nullable Reread again)
