@@ -82,7 +82,7 @@ quiet for as long as the new text can keep one. If the new text is a sliding win
 So after a limit is raised by a change, a key that was live may get suspects by the old limit until then, and for ever if the new text never forgets it. Pass
 `--fresh` to avoid that: totals and windows then start again from the edit, and an instance lingers only if its key would lose its state, until its first suspect.
 
-The old text follows no key that had no instance at the edit, whatever its [windows](../docs/rules.md#windows) held. So `apply` refuses a change without `--fresh` if the past could make such a key break both texts unseen ([V37](bugs/V37-handing-keys-to-a-new-text.md)).
+The old text follows no key that had no instance at the edit, whatever its [windows](../docs/rules.md#windows) held. If the past makes such a key break the new text, only the rule's `past` gap tells of that.
 
 Nor can an instance linger past its end in a state that a child can be in. So while a rule with parents has live instances, `apply` refuses a change without `--fresh` if an instance
 can end in such a state and come back, and the new text may not end it at the same step. A child with a `new key` cannot come back. The same goes for very large machines, of over about 64 states.

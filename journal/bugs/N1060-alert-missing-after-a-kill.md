@@ -25,3 +25,19 @@ once every range answers, and a cluster that never does fails the run as unfinis
 **Why it stays open.** Those 15 alerts were never seen. The one that was looked up was not stored yet, while the cluster was 18 s behind. Eleven clean runs cannot rule out a fault that showed only twice.
 
 **Test.** `EndingTest` covers the fault in `bench`. Any alert that is missing from now on is a lost one.
+
+## Eighteen more kills
+
+Each ran on a 32-core virtual machine with nothing else, at 2M events/s from 40,000 sources. `bench` waits until every range is judged to the end, so a missing alert would have been a lost one.
+
+| Runs | Commits | Missing, false or inconclusive | Alerts' p99 | Latest alert |
+|---|---|---|---|---|
+| 12, with `--seconds 17` and seed 1 | Six of 18d8358e, and six of c2b6f055, which only raises the level | 0 | 2.8 to 28 s | 60.06 s once, and otherwise within 29 s |
+| 6, with `--seconds 30` and new seeds | Three of 18d8358e, and three of 42ad67bd | 0 | 1.5 to 41 s | 41 s |
+
+The three runs with a p99 over 20 s, and the two at 14 and 16 s, were those in which the machine waited longest for its host, or nearly: 19 to 186 s of CPU time.
+
+**One alert came 60.06 s late,** in a run of 18d8358e whose p99 was 7.4 s. The lag in `status` passed 60 s too, so something in the cluster stood still from about when the load ended. Under the old ending of `bench`, that run could have counted it as missing.
+So this may be the first sighting's cause, and then no alert was lost. The wait was not found. By reading it is not in `bench` or in an emitter's close, and no 60 s constant of the cluster holds a frontier.
+One guess is TCP's `TIME_WAIT`, since 80,000 sockets enter it as the sources close. A run with the port range cut to 2,100 did not show it, and nor did six small runs with a late kill.
+`bench/summary` now prints what the cluster waits for once an alert is 30 s late.

@@ -1,6 +1,6 @@
 # V37: an edit blamed a child, left hosts unwatched, or never reached a busy key
 
-State: fixed
+State: partly fixed
 
 **Found by** models that tested rule changes on real nodes, and that followed up suspicions from reading.
 
@@ -62,32 +62,34 @@ that break both texts it would add the 16 that are missed, and also up to 3,122 
 
 `whatBreaksBothTextsWithNoEventFromBeforeTheEditIsToldOf` checks that this is all that is left: each failure that is missed needs an event from before the edit.
 
-**First fix.** `apply` refused a count or total that reached further back with another limit. Of 27,253 random edits, 111 that `apply` took had such a failure in their trace. It refused 78 of those, and 2,290 more.
-Most of the other 33 replaced a rule by one of another form.
+**Fix.** `apply` refuses the usual case: a count or total that reaches further back, unless the edit only lengthens it or also lowers a one-line form's limit (`LongerTotals`). `--fresh` misses the same failures, but by the user's choice.
+The message first offers to add the new text under another name, which misses none.
 
-**Fix.** `ForgottenKeys` replaces that test by a search. It follows one key through every trace in three runs: the old text, the new text with its whole past, and the new text from the edit on. The edit may come whenever the old text has no instance.
-`apply` refuses it if the first two can fail at one step while the third has never failed. For each two runs the search keeps which deadline can come first, and whether their variables are equal. A `new key` is minted once.
-Two cases go by the texts, since the search does not count: windows, and a one-line count whose limit does not rise.
-The message offers a new name, which misses nothing, then `--fresh`, and `new key`. Only `apply` asks, so a stored history loads as before.
+Of 27,253 random edits, 111 that `apply` took had such a failure in their trace. It now refuses 78 of those, and 2,290 more, whose traces had none. Most of the other 33 replace a rule by one of another form, and the two fail at one step by chance.
+
+| Not used | Why |
+|---|---|
+| Refusing whatever cannot be proved safe | `Lockstep` knows nothing of time, so any text with a timer may be out of step with a key that the other has forgotten. That would refuse nearly every edit |
+| The old text follows new keys for a while | Without such a proof it would have to after every edit, and give suspects by a limit that is gone. Some 20 places in the engine take one time for both "replaced" and "starts nothing" |
+
+**Tests.** `RefusedEditsTest.aHigherLimitInALongerWindow` failed before. `EditsKeepTheirPromiseTest.afterAnEditOfALimitAndItsWindow...` shows that the edits of counts which are still taken miss nothing.
+
+**Cost.** Going from 5 in a minute to 100 in an hour needs a new name or `--fresh`. A hand-written total whose limit falls as its timer grows is refused too, since the texts do not show which way a limit moves.
+
+**Left.** Other rewrites, where the new text would have remembered a key that the old one had forgotten. `EditsKeepTheirPromiseTest.aKeyThatHadNoInstanceIsToldOfToo` is expected to fail.
+
+## A search that closes it, and was not shipped
+
+[The patch](V37-search-for-forgotten-keys.patch) replaces `LongerTotals` by `ForgottenKeys`. It follows one key through every trace in three runs: the old text, the new text with its whole past, and the new text from the edit on.
+`apply` refuses the edit if the first two can fail at one step while the third has never failed. With it the expected failure passes. For rules with parents or windows it is tested, but no proof.
 
 | Edits that no other check refuses | Tried | Refused | With a missed failure in their trace | Of those, taken |
 |---|---|---|---|---|
 | The test's forms that keep a key busy, seeds 6,000 to 11,999 | 41,817 | 16% | 170 | 0 |
 | The test's random rules, the same seeds | 22,462 | 8% | 35 | 0 |
-| `examples/*.rules`, with one number doubled or halved, where that is a change | 136 | 43%, and none before | | |
+| `examples/*.rules`, with one number doubled or halved, where that is a change | 136 | 43%, and none without it | | |
 
-Earlier seeds found two holes in the search: texts that take the key from two fields of one event, and texts with other parameters but a level in common.
+The last row decided. It refuses another length for any timer that ends a round, such as the README's `after 3m -> done`, unless the key is a `new key`. The manual promises that such edits are taken, with the past as a gap.
+Users would pass `--fresh`, which misses the same failures and also drops that gap, so they would be worse off. A miss needs a key that starts a second round at an unlucky time, and is not silent, since the gap is reported.
 
-| Not used | Why |
-|---|---|
-| Refusing by `Lockstep` | It knows nothing of time, so it would refuse nearly every edit |
-| Refusing whenever the new text may remember longer | `no b after a for` a longer time would be refused, though the new text alone reports all that the old one would |
-| The old text follows new keys for a while | It would give suspects by a limit that is gone. Some 20 places in the engine take one time for both "replaced" and "starts nothing" |
-
-**Tests.** `EditsKeepTheirPromiseTest.aKeyThatHadNoInstanceIsToldOfToo` was an expected failure, and now also demands that three quarters of its edits are taken. Its random rules are held to the same promise. `ForgottenKeysTest` has single edits.
-`EditsThatNeedFreshTest` demanded that a freeze of 1 minute may become 2. That does miss a failure, as `check` shows of the trace in `butNotIfAnAccountCanComeBackOutOfStep`.
-
-**Cost.** Going from 5 in a minute to 100 in an hour needs a new name or `--fresh`. So does another length for a timer that ends a round, such as `after 3m -> done`, unless the key is a `new key`, which no example declares.
-A miss there needs a key that starts a second round at an unlucky time. Some refusals are needless: the search does no arithmetic, so it does not know that `n < 1` implies `n < 2`.
-
-The search takes a child's slice as one machine, which starts afresh where a child would go back to its parent's state. For rules with parents it is therefore tested, but no proof.
+Some of its refusals are needless, as it does no arithmetic. The search might serve better to choose the edits after which the old text goes on following new keys, for suspects alone. That was not tried.

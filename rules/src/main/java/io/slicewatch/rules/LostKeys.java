@@ -166,14 +166,9 @@ public final class LostKeys {
   }
 
   private boolean mintsChild(Trigger trigger) {
-    return mints(trigger, old.parameters(old.fullMask() & ~outermost()), declared);
-  }
-
-  /** Whether an event has one of these parameters as a {@code new key}. */
-  static boolean mints(Trigger trigger, List<String> parameters, RuleSet declared) {
     EventDeclaration event = declared.declarations().get(trigger.event());
     return event != null
-        && parameters.stream()
+        && old.parameters(old.fullMask() & ~outermost()).stream()
             .mapToInt(
                 name -> event.schema().indexOf(trigger.fieldByParameter().getOrDefault(name, name)))
             .anyMatch(field -> field >= 0 && event.isNewKey(field));

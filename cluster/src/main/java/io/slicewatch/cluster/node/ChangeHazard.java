@@ -1,7 +1,7 @@
 package io.slicewatch.cluster.node;
 
-import io.slicewatch.rules.ForgottenKeys;
 import io.slicewatch.rules.HandoverSteps;
+import io.slicewatch.rules.LongerTotals;
 import io.slicewatch.rules.LostKeys;
 import io.slicewatch.rules.RepeatingTimers;
 import io.slicewatch.rules.RuleChange;
@@ -70,16 +70,14 @@ record ChangeHazard(List<String> rules, String harm, String remedy) {
         FRESH_OR_ANEW + " To keep the old totals too, add the new text under another name.");
   }
 
-  /** See {@link ForgottenKeys}. */
-  static ChangeHazard ofForgottenKeys(Program present, RuleSet before, RuleSet after) {
+  /** See {@link LongerTotals}. */
+  static ChangeHazard ofLongerTotals(Program present, RuleSet before, RuleSet after) {
     return new ChangeHazard(
-        changedRules(
-            present, before, after, (old, next) -> ForgottenKeys.mayHideFailures(old, next, after)),
-        "the new text would depend on events that the old text has forgotten, so a key"
+        changedRules(present, before, after, LongerTotals::mayHideFailures),
+        "a count or total would reach back to events that the old text has forgotten, so a key"
             + " could break both texts and get no verdict, after this edit of",
         "Add the new text under another name, and remove the old one once the new has run for as"
-            + " long as it remembers. Or pass --fresh if no earlier event matters to the new text."
-            + " If no key is ever started twice, declaring it a `new key` may be enough.");
+            + " long as it remembers. Or pass --fresh, and counts start again from nothing.");
   }
 
   /** An old text would read another record or member than before, with no gap. */

@@ -215,7 +215,7 @@ public final class RuleDesk implements Actor {
       ChangeHazard.ofLosingKeys(programs.latest(map), before, after).refuse();
       ChangeHazard.ofRepeatingTimers(programs.latest(map), before, after).refuse();
       ChangeHazard.ofEndlessTotals(programs.latest(map), before, after).refuse();
-      ChangeHazard.ofForgottenKeys(programs.latest(map), before, after).refuse();
+      ChangeHazard.ofLongerTotals(programs.latest(map), before, after).refuse();
     }
     job = started;
     boolean renames = !before.events().keySet().equals(after.events().keySet());

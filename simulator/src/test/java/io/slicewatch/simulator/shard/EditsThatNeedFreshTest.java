@@ -126,33 +126,10 @@ class EditsThatNeedFreshTest {
   @Test
   void soItIsIfNoCardCanComeBack() {
     String minted = RULES.replace("card: key", "card: new key");
-    Map<String, String> edited = Map.of("all", minted.replace("30s", "40s"));
     try (ShardRig rig = new ShardRig(minted)) {
       rig.source("bank", "use").emit("use", CARD);
 
-      assertThat(rig.operator.await(new OperatorRequest.ApplyRules(edited, false, false)))
-          .containsInstanceOf(OperatorReply.Applied.class);
-    }
-    try (ShardRig rig = new ShardRig(RULES)) {
-      Map<String, String> unminted = Map.of("all", RULES.replace("30s", "40s"));
-
-      assertThat(rig.operator.await(new OperatorRequest.ApplyRules(unminted, false, false)))
-          .containsInstanceOf(OperatorReply.Refused.class);
-    }
-  }
-
-  /**
-   * Take freezes at 0, 80 and 150 s, and the edit at 70 s. A use at 205 s breaks both texts. But a
-   * new text that starts at the edit is frozen from 80 to 200 s, and ignores the third freeze.
-   */
-  @Test
-  void butNotIfAnAccountCanComeBackOutOfStep() {
-    String minted = RULES.replace("card: key", "card: new key");
-    try (ShardRig rig = new ShardRig(minted)) {
-      assertThat(edit(rig, minted, false))
-          .isInstanceOfSatisfying(
-              OperatorReply.Refused.class,
-              refused -> assertThat(refused.message()).contains("the old text has forgotten"));
+      assertThat(edit(rig, minted, false)).isInstanceOf(OperatorReply.Applied.class);
     }
   }
 

@@ -51,16 +51,6 @@ class RefusedEditsTest {
   }
 
   @Test
-  void anotherFormThatRemembersWhatTheOldOneForgets() {
-    String rule = PAY + "event freeze(id: key) rule r per id { expect %s }";
-    Operator operator = found(Release.highestLevel(), rule.formatted("pay at most once in any 5s"));
-    String edited = rule.formatted("no pay after freeze for 1m");
-
-    assertThat(apply(operator, edited, false)).contains("another name", "--fresh");
-    assertThat(apply(operator, edited, true)).isEqualTo(APPLIED);
-  }
-
-  @Test
   void aRenameBelowLevelTwoThatWouldRequireAnAddedField() {
     Operator operator = found(1, "event pay(id: key)");
     assertThat(apply(operator, PAY, false)).isEqualTo(APPLIED);
