@@ -1,0 +1,107 @@
+# The log is the only queue
+
+**This is built, but is not in the product yet.** It is [log-as-queue.patch](backlog/log-as-queue.patch), with its tests and docs, and it waits for two seeds: see [to finish it](#to-finish-it).
+
+## The problem
+
+A lane took events only 2 to 5 s ahead of its slowest shard. So a backlog waited in emitters' buffers until they overflowed, while the disks had room.
+An event that is judged under a mass loss costs about five times as much, so the cluster then stayed behind ([H10](bugs/H10-three-times-capacity.md)).
+Each copy also had a cursor of its own in the log, and a backlog was routed up to eight times.
+
+## What a lane accepts
+
+| Option | Outcome |
+|---|---|
+| Only the disk's last 256 MiB push back, and the lane hears nothing of its shards | Not built. A dismissal or a rule's removal, which frees a shard's memory, is placed at the end of the log. A shard that is out of memory could never get there. The backlog would also take the room of checkpoints, spills and verdicts |
+| A bound in bytes | Not built. It needs the marks from offsets to bytes that `BacklogLimit` kept, and the disk is such a bound already |
+| **Ten minutes beyond the shards, and none if the disks are low or both twins are out of memory** | Chosen. With no allowance it is the old window of 5 s, so there is one formula |
+
+An event may also be at most 5 s ahead of the lane's own frontier, which keeps the log nearly in order of time.
+
+A copy says that it is out of memory with a window of 0 bytes. So no message changed, and nothing waits for a level. A lane of 0.3.0 still pushes back at 5 s.
+
+Deleted: `BacklogLimit`, the rationed rises of credit, the latch in `Feed.takenFrontierNs`, and a copy's `blocked` report. The sweep for the best copy of the worst position stays, as `Feed.intakeLimitNs`.
+Without `blocked`, a lane that stands still makes the others refuse events once the allowance is used up. On low disks that is after 5 s.
+
+## Who reads the log together
+
+`feed.Cursors` has the rules. It replaces `mostUrgent`, `ofSlowestRange` and the side passes.
+
+| Choice | Why |
+|---|---|
+| A copy leads by how far it has *judged*, and not by its offset | By offsets, one lane could leave one twin behind and another lane the other. Reasoned, not seen |
+| It leads for a second after it was last level | Twins overtake each other, and the one that was left behind then pulled the cursor back. In the surge below: 2.23 routings an entry without this, and 1.82 with it |
+| Trailing copies that gain have a cursor apart from those that lose ground | With one cursor for all, one slow node would keep every other twin behind for ever |
+| While alerts are late, only new copies count as gaining | The pieces of a hot range must overtake it, and cannot at the pace of its trailing twin |
+| Groups near the end of the log do not wait for those far from it | Two restarted twins would otherwise stop every other range's alerts |
+
+**So "at most twice" holds on average, and not for every entry.** Up to a seventh of the entries were routed three to six times: where nodes subscribe again one by one after lost deliveries, and where a twin overtakes after more than a second.
+A move or a slow node adds a third cursor by design.
+
+A copy also stops acknowledging while its inbox is over its share and it has work, so such input stays in the log and is not sorted to disk. No buffer was made larger.
+
+## Counts
+
+`BacklogTest`, in the simulator: seven nodes of 16 MiB, two lanes, four pairs of twins, and emitters that hold about 8 s. Runs are deterministic. Before is 08a4d243.
+
+| | Events dropped, before | After | Routings an entry, mean and most, before | After |
+|---|---|---|---|---|
+| Live | 0 | 0 | 1.00, 1 | 1.00, 1 |
+| Shards get nothing for 60 s | 49,766 of 73,000 | 0 | 3.88, 6 | 1.53, 6 |
+| Three times capacity for 15 s | 53,219 of 177,000 | 0 | 1.98, 8 | 1.82, 3 |
+| A node is paused for 8 s | 0 | 0 | 1.44, 3 | 1.44, 3 |
+| A node acknowledges once a second | 0 | 0 | 1.59, 2 | 1.59, 2 |
+
+The stall's first figure includes the deliveries that were lost in it, and the second does not. In the last two rows the worst alert took 0.55 and 0.73 s, against 0.55 and 0.58 s: they guard against a cost of the cursor, and show no gain.
+
+Three real nodes of one core and 4 GiB, with `bench --rate 50000 --profile overload --overload-factor 14`, and counters patched into the feed and the spill.
+**Each row is one run on a machine with three times more load than cores, so rates are only indicative.** No run had a false or missing alert.
+
+| Surge | Build | Routed bytes for each logged | Spilled | Dropped | Checked/s in the surge | Recovered |
+|---|---|---|---|---|---|---|
+| 30 s, 12 sources | Before | 5.52 | 814 MB | 0 | 204,000 | Not in the 15 s that were left |
+| | After | 1.03 | 0 | 0 | 685,000 | Nor that |
+| 15 s, 4 sources | Before | 3.34 | 148 MB | 257,666 | 431,000 | Not in the 11 s that were left |
+| | After | 1.50 | 0 | 114,908 | 240,000 | After 8 s |
+
+The last run is worse in its rate, and still dropped events. A source overflowed in the surge's first seconds, with shards 3 s behind, so they were not what held it back. Its sender or its lane may have been short of CPU, which was not proved.
+The three changes were not measured apart on real nodes.
+
+On nodes of 1 GiB, a surge to 900,000 events/s made 12 million instances. No node stopped, and nothing was reported dropped, but 575 MB were spilled and the run was cut off unchecked at 170 s. It has no run of the old build beside it.
+
+Beside one and two nodes of 0.3.0, at level 2, a surge from 8,000 to 32,000 events/s with one node paused for 8 s had every verdict right.
+
+## What failed
+
+- **Waiting 20 ms for other nodes to subscribe,** before reading the log. The worst entries went from six routings to four, since nodes learn of lost deliveries up to 400 ms apart. It was taken out.
+- **Wrong guess:** that the surge's third routing came from copies that changed between the two trailing cursors. Joining those changed no count. A trace of every delivery showed the twins overtaking each other.
+
+## To finish it
+
+All 2,092 tests of `cluster` and `simulator` ran once with the patch, and four failed. Ninety new seeds, from 5550000000, passed. Of the other modules, only `ArchitectureTest`, `FloodsTest` and `LargePostsTest` ran, and passed.
+
+| Fails | Without the patch | What is known |
+|---|---|---|
+| Seed 877 | Passes | A guess of the time that no fault explains, after one node came back with an old disk, and another with a jump of its clock |
+| Seed 62000310 | Passes, with other faults from 7 s on | The same, just after an override of the voters |
+| Seed 6900000130 | Fails too | The same message |
+| `EditsAndMemoryTest`, at 16,492 and 16,830 bytes against 16,384 | Passed once, and failed once at 16,603 | It measures the whole heap. Run alone with the patch it gave 12,123 |
+
+1. Trace the first two seeds. Any change gives a seed another history, and they look like [N1323](bugs/N1323-guess-without-a-loss-of-power.md), but that is not proved. Neither was excused.
+2. Apply the patch with `git apply -3`, run the other modules' tests and the fault check, and delete the patch and this section.
+3. Time it on an idle machine, also on nodes of 1 GiB, and with `stragglers`, which has not run with it.
+4. Go on with the list below, from the top.
+
+The changelog must say that `/readyz`, `slicewatch_backpressure` and 429s no longer show that checking is 5 s behind, and that a lane of 0.3.0 also pushes back while another lane stands still.
+
+## Left
+
+- Leading copies do not yet get a node's CPU before trailing ones once alerts are 5 s late (`Rank.role`). Until they do, twins halve the rate at which a backlog is checked.
+- A twin that trails for minutes replays the log. It should take its leader's state.
+- A rule's removal, a suspension and a dismissal come after the backlog. A shard that runs out of memory with minutes of it ahead may need another node before it gets there.
+- A backlog takes room from the verdict log, which may keep only as much as is free. At the 2 GiB where a backlog stops, that is 1.5 GiB of verdicts on each disk.
+- One range that is slow on both twins sets the pace for all, once its queues are full.
+- A backup that feeds its own zone does not hear of the twins elsewhere, so there a slow node holds up its zone. Their twins raise the alerts. This was reasoned, and not tested.
+- `status` says that checking is behind only if it has nothing else to report, or lanes push back. It does not show how much of the allowance is used.
+- `AdmittedWorkTest` expects what was accepted to be checked within 10 s, which this design gives up. It is still marked as H10's, and wants replacing.
+- A narrower window than 5 s would let inboxes hold less after a stall. It was not tried.
