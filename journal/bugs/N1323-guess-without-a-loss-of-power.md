@@ -28,4 +28,7 @@ It states the running clock's error and their distance. N490 had set the uptime 
 
 **Cost.** An error that the node had before its restart stays in the time, as it would have with no restart.
 
-**Left.** A leader with no exact witness of its own still guesses. `ClockKeeperTest.orIfAnotherNodeNeedsTheTimeFirst` shows that guess, and demands it, since the time could be wrong without it. So no test is expected to fail. The first seeds now pass with no excuse, but they did so before this fix too.
+**Left.** A leader with no exact witness of its own still guesses. `ClockKeeperTest.orIfAnotherNodeNeedsTheTimeFirst` shows that guess, and demands it, since the time could be wrong without it.
+
+The first seeds passed for a while only because other changes had given them other histories. Seed 6900000130 failed again at 42ad67bd, and is now this bug's expected failure.
+Its log shows the first cause: all six nodes had lost the time to kills and suspensions on a slow network, and the best witness was within 8.96 ms, where 2 ms is needed.

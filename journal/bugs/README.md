@@ -586,7 +586,7 @@ fix is possible, but nobody else has checked that.
 | [N3501](N3501-date-in-a-variable.md) | fixed | a date in a variable was judged though the clocks were off |
 | [N3605](N3605-drain-after-stalled-disk.md) | fixed | a node whose disk had stalled could not be drained |
 | [N3606](N3606-backtest-after-upgrade.md) | fixed | a backtest after a rolling upgrade gives violations that the model lacks |
-| [N3690](N3690-unconfirmed-sightings.md) | open | sightings that were not repeated |
+| [N3690](N3690-unconfirmed-sightings.md) | partly fixed | sightings that were not repeated |
 | [N3701](N3701-mutes-run-nodes-out-of-heap.md) | fixed | mutes ran voters out of heap, and again at a restart |
 | [N3703](N3703-otlp-record-from-future.md) | fixed | one OTLP record from the future hid its sender's later holes |
 | [N3801](N3801-bridges-of-any-type.md) | fixed | a bridge of any type loses alerts when killed, and drops events whose shape changes |
@@ -684,3 +684,10 @@ fix is possible, but nobody else has checked that.
 | [N5450](N5450-doubted-record-is-an-event.md) | fixed | a Kafka record that may have been a repeat still counted |
 | [N5451](N5451-equal-logs-hide-a-second-charge.md) | fixed | a second, equal OTLP log was dropped as a repeat |
 | [N5452](N5452-foreign-first-line-loses-the-batch.md) | fixed | a foreign first line still cost a shipper its batch |
+| [N5453](N5453-unsent-columns-read-as-absent.md) | fixed | A generated column and a zero date read as absent |
+| [N5454](N5454-number-types-were-known-by-name.md) | fixed | A domain's number, or an unsigned one, was another key |
+| [N5455](N5455-old-node-counts-a-doubted-record.md) | fixed | a node of 0.3.0 counts a record that `kafka` has marked as doubted |
+| [N5456](N5456-lone-brace-costs-a-batch.md) | open | a post that starts inside a printed object still gets 400 |
+| [N5457](N5457-receivers-of-two-releases-count-a-retry-twice.md) | open | beside nodes of 0.3.0, receivers of two releases count a retry twice |
+| [N5500](N5500-status-lag-of-the-leading-rule.md) | fixed | `status` gave the lag of the leading rule as the cluster's |
+| [N5650](N5650-delete-without-its-old-row.md) | open | a delete without its old row has null or 0 in the other columns |
