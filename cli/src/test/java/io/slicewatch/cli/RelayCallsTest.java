@@ -118,16 +118,29 @@ class RelayCallsTest {
     RelayBatch withIds =
         new RelayBatch(
             new RelayBatch.Header(
-                BATCH.header().log(), 0, 0, 0, 0, 0, List.of(), false, null, null, RelayBatch.Ids.NONE),
+                BATCH.header().log(),
+                0,
+                0,
+                0,
+                0,
+                0,
+                List.of(),
+                false,
+                null,
+                null,
+                RelayBatch.Ids.NONE),
             List.of());
 
     assertThat(old.relay(BATCH).position()).isEqualTo(7);
-    assertThatIOException().isThrownBy(() -> old.relay(withIds)).withMessageContaining("Upgrade every node");
+    assertThatIOException()
+        .isThrownBy(() -> old.relay(withIds))
+        .withMessageContaining("Upgrade every node");
   }
 
   private void answerAsAnOldNode(HttpExchange call) throws IOException {
     byte[] body = Answer.JSON.writeValueAsBytes(new RelayBatch.Receipt(7, 0, 0, 0, 0, null));
-    call.sendResponseHeaders(call.getRequestURI().getPath().equals("/v1/relay") ? 200 : 404, body.length);
+    call.sendResponseHeaders(
+        call.getRequestURI().getPath().equals("/v1/relay") ? 200 : 404, body.length);
     call.getResponseBody().write(body);
     call.close();
   }

@@ -204,7 +204,8 @@ class ReceiverLogTest implements Nodes {
     uncounted = comparesIds ? Set.of() : null;
     var _ = relayed(receiver(), "first", 91);
 
-    assertThat(relayed(receiver(), "second", second).contains("has been forgotten")).isEqualTo(isGap);
+    assertThat(relayed(receiver(), "second", second).contains("has been forgotten"))
+        .isEqualTo(isGap);
   }
 
   /** What the cluster gets for one record. */

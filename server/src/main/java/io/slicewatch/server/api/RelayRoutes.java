@@ -78,7 +78,10 @@ final class RelayRoutes {
     return events.byNewestRules((rules, again) -> relay(call, batch, rules, again));
   }
 
-  /** Any member may become a lane's primary, and one of 0.3.0 takes IDs of two versions for two records. */
+  /**
+   * Any member may become a lane's primary, and one of 0.3.0 takes IDs of two versions for two
+   * records.
+   */
   static void requireKnownVersion(RelayBatch.@Nullable Ids ids, int level, List<Member> members) {
     if (ids == null || ids.version() == null || level >= Release.THIRD_LEVEL) {
       return;

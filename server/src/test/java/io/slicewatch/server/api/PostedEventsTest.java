@@ -152,7 +152,15 @@ class PostedEventsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"{", "{\n  host: 1,", "{'msg':'cut after \\", "{\n  'host': 'a',", "{\r\n 'a': ['b'],\r", "{\n 'a': {\n  'b': 'cut"})
+  @ValueSource(
+      strings = {
+        "{",
+        "{\n  host: 1,",
+        "{'msg':'cut after \\",
+        "{\n  'host': 'a',",
+        "{\r\n 'a': ['b'],\r",
+        "{\n 'a': {\n  'b': 'cut"
+      })
   void aBrokenFirstLineCostsAShipperOnlyThatLine(String broken) {
     PostedEvents events = read(String.join("\n", broken, TIMED, TIMED), SHIPPED);
 
@@ -160,14 +168,22 @@ class PostedEventsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"{\n'a':\n@", "{\n'a': [\n@,\n@", "{\n'a': [{'b':[]},\n@", "{\n'a':1,\n{\n'b':\n@"})
+  @ValueSource(
+      strings = {
+        "{\n'a':\n@",
+        "{\n'a': [\n@,\n@",
+        "{\n'a': [{'b':[]},\n@",
+        "{\n'a':1,\n{\n'b':\n@"
+      })
   void anObjectWithinADocumentThatWasCutShortIsAGapAndNoEvent(String layout) {
     String cut = layout.replace("@", TIMED.replace("paid", "sent"));
     assertThatThrownBy(() -> read(cut, SHIPPED)).isInstanceOf(HttpFailure.class);
 
     PostedEvents events = read(cut + "\n" + TIMED, SHIPPED);
     assertThat(events.schemas()).map(EventSchema::name).containsExactly("paid");
-    assertThat(requireNonNull(events.gap()).schemas()).map(EventSchema::name).containsExactly("sent");
+    assertThat(requireNonNull(events.gap()).schemas())
+        .map(EventSchema::name)
+        .containsExactly("sent");
   }
 
   /** Whatever stands around it on other lines, or on its own, an event is taken or is a gap. */

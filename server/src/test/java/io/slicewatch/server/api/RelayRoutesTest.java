@@ -21,19 +21,21 @@ class RelayRoutesTest {
 
   @Test
   void itWaitsNeitherForTheLevelNorForAMemberThatJoinsAfterThat() {
-    assertThatCode(() -> {
-          RelayRoutes.requireKnownVersion(NEW, 2, List.of(member(0, 3), member(1, 3)));
-          RelayRoutes.requireKnownVersion(NEW, 3, List.of(member(0, 3), member(1, 0)));
-        })
+    assertThatCode(
+            () -> {
+              RelayRoutes.requireKnownVersion(NEW, 2, List.of(member(0, 3), member(1, 3)));
+              RelayRoutes.requireKnownVersion(NEW, 3, List.of(member(0, 3), member(1, 0)));
+            })
         .doesNotThrowAnyException();
   }
 
   @Test
   void oldReceiversAndOtherRelaysDoNotWait() {
-    assertThatCode(() -> {
-          RelayRoutes.requireKnownVersion(new RelayBatch.Ids(List.of(), 0, null), 2, MIXED);
-          RelayRoutes.requireKnownVersion(null, 2, MIXED);
-        })
+    assertThatCode(
+            () -> {
+              RelayRoutes.requireKnownVersion(new RelayBatch.Ids(List.of(), 0, null), 2, MIXED);
+              RelayRoutes.requireKnownVersion(null, 2, MIXED);
+            })
         .doesNotThrowAnyException();
   }
 
