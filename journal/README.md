@@ -44,6 +44,7 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [routing](routing.md): Checking, routing and decoding an event
 - [sources](sources.md): Forgetting sources
 - [moving-sources](moving-sources.md): Sources that change lane
+- [log-as-queue](log-as-queue.md): The log is the only queue
 
 ## Rules
 
@@ -177,3 +178,4 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [unsure-verdicts-under-faults](unsure-verdicts-under-faults.md): Are the `unsure` verdicts under faults needed?
 - [promises-checked-later](promises-checked-later.md): Promises checked from 725afd6a on
 - [promise-numbers](promise-numbers.md): The promises, by number
+- [second-reading-0.4.0](second-reading-0.4.0.md): A second reading of the tests that changed for 0.4.0: feeds and edits

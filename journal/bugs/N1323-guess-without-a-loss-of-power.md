@@ -32,3 +32,4 @@ It states the running clock's error and their distance. N490 had set the uptime 
 
 The first seeds passed for a while only because other changes had given them other histories. Seed 6900000130 failed again at 42ad67bd, and is now this bug's expected failure.
 Its log shows the first cause: all six nodes had lost the time to kills and suspensions on a slow network, and the best witness was within 8.96 ms, where 2 ms is needed.
+With those faults, 600 new seeds showed it three times at 18d8358e, and once among the changes for 0.4.0.

@@ -34,3 +34,6 @@ State: partly fixed
 Quick edits also cost CPU. At each one, every copy works out `RuleShape` and `Deviations` again for each version that still runs, as stack samples show. A copy that is behind retires none, so its next edit costs more.
 With 20 rules edited every few seconds on nodes of 512m, and about five busy threads for each core, two runs had edits 18 and 20 fail for a minute. The second was traced: that was the refusal of [N760](N760-replaced-versions-fill-the-heap.md), and checking was 79 s behind after 320 events. No node died.
 On six cores shared with two other tests, all 80 edits came into force.
+
+**The test has no margin by itself.** Run alone, `EditsAndMemoryTest` measured exactly its bound of 16,384 bytes a version at 18d8358e, though it passes in the whole suite. It counts all of the JVM's heap, the simulated disks too.
+N5250's fix added a hash map to each version, about 300 bytes, which a histogram of the heap showed. That is now an immutable map, and the test alone then measured 16,449, which still fails. A third of the figure is byte arrays, which were not traced.

@@ -257,10 +257,7 @@ final class Linker {
   private VersionHistory add(Rule rule, AppliedRules change) {
     Set<String> past = AppliedRules.eventsWithAPast(rule, change.pastTypes());
     VersionHistory version =
-        new VersionHistory(versions.size(), RuleKey.of(rule), rule, change, past);
-    for (String event : rule.eventNames()) {
-      version.firstDeclarations.put(event, Objects.requireNonNull(declared.get(event)));
-    }
+        new VersionHistory(versions.size(), RuleKey.of(rule), rule, change, past, declared);
     versions.add(version);
     versionsByName.computeIfAbsent(rule.name(), _ -> new ArrayList<>()).add(version);
     current.put(rule.name(), version);

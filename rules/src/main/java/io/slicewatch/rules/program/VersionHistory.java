@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,7 +69,7 @@ final class VersionHistory {
   final List<Input> inputs = new ArrayList<>();
 
   /** By event, its declaration when the version began. */
-  final Map<String, EventDeclaration> firstDeclarations = new HashMap<>();
+  private final Map<String, EventDeclaration> firstDeclarations;
 
   /** The text that was applied last. */
   Rule latest;
@@ -91,12 +92,13 @@ final class VersionHistory {
   private List<Trigger> turns = List.of();
   private final Map<String, Input> openInputs = new HashMap<>();
 
-  VersionHistory(int index, long key, Rule rule, AppliedRules change, Set<String> pastGapTypes) {
+  VersionHistory(int index, long key, Rule rule, AppliedRules change, Set<String> pastGapTypes, Map<String, EventDeclaration> declared) {
     this.index = index;
     this.key = key;
     this.fromNs = change.fromNs();
     this.isOfFirstRelease = !change.adjusts();
     this.pastGapTypes = Set.copyOf(pastGapTypes);
+    this.firstDeclarations = rule.eventNames().stream().distinct().collect(Collectors.toUnmodifiableMap(event -> event, event -> Objects.requireNonNull(declared.get(event))));
     this.latest = rule;
     addText(fromNs, rule);
   }
