@@ -92,13 +92,24 @@ final class VersionHistory {
   private List<Trigger> turns = List.of();
   private final Map<String, Input> openInputs = new HashMap<>();
 
-  VersionHistory(int index, long key, Rule rule, AppliedRules change, Set<String> pastGapTypes, Map<String, EventDeclaration> declared) {
+  VersionHistory(
+      int index,
+      long key,
+      Rule rule,
+      AppliedRules change,
+      Set<String> pastGapTypes,
+      Map<String, EventDeclaration> declared) {
     this.index = index;
     this.key = key;
     this.fromNs = change.fromNs();
     this.isOfFirstRelease = !change.adjusts();
     this.pastGapTypes = Set.copyOf(pastGapTypes);
-    this.firstDeclarations = rule.eventNames().stream().distinct().collect(Collectors.toUnmodifiableMap(event -> event, event -> Objects.requireNonNull(declared.get(event))));
+    this.firstDeclarations =
+        rule.eventNames().stream()
+            .distinct()
+            .collect(
+                Collectors.toUnmodifiableMap(
+                    event -> event, event -> Objects.requireNonNull(declared.get(event))));
     this.latest = rule;
     addText(fromNs, rule);
   }
