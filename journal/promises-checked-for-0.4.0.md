@@ -37,10 +37,11 @@ A is commit 33b29acd, and B is 5c4ca972. Every run with a count of events also c
 | Events | Overlapping faults with power cuts | B | 940116 | 745,964 | Pass |
 | Clocks | Drift, and a client cut off | A | 940108 | 363,729 | Pass |
 | Clocks | `faultcheck`: jumps, drift, suspensions, a minority, power and a disk | A | 940301 | | Pass |
-| Clocks | Three power cuts with right clocks | B | 940118 | 676,132 | **Fail:** one needless `clock` gap, which is [N1323](bugs/N1323-guess-without-a-loss-of-power.md). The leader's witness was within 3 ms |
+| Clocks | Three power cuts with right clocks | B | 940118 | 676,132 | **Fail:** one needless `clock` gap, which is [N1323](bugs/N1323-guess-without-a-loss-of-power.md). The leader's witness was within 3 ms. One run of 0.3.0 passed |
 | Kept | Five power cuts, and a lost disk | A | 940107 | 234,932 | Pass |
 | Kept | Overlapping faults with power cuts | A | 940111 | 999,263 | Pass |
 | Kept | An old disk and an empty one, alone and with all nodes killed | B | 940117 | 1,232,822 | No hole. **Fail:** still 4.6 s behind after 90 s, though it recovered. One needless suspect, 5.5 s after a change of a rule of 3 s |
+| Kept | 600 simulated runs with kills, losses of power, suspensions and delays | B | From 9404000000 | 1,523,926 | No hole, where 0.3.0 has 2. Three fail for N1323 |
 | Late | Events up to 30 s late in 60 sets of rules with look-ups, with edits, kills and a dismissal | A | 940201 to 940203 | | Pass, once during an upgrade. All 45 false violations were withdrawn, and 415 true ones |
 | Late | The same with no late event | A | 940204 | | All 623 violations are exact |
 | Late | Sources paused, lost and cut off beyond the source wait | B | 940113 | 812,043 | **Fail:** N5601, and see below |
@@ -69,7 +70,7 @@ After every node was down, alerts were 40 to 101 s late. That includes the outag
 | `RuleHistory` knows a rule that never ran, and a past of every type | Yes | Yes |
 | Simulated clusters are founded with no past | Yes | Yes, but no seed meets the new default. Only `FirstDayTest` does |
 | Seed 5181000094 is excused as N3940 | **No**: it passed before | By the simulator's rule for a new history. Replayed, it has two amounts near 2^63 and only needless suspects. It fits that bug's kind, though its racer is a window's edge |
-| Seed 6900000130 is excused as N1323 | **No**: it passed before | Yes. That bug was found by this seed, and was never fixed. The excuse covers only a needless guess. The seed cannot show whether guesses became more common |
+| Seed 6900000130 is excused as N1323 | **No**: it passed before | Yes. That bug was found by this seed, and was never fixed. The excuse covers only a needless guess. Guesses are no more common: with its faults, 3 of 600 new seeds make one at B, and 4 at 0.3.0 |
 | Seed 8300500008 is new, and excused as N1323 | A throw still fails it | No longer: it passes at B, so the excuse can go |
 | `PostLeasesTest` and `DelayedPostsTest` let a silent node's gap last until it returns | Stricter about false violations. The gap must still end, and a planted violation stand | Yes: they had demanded N4081 |
 | Reports go to exactly one lane, in `PostDeskTest` and `PostWatermarkTest` | Yes | Yes |
