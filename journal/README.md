@@ -179,3 +179,4 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [promises-checked-later](promises-checked-later.md): Promises checked from 725afd6a on
 - [promise-numbers](promise-numbers.md): The promises, by number
 - [second-reading-0.4.0](second-reading-0.4.0.md): A second reading of the tests that changed for 0.4.0: feeds and edits
+- [promises-checked-for-0.4.0](promises-checked-for-0.4.0.md): The promises under faults, before 0.4.0

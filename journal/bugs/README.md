@@ -4,7 +4,16 @@ One file for each kind of bug: who found it, how it showed, its cause, its fix, 
 
 L is lost data or a cluster that does not come back, V a wrong verdict, H a crash or hang, and S an answer that misleads. Those were known in release baf7057.
 W is a loss or a wrong answer that was known in release 8f41992a.
-N was found while those were being fixed, and some of those came from a fix. Most from N2100 on were found in release c0e276ff. Numbers are names, not ranks.
+N was found while those were being fixed, and some of those came from a fix. Most from N2100 on were found in release c0e276ff, and those from N5000 on in 18d8358e or among its fixes. Numbers are names, not ranks.
+
+## How far the fixes of 0.4.0 are proved
+
+| Check | State |
+|---|---|
+| Another tester tried to break them | Done for feeds, posts, edits, clocks, kept events, delivery and the upgrade, [also under faults](../promises-checked-for-0.4.0.md). That found N5450 to N5457, N5600, N5601 and N5650. No tester has tried the fixes of N5453, N5454, N5456, N5457 or N5600, or Debezium under faults |
+| The main job, with a node killed | Every verdict was right in three runs of three at 42ad67bd. It took 2.88 to 3.88 CPU-s a million events, and 18d8358e 3.01 to 3.87, timed alternately. Alerts' p99 was 1.5, 2.2 and 16 s, against 1.9, 3.3 and 41 s |
+| New mixed seeds | 939 of 940 passed, in three batches on three commits. The other has N1323's symptom. None draws the new default, in which a rule has a past |
+| Changed tests | Read by models that did not write them: [feeds and edits](../second-reading-0.4.0.md), and [the rest](../promises-checked-for-0.4.0.md#the-changed-tests) |
 
 ## How far the fixes of 0.3.0 are proved
 
@@ -26,11 +35,6 @@ N was found while those were being fixed, and some of those came from a fix. Mos
 
 [A second reader](../second-reading.md) judged most of the checks that were changed. Any that it does not name has been
 read only by its author.
-
-**Fixes left to try.** N4164 is a false violation, and its file has a fix that lacks some checks. No fix has been tried in
-this release for N4184, which gets timely posts refused, or for N1204, N3690, N4080, N4082, N4085, N4086, N4120,
-N4122 to N4124 or N4165. V37's file argues that no
-fix is possible, but nobody else has checked that.
 
 **Untried leads**
 
@@ -687,7 +691,8 @@ fix is possible, but nobody else has checked that.
 | [N5453](N5453-unsent-columns-read-as-absent.md) | fixed | A generated column and a zero date read as absent |
 | [N5454](N5454-number-types-were-known-by-name.md) | fixed | A domain's number, or an unsigned one, was another key |
 | [N5455](N5455-old-node-counts-a-doubted-record.md) | fixed | a node of 0.3.0 counts a record that `kafka` has marked as doubted |
-| [N5456](N5456-lone-brace-costs-a-batch.md) | open | a post that starts inside a printed object still gets 400 |
-| [N5457](N5457-receivers-of-two-releases-count-a-retry-twice.md) | open | beside nodes of 0.3.0, receivers of two releases count a retry twice |
+| [N5456](N5456-lone-brace-costs-a-batch.md) | fixed | a post that starts inside a printed object still gets 400 |
+| [N5457](N5457-receivers-of-two-releases-count-a-retry-twice.md) | fixed | beside nodes of 0.3.0, receivers of two releases count a retry twice |
 | [N5500](N5500-status-lag-of-the-leading-rule.md) | fixed | `status` gave the lag of the leading rule as the cluster's |
+| [N5601](N5601-message-just-after-an-adjustment.md) | open | just after an adjustment, a violation has the old message or none |
 | [N5650](N5650-delete-without-its-old-row.md) | open | a delete without its old row has null or 0 in the other columns |
