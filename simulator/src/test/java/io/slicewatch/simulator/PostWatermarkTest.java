@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.lane.KeptOut;
 import io.slicewatch.cluster.lane.LaneReach;
+import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.cluster.lane.PostWatermark;
 import io.slicewatch.cluster.runtime.Address;
@@ -13,6 +14,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** How the promises of nodes reach the lanes, and hold the posted types back. */
@@ -49,6 +51,38 @@ class PostWatermarkTest extends LeaseScenario {
         .anyMatch(each -> each.suspect() && each.binding().containsValue("a"));
     world.network().setFilter((_, _, _) -> false);
     assertOnlyAPlantedViolationStands();
+  }
+
+  /** One client's posts all go to one lane, so the other has none until long after the pause. */
+  @ParameterizedTest
+  @CsvSource({"0, 1150", "1, 1150", "0, 2500", "1, 2500"})
+  void aLanesFirstPostAfterItsFailoverWithdrawsNothingWhilePostsKeptComing(int lane, int pauseMs) {
+    var primary = world.host(cluster.map().lanes().get(lane).primary().node());
+    keepPosting(0);
+    run(8000);
+    primary.pause();
+    run(pauseMs);
+    primary.resume();
+    run(11_000);
+    for (int i = 0; i < 12; i++) {
+      send("rare" + i, "capture", "none");
+    }
+    plant();
+
+    assertThat(subscriber.verdicts()).filteredOn(each -> each.withdraws() != null).isEmpty();
+    assertThat(standing()).contains("k0", "planted");
+  }
+
+  private void keepPosting(int number) {
+    send("shop", "hold", "k" + number);
+    world.schedule(Duration.ofMillis(200).toNanos(), () -> keepPosting(number + 1));
+  }
+
+  private void send(String source, String type, String key) {
+    long nowNs = world.host(troubled).monotonicNs();
+    Post post = new Posted(RULES).event(source, type, key).unnumbered();
+    var submit = new PostDesk.Submit(post, false, false, nowNs, nowNs);
+    operator.ask(PostDesk.address(troubled), submit, _ -> {});
   }
 
   /**

@@ -102,12 +102,16 @@ final class PostTrouble {
     }
   }
 
-  /** A node tells of its last post with every promise, however long ago that came. */
+  /** Every promise and every watermark tells of the last post, however long ago that came. */
   void lastPostWas(long arrivalNs) {
     if (arrivalNs > lastPostNs && arrivalNs >= trouble().sinceNs()) {
       postArrived(arrivalNs);
     }
     lastPostNs = Math.max(lastPostNs, arrivalNs);
+  }
+
+  long lastPostNs() {
+    return lastPostNs;
   }
 
   /**

@@ -36,8 +36,13 @@ public final class PostWatermark {
    */
   public record Ask(Map<String, Long> postedNs) implements LaneMessage {}
 
-  /** The answer: the watermark, and how wrong the clock of any node may be. */
-  public record Reached(long watermarkNs, long errorNs) implements LaneMessage {}
+  /**
+   * The answer: the watermark, and how wrong the clock of any node may be.
+   *
+   * @param lastPostNs when the last post without times had come, for any lane, or 0. A lane that
+   *     only suspects trouble needs this to log its gap before it passes the watermark on
+   */
+  public record Reached(long watermarkNs, long errorNs, long lastPostNs) implements LaneMessage {}
 
   private final Context context;
   private final ClusterClock clock;
@@ -71,7 +76,7 @@ public final class PostWatermark {
     this.lane = lane;
     nodes = new NodeWatch(context, clock, draft, trouble, types.frontierNs());
     inheritsPosts = !types.all().isEmpty();
-    followed = new Reached(types.frontierNs(), 0);
+    followed = new Reached(types.frontierNs(), 0, 0);
     followedAtNs = clock.nowNs();
   }
 
@@ -94,7 +99,7 @@ public final class PostWatermark {
     long nowNs = clock.nowNs();
     if (types.all().isEmpty() && !nodes.hasLeases()) {
       nodes.stop();
-      follow(new Reached(nowNs - SLACK_NS, 0));
+      follow(new Reached(nowNs - SLACK_NS, 0, 0));
       return;
     } else if (Math.abs(nowNs - askedNs) < ASK_EVERY_NS) {
       return;
@@ -103,7 +108,7 @@ public final class PostWatermark {
     if (watchesNodes()) {
       // A new primary cannot know what the nodes had told the one before it.
       nodes.ask(map, inheritsPosts ? types.frontierNs() : nowNs - SLACK_NS);
-      follow(new Reached(nodes.promiseNs(), 0));
+      follow(new Reached(nodes.promiseNs(), 0, 0));
     } else {
       nodes.stop();
       Map<String, Long> postedNs = new TreeMap<>(draft.state().postedNs());
@@ -122,10 +127,11 @@ public final class PostWatermark {
   void answer(Address follower, Ask question) {
     question.postedNs.forEach(types::add);
     long watermarkNs = inheritsPosts ? types.frontierNs() : nodes.promiseNs();
-    context.send(follower, new Reached(watermarkNs, greatestErrorNs()));
+    context.send(follower, new Reached(watermarkNs, greatestErrorNs(), trouble.lastPostNs()));
   }
 
   void follow(Reached newer) {
+    trouble.lastPostWas(newer.lastPostNs);
     followed = newer;
     followedAtNs = clock.nowNs();
   }
