@@ -35,7 +35,7 @@ These were weighed by reasoning. Only the last was built.
 - A node promises how far it has passed its posts on. The promise waits until each answer is written, and for a client's connection that has stopped answering.
 - The first lane runs `NodeWatch`. Silence is not death, so any silent node is a gap until it returns, leaves or is dismissed. A lease now decides only whether a process's proven death is a gap too.
 - The other lanes ask it for the watermark, and send their posted types along, so that its gaps cover those. A lane that gets no answer for 5 s logs a gap of its own and goes on.
-- Each report has the time of the node's last post, so the first lane knows that posts are coming in any lane.
+- Each report has the time of the node's last post, so the first lane knows that posts are coming in any lane. It tells the others with the watermark ([N5600](bugs/N5600-short-pause-withdraws-later.md)).
 - A node no longer saves the posts that it kept out. If its process ends before they are logged, the gap from its last promise covers them. A process that was never ready still saves them, since no lane waited for it.
 
 The hop hides in the 0.6 s by which the watermark already trailed the clock: a promise is at most 0.5 s old when a following lane uses it. Below level 3 every founding lane runs the watch, with the same code.

@@ -14,7 +14,6 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** How the promises of nodes reach the lanes, and hold the posted types back. */
@@ -53,23 +52,32 @@ class PostWatermarkTest extends LeaseScenario {
     assertOnlyAPlantedViolationStands();
   }
 
-  /** One client's posts all go to one lane, so the other has none until long after the pause. */
+  /**
+   * The client's posts all go to the first lane. The last one stands still for over 1 s and fails
+   * over, but its node is silent too briefly for the first lane to log a gap.
+   */
   @ParameterizedTest
-  @CsvSource({"0, 1150", "1, 1150", "0, 2500", "1, 2500"})
-  void aLanesFirstPostAfterItsFailoverWithdrawsNothingWhilePostsKeptComing(int lane, int pauseMs) {
-    var primary = world.host(cluster.map().lanes().get(lane).primary().node());
+  @ValueSource(ints = {400, 1000})
+  void aLanesFirstPostAfterItsFailoverWithdrawsNothingIfOtherLanesHadPosts(int stallMs) {
+    Address primary = cluster.map().lanes().getLast().primary();
     keepPosting(0);
     run(8000);
-    primary.pause();
-    run(pauseMs);
-    primary.resume();
-    run(11_000);
+    world.network().setFilter((from, _, _) -> from.equals(primary));
+    run(stallMs);
+    world.host(primary.node()).pause();
+    run(1100);
+    world.host(primary.node()).resume();
+    world.network().setFilter((_, _, _) -> false);
+    run(10_000);
+    assertThat(cluster.map().lanes().getLast().primary()).isNotEqualTo(primary);
     for (int i = 0; i < 12; i++) {
       send("rare" + i, "capture", "none");
     }
     plant();
 
-    assertThat(subscriber.verdicts()).filteredOn(each -> each.withdraws() != null).isEmpty();
+    assertThat(subscriber.verdicts())
+        .anyMatch(each -> each.suspect())
+        .noneMatch(each -> each.withdraws() != null);
     assertThat(standing()).contains("k0", "planted");
   }
 
