@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.lane.KeptOut;
 import io.slicewatch.cluster.lane.LaneReach;
+import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.cluster.lane.PostWatermark;
 import io.slicewatch.cluster.runtime.Address;
@@ -49,6 +50,47 @@ class PostWatermarkTest extends LeaseScenario {
         .anyMatch(each -> each.suspect() && each.binding().containsValue("a"));
     world.network().setFilter((_, _, _) -> false);
     assertOnlyAPlantedViolationStands();
+  }
+
+  /**
+   * The client's posts all go to the first lane. The last one stands still for over 1 s and fails
+   * over, but its node is silent too briefly for the first lane to log a gap.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {400, 1000})
+  void aLanesFirstPostAfterItsFailoverWithdrawsNothingIfOtherLanesHadPosts(int stallMs) {
+    Address primary = cluster.map().lanes().getLast().primary();
+    keepPosting(0);
+    run(8000);
+    world.network().setFilter((from, _, _) -> from.equals(primary));
+    run(stallMs);
+    world.host(primary.node()).pause();
+    run(1100);
+    world.host(primary.node()).resume();
+    world.network().setFilter((_, _, _) -> false);
+    run(10_000);
+    assertThat(cluster.map().lanes().getLast().primary()).isNotEqualTo(primary);
+    for (int i = 0; i < 12; i++) {
+      send("rare" + i, "capture", "none");
+    }
+    plant();
+
+    assertThat(subscriber.verdicts())
+        .anyMatch(each -> each.suspect())
+        .noneMatch(each -> each.withdraws() != null);
+    assertThat(standing()).contains("k0", "planted");
+  }
+
+  private void keepPosting(int number) {
+    send("shop", "hold", "k" + number);
+    world.schedule(Duration.ofMillis(200).toNanos(), () -> keepPosting(number + 1));
+  }
+
+  private void send(String source, String type, String key) {
+    long nowNs = world.host(troubled).monotonicNs();
+    Post post = new Posted(RULES).event(source, type, key).unnumbered();
+    var submit = new PostDesk.Submit(post, false, false, nowNs, nowNs);
+    operator.ask(PostDesk.address(troubled), submit, _ -> {});
   }
 
   /**
