@@ -694,5 +694,6 @@ read only by its author.
 | [N5456](N5456-lone-brace-costs-a-batch.md) | fixed | a post that starts inside a printed object still gets 400 |
 | [N5457](N5457-receivers-of-two-releases-count-a-retry-twice.md) | fixed | beside nodes of 0.3.0, receivers of two releases count a retry twice |
 | [N5500](N5500-status-lag-of-the-leading-rule.md) | fixed | `status` gave the lag of the leading rule as the cluster's |
+| [N5600](N5600-short-pause-withdraws-later.md) | fixed | a short pause of a node withdraws true violations up to 15 s later |
 | [N5601](N5601-message-just-after-an-adjustment.md) | open | just after an adjustment, a violation has the old message or none |
 | [N5650](N5650-delete-without-its-old-row.md) | open | a delete without its old row has null or 0 in the other columns |
