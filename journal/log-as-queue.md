@@ -105,3 +105,14 @@ The changelog must say that `/readyz`, `slicewatch_backpressure` and 429s no lon
 - `status` says that checking is behind only if it has nothing else to report, or lanes push back. It does not show how much of the allowance is used.
 - `AdmittedWorkTest` expects what was accepted to be checked within 10 s, which this design gives up. It is still marked as H10's, and wants replacing.
 - A narrower window than 5 s would let inboxes hold less after a stall. It was not tried.
+
+## At full load, it does not shorten a stall
+
+`CORES=3 bench/stall --pause 10` on an idle machine of 32 cores, at 2M events/s, alternately. Every verdict was right in all six runs, and nothing was refused.
+
+| | Latest alert, s | p99 in the last period, 50 s after the pause, s |
+|---|---|---|
+| a6363de1 | 49, 24, 19 | 40, 19, 0.96 |
+| With the patch | 31, 21, 29 | 29, 0.91, 24 |
+
+None recovered within 45 s. In each, lag went on growing after the pause, so a backlog still costs more than the nodes have. Profile that catch-up before building on the patch.

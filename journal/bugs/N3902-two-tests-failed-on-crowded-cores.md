@@ -20,3 +20,10 @@ shows the rule judged past its call in every shard. The assertions are the same.
 so counted on two first calls taking less than that. It now opens the log before it reads the time.
 
 **Cost.** None. The product is unchanged.
+
+## Two more races, before 0.4.0
+
+Each failed one run of CI. Both causes are by reading, and nobody else has read the changes.
+
+- `ClientsTest.aBatchIsTakenOnlyAtTheClustersPosition` listed the verdicts once the last had come, and lacked the first. Shards publish in any order, so it now waits for both, and still demands exactly those.
+- `UpAndNodeTest.aDrainThatIsCancelledEndsItsCommand` already skipped itself if the drain ended before the cancel. But the cancel then failed first, with "the cluster has no node 2". That one refusal now reaches the skip.

@@ -133,8 +133,9 @@ class ClientsTest {
     assertThat(nodes.relay(ringing(7, soonNs, "again")).position()).isEqualTo(8);
     assertThat(nodes.relay(ringing(9, soonNs, "skips")).position()).isEqualTo(8);
     assertThat(nodes.relay(ringing(8, soonNs, "last")).position()).isEqualTo(9);
-    assertThat(eventually(() -> verdicts("bells"), all -> all.contains("violation last")))
-        .containsExactlyInAnyOrder("violation first", "violation last");
+    List<String> wanted = List.of("violation first", "violation last");
+    assertThat(eventually(() -> verdicts("bells"), all -> all.containsAll(wanted)))
+        .containsExactlyInAnyOrderElementsOf(wanted);
     assertThatThrownBy(() -> client.bytes("/v1/relay", "{}".getBytes(UTF_8), 5000))
         .hasMessage("this is not a batch of a relayed log");
   }

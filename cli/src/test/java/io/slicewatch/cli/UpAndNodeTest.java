@@ -241,7 +241,11 @@ class UpAndNodeTest {
 
     Process drain = start("node", "drain", "2", "--cluster", cluster);
     eventually(client::status, status -> status.at("/nodes/2/draining").asBoolean(true));
-    client.call("POST", "/v1/nodes/drain", Map.of("node", 2, "cancel", true));
+    try {
+      client.call("POST", "/v1/nodes/drain", Map.of("node", 2, "cancel", true));
+    } catch (CommandFailure tooLate) {
+      assertThat(tooLate).hasMessage("the cluster has no node 2");
+    }
 
     int exit = drain.waitFor();
     assumeTrue(client.status().path("nodes").size() == 3, "the drain ended before the cancel");
