@@ -3,10 +3,11 @@
 A tester, which is a model and wrote none of the code, recorded what clients sent and got back while nodes failed. It held the record against the promises that this release touches. It also read the tests that others had changed.
 Most runs used a checker that is not in this repository, with an oracle of its own. Each ran once, on a new seed, on a machine with two or three busy threads to a core. So no run says anything about speed.
 
-No run lost an accepted event or applied one twice, and none left a false violation standing. Two bugs showed, and 0.3.0 has both:
+No run lost an accepted event or applied one twice, and none left a false violation standing. Three bugs showed. 0.3.0 has the first two:
 
-- N5600: a failover and then a rare client's post withdraw true violations.
+- [N5600](bugs/N5600-short-pause-withdraws-later.md): a failover and then a rare client's post withdrew true violations. It is fixed.
 - [N5601](bugs/N5601-message-just-after-an-adjustment.md): just after an adjustment, a violation has the old message or none.
+- [N5602](bugs/N5602-withdrawn-just-before-a-gap.md): a true violation just before a `delayed` gap is withdrawn.
 
 ## What was promised
 
@@ -22,22 +23,24 @@ No run lost an accepted event or applied one twice, and none left a false violat
 
 ## Runs
 
-A is commit 33b29acd, and B is 5c4ca972. Every run with a count of events also checks the first promise.
+A is commit 33b29acd, B is 5c4ca972, C is e778e804, and D is 55cfcd18. Every run with a count of events also checks the first promise.
 
 | Promise | Faults | At | Seed | Events | Result |
 |---|---|---|---|---|---|
 | Posts | Overload, and two kills | A | 940101 | 6,592,588 | Pass |
+| Posts | The same, on four shared cores | D | 730916 | 7,581,040 | **Fail:** an emitter's buffer overflowed, in reported gaps. One true violation withdrawn, which is N5602 |
 | Posts | Two nodes paused, a client cut off for 22 s, all killed | A | 940102 | 606,408 | Pass. No false violation had to be excused, where 0.3.0 had 30 |
-| Posts | Eight short faults of the posts' node or its links | A | 940104 | 918,747 | **Fail:** one true violation withdrawn. It led to N5600 |
+| Posts | Eight short faults of the posts' node or its links | A | 940104 | 918,747 | **Fail:** one true violation withdrawn, which is N5602. The search for its cause found N5600 |
 | Posts | A client cut off with its node, which is lost and drained | A | 940109 | 663,623 | Pass |
 | Posts | A pause of 0.6 s, and a slow node | A | | | Both pass |
 | Posts | Shippers retry every error, through pauses and a kill | A | | | Pass: 2,432 answers |
 | Posts | 22 kills, pauses and one-way cuts | B | 940120 | | Pass: none of 1,302 posts with an error was taken |
 | Events | Every node paused for 10 s and 20 s | A | 940114 | 2,966,630 | Pass |
 | Events | Overlapping faults with power cuts | B | 940116 | 745,964 | Pass |
+| Events | `faultcheck`: overlapping faults, a long kill, a drain, an old disk, all killed | C | 940302 | | Pass |
 | Clocks | Drift, and a client cut off | A | 940108 | 363,729 | Pass |
 | Clocks | `faultcheck`: jumps, drift, suspensions, a minority, power and a disk | A | 940301 | | Pass |
-| Clocks | Three power cuts with right clocks | B | 940118 | 676,132 | **Fail:** one needless `clock` gap, which is [N1323](bugs/N1323-guess-without-a-loss-of-power.md). The leader's witness was within 3 ms. One run of 0.3.0 passed |
+| Clocks | Three power cuts with right clocks | B | 940118 | 676,132 | **Fail:** one needless `clock` gap, which is [N1323](bugs/N1323-guess-without-a-loss-of-power.md). The leader's witness was within 3 ms. One run of 0.3.0 passed, and so did seed 940121 at C |
 | Kept | Five power cuts, and a lost disk | A | 940107 | 234,932 | Pass |
 | Kept | Overlapping faults with power cuts | A | 940111 | 999,263 | Pass |
 | Kept | An old disk and an empty one, alone and with all nodes killed | B | 940117 | 1,232,822 | No hole. **Fail:** still 4.6 s behind after 90 s, though it recovered. One needless suspect, 5.5 s after a change of a rule of 3 s |
@@ -48,6 +51,7 @@ A is commit 33b29acd, and B is 5c4ca972. Every run with a count of events also c
 | Webhooks | A twelfth of the verdicts refused, through four power cuts | A | 940106 | 866,489 | Pass |
 | Webhooks | The same across `upgrade finalize` and two kills | A | 940112 | 804,129 | Pass |
 | Upgrade | Forward, back, forward, and the leader killed at `finalize` | A | 940103, 940105 | 898,801 | Both pass. The second has edits and backtests |
+| Upgrade | The first of those again | D | 940122 | 731,484 | Pass |
 | Upgrade | Overlapping faults, each restart on either release, and all killed at `finalize` | A, B | 940110, 940115 | 1,498,858 | Both pass |
 | Upgrade | Wall clocks jump beside 0.3.0 nodes, and in an outage | B | 940119 | 592,302 | Pass |
 | | Statuses of a cut-off node, a mistyped gap and a replaced node | A | | | All pass, with their controls |
