@@ -696,4 +696,5 @@ read only by its author.
 | [N5500](N5500-status-lag-of-the-leading-rule.md) | fixed | `status` gave the lag of the leading rule as the cluster's |
 | [N5600](N5600-short-pause-withdraws-later.md) | fixed | a short pause of a node withdraws true violations up to 15 s later |
 | [N5601](N5601-message-just-after-an-adjustment.md) | open | just after an adjustment, a violation has the old message or none |
+| [N5602](N5602-withdrawn-just-before-a-gap.md) | open | a true violation just before a `delayed` gap is withdrawn |
 | [N5650](N5650-delete-without-its-old-row.md) | open | a delete without its old row has null or 0 in the other columns |
