@@ -54,8 +54,18 @@ func clockShiftNs() int64 {
 // momentNs reads CLOCK_MONOTONIC, which the agent shares. Package time hides its origin.
 func momentNs() int64 {
 	const clockMonotonic = 1
+	return readClock(clockMonotonic)
+}
+
+// unslewedNs reads CLOCK_MONOTONIC_RAW, which no time daemon speeds up or slows down.
+func unslewedNs() int64 {
+	const clockMonotonicRaw = 4
+	return readClock(clockMonotonicRaw)
+}
+
+func readClock(clock uintptr) int64 {
 	var now syscall.Timespec
-	syscall.RawSyscall(syscall.SYS_CLOCK_GETTIME, clockMonotonic, uintptr(unsafe.Pointer(&now)), 0)
+	syscall.RawSyscall(syscall.SYS_CLOCK_GETTIME, clock, uintptr(unsafe.Pointer(&now)), 0)
 	return now.Nano()
 }
 
@@ -128,7 +138,7 @@ func (s *spool) createFiles(source string, events []string) (err error) {
 		return err
 	}
 	s.header, err = json.Marshal(map[string]any{
-		"version":     2,
+		"version":     3,
 		"source":      source,
 		"incarnation": filepath.Base(s.folder),
 		"events":      events,
@@ -232,7 +242,10 @@ func (s *spool) append(moment, timeNs int64, json []byte) bool {
 	if s.firstDropNs != 0 {
 		line = fmt.Appendf(line, "gap %d %d\n", s.firstDropNs, s.lastDropNs)
 	}
-	line = append(strconv.AppendInt(line, moment, 10), ' ')
+	// With the lead on the unslewed clock, an agent that is away now can rule out a slew.
+	line = append(strconv.AppendInt(line, moment, 10), ',')
+	line = append(strconv.AppendInt(line, moment-unslewedNs(), 10), ',')
+	line = append(strconv.AppendInt(line, momentNs()-moment, 10), ' ')
 	line = append(strconv.AppendInt(line, timeNs, 10), ' ')
 	s.line = append(append(line, json...), '\n')
 	written, err := s.log.Write(s.line)

@@ -44,8 +44,10 @@ function span(readings, momentNs) {
     const awayNs = momentNs > atNs ? momentNs - atNs : atNs - momentNs;
     return { awayNs, fromNs: momentNs + lowNs - awayNs / DRIFT, untilNs: momentNs + highNs + awayNs / DRIFT };
   });
-  const [before, after] = readings.map(({ slewedNs = 0n }) => slewedNs);
-  const slewNs = least(after - before, least(a.awayNs, b.awayNs) / FASTEST_SLEW);
+  // A dead emitter's reading has no total, since nothing watched after it.
+  const [before, after] = readings.map(({ slewedNs }) => slewedNs);
+  const mostNs = least(a.awayNs, b.awayNs) / FASTEST_SLEW;
+  const slewNs = before === undefined || after === undefined ? mostNs : least(after - before, mostNs);
   return [least(a.fromNs, b.fromNs) - slewNs, latest(a.untilNs, b.untilNs) + slewNs];
 }
 

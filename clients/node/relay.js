@@ -52,10 +52,10 @@ function encode(header, records) {
 }
 
 /** Gives what a reading would have said at the source's start. */
-function beforeFirst(first, suspendedAtStartNs) {
+function beforeFirst(first, { suspendedAtStartNs, isLeft }) {
   const sleptNs = suspendedNs() - suspendedAtStartNs;
   const stopNs = sleptNs > LEAST_SUSPENSION_NS ? sleptNs + LEAST_SUSPENSION_NS : 0n;
-  return { ...first, lowNs: first.lowNs - stopNs, slewedNs: 0n };
+  return { ...first, lowNs: first.lowNs - stopNs, slewedNs: isLeft ? undefined : 0n };
 }
 
 const widthOf = (reading) => reading.highNs - reading.lowNs;
@@ -201,7 +201,7 @@ class Relay {
       }
     }
     const after = await this.readClock();
-    const last = this.reading ?? beforeFirst(after, this.spool.suspendedAtStartNs);
+    const last = this.reading ?? beforeFirst(after, this.spool);
     readings.push(last, after);
     olderReadings.push(this.earlier ?? last, after);
     const untilNs = span(readings, latest(lastNs, this.collectedNs))[1] + SECOND_NS;

@@ -9,6 +9,7 @@ const fs = require('node:fs');
 
 const OVERDUE_NS = 1.5e9;
 const MEASURE_EVERY_MS = 250;
+const LONGEST_MEASURED_NS = 2e9;
 const SPIN_NS = 1e6;
 const MOST_SPINS = 8;
 const TRIES_OF_A_READING = 3;
@@ -81,4 +82,47 @@ class Slews {
   }
 }
 
-module.exports = { Slews };
+/**
+ * The monotonic clock's lead on the unslewed one, with which an agent that is away now can rule out
+ * a slew. It is what the agent last wrote down, give or take what may have come since.
+ */
+class Lead {
+  /** `read` gives the agent's `{ atNs, leadNs, doubtNs }`, if there is one. */
+  constructor(read) {
+    this.read = read;
+    this.refresh();
+    this.timer = setInterval(() => this.watch(), MEASURE_EVERY_MS).unref();
+  }
+
+  refresh() {
+    const noted = this.read();
+    if (noted && noted.atNs !== this.notedNs) {
+      this.notedNs = this.watchedNs = noted.atNs;
+      [this.leadNs, this.doubtNs] = [noted.leadNs, noted.doubtNs];
+    }
+  }
+
+  watch() {
+    this.refresh();
+    const atNs = nowNs();
+    if (atNs - this.notedNs > OVERDUE_NS) {
+      // A rate speaks for a short time only. What came before that was not watched.
+      const passedNs = atNs - this.watchedNs;
+      const unwatchedNs = Math.max(0, passedNs - LONGEST_MEASURED_NS);
+      this.doubtNs += Math.max(measure(), NOISE) * (passedNs - unwatchedNs) + FASTEST * unwatchedNs;
+      this.watchedNs = atNs;
+    }
+  }
+
+  /** Gives what follows a moment in a line. */
+  textAt(momentNs) {
+    const doubtNs = this.doubtNs + FASTEST * Math.abs(Number(momentNs) - this.watchedNs);
+    return this.leadNs === undefined ? '' : `,${this.leadNs},${Math.ceil(doubtNs)}`;
+  }
+
+  close() {
+    clearInterval(this.timer);
+  }
+}
+
+module.exports = { Lead, Slews };

@@ -5,6 +5,7 @@ const crypto = require('node:crypto');
 const fs = require('node:fs');
 const net = require('node:net');
 const path = require('node:path');
+const { Lead } = require('./slews');
 
 const SEGMENT_BYTES = 1 << 20;
 const MAX_SOCKET_PATH_BYTES = 107;
@@ -57,7 +58,8 @@ class Spool {
     this.shiftNs = clockShiftNs();
     this.knowsTime = false;
     const boot = fs.readFileSync('/proc/sys/kernel/random/boot_id', 'ascii').trim();
-    const header = JSON.stringify({ version: 2, source, incarnation: name, events, boot });
+    this.boot = boot;
+    const header = JSON.stringify({ version: 3, source, incarnation: name, events, boot });
     this.header = `${header.slice(0, -1)},"shiftNs":${this.shiftNs}}`;
 
     if (Buffer.byteLength(this.file('alive')) > MAX_SOCKET_PATH_BYTES) {
@@ -70,6 +72,7 @@ class Spool {
       this.writeDrops();
       this.log = this.create('0.log');
       this.writeHeader();
+      this.lead = new Lead(() => this.readLead());
     } catch (error) {
       this.close();
       fs.rmSync(this.folder, { recursive: true, force: true });
@@ -98,6 +101,7 @@ class Spool {
   clusterTimeNs(momentNs) {
     if (momentNs >= this.offsetUntilNs || (!this.knowsTime && this.isWatched())) {
       this.offsetUntilNs = momentNs + OFFSET_LIFETIME_NS;
+      this.lead.refresh();
       try {
         const { isFresh, leadNs } = this.readAgent();
         this.offsetNs = BigInt(fs.readFileSync(this.file('../clock'), 'ascii')) + leadNs;
@@ -112,7 +116,7 @@ class Spool {
   /** Writes an event to the log. It returns false if there is no room. */
   append(momentNs, timeNs, event) {
     const gap = this.unwrittenDrops ? `gap ${this.unwrittenDrops.join(' ')}\n` : '';
-    const line = `${gap}${momentNs} ${timeNs} ${event}\n`;
+    const line = `${gap}${momentNs}${this.lead.textAt(momentNs)} ${timeNs} ${event}\n`;
     try {
       if (this.hasRoom()) {
         const written = fs.writeSync(this.log, line);
@@ -219,6 +223,18 @@ class Spool {
     }
   }
 
+  /** Gives what the agent last saw of the unslewed clock, if anything, and at which moment here. */
+  readLead() {
+    try {
+      const words = fs.readFileSync(this.file('../../reading'), 'ascii').split(' ');
+      const [, atNs, leadNs, doubtNs] = /^lead=(-?\d+),(-?\d+),(\d+)$/.exec(words.at(-1));
+      const hereNs = Number(BigInt(atNs) - BigInt(words[4]) + this.shiftNs);
+      return words[0] === this.boot ? { atNs: hereNs, leadNs, doubtNs: Number(doubtNs) } : undefined;
+    } catch {
+      return undefined;
+    }
+  }
+
   hasAgent() {
     return this.readAgent().isFresh && !this.has('stalled');
   }
@@ -247,6 +263,7 @@ class Spool {
     const files = [this.log, this.drops].filter((file) => file !== undefined);
     files.forEach((file) => fs.closeSync(file));
     this.stopListening?.();
+    this.lead?.close();
   }
 }
 

@@ -1,6 +1,6 @@
 # V16: bounds that missed a stop of the clock
 
-State: partly fixed
+State: fixed
 
 **Found by** a model that reviewed what the docs admit, and reproduced it on real processes.
 
@@ -55,7 +55,29 @@ so one clean spin settles it.
 **Test.** `EmittersSlewTest.orIsSlewedFaster`, which was expected to fail, `evenIfItCannotMeasureThat` and `withNoSlewSuchACutHidesNoViolation`. The simulator only models the measure, which `SlewGaugeTest` checks.
 `ClientSettingsTest.aSlewThatIsUndoneDuringACutIsWithinTheBounds` slews real Python and Node processes, and both failed before by 160 ms.
 
-**Left.** A slew that is done and undone while nothing watches: between two agents, or between the death of an emitter and the adoption of its events. Assuming a tenth there would be sound. But every restart of an agent that took 5 s would give bounds of 250 ms,
-and one of over 20 s a gap, against a fault that needs a misled time daemon in just those seconds. `ClientTimesTest.andForOneThatIsUndoneBeforeItStarts` is expected to fail.
+## While nothing watches
 
-Without an unslewed clock, a slew that is undone within 1.5 s of a reading is missed too. Bounds also miss the lift of a lone event by an emitter of 0.1.0, which sends only the lifted time.
+A slew could be done and undone between two agents, or between the death of an emitter and the adoption of its events. The second case was worse than I had written: an adopter missed even a one-way slew, and could go back on a promise with no gap.
+
+**Fix.** Time that nothing watched now widens the bound by a tenth of its length, the most that Linux allows. What the emitter left behind narrows that again.
+
+| Emitter | What it leaves | With no slew, after 30 s |
+|---|---|---|
+| Python, Go | Beside each event, the monotonic clock's lead on `CLOCK_MONOTONIC_RAW`. A new agent compares it with its own | No wider than before |
+| Node | The lead that the agent last wrote down, and how far its measures of the rate say that it may have moved since | About 12 ms wider. Up to 150 ms in the first 1.5 s, before it measures |
+| Java | In its spool's header, at each tick: its last reading, the slew that it has seen, and when it last looked (`ClockNote`) | Up to 25 ms wider, for events after the last tick |
+| Python and Node without an agent | Only their last reading, as before | A tenth of the time from it: up to about 100 ms if the cluster was in reach |
+| Clients of 0.3.0, a Java process that never reached its cluster, or a Node process that never saw an agent | Nothing | A tenth of the wait, so a gap after 10 s |
+
+| Option | Why not |
+|---|---|
+| Always assume a tenth | Every restart of an agent that took 10 s would be a gap |
+| A line or a file for each change of the lead | An agent resumes in the middle of a log, and would have to find the note before it. An agent of 0.3.0 takes an unknown line for damage |
+| The lead in Java's spools too | Most applications' JVMs cannot read it |
+
+**Test.** `ClientTimesTest.andForOneThatIsUndoneBeforeItStarts`, which was expected to fail, and `aNotedLeadProvesThatThereWasNone`. Three of the five cases of `ErrorBoundTest.soIsOneThatEndsAfterTheEmittersDeath` failed before.
+`ClientSettingsTest.aSlewWhileTheAgentIsDownIsNotedBesideTheEvent` slews real Python and Node processes. No test slews a copy that is adopted without an agent.
+
+**Cost.** Two more readings of a clock in Python's and Go's `emit`, and about 20 bytes a line. The clients' folders are of version 3, which an agent of 0.3.0 refuses.
+
+**Left.** Without an unslewed clock, a slew that is undone within 1.5 s of a reading is missed too. Bounds also miss the lift of a lone event by an emitter of 0.1.0, which sends only the lifted time.

@@ -35,8 +35,8 @@ class Reading(NamedTuple):
     moment_ns: int
     low_ns: int
     high_ns: int
-    # The total of Slews by then.
-    slewed_ns: int = 0
+    # The total of Slews by then. A dead emitter's reading has none, since nothing watched after it.
+    slewed_ns: int | None = None
 
     def width_ns(self) -> int:
         return self.high_ns - self.low_ns
@@ -49,7 +49,9 @@ class Reading(NamedTuple):
             lows.append(reading.low_ns - moved_ns)
             highs.append(reading.high_ns + moved_ns)
         nearest_ns = min(abs(moment_ns - reading.moment_ns) for reading in (self, later))
-        slew_ns = min(abs(later.slewed_ns - self.slewed_ns), nearest_ns // _FASTEST_SLEW)
+        slew_ns = nearest_ns // _FASTEST_SLEW
+        if self.slewed_ns is not None and later.slewed_ns is not None:
+            slew_ns = min(slew_ns, abs(later.slewed_ns - self.slewed_ns))
         return moment_ns + min(lows) - slew_ns, moment_ns + max(highs) + slew_ns
 
 

@@ -352,7 +352,8 @@ class _Relay:
         """Gives what a reading would have said at the source's start."""
         slept_ns = _suspended_ns() - self._spool.suspended_ns
         stop_ns = slept_ns if slept_ns > _LEAST_SUSPENSION_NS else 0
-        return first._replace(low_ns=first.low_ns - stop_ns, slewed_ns=0)
+        slewed_ns = None if self._is_left else 0
+        return first._replace(low_ns=first.low_ns - stop_ns, slewed_ns=slewed_ns)
 
     def _take_batch(self) -> tuple[list[tuple[int, bytes]], int, int]:
         """Gives times and events, their error bound, and their size in the buffer."""

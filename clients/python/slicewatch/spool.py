@@ -155,7 +155,7 @@ class Spool:
         self._shift_ns = clock_shift_ns()
         self.knows_time = False
         self._header = {
-            "version": 2,
+            "version": 3,
             "source": source,
             "incarnation": self._folder.name,
             "events": events,
@@ -236,7 +236,10 @@ class Spool:
 
     def append(self, moment_ns: int, time_ns: int, event: bytes) -> bool:
         """Writes an event to the log. It returns false if there is no room."""
-        line = b"%d %d %b\n" % (moment_ns, time_ns, event)
+        # With the lead on the unslewed clock, an agent that is away now can rule out a slew.
+        lead_ns = moment_ns - time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
+        doubt_ns = time.monotonic_ns() - moment_ns
+        line = b"%d,%d,%d %d %b\n" % (moment_ns, lead_ns, doubt_ns, time_ns, event)
         if self._unwritten_drops:
             line = b"gap %d %d\n" % self._unwritten_drops + line
         try:

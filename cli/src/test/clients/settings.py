@@ -214,12 +214,40 @@ def suspension_while_cut_off():
     assert Node.spans[0][0] <= after_ns and Node.spans[0][1] >= before_ns
 
 
-def slew_while_cut_off():
+def slewing():
+    """Gives the file that starts and undoes a slew, and the variables of a process that has it."""
     shim, moments = folder / "slew.so", folder / "moments"
     source = Path(__file__).with_name("slew.c")
     subprocess.run(["cc", "-shared", "-fPIC", "-o", shim, source], check=True)
     moments.write_bytes(bytes(16))
-    ask = start_and_cut_off(LD_PRELOAD=str(shim), SLEW_FILE=str(moments))
+    return moments, {"LD_PRELOAD": str(shim), "SLEW_FILE": str(moments)}
+
+
+def slew_while_the_agent_is_down():
+    moments, variables = slewing()
+    ask = start(**variables)
+    spool = emit(ask, "first")
+
+    def true_lead_ns():
+        return time.monotonic_ns() - time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
+
+    boot, now_ns = json.loads((spool / "source.json").read_text())["boot"], time.monotonic_ns()
+    (root / "reading").write_text(f"{boot} {now_ns} 0 0 0 lead={now_ns},{true_lead_ns()},0")
+    with moments.open("r+b", buffering=0) as file:
+        file.write(struct.pack("q", now_ns))
+    time.sleep(3)
+    before_ns = time.monotonic_ns()
+    emit(ask, "slewed")
+    after_ns = time.monotonic_ns()
+    line = (spool / "0.log").read_text().splitlines()[-1]
+    _, lead_ns, doubt_ns = map(int, line.split()[0].split(","))
+    least_ns, most_ns = (true_lead_ns() + (ns - now_ns) // 12 for ns in (before_ns, after_ns))
+    assert lead_ns - doubt_ns <= most_ns and lead_ns + doubt_ns >= least_ns, (line, least_ns)
+
+
+def slew_while_cut_off():
+    moments, variables = slewing()
+    ask = start_and_cut_off(**variables)
     with moments.open("r+b", buffering=0) as file:
         began_ns = time.monotonic_ns()
         file.write(struct.pack("q", began_ns))

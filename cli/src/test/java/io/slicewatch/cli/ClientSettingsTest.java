@@ -80,6 +80,13 @@ class ClientSettingsTest {
   }
 
   @Test
+  void aSlewWhileTheAgentIsDownIsNotedBesideTheEvent() throws IOException {
+    assumeTrue(Processes.isInstalled("cc"));
+    check(List.of(), "slew_while_the_agent_is_down", "python");
+    check(List.of(), "slew_while_the_agent_is_down", "node");
+  }
+
+  @Test
   void aPoolsEndLosesNoEventOfItsWorkers() throws IOException {
     check(List.of(), "killed_worker", "python");
   }

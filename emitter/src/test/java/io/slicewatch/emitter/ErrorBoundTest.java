@@ -61,6 +61,30 @@ class ErrorBoundTest {
     assertThat(checked(host)).isNotEmpty();
   }
 
+  /** The slew is seen until the kill. Then it goes on or is undone, and nothing watches. */
+  @ParameterizedTest
+  @CsvSource({"500, -500", "-500, 500", "0, 500", "0, -500", "0, 0"})
+  void soIsOneThatEndsAfterTheEmittersDeath(int beforeMs, int afterMs) {
+    host.hasUnslewedClock = true;
+    Emitter emitter = host.connect(SOURCE);
+    emitEvery(emitter, 100, 10);
+    host.silent.addAll(VirtualHost.NODES);
+    for (int step = 0; step < 500; step++) {
+      host.slewedNs += beforeMs * MS / 500;
+      emitEvery(emitter, 12, 1);
+    }
+    host.kill();
+    host.run(30_000);
+    host.slewedNs += afterMs * MS;
+    host.silent.clear();
+    host.killAndAdopt();
+    host.run(6000);
+    long mostNs = (Math.abs(beforeMs) + Math.abs(beforeMs + afterMs) + 100) * MS;
+    assertThat(checked(host))
+        .hasSize(510)
+        .allMatch(event -> Math.max(event.earlyNs(), event.lateNs()) < 2 * mostNs);
+  }
+
   /** An event gets in after the reading that shows the jump, and before the record of it. */
   @ParameterizedTest
   @ValueSource(ints = {150, 500, 900})

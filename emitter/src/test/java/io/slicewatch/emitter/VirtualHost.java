@@ -53,6 +53,9 @@ final class VirtualHost implements Platform {
   /** How far a time daemon has moved the monotonic clock. */
   long slewedNs;
 
+  /** Whether slews are as on Linux: they move the wall clock too, and another clock shows them. */
+  boolean hasUnslewedClock;
+
   /** What the application does while the sender is busy with a warning. */
   Runnable whileWarning = () -> {};
 
@@ -117,10 +120,14 @@ final class VirtualHost implements Platform {
     }
   }
 
-  /** Kills the process, and starts another that adopts its spools. */
-  void killAndAdopt() {
+  void kill() {
     agenda.clear();
     links.clear();
+  }
+
+  /** Kills the process, and starts another that adopts its spools. */
+  void killAndAdopt() {
+    kill();
     sender = new Sender(this, NODES);
     spools.forEach(memory -> sender.adopt(Spool.open(memory)));
   }
@@ -132,8 +139,13 @@ final class VirtualHost implements Platform {
   }
 
   @Override
+  public long unslewedNs() {
+    return monotonicNs() - (hasUnslewedClock ? slewedNs : 0);
+  }
+
+  @Override
   public long wallNs() {
-    return trueTimeNs() + wallErrorNs;
+    return trueTimeNs() + wallErrorNs + (hasUnslewedClock ? slewedNs : 0);
   }
 
   @Override

@@ -42,6 +42,8 @@ public final class ClusterTimes {
   public static ClusterTimes start(Nodes nodes, ClockReadings.@Nullable Summary earlier)
       throws InterruptedException {
     ClusterTimes times = new ClusterTimes(nodes);
+    UnslewedClock.awaitLink();
+    times.readings.startWatching(UnslewedClock.lead());
     Thread.ofPlatform().daemon().name("slews").start(times::keepWatching);
     ClockReadings first = new ClockReadings(UnslewedClock::nowNs, UnslewedClock::unseenSlewPpm);
     for (int taken = 0; taken < FIRST_READINGS; ) {

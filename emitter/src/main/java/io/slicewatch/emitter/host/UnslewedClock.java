@@ -1,5 +1,6 @@
 package io.slicewatch.emitter.host;
 
+import io.slicewatch.emitter.sender.ClockReadings;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Array;
@@ -18,17 +19,19 @@ public final class UnslewedClock {
   private static final int CLOCK_MONOTONIC_RAW = 4;
   private static final int TIMESPEC_BYTES = 16;
   private static final int FIRST_JAVA = 22;
+  private static final int TRIES_OF_A_LEAD = 3;
 
   private static final boolean IS_LINUX = System.getProperty("os.name", "").equals("Linux");
 
   private static volatile @Nullable UnslewedClock linked;
 
+  private static final Thread LINKING = new Thread(UnslewedClock::link, "slicewatch-link");
+
   static {
     if (Runtime.version().feature() >= FIRST_JAVA && IS_LINUX) {
       // Linking takes a tenth of a second, for which no sender should stand still.
-      Thread linking = new Thread(UnslewedClock::link, "slicewatch-link");
-      linking.setDaemon(true);
-      linking.start();
+      LINKING.setDaemon(true);
+      LINKING.start();
     }
   }
 
@@ -55,6 +58,29 @@ public final class UnslewedClock {
    */
   public static int unseenSlewPpm() {
     return IS_LINUX && linked == null ? SlewGauge.ofThisHostPpm() : 0;
+  }
+
+  /** Waits until the clock can be read, if it ever can. */
+  public static void awaitLink() throws InterruptedException {
+    LINKING.join();
+  }
+
+  /** Returns the monotonic clock's lead now, or null if it cannot be read. */
+  public static ClockReadings.@Nullable Lead lead() {
+    UnslewedClock clock = linked;
+    if (clock == null) {
+      return null;
+    }
+    long leadNs = 0;
+    long doubtNs = Long.MAX_VALUE;
+    for (int tries = 0; tries < TRIES_OF_A_LEAD; tries++) {
+      long beforeNs = System.nanoTime();
+      long unslewedNs = clock.readNs();
+      long tookNs = System.nanoTime() - beforeNs;
+      leadNs = tookNs < doubtNs ? beforeNs - unslewedNs : leadNs;
+      doubtNs = Math.min(doubtNs, tookNs);
+    }
+    return new ClockReadings.Lead(leadNs, doubtNs);
   }
 
   private synchronized long readNs() {

@@ -31,7 +31,7 @@ final class ClockHistory {
   private static final int FASTEST_SLEW = 10;
 
   /** Promises allow for this much beyond the drift. */
-  private static final long HARMLESS_SLEW_NS = 1_000_000;
+  static final long HARMLESS_SLEW_NS = 1_000_000;
 
   /** A reading that is wider than this is worth retrying even if there is no better one. */
   private static final long WIDE_NS = 500_000_000;
@@ -132,6 +132,21 @@ final class ClockHistory {
   /** Call this several times a second, also while no reading comes. */
   void watchForSlews() {
     slews.watch();
+  }
+
+  /** Returns the most that a slew can move the clock by in some time, which may be negative. */
+  static long mostSlewNs(long withinNs) {
+    return Math.max(0, withinNs) / FASTEST_SLEW;
+  }
+
+  /** Returns the most that a slew can have moved it by between a moment and the next reading. */
+  long mostSlewAfterNs(long monotonicNs) {
+    return mostSlewNs(readings.get(firstAskedFrom(monotonicNs)).askedNs - monotonicNs);
+  }
+
+  /** Returns the total of {@link Slews} so far. */
+  long slewedNs() {
+    return slews.look();
   }
 
   /** Returns whether the clock has been seen to slew since the last reading. */
@@ -354,7 +369,7 @@ final class ClockHistory {
 
   /** How much more than drift the offset may have moved in part of the time between readings. */
   private static long beyondDriftNs(long movedNs, long slewedNs, long withinNs) {
-    return Math.min(Math.max(movedNs - driftNs(withinNs), slewedNs), withinNs / FASTEST_SLEW);
+    return Math.min(Math.max(movedNs - driftNs(withinNs), slewedNs), mostSlewNs(withinNs));
   }
 
   private boolean hasStopBetween(int beforeIndex, int afterIndex) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells when, by the cluster's clock, a moment on the host's monotonic clock was. It is a {@link
@@ -38,6 +39,17 @@ public final class ClockReadings {
     }
   }
 
+  /**
+   * How far the monotonic clock was ahead of CLOCK_MONOTONIC_RAW at some moment, give or take
+   * {@code doubtNs}. Only a time daemon changes that, and it is the same for all of a host's
+   * processes.
+   */
+  public record Lead(long leadNs, long doubtNs) {}
+
+  /** Nothing here has watched for slews before this moment. */
+  private long watchedFromNs = Long.MIN_VALUE;
+
+  private @Nullable Lead leadAtStart;
   private final ClockHistory history;
   private final ClockHistory.Interval interval = new ClockHistory.Interval();
   private List<ClockShift> earlierShifts = List.of();
@@ -45,6 +57,17 @@ public final class ClockReadings {
   /** Takes what shows slews, as {@link Platform#unslewedNs} and {@link Platform#unseenSlewPpm}. */
   public ClockReadings(LongSupplier unslewedNs, IntSupplier unseenSlewPpm) {
     history = new ClockHistory(new Slews(System::nanoTime, unslewedNs, unseenSlewPpm));
+  }
+
+  /**
+   * Says that earlier moments, which other processes took, may have been followed by any slew.
+   *
+   * @param lead the lead now, if this process can read it
+   */
+  public synchronized void startWatching(@Nullable Lead lead) {
+    history.watchForSlews();
+    watchedFromNs = System.nanoTime();
+    leadAtStart = lead;
   }
 
   /** Call this several times a second, also while no reading comes. */
@@ -94,14 +117,32 @@ public final class ClockReadings {
   }
 
   /** Returns when a confirmed moment truly was. */
-  public synchronized Span find(long monotonicNs) {
+  public Span find(long monotonicNs) {
+    return find(monotonicNs, null);
+  }
+
+  /** The same, and more closely for a moment from before this process if its lead was noted. */
+  public synchronized Span find(long monotonicNs, @Nullable Lead lead) {
     history.find(monotonicNs, interval);
-    return widened(monotonicNs, interval.earliestNs, interval.latestNs);
+    long slewNs = unwatchedSlewNs(monotonicNs, lead);
+    return widened(monotonicNs, interval.earliestNs - slewNs, interval.latestNs + slewNs);
+  }
+
+  /** Returns how far, beyond drift, the clock may have been slewed from a moment to the watch. */
+  private long unwatchedSlewNs(long monotonicNs, @Nullable Lead lead) {
+    long unwatchedNs = Math.max(watchedFromNs, monotonicNs) - monotonicNs;
+    long mostNs = ClockHistory.mostSlewNs(unwatchedNs);
+    if (lead == null || leadAtStart == null) {
+      return mostNs;
+    }
+    double movedNs =
+        Math.abs((double) lead.leadNs - leadAtStart.leadNs) + lead.doubtNs + leadAtStart.doubtNs;
+    return Math.max(0, Math.min((long) movedNs - Protocol.driftNs(unwatchedNs) / 2, mostNs));
   }
 
   /** Returns the earliest that any moment can have been. */
   public synchronized long earliestAt(long monotonicNs) {
-    long earliestNs = history.earliestAt(monotonicNs);
+    long earliestNs = history.earliestAt(monotonicNs) - unwatchedSlewNs(monotonicNs, null);
     return widened(monotonicNs, earliestNs, earliestNs).earliestNs;
   }
 

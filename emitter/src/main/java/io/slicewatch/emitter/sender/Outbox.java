@@ -388,6 +388,7 @@ final class Outbox {
   /** Call this every tick. */
   void tend() {
     noteBridgesPromise();
+    sealer.noteClock();
     if (overflowBackoff != null) {
       overflowBackoff.watch();
     }

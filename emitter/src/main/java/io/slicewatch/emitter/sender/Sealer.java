@@ -1,10 +1,12 @@
 package io.slicewatch.emitter.sender;
 
+import io.slicewatch.emitter.spool.ClockNote;
 import io.slicewatch.emitter.spool.Records;
 import io.slicewatch.emitter.spool.Spool;
 import io.slicewatch.emitter.spool.SpoolReader;
 import io.slicewatch.wire.DropReason;
 import io.slicewatch.wire.Protocol;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The sender's side of one source's times. It <em>seals</em> each record in turn, by making its
@@ -44,6 +46,12 @@ final class Sealer {
   private final SteadyBound early = new SteadyBound();
   private final SteadyBound late = new SteadyBound();
 
+  /** What the dead process knew, if this one has adopted its spool. */
+  private final @Nullable ClockNote deadOnesNote;
+
+  /** The slew that this process had seen when the source was first tended, or -1. */
+  private long slewedAtStartNs = -1;
+
   /** No record that is not sealed yet counts as happening before this moment. */
   private long floorMonotonicNs = Long.MIN_VALUE;
 
@@ -60,6 +68,28 @@ final class Sealer {
     this.ownTimes = spool.source().ownTimes();
     this.isBridge = spool.kind().isBridge();
     this.adopted = adopted;
+    this.deadOnesNote = adopted ? ClockNote.of(spool) : null;
+  }
+
+  /** Leaves an adopter what is known of the clock. Call it after each look for slews. */
+  void noteClock() {
+    if (adopted || !needsReadings()) {
+      return;
+    }
+    long slewedNs = history.slewedNs();
+    slewedAtStartNs = slewedAtStartNs < 0 ? slewedNs : slewedAtStartNs;
+    if (!time.isMeasured() || time.hasSlept()) {
+      ClockNote.erase(spool);
+      return;
+    }
+    long readNs = history.lastAnsweredNs();
+    new ClockNote(
+            readNs,
+            history.lowAt(readNs),
+            history.likelyHighAt(readNs),
+            slewedNs - slewedAtStartNs,
+            time.monotonicNs())
+        .writeTo(spool);
   }
 
   /** Returns whether sealing this source's records takes readings of the cluster's clock. */
@@ -149,6 +179,7 @@ final class Sealer {
       return;
     }
     history.find(monotonicNs, interval);
+    allowForUnwatchedSlewLate(monotonicNs);
     // The early bound was proved by the reading before, unless this one shows that to be wrong.
     boolean isRefuted = interval.contradicted || timeNs - earlyNs > interval.latestNs;
     boolean ranFast =
@@ -245,6 +276,8 @@ final class Sealer {
   private void sealMeasured(SpoolReader.Cursor record, long timeNs, long beganNs) {
     floorMonotonicNs = monotonicNs(record);
     history.find(floorMonotonicNs, interval);
+    long leastNs = interval.earliestNs - history.mostSlewAfterNs(floorMonotonicNs);
+    allowForUnwatchedSlewLate(floorMonotonicNs);
     if (isAnchored(floorMonotonicNs)) {
       long anchoredNs = spool.anchoredEarliestNs(floorMonotonicNs);
       interval.contradicted = anchoredNs > interval.latestNs;
@@ -252,6 +285,7 @@ final class Sealer {
     } else if (!adopted) {
       spool.anchor(floorMonotonicNs, interval.earliestNs);
     }
+    allowForUnwatchedSlewEarly(floorMonotonicNs, leastNs);
     if (interval.contradicted) {
       spool.lowerEarliest(interval.earliestNs);
     }
@@ -265,6 +299,40 @@ final class Sealer {
     long liftNs = Math.max(0, beganNs - earliestNs - earlyNs);
     sealWithinPromises(record, timeNs, beganNs, earlyNs, lateNs, liftNs);
     passStretch(record, Math.min(timeNs, interval.earliestNs) - PROMISE_MARGIN_NS);
+  }
+
+  /**
+   * The clock may have been slewed between an adopted record and the adopter's next reading. So the
+   * record may be as late as the fastest slew allows, unless the dead process's note proves less.
+   */
+  private void allowForUnwatchedSlewLate(long monotonicNs) {
+    if (adopted) {
+      ClockNote note = deadOnesNote;
+      long mostNs = interval.latestNs + history.mostSlewAfterNs(monotonicNs);
+      long provedNs =
+          note == null ? mostNs : monotonicNs + note.highNs() + movedSinceNs(note, monotonicNs);
+      interval.latestNs = Math.max(interval.latestNs, Math.min(provedNs, mostNs));
+    }
+  }
+
+  /** The same for how early it may be, where the fastest slew allows {@code leastNs}. */
+  private void allowForUnwatchedSlewEarly(long monotonicNs, long leastNs) {
+    if (adopted) {
+      ClockNote note = deadOnesNote;
+      long provedNs =
+          note == null ? leastNs : monotonicNs + note.lowNs() - movedSinceNs(note, monotonicNs);
+      interval.earliestNs = Math.min(interval.earliestNs, Math.max(provedNs, leastNs));
+      // Only a slew that was seen is reason to go back on a promise.
+      interval.contradicted |= note != null && note.slewedNs() > ClockHistory.HARMLESS_SLEW_NS;
+    }
+  }
+
+  /** Returns the most that the offset moved by between a note's reading and a moment. */
+  private static long movedSinceNs(ClockNote note, long monotonicNs) {
+    long awayNs = Math.abs(monotonicNs - note.readNs());
+    return Protocol.driftNs(awayNs)
+        + Math.min(note.slewedNs(), ClockHistory.mostSlewNs(awayNs))
+        + ClockHistory.mostSlewNs(monotonicNs - note.watchedUntilNs());
   }
 
   /** What follows a blind stretch is after its end, so a run of stretches still moves promises. */

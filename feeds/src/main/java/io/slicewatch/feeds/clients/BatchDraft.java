@@ -96,7 +96,7 @@ final class BatchDraft {
 
   private boolean addEvent(ClientFolder.Event event) {
     long atNs = Math.clamp(event.momentNs(), Math.min(momentNs, readNs), readNs);
-    ClockReadings.Span truth = clock.find(atNs);
+    ClockReadings.Span truth = clock.find(atNs, event.lead());
     // An emitter that has not had the agent's offset goes by its wall clock, which may be anything.
     boolean isPlausible =
         event.timeNs() >= truth.earliestNs() - Protocol.MAX_ERROR_NS

@@ -5,6 +5,7 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import io.slicewatch.emitter.host.TimeNamespace;
 import io.slicewatch.emitter.host.UntrustedFolder;
+import io.slicewatch.emitter.sender.ClockReadings;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -25,7 +26,7 @@ import tools.jackson.databind.json.JsonMapper;
  */
 final class ClientFolder {
   static final String HEADER = "source.json";
-  static final int VERSION = 2;
+  static final int VERSION = 3;
 
   /** In place of a moment. A real one may be negative, if it is of another time namespace. */
   static final long NEVER = Long.MIN_VALUE;
@@ -72,8 +73,11 @@ final class ClientFolder {
 
   /**
    * An event, at a moment on the monotonic clock, with its emitter's idea of the cluster's time.
+   * From version 3 on, it may have the lead of that clock.
    */
-  record Event(long next, long momentNs, long timeNs, byte[] json) implements Line {}
+  record Event(
+      long next, long momentNs, ClockReadings.@Nullable Lead lead, long timeNs, byte[] json)
+      implements Line {}
 
   /** The moments of the first and last of some events that were dropped. */
   record Drops(long next, long firstNs, long lastNs) implements Line {}
@@ -261,23 +265,31 @@ final class ClientFolder {
   }
 
   private Line parse(byte[] bytes, int start, int end, long next) {
-    int first = spaceFrom(bytes, start, end);
-    int second = spaceFrom(bytes, first + 1, end);
+    int first = indexOf(' ', bytes, start, end);
+    int second = indexOf(' ', bytes, first + 1, end);
     try {
       long middle = number(bytes, first + 1, second);
       if (Arrays.equals(bytes, start, first + 1, GAP, 0, GAP.length)) {
         return new Drops(next, middle - leadNs, number(bytes, second + 1, end) - leadNs);
       }
       byte[] json = Arrays.copyOfRange(bytes, second + 1, end);
-      return new Event(next, number(bytes, start, first) - leadNs, middle, json);
+      int comma = indexOf(',', bytes, start, first);
+      ClockReadings.Lead lead = comma < first ? parseLead(bytes, comma + 1, first) : null;
+      return new Event(next, number(bytes, start, comma) - leadNs, lead, middle, json);
     } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
       return new Damage(next);
     }
   }
 
-  private static int spaceFrom(byte[] bytes, int start, int end) {
+  private static ClockReadings.Lead parseLead(byte[] bytes, int start, int end) {
+    int comma = indexOf(',', bytes, start, end);
+    return new ClockReadings.Lead(
+        number(bytes, start, comma), comma < end ? number(bytes, comma + 1, end) : 0);
+  }
+
+  private static int indexOf(char wanted, byte[] bytes, int start, int end) {
     int at = start;
-    while (at < end && bytes[at] != ' ') {
+    while (at < end && bytes[at] != wanted) {
       at++;
     }
     return at;

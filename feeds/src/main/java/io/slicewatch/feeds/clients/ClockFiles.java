@@ -5,6 +5,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 
 import io.slicewatch.emitter.host.TimeNamespace;
+import io.slicewatch.emitter.host.UnslewedClock;
 import io.slicewatch.emitter.sender.ClockReadings;
 import io.slicewatch.emitter.sender.ClockShift;
 import io.slicewatch.feeds.ClusterTimes;
@@ -126,6 +127,11 @@ final class ClockFiles {
     words.add(TimeNamespace.SHIFT_NS);
     shifts.forEach(
         each -> words.addAll(List.of(each.byMonotonicNs(), each.roseNs(), each.fellNs())));
+    // Node cannot read the unslewed clock, so its emitters count from this.
+    ClockReadings.Lead lead = UnslewedClock.lead();
+    if (lead != null) {
+      words.add("lead=" + System.nanoTime() + "," + lead.leadNs() + "," + lead.doubtNs());
+    }
     replace(readingFile, words.stream().map(String::valueOf).collect(Collectors.joining(" ")));
   }
 

@@ -1,15 +1,17 @@
 package io.slicewatch.feeds.clients;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.emitter.host.UnslewedClock;
 import io.slicewatch.emitter.sender.ClockReadings;
 import io.slicewatch.feeds.ClusterTimes;
 import io.slicewatch.feeds.Nodes;
-import io.slicewatch.testing.KnownBug;
 import io.slicewatch.traces.relay.RelayBatch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -79,7 +81,7 @@ class ClientTimesTest {
               momentNs - 3600 * SECOND, new ClockReadings.Span(OFFSET - MS, OFFSET + MS));
 
       ClockReadings.Span span =
-          ClusterTimes.start(slowAtFirst(slewNs), saved).readings().find(momentNs);
+          ClusterTimes.start(slowAtFirst(slewNs), saved).readings().find(momentNs, leadPlus(0));
 
       assertThat(momentNs + OFFSET).isBetween(span.earliestNs(), span.latestNs());
       assertThat(span.latestNs() - span.earliestNs()).isLessThan(Math.abs(slewNs) + 300 * MS);
@@ -87,7 +89,6 @@ class ClientTimesTest {
   }
 
   @Test
-  @KnownBug("V16")
   void andForOneThatIsUndoneBeforeItStarts() throws InterruptedException {
     // The clock ran a twelfth fast for the 6 s before the event, and as slow for the 6 s since.
     long momentNs = System.nanoTime() - 6 * SECOND;
@@ -95,9 +96,27 @@ class ClientTimesTest {
         new ClockReadings.Summary(
             momentNs - 6 * SECOND, new ClockReadings.Span(OFFSET - MS, OFFSET + MS));
 
-    ClockReadings.Span span = ClusterTimes.start(slowAtFirst(0), saved).readings().find(momentNs);
+    ClockReadings readings = ClusterTimes.start(slowAtFirst(0), saved).readings();
 
-    assertThat(momentNs + OFFSET - 500 * MS).isBetween(span.earliestNs(), span.latestNs());
+    for (ClockReadings.Span span :
+        List.of(readings.find(momentNs), readings.find(momentNs, leadPlus(500 * MS)))) {
+      assertThat(momentNs + OFFSET - 500 * MS).isBetween(span.earliestNs(), span.latestNs());
+    }
+    assertThat(readings.earliestAt(momentNs)).isLessThanOrEqualTo(momentNs + OFFSET - 500 * MS);
+  }
+
+  @Test
+  void aNotedLeadProvesThatThereWasNone() throws InterruptedException {
+    long momentNs = System.nanoTime() - 60 * SECOND;
+
+    ClockReadings.Span span =
+        ClusterTimes.start(slowAtFirst(0), null).readings().find(momentNs, leadPlus(0));
+
+    assertThat(span.latestNs() - span.earliestNs()).isLessThan(SECOND);
+  }
+
+  private static ClockReadings.Lead leadPlus(long slewNs) {
+    return new ClockReadings.Lead(requireNonNull(UnslewedClock.lead()).leadNs() + slewNs, 0);
   }
 
   /** A cluster whose first answer is uncertain by 5 s, and which is ahead of the old offset. */
