@@ -59,10 +59,10 @@ class ClientTimesTest {
 
       ClockReadings readings = filesIn(folder).resume(slowAtFirst(50 * stepNs)).readings();
 
-      ClockReadings.Span before = readings.find(startNs);
+      ClockReadings.Span before = readings.find(startNs, leadPlus(0));
       assertThat(startNs + OFFSET).isBetween(before.earliestNs(), before.latestNs());
       assertThat(readings.earliestAt(startNs)).isLessThanOrEqualTo(startNs + OFFSET);
-      ClockReadings.Span after = readings.find(startNs + 51 * SECOND);
+      ClockReadings.Span after = readings.find(startNs + 51 * SECOND, leadPlus(0));
       assertThat(after.latestNs() - after.earliestNs()).isLessThan(SECOND);
     }
   }
