@@ -28,6 +28,13 @@ public enum Assumption {
    */
   ALL_COLUMNS("each column that an event declares is sent, if its table has it"),
 
+  /** Otherwise Postgres logs only a deleted row's key, and Debezium makes up the other columns. */
+  FULL_IDENTITY(
+      "each table has replica identity full, or events read only the primary key of its deleted rows"),
+
+  /** Without its column's type, the string 7.0 may or may not mean the same as 7. */
+  NO_NUMERIC_TEXT("no event reads a numeric column as a key or as text"),
+
   /** Equal rows of one {@code COPY} look like repeats, and a file does not show keys. */
   PRIMARY_KEYS("each table has a primary key"),
 

@@ -45,9 +45,11 @@ public enum ColumnType {
   private static final Set<String> PADDED_TEXTS = Set.of("BPCHAR", "CHAR", "CHARACTER", "NCHAR");
   private static final Set<String> DATES = Set.of("DATE", "DATETIME", "TIMESTAMP");
 
+  private static final Pattern TRAILING_ZERO = Pattern.compile("-?(0|[1-9]\\d*)\\.\\d*0");
+
   /** The strings that Debezium writes for a number, and that read otherwise as a number. */
   private static final Pattern NUMBER_UNLIKE_ITS_TEXT =
-      Pattern.compile("-?(0|[1-9]\\d*)\\.\\d*0|NAN|(POSITIVE|NEGATIVE)_INFINITY");
+      Pattern.compile(TRAILING_ZERO + "|NAN|(POSITIVE|NEGATIVE)_INFINITY");
 
   private static final Pattern EPOCH = Pattern.compile("0|1970-01-01[T0:.]*Z?");
 
@@ -84,21 +86,27 @@ public enum ColumnType {
       return UnknownValue.node();
     } else if (this == NUMBER && value.isString()) {
       return number(value.asString());
+    } else if (this == UNSTATED
+        && value.isString()
+        && !assumed.contains(Assumption.NO_NUMERIC_TEXT)
+        && TRAILING_ZERO.matcher(value.asString()).matches()) {
+      // A number with a point fits a field that is a number, and is neither a key nor text.
+      return DecimalNode.valueOf(new BigDecimal(value.asString()));
     }
     return this == PADDED && value.isString() ? withoutPadding(value.asString()) : value;
   }
 
   private boolean isAmbiguous(JsonNode value, RowChange change, Set<Assumption> assumed) {
     String text = value.asString("");
-    boolean mayBeZeroDate = change.isOfBinlog() && !assumed.contains(Assumption.NO_ZERO_DATES);
+    boolean mayBeZeroDate = change.isOfBinlog() && !assumed.contains(Assumption.NO_ZERO_DATES) && (value.isNull() || EPOCH.matcher(text).matches());
     boolean mayBePadded =
         text.endsWith(" ") && change.sendsPadding() && !assumed.contains(Assumption.NO_PADDING);
     return switch (this) {
       case NUMBER, PADDED, TEXT -> false;
       // The connector sends null for NaN.
       case BINARY_DECIMAL -> value.isNull() && change.isOfPostgres();
-      case DATE -> mayBeZeroDate && (value.isNull() || EPOCH.matcher(text).matches());
-      case UNSTATED -> mayBePadded || (mayBeZeroDate && value.isNull());
+      case DATE -> mayBeZeroDate;
+      case UNSTATED -> mayBePadded || mayBeZeroDate;
       case OTHER ->
           mayBePadded
               || (change.isOfPostgres()

@@ -62,6 +62,7 @@ final class Members {
   private int[] ids = new int[16];
   private final NameTable names;
   private final int reservedCount;
+  private final boolean isChange;
   private final int[] memberById;
   private final BitSet parents;
   private final int[][] parentsById;
@@ -87,6 +88,7 @@ final class Members {
   Members(Declarations declared) {
     this.names = declared.members;
     this.reservedCount = declared.reservedCount;
+    this.isChange = Boolean.TRUE.equals(declared.options().isDebezium());
     this.memberById = new int[names.size()];
     this.parents = declared.parents;
     this.parentsById = declared.parentsById;
@@ -315,8 +317,13 @@ final class Members {
 
   /** An error that shows a member's value and goes on with {@code problem}. */
   TraceException wrong(int member, String problem) {
+    String advice =
+        isChange && kind(member) == Kind.FRACTION && text(member).endsWith("0")
+            ? ". If its column is text, have the connector send the columns' types, or give --assume "
+                + Assumption.NO_NUMERIC_TEXT
+            : "";
     return new TraceException(
-        1, name(member), "is " + shown(member, "an object or an array") + ", " + problem);
+        1, name(member), "is " + shown(member, "an object or an array") + ", " + problem + advice);
   }
 
   private String shown(int member, String ifNested) {

@@ -1,5 +1,6 @@
 package io.slicewatch.traces;
 
+import tools.jackson.databind.node.MissingNode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigDecimal;
@@ -9,7 +10,6 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Base64;
-import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -48,7 +48,7 @@ public final class RowChange {
   private final ObjectNode envelope;
   private final ObjectNode source;
   private final String operation;
-  private final Map<String, ColumnType> columns;
+  private final TableColumns columns;
 
   /**
    * Reads an envelope, which may lie beside its schema, as Kafka Connect writes JSON by default.
@@ -56,11 +56,11 @@ public final class RowChange {
    * @throws IllegalArgumentException if the value is anything else
    */
   public RowChange(JsonNode value) {
-    this(value, columnsIn(value.path("schema")));
+    this(value, TableColumns.in(value.path("schema")));
   }
 
   /** The same, for a format whose schema lies elsewhere, and gives the columns these types. */
-  public RowChange(JsonNode value, Map<String, ColumnType> columns) {
+  public RowChange(JsonNode value, TableColumns columns) {
     this.columns = columns;
     JsonNode payload =
         value.has("schema") && value.has("payload")
@@ -76,22 +76,6 @@ public final class RowChange {
     envelope = object;
     source = origin;
     operation = object.path("op").asString();
-  }
-
-  private static Map<String, ColumnType> columnsIn(JsonNode schema) {
-    Map<String, ColumnType> columns = new HashMap<>();
-    for (JsonNode member : schema.path("fields")) {
-      if (member.path("field").asString("").equals("after")) {
-        for (JsonNode column : member.path("fields")) {
-          columns.put(
-              column.path("field").asString(""),
-              ColumnType.of(
-                  column.path("name").asString(""),
-                  name -> column.path("parameters").path(name).asString("")));
-        }
-      }
-    }
-    return columns;
   }
 
   private static Set<String> placeholders() {
@@ -156,6 +140,12 @@ public final class RowChange {
 
   /** The envelope's members, with the table as its type, the database's time, and {@code row}. */
   public ObjectNode toEvent(Set<Assumption> assumed) {
+    return toEvent(assumed, MissingNode.getInstance());
+  }
+
+  /** The same, with the key of the change's record, which matters if it {@link #mayLackOldRow}. */
+  public ObjectNode toEvent(Set<Assumption> assumed, JsonNode recordKey) {
+    JsonNode key = recordKey.has("schema") ? recordKey.path("payload") : recordKey;
     ObjectNode event = envelope.objectNode().setAll(envelope);
     String table = source.path(source.has("collection") ? "collection" : "table").asString("");
     event
@@ -163,7 +153,7 @@ public final class RowChange {
         .put("time", time().toString());
     for (String side : List.of("before", "after")) {
       if (envelope.get(side) instanceof ObjectNode row) {
-        event.set(side, readRow(row, assumed));
+        event.set(side, readRow(row, assumed, key));
       } else if (operation.equals("u") && !envelope.hasNonNull(side)) {
         // An update has both rows, even if the database has logged only one.
         event.putObject(side).put(UnknownValue.PARTIAL, true);
@@ -172,12 +162,24 @@ public final class RowChange {
     return event.set("row", event.get(operation.equals("d") ? "before" : "after"));
   }
 
+  /**
+   * Whether the database may have logged only the key of this deleted row. No member says if it
+   * has.
+   */
+  public boolean mayLackOldRow(Set<Assumption> assumed) {
+    return operation.equals("d") && isOfPostgres() && !assumed.contains(Assumption.FULL_IDENTITY);
+  }
+
+  boolean hasSchema() {
+    return !columns.names().isEmpty();
+  }
+
   /** A value that an update has left alone is the old row's, if that has it. */
-  private ObjectNode readRow(ObjectNode row, Set<Assumption> assumed) {
+  private ObjectNode readRow(ObjectNode row, Set<Assumption> assumed, JsonNode key) {
     ObjectNode known = row.objectNode();
     // Protobuf leaves out a column that is NULL.
     ObjectNode whole = row.objectNode().setAll(row);
-    columns.keySet().forEach(column -> whole.putIfAbsent(column, whole.nullNode()));
+    columns.names().forEach(column -> whole.putIfAbsent(column, whole.nullNode()));
     whole.forEachEntry((column, value) -> {
       JsonNode old = envelope.path("before").path(column);
       boolean hasOld =
@@ -186,8 +188,11 @@ public final class RowChange {
               && !old.asString("?").isEmpty()
               && !isPlaceholder(old);
       JsonNode sent = !isPlaceholder(value) ? value : hasOld ? old : UnknownValue.node();
-      ColumnType type = columns.getOrDefault(column, ColumnType.UNSTATED);
-      known.set(column, type.read(sent, this, assumed));
+      boolean mayBeMadeUp =
+          mayLackOldRow(assumed) && columns.mayBeMadeUp(column, value, key.has(column));
+      known.set(
+          column,
+          mayBeMadeUp ? UnknownValue.node() : columns.typeOf(column).read(sent, this, assumed));
     });
     return assumed.contains(Assumption.ALL_COLUMNS) ? known : known.put(UnknownValue.PARTIAL, true);
   }

@@ -270,6 +270,7 @@ class RowChangeTest {
           DATETIME  | 0                      | true
           TIMESTAMP | '1970-01-01T00:00:00Z' | true
           ``        | null                   | true
+          ``        | 0                      | true
           DATETIME  | 1                      | false
           TIMESTAMP | '1970-01-01T00:00:01Z' | false
           INT       | 0                      | false
@@ -323,6 +324,69 @@ class RowChangeTest {
         .containsOnly("inconclusive");
   }
 
+  /** What Debezium writes for a column that Postgres did not log: null, a zero, or its default. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          null   | null                                   | false
+          null   | 0                                      | false
+          null   | ''                                     | false
+          null   | false                                  | false
+          null   | '0.00'                                 | false
+          null   | '1970-01-01T00:00:00.000000Z'          | false
+          null   | '00000000-0000-0000-0000-000000000000' | false
+          null   | []                                     | false
+          'open' | 'open'                                 | false
+          null   | 'open'                                 | true
+          null   | true                                   | true
+          0      | 10                                     | true
+          """)
+  void whatMayStandInForADeletedRowsValueIsUnknown(String byDefault, String sent, boolean isReal) {
+    String delete =
+        """
+        {'schema':{'fields':[{'field':'after','fields':[{'field':'v','default':%s,\
+        'parameters':{'__debezium.source.column.type':'TEXT'}}]}]},\
+        'payload':{'op':'d','before':{'v':%s},'source':{'connector':'postgresql','ts_ms':1}}}\
+        """
+            .formatted(byDefault, sent);
+
+    assertThat(rowValue(delete)).isEqualTo(isReal ? sent : "['@unknown']");
+    assertThat(rowValue(delete, Assumption.FULL_IDENTITY)).isEqualTo(sent);
+    assertThat(rowValue(delete.replace("postgresql", "mysql"))).isEqualTo(sent);
+  }
+
+  @Test
+  void aFileWithNeitherSchemasNorKeysCannotShowWhatADeleteHeld() {
+    String rules = failsWithout("row.v");
+    String delete = timed("postgresql", null, "d", 0).replace("'after':{", "'before':{'v':null,");
+
+    assertThatThrownBy(() -> check(rules, "event", delete))
+        .hasMessageContainingAll("line 1:", "--assume full-identity");
+    assertThat(check(rules, options("event", "time", Assumption.FULL_IDENTITY), delete))
+        .containsExactly("violation");
+  }
+
+  @Test
+  void withoutTypesANumberWithTwoSpellingsIsNoKey() {
+    String insert = timed("postgresql", null, "c", 0).replace("'id':1", "'id':1,'v':'7.0'");
+    String asKey =
+        "event e from \"t\"(v: key from \"row.v\") rule r per v { state s { on e fail \"x\" } }";
+    String asNumber =
+        """
+        event e from "t"(id: key from "row.id", v: decimal from "row.v")
+        rule r per id { state s { on e if v == 7 fail "x" } }\
+        """;
+
+    assertThatThrownBy(() -> check(asKey, "event", insert))
+        .hasMessageContaining("--assume no-numeric-text");
+    assertThat(check(asKey, options("event", "time", Assumption.NO_NUMERIC_TEXT), insert))
+        .containsExactly("violation");
+    assertThat(check(asNumber, "event", insert)).containsExactly("violation");
+  }
+
   private static String failsWithout(String path) {
     return """
     event e from "t"(id: key from "row.id", v: optional text from "%s")
@@ -359,6 +423,10 @@ class RowChangeTest {
         'payload':{'op':'c','after':{'v':%s},'source':{'connector':'%s','ts_ms':1}}}\
         """
             .formatted(columnSchema, value, database);
+    return rowValue(change, assumed);
+  }
+
+  private static String rowValue(String change, Assumption... assumed) {
     return parse(change).toEvent(Set.of(assumed)).at("/row/v").toString().replace('"', '\'');
   }
 

@@ -1,5 +1,7 @@
 package io.slicewatch.feeds.kafka;
 
+import io.slicewatch.traces.ExactJson;
+import io.slicewatch.traces.TableColumns;
 import io.slicewatch.traces.ColumnType;
 import io.slicewatch.traces.RowChange;
 import java.io.IOException;
@@ -35,7 +37,7 @@ final class AvroValues implements SchemaRegistry.ValueReader {
   private static final int MAX_VALUES = 1 << 20;
 
   private final Schema root;
-  private final Map<String, ColumnType> columns = new HashMap<>();
+  private final TableColumns columns = new TableColumns();
 
   AvroValues(SchemaRegistry.Registered registered) {
     try {
@@ -49,7 +51,11 @@ final class AvroValues implements SchemaRegistry.ValueReader {
     Schema.Field after = root.getType() == Schema.Type.RECORD ? root.getField("after") : null;
     Schema row = after == null ? null : unlessNull(after.schema());
     if (row != null && row.getType() == Schema.Type.RECORD) {
-      row.getFields().forEach(each -> columns.put(each.name(), typeOf(unlessNull(each.schema()))));
+      for (Schema.Field field : row.getFields()) {
+        Schema column = unlessNull(field.schema());
+        JsonNode byDefault = ExactJson.MAPPER.valueToTree(column.getObjectProp("connect.default"));
+        columns.add(field.name(), typeOf(column), byDefault);
+      }
     }
   }
 
@@ -73,7 +79,7 @@ final class AvroValues implements SchemaRegistry.ValueReader {
   }
 
   @Override
-  public Map<String, ColumnType> columns() {
+  public TableColumns columns() {
     return columns;
   }
 

@@ -1,5 +1,6 @@
 package io.slicewatch.feeds.kafka;
 
+import io.slicewatch.traces.TableColumns;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
@@ -39,7 +40,7 @@ final class ProtobufValues implements SchemaRegistry.ValueReader {
 
   private final FileDescriptor file;
   private final JsonFormat.Printer printer;
-  private final Map<String, ColumnType> columns = new HashMap<>();
+  private final TableColumns columns = new TableColumns();
 
   ProtobufValues(SchemaRegistry.Registered registered) {
     Map<String, FileDescriptor> files = new HashMap<>();
@@ -59,11 +60,11 @@ final class ProtobufValues implements SchemaRegistry.ValueReader {
                 && field.getJavaType() == FieldDescriptor.JavaType.MESSAGE)
         .limit(1)
         .flatMap(after -> after.getMessageType().getFields().stream())
-        .forEach(column -> columns.put(column.getName(), ColumnType.UNSTATED));
+        .forEach(column -> columns.addName(column.getName()));
   }
 
   @Override
-  public Map<String, ColumnType> columns() {
+  public TableColumns columns() {
     return columns;
   }
 

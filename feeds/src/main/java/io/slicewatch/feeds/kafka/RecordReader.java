@@ -119,7 +119,7 @@ final class RecordReader {
     try {
       JsonNode value = parse(record.topic() + "-value", record.value());
       RowChange change = format.isDebezium() ? changeIn(record, value) : null;
-      if (!((change != null ? change.toEvent(layout.assumed()) : value)
+      if (!((change != null ? eventOf(change, record) : value)
           instanceof ObjectNode event)) {
         return Content.unreadable("its value has no members");
       }
@@ -168,6 +168,13 @@ final class RecordReader {
     } catch (TraceException notWrapped) {
       return RecordDecoder.timeOf(noTypes, json);
     }
+  }
+
+  private ObjectNode eventOf(RowChange change, ConsumerRecord<byte[], byte[]> record)
+      throws SchemaRegistry.Awaited {
+    return change.mayLackOldRow(layout.assumed())
+        ? change.toEvent(layout.assumed(), key(record.topic(), record.key()))
+        : change.toEvent(layout.assumed());
   }
 
   private RowChange changeIn(ConsumerRecord<byte[], byte[]> record, JsonNode value) {

@@ -3,7 +3,7 @@ package io.slicewatch.feeds.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.feeds.RareWarning;
-import io.slicewatch.traces.ColumnType;
+import io.slicewatch.traces.TableColumns;
 import io.slicewatch.traces.ExactJson;
 import java.io.EOFException;
 import java.io.IOException;
@@ -78,9 +78,9 @@ final class SchemaRegistry {
   interface ValueReader {
     JsonNode read(byte[] bytes, int offset) throws IOException;
 
-    /** The types of a table's columns, if its values are that table's changes. */
-    default Map<String, ColumnType> columns() {
-      return Map.of();
+    /** A table's columns, if its values are that table's changes. */
+    default TableColumns columns() {
+      return new TableColumns();
     }
   }
 
@@ -175,7 +175,7 @@ final class SchemaRegistry {
   }
 
   /** Call this for a value that has just been {@link #read}. */
-  Map<String, ColumnType> columnsOf(String subject, byte[] value) {
+  TableColumns columnsOf(String subject, byte[] value) {
     return ask(new Name(subject, idIn(value))).join().columns();
   }
 
