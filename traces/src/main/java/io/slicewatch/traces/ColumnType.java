@@ -98,7 +98,10 @@ public enum ColumnType {
 
   private boolean isAmbiguous(JsonNode value, RowChange change, Set<Assumption> assumed) {
     String text = value.asString("");
-    boolean mayBeZeroDate = change.isOfBinlog() && !assumed.contains(Assumption.NO_ZERO_DATES) && (value.isNull() || EPOCH.matcher(text).matches());
+    boolean mayBeZeroDate =
+        change.isOfBinlog()
+            && !assumed.contains(Assumption.NO_ZERO_DATES)
+            && (value.isNull() || EPOCH.matcher(text).matches());
     boolean mayBePadded =
         text.endsWith(" ") && change.sendsPadding() && !assumed.contains(Assumption.NO_PADDING);
     return switch (this) {

@@ -1,6 +1,5 @@
 package io.slicewatch.traces;
 
-import tools.jackson.databind.node.MissingNode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigDecimal;
@@ -19,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.DecimalNode;
+import tools.jackson.databind.node.MissingNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** One change of a database's row, in Debezium's envelope. See journal/debezium.md. */

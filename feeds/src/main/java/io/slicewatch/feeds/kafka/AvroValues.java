@@ -1,16 +1,15 @@
 package io.slicewatch.feeds.kafka;
 
-import io.slicewatch.traces.ExactJson;
-import io.slicewatch.traces.TableColumns;
 import io.slicewatch.traces.ColumnType;
+import io.slicewatch.traces.ExactJson;
 import io.slicewatch.traces.RowChange;
+import io.slicewatch.traces.TableColumns;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Base64;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;

@@ -1,6 +1,5 @@
 package io.slicewatch.feeds.kafka;
 
-import io.slicewatch.traces.TableColumns;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
@@ -14,9 +13,9 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.TypeRegistry;
 import com.google.protobuf.util.JsonFormat;
-import io.slicewatch.traces.ColumnType;
 import io.slicewatch.traces.ExactJson;
 import io.slicewatch.traces.RowChange;
+import io.slicewatch.traces.TableColumns;
 import io.slicewatch.traces.UnknownValue;
 import java.io.IOException;
 import java.math.BigInteger;

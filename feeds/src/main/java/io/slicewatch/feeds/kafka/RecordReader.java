@@ -119,8 +119,7 @@ final class RecordReader {
     try {
       JsonNode value = parse(record.topic() + "-value", record.value());
       RowChange change = format.isDebezium() ? changeIn(record, value) : null;
-      if (!((change != null ? eventOf(change, record) : value)
-          instanceof ObjectNode event)) {
+      if (!((change != null ? eventOf(change, record) : value) instanceof ObjectNode event)) {
         return Content.unreadable("its value has no members");
       }
       if (format.addsMetadata()) {

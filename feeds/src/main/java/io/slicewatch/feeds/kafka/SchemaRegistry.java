@@ -3,8 +3,8 @@ package io.slicewatch.feeds.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.feeds.RareWarning;
-import io.slicewatch.traces.TableColumns;
 import io.slicewatch.traces.ExactJson;
+import io.slicewatch.traces.TableColumns;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.URI;
