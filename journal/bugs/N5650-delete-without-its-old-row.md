@@ -19,7 +19,7 @@ JSON number, which fits no key and no text, and MySQL's 0 is unknown as its NULL
 | Take one real value outside the key as proof of a whole row | `message.key.columns`, and an identity that is an index, break it |
 | Refuse all of Postgres without the statement | It stops everyone who followed the recipe, though most read only the key of a deleted row |
 
-**Test.** `RowChangeTest.whatMayStandInForADeletedRowsValueIsUnknown` and the two after it, and `RecordReaderTest.withoutSchemasOnlyTheKeyOfADeletedRowIsKnown`.
+**Test.** `RowChangeTest.whatMayStandInForADeletedRowsValueIsUnknown` and the two after it, and `DeletedRowsTest`.
 
 **Cost.** Without the statement, an event that reads a real NULL or 0 of a deleted row is a gap.
 

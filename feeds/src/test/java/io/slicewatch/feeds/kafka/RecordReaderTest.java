@@ -133,21 +133,6 @@ class RecordReaderTest {
   }
 
   @Test
-  void withoutSchemasOnlyTheKeyOfADeletedRowIsKnown() {
-    RecordReader reader =
-        new RecordReader(
-            new TopicFormat(List.of(), true, false, null, 0, false), TraceOptions.DEFAULT, null);
-    byte[] delete =
-        utf8(
-            "{'op':'d','before':{'id':7,'status':'open'},'source':{'connector':'postgresql','ts_ms':1}}");
-
-    for (String key : List.of("{'id':7}", "{'schema':{},'payload':{'id':7}}")) {
-      assertThat(json(reader.readOrWait(record(utf8(key), delete))))
-          .contains("'row':{'id':7,'status':['@unknown'],");
-    }
-  }
-
-  @Test
   void aColumnThatProtobufLeavesUnsetIsNull() {
     String envelope =
         """
