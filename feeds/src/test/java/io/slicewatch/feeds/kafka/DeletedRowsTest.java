@@ -19,7 +19,8 @@ class DeletedRowsTest {
     String delete =
         "{'op':'d','before':{'id':7,'status':'open'},'source':{'connector':'postgresql','ts_ms':1}}";
 
-    byte[] json = reader.readOrWait(new ConsumerRecord<>("t", 0, 0, utf8(key), utf8(delete))).json();
+    byte[] json =
+        reader.readOrWait(new ConsumerRecord<>("t", 0, 0, utf8(key), utf8(delete))).json();
 
     assertThat(new String(json, UTF_8).replace('"', '\''))
         .contains("'row':{'id':7,'status':['@unknown'],");
