@@ -8,4 +8,4 @@ State: fixed
 
 **Fix.** When a position is missing, or another cluster answers after an outage, it begins again, in that cluster's group. `--fresh` does not hold for that second start.
 
-**Test.** Only the script. **Cost.** The records so far are a gap.
+**Test.** `KafkaFaultsTest.aRunningCommandGoesOnAfterARestore`. **Cost.** The records so far are a gap.

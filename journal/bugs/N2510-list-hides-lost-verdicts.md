@@ -11,4 +11,4 @@ copy only among open segments.
 **Fix.** A list from the start is told too, for as long as the lost verdicts would have been kept and fall in its time.
 `alerts` then exits with 3. `status` looks at every segment.
 
-**Test.** The scripts. **Cost.** None.
+**Test.** `LostVerdictsTest`, and `LostDisksTest` for the advice. **Cost.** None.

@@ -11,7 +11,7 @@ State: partly fixed
 **Fix.** Edits hold declarations as written, and are kept only if they compile to the same declarations and keys. The desk links the new program before it commits, and any failure is a refusal.
 The printer keeps those brackets, and prints a duration past 292 years in days. In a cluster that an earlier release ran, files with a negated number in brackets stay whole.
 
-**Test.** `RuleChangesTest.anEditKeepsItsDeclarationsAsTheyWereWrittenAndEachRuleIsHeldOnce`, `ProgramTest.aPrintedDeclarationCompilesToTheSame`. Keeping an older cluster's files whole has no test.
+**Test.** `RuleChangesTest.anEditKeepsItsDeclarationsAsTheyWereWrittenAndEachRuleIsHeldOnce`, `ProgramTest.aPrintedDeclarationCompilesToTheSame`. Keeping an older cluster's files whole has no test. What is left is an expected failure in `RepairedFoldersTest`.
 
 **Cost.** Each `apply` links one more program.
 

@@ -26,7 +26,7 @@ With a heap of 192 MiB no node died in one run of 330 s, on four busy cores.
 
 **Not used.** Smaller shares would lower the limit for crowds, and so give gaps where there were none.
 
-**Test.** `HeapOfPassesTest` covers the first two causes, and the script the third.
+**Test.** `HeapOfPassesTest` covers the first two causes, and `SmallNodesTest`, which has the script's load, the third.
 
 **Cost.** A small node can take 64 MiB more. In that run the three took 1,688 MiB together, which is over their `--memory`.
 

@@ -10,4 +10,4 @@ State: fixed
 
 **Fix.** A verdict with `withdraws` gets no such note.
 
-**Test.** The script and its control pass. The Java suite has no case for it.
+**Test.** `ConsoleTruthTest.aWithdrawalIsNotCalledMutedSinceItIsSentAllTheSame`.

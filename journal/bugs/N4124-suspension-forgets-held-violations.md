@@ -9,4 +9,4 @@ The manual gives this outcome only for a rule that is removed or renamed.
 
 **Cause,** not traced. The held violations probably go with the suspended version's instances.
 
-**Test.** The script, which `finds/open.txt` lists.
+**Test.** `SuspendedRuleTest.evenIfTheRuleWasSuspendedMeanwhile`, an expected failure.

@@ -31,6 +31,8 @@ class ConsoleTruthTest {
       rule loud per id { state start { on ring fail "rang" } }
       rule busy per id { state start { on tick -> open } state open { after 1s -> done } }
       rule prepaid per id { expect shipped only after paid within 1h }
+      event invited(id: key) event came(id: key)
+      rule guests per id { expect came only after invited within 1h }
       rule locked per id {
         state start { on lock -> shut }
         state shut { on unlock -> done  on enter fail "entered"  after 1h -> done }
@@ -129,6 +131,30 @@ class ConsoleTruthTest {
         422);
 
     assertThat(page.getByLabel("Violations: 1 in all")).isVisible();
+  }
+
+  @Test
+  void aWithdrawalIsNotCalledMutedSinceItIsSentAllTheSame() {
+    post("/v1/rules/mute", "{'rule':'guests','for_ms':3600000}", 200);
+    emit("{'event':'came','id':'a'}");
+    var found = eventually(() -> Processes.verdicts(client, "guests"), all -> !all.isEmpty());
+    Instant invited = Instant.parse(found.getFirst().path("time").asString()).minusMillis(1);
+    post(
+        "/v1/events?source=host&incarnation=1&sequence=0&types=invited&error_ms=0&close=true&promise="
+            + invited,
+        "{'event':'invited','id':'a','time':'" + invited + "'}",
+        422);
+    String withdraws = "\"withdraws\":" + found.getFirst().path("id");
+    String id =
+        eventually(() -> Processes.verdicts(client, withdraws), all -> !all.isEmpty())
+            .getFirst()
+            .path("id")
+            .asString();
+
+    page.waitForResponse("**/v1/rules/mutes*", () -> open("alert?from=0&id=" + id));
+    page.waitForResponse("**/v1/rules/mutes*", () -> {});
+
+    assertThat(page.getByText("A mute kept this")).hasCount(0);
   }
 
   @Test

@@ -39,9 +39,7 @@ import tools.jackson.databind.json.JsonMapper;
  *
  * <pre>mvn -pl cli -am test -Dtest=OldDataFoldersTest -DwriteFolder=VERSION</pre>
  */
-class OldDataFoldersTest {
-  private static final Path ARCHIVES = Path.of("src/test/data-folders");
-  private static final int NODES = 2;
+class OldDataFoldersTest extends OldFolderScenario {
   private static final String RULES =
       """
       event deposit(account: key, amount: decimal, note: text)
@@ -55,11 +53,6 @@ class OldDataFoldersTest {
                       after 36500d -> done }
       }
       """;
-
-  private static final String LIMIT =
-      "event swipe(badge: key) rule limit per badge { expect swipe at most %d times }";
-
-  @TempDir Path folder;
 
   static List<Path> archives() throws IOException {
     try (Stream<Path> files = Files.list(ARCHIVES)) {
@@ -98,160 +91,12 @@ class OldDataFoldersTest {
     }
   }
 
-  /**
-   * Release 0.1.0 stored these files under their paths. It saw h1 released and h2 captured three
-   * times. Then d1 was locked, the message of {@code locked} was edited, which made a new version,
-   * and d2 was locked.
-   */
-  @Test
-  void oneLineRulesOfTheFirstReleaseKeepTheirInstancesAndVersions() throws IOException {
-    String holds =
-        """
-        event hold(hold: key) event capture(hold: key) event release(hold: key)
-        rule settled per hold { expect hold followed by capture or release within 1s, never both }
-        rule few per hold { expect capture at most 2 times else fail "reworded" }
-        """;
-
-    try (LocalCluster cluster = open(Path.of("src/test/stored-rules/0.1.0.zip"))) {
-      ClusterClient client = new ClusterClient(cluster.endpoints(), null);
-      JsonNode applied = client.applyRules(Map.of("holds.rules", holds), false, false);
-      post(client, 0, Map.of("event", "enter", "door", "d1"));
-      post(client, 1, Map.of("event", "enter", "door", "d2"));
-      post(client, 2, Map.of("event", "capture", "hold", "h2"));
-      post(client, 3, Map.of("event", "hold", "hold", "h1"));
-
-      assertThat(applied.findValuesAsString("action"))
-          .containsExactly("unchanged", "adjusted", "unchanged");
-      assertThat(client.call("GET", "/v1/rules", null).path("files").propertyNames())
-          .containsExactly("holds.rules", "shop/doors.rules");
-      eventually(() -> verdicts(client, "within 1s"), found -> !found.isEmpty());
-      assertThat(verdicts(client, "\"source\":\"bank\""))
-          .extracting(
-              v -> v.path("verdict").asString() + " " + v.path("binding") + v.path("message"))
-          .containsExactlyInAnyOrder(
-              "violation {\"door\":\"d1\"}\"first words\"",
-              "violation {\"door\":\"d2\"}\"second words\"",
-              "violation {\"hold\":\"h2\"}\"reworded\"",
-              "violation {\"hold\":\"h1\"}\"no capture or release within 1s of hold\"");
-      assertThat(verdicts(client, "reworded").getFirst().path("version").asString())
-          .isEqualTo("2cb5cb19fcb3ab98");
-    }
-  }
-
   @ParameterizedTest
   @ValueSource(strings = {"0.1.0-forms", "baf7057", "8f41992a", "c0e276ff", "18d8358e"})
   void everyOneLineFormKeepsItsInstances(String version) throws IOException {
     try (LocalCluster cluster = open(ARCHIVES.resolve(version + ".zip"))) {
       new StoredForms(new ClusterClient(cluster.endpoints(), null), isFirstRelease(version))
           .check();
-    }
-  }
-
-  /** What becomes of such a checkpoint depends on its cut, and the twins' cuts differ. */
-  @ParameterizedTest
-  @ValueSource(strings = {"0.1.0-doubt", "baf7057", "8f41992a"})
-  void twinsUpgradeOneOldCheckpointBetweenThem(String version) throws IOException {
-    try (LocalCluster cluster = open(ARCHIVES.resolve(version + ".zip"))) {
-      ClusterClient client = new ClusterClient(cluster.endpoints(), null);
-      audit(client, 3);
-      eventually(() -> verdicts(client, "balance"), found -> found.size() > 1);
-      eventually(
-          () -> client.status().findValuesAsString("phase"), List.of("running", "running")::equals);
-
-      assertThat(Files.readString(cluster.logOf(0)) + Files.readString(cluster.logOf(1)))
-          .containsOnlyOnce("took its twin's state");
-    }
-  }
-
-  /**
-   * Release 0.1.0 stopped counting at the limit of 3, where it had seen five events of each key.
-   */
-  @Test
-  void raisingALimitOfTheFirstReleaseHidesNoViolation() throws IOException {
-    try (LocalCluster cluster = open(ARCHIVES.resolve("0.1.0-doubt.zip"))) {
-      ClusterClient client = new ClusterClient(cluster.endpoints(), null);
-      client.applyRules(Map.of("limit.rules", LIMIT.formatted(5)), false, false);
-      Map<String, String> swipe = Map.of("event", "swipe", "badge", "b");
-      client.call("POST", "/v1/events?on_arrival=true", List.of(swipe, swipe, swipe));
-
-      assertThat(eventually(() -> verdicts(client, "more than 5"), found -> found.size() > 2))
-          .extracting(v -> kindOf(v) + " " + v.path("binding").path("badge").asString())
-          .containsExactly("suspect b", "suspect b", "violation b");
-    }
-  }
-
-  /**
-   * Release 0.1.0 ignored a trigger after an outcome, so the other outcome may be that of a round
-   * which it overlooked. A round that begins after the upgrade is known.
-   */
-  @Test
-  void anOutcomeOfARoundThatTheFirstReleaseMayHaveOverlookedIsNoViolation() throws IOException {
-    try (LocalCluster cluster = open(ARCHIVES.resolve("0.1.0-forms.zip"))) {
-      ClusterClient client = new ClusterClient(cluster.endpoints(), null);
-      client.call(
-          "POST",
-          "/v1/events?on_arrival=true",
-          List.of(
-              Map.of("event", "b", "k", "settled_for-1"),
-              Map.of("event", "a", "k", "settled_for-0", "v", ""),
-              Map.of("event", "b", "k", "settled_for-0"),
-              Map.of("event", "c", "k", "settled_for-0")));
-      String rule = "\"rule\":\"settled_for\"";
-
-      assertThat(eventually(() -> verdicts(client, rule), found -> found.size() > 2))
-          .extracting(v -> kindOf(v) + " " + v.path("binding").path("k") + v.path("message"))
-          .containsExactlyInAnyOrder(
-              "inconclusive \"failures may be missing\"",
-              "suspect \"settled_for-1\"\"b after c\"",
-              "violation \"settled_for-0\"\"c after b\"");
-    }
-  }
-
-  /**
-   * The rule is {@code no charge after status until status if not frozen}. Release 0.1.0 saw one
-   * status, which was not frozen, and took it for the start of a ban.
-   */
-  @Test
-  void aBanThatTheFirstReleaseMayHaveStartedWronglyIsNoViolation() throws IOException {
-    try (LocalCluster cluster = open(Path.of("src/test/stored-rules/0.1.0-until-if.zip"))) {
-      ClusterClient client = new ClusterClient(cluster.endpoints(), null);
-      post(client, 0, Map.of("event", "charge", "card", "thawed"));
-      post(client, 1, Map.of("event", "status", "card", "frozen", "frozen", true));
-      post(client, 2, Map.of("event", "charge", "card", "frozen"));
-
-      assertThat(eventually(() -> verdicts(client, "charge after"), found -> found.size() > 1))
-          .extracting(v -> kindOf(v) + " " + v.path("binding").path("card").asString())
-          .containsExactly("suspect thawed", "violation frozen");
-    }
-  }
-
-  /** Release 0.1.0 saw h1 released, and any round that it overlooked had only a second. */
-  @Test
-  void anOutcomeIsAViolationOnceNoOverlookedRoundCanBeOpen() throws IOException {
-    try (LocalCluster cluster = open(Path.of("src/test/stored-rules/0.1.0.zip"))) {
-      ClusterClient client = new ClusterClient(cluster.endpoints(), null);
-      post(client, 0, Map.of("event", "capture", "hold", "h1"));
-
-      assertThat(eventually(() -> verdicts(client, "after release"), found -> !found.isEmpty()))
-          .extracting(v -> v.path("verdict").asString())
-          .containsExactly("violation");
-    }
-  }
-
-  /**
-   * Nothing that 0.1.0 stored tells whether h1 had a second hold, which would have timed out. So
-   * the rule has to say that it may have missed a failure.
-   */
-  @Test
-  void aRuleSaysThatAnOverlookedRoundMayHaveTimedOut() throws IOException {
-    try (LocalCluster cluster = open(Path.of("src/test/stored-rules/0.1.0.zip"))) {
-      ClusterClient client = new ClusterClient(cluster.endpoints(), null);
-      post(client, 0, Map.of("event", "hold", "hold", "new"));
-      eventually(() -> verdicts(client, "{\"hold\":\"new\"}"), found -> !found.isEmpty());
-
-      assertThat(verdicts(client, "\"rule\":\"settled\""))
-          .anyMatch(
-              v -> v.path("binding").isEmpty() && v.path("reason").toString().contains("0.1.0"));
     }
   }
 
@@ -381,44 +226,8 @@ class OldDataFoldersTest {
     JsonMapper.shared().writeValue(folder.resolve("verdicts.json"), verdicts(client, ""));
   }
 
-  private static String kindOf(JsonNode verdict) {
-    return verdict.path("suspect").asBoolean(false)
-        ? "suspect"
-        : verdict.path("verdict").asString();
-  }
-
   private static boolean isFirstRelease(String version) {
     return version.startsWith("0.1.0");
-  }
-
-  /** Opens it as if its nodes had only just stopped, since a reboot in between would be a gap. */
-  private LocalCluster open(Path archive) throws IOException {
-    return open(archive, Long::sum);
-  }
-
-  /** Takes the cluster's time from a function of the wall clock and of a node's lead over it. */
-  private LocalCluster open(Path archive, LongBinaryOperator time) throws IOException {
-    record Stored(long aheadOfWallNs) {}
-    record Clock(long clusterNs, long aheadOfWallNs, @Nullable Uptime uptime, long monotonicNs) {}
-    unpack(archive);
-    Uptime uptime = MachineUptime.read();
-    long monotonicNs = System.nanoTime();
-    long wallNs = Instant.EPOCH.until(Instant.now(), ChronoUnit.NANOS);
-    for (int node = 0; node < NODES; node++) {
-      Path file = folder.resolve("node-" + node + "/state/" + ClockMemory.PATH);
-      long aheadNs =
-          StoredRecords.read(Files.readAllBytes(file), Stored.class).getFirst().aheadOfWallNs;
-      long clusterNs = time.applyAsLong(wallNs, aheadNs);
-      Files.write(
-          file, StoredRecords.frame(new Clock(clusterNs, clusterNs - wallNs, uptime, monotonicNs)));
-    }
-    return LocalCluster.start(folder, NODES, LocalCluster.freePorts(NODES));
-  }
-
-  private void unpack(Path archive) throws IOException {
-    try (FileSystem zip = FileSystems.newFileSystem(archive)) {
-      copy(zip.getPath("/"), folder);
-    }
   }
 
   private boolean hasCheckpointSince(int node, Instant time) {
@@ -438,26 +247,5 @@ class OldDataFoldersTest {
         sequence,
         Map.of(
             "event", "deposit", "account", "ä-1", "amount", new BigDecimal(amount), "note", note));
-  }
-
-  private static void audit(ClusterClient client, int sequence) {
-    post(client, sequence, Map.of("event", "audit", "account", "ä-1"));
-  }
-
-  private static JsonNode post(ClusterClient client, int sequence, Map<String, Object> event) {
-    return client.call(
-        "POST", "/v1/events?on_arrival=true&source=bank&incarnation=1&sequence=" + sequence, event);
-  }
-
-  private static void copy(Path from, Path to) throws IOException {
-    try (Stream<Path> files = Files.walk(from)) {
-      for (Path file : files.filter(Files::isRegularFile).toList()) {
-        String name = from.relativize(file).toString();
-        if (!name.startsWith("logs/")) {
-          Files.createDirectories(requireNonNull(to.resolve(name).getParent()));
-          Files.copy(file, to.resolve(name));
-        }
-      }
-    }
   }
 }

@@ -91,6 +91,20 @@ class LostDisksTest extends ClusterScenario {
     assertThat(waits()).anyMatch(wait -> wait.command().startsWith("slicewatch node give-up "));
   }
 
+  @Test
+  void statusAlsoNamesItIfTheLostDisksHadOnlyAnOlderPartOfALog() {
+    emit("shut", "never-opened");
+    run(5_000);
+    for (int node : holdersOf("verdicts")) {
+      cluster.giveUp(world.host(node));
+      run(2_000);
+    }
+    run(25_000);
+
+    assertThat(cluster.map().log(LogChain.VERDICTS).segments()).hasSizeGreaterThan(1);
+    assertThat(waits()).anyMatch(wait -> wait.command().startsWith("slicewatch node give-up "));
+  }
+
   private List<ControllerStatus.Wait> waits() {
     return ((ControllerStatus) operator.await(new OperatorRequest.GetStatus()).orElseThrow())
         .waits();

@@ -9,6 +9,7 @@ import io.slicewatch.engine.Verdict;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.Host;
+import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -111,6 +112,33 @@ class SuspendedRuleTest {
         .extracting(gap -> gap.rule().name() + " " + gap.gaps().getFirst().cause())
         .containsExactly("later suspended");
     assertThat(rig.total(ShardStatus::digestMismatches)).isZero();
+  }
+
+  @Test
+  void aViolationThatASilenceHeldBackComesOnceTheSourceReturns() {
+    missADeadlineInASilence(() -> {});
+  }
+
+  @Test
+  @KnownBug("N4124")
+  void evenIfTheRuleWasSuspendedMeanwhile() {
+    missADeadlineInASilence(() -> {
+      suspend(false);
+      suspend(true);
+    });
+  }
+
+  private void missADeadlineInASilence(Runnable meanwhile) {
+    Host quiet = rig.source("quiet", "capture").host();
+    quiet.pause();
+    shop.emit("hold", Map.of("id", "x"));
+    rig.await(() -> rig.inconclusive().stream().anyMatch(Verdict::suspect));
+    meanwhile.run();
+    rig.run(3);
+    quiet.resume();
+    rig.run(20);
+
+    assertThat(rig.violated("settled", "id")).containsExactly("x");
   }
 
   private void suspend(boolean resume) {

@@ -1,0 +1,41 @@
+package io.slicewatch.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.cluster.control.OperatorRequest;
+import io.slicewatch.simulator.cluster.Operator;
+import io.slicewatch.simulator.cluster.Shape;
+import io.slicewatch.testing.KnownBug;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** One node of three is drained, so each of its copies must move to a node that lacks it. */
+class DrainBesideASlowDiskTest extends ClusterScenario {
+  DrainBesideASlowDiskTest() {
+    super(
+        new Shape(3, 3, 3, 3, 1L << 30, Duration.ofSeconds(30)),
+        "event e(k: key) rule r per k { state start { on e fail \"e\" } }");
+    run(5_000);
+    connect("source", "e").emit("e", Map.of("k", "a"));
+  }
+
+  @Test
+  void aDrainEnds() {
+    run(15_000);
+
+    new Operator(cluster).request(new OperatorRequest.Drain(1, false), _ -> {});
+
+    assertThat(world.runUntil(() -> cluster.map().member(1) == null, Duration.ofSeconds(75)))
+        .as("the node has left")
+        .isTrue();
+  }
+
+  @Test
+  @KnownBug("N4165")
+  void evenIfANodeThatStaysIsSlowToSync() {
+    world.host(2).disk().setSyncTime(Duration.ofMillis(400));
+
+    aDrainEnds();
+  }
+}
