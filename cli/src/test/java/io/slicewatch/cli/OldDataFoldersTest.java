@@ -2,13 +2,8 @@ package io.slicewatch.cli;
 
 import static io.slicewatch.cli.Processes.eventually;
 import static io.slicewatch.cli.Processes.verdicts;
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.cluster.clock.ClockMemory;
-import io.slicewatch.cluster.map.StoredRecords;
-import io.slicewatch.cluster.runtime.Uptime;
-import io.slicewatch.server.runtime.MachineUptime;
 import java.io.File;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -20,12 +15,9 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongBinaryOperator;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;

@@ -2,37 +2,18 @@ package io.slicewatch.cli;
 
 import static io.slicewatch.cli.Processes.eventually;
 import static io.slicewatch.cli.Processes.verdicts;
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.cluster.clock.ClockMemory;
-import io.slicewatch.cluster.map.StoredRecords;
-import io.slicewatch.cluster.runtime.Uptime;
-import io.slicewatch.server.runtime.MachineUptime;
 import io.slicewatch.testing.KnownBug;
-import java.io.File;
 import java.io.IOException;
-import java.math.BigDecimal;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongBinaryOperator;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
 /** Folders whose release got a rule wrong, so that opening them takes a repair. */
 class RepairedFoldersTest extends OldFolderScenario {
@@ -207,5 +188,4 @@ class RepairedFoldersTest extends OldFolderScenario {
         ? "suspect"
         : verdict.path("verdict").asString();
   }
-
 }
