@@ -22,13 +22,7 @@ class DrainBesideASlowDiskTest extends ClusterScenario {
 
   @Test
   void aDrainEnds() {
-    run(15_000);
-
-    new Operator(cluster).request(new OperatorRequest.Drain(1, false), _ -> {});
-
-    assertThat(world.runUntil(() -> cluster.map().member(1) == null, Duration.ofSeconds(75)))
-        .as("the node has left")
-        .isTrue();
+    assertThat(drains()).isTrue();
   }
 
   @Test
@@ -36,6 +30,12 @@ class DrainBesideASlowDiskTest extends ClusterScenario {
   void evenIfANodeThatStaysIsSlowToSync() {
     world.host(2).disk().setSyncTime(Duration.ofMillis(400));
 
-    aDrainEnds();
+    assertThat(drains()).isTrue();
+  }
+
+  private boolean drains() {
+    run(15_000);
+    new Operator(cluster).request(new OperatorRequest.Drain(1, false), _ -> {});
+    return world.runUntil(() -> cluster.map().member(1) == null, Duration.ofSeconds(75));
   }
 }
