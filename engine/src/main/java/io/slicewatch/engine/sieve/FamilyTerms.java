@@ -112,7 +112,7 @@ final class FamilyTerms {
   /** The slots of the events that may add to a total, or -1 until {@link KeySums} has looked. */
   int addingSlots = -1;
 
-  /** The heads of the keys whose events are being added up. */
+  /** The numbers of the groups whose events are being added up. */
   final IntList summed = new IntList();
 
   /** Whether a key that has no row may get one. */

@@ -12,7 +12,6 @@ import io.slicewatch.engine.paths.Sums;
 import io.slicewatch.engine.rings.RowGroup;
 import io.slicewatch.rules.program.ColumnFrame;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -35,17 +34,22 @@ final class KeySums {
   private final List<FamilyTerms> families = new ArrayList<>();
 
   /**
-   * By head, the first of its key's tallies, or 0 if it has none. A key has one for each slot in
+   * By the number of a key's group, the first of its tallies, or 0 if it has none. A key has one for each slot in
    * its summary.
    */
-  private int[] talliesByHead = {};
+  private int[] talliesByNumber = {};
+
+  /** The first of the groups' candidates that has not been tallied or passed over. */
+  private int nextCandidate;
 
   /** At the offset of a key's first tally: its key as it was noted, and then its summary. */
   private long[] keys = {};
 
   // By match or key of a run.
   private final int[] positions = new int[MOST + 1];
+  private final int[] numbers = new int[MOST + 1];
   private final int[] tallies = new int[MOST + 1];
+  private final int[] talliesByKey = new int[MOST];
   private final int[] fieldsAt = new int[MOST + 1];
   private final long[] timesNs = new long[MOST + 1];
   private final long[] orders = new long[MOST];
@@ -59,14 +63,19 @@ final class KeySums {
 
   /** Picks the keys whose events may be sums, and adds the others that have several to a list. */
   void start(PassTerms pass, PassTimes times, IntList others) {
-    if (talliesByHead.length < matches.size) {
-      talliesByHead = new int[matches.hashes.length];
+    KeyGroups groups = window.groups;
+    if (talliesByNumber.length < groups.numberCount) {
+      talliesByNumber = new int[groups.heads.length];
     }
-    Arrays.fill(talliesByHead, 0, matches.size, 0);
+    nextCandidate = 0;
     addends.clear();
     families.clear();
-    for (int i = 0; i < window.groups.severalCount; i++) {
-      int head = window.groups.several[i];
+    for (int number = 0; number < groups.numberCount; number++) {
+      talliesByNumber[number] = 0;
+      if (groups.size(number) == 1) {
+        continue;
+      }
+      int head = groups.heads[number];
       int summary = window.summaries[head];
       FamilyTerms terms = pass.families[matches.entrances[head]];
       if (!mayBeSums(terms, summary, pass, times)) {
@@ -75,22 +84,22 @@ final class KeySums {
       } else if (terms.summed.size() == 0) {
         families.add(terms);
       }
-      terms.summed.add(head);
-      talliesByHead[head] = addends.start(Integer.bitCount(summary));
+      terms.summed.add(number);
+      talliesByNumber[number] = addends.start(Integer.bitCount(summary));
     }
     keys = keys.length >= addends.end() ? keys : new long[2 * addends.end()];
     families.forEach(terms -> noteKeys(terms.summed));
   }
 
-  private void noteKeys(IntList heads) {
-    for (int from = 0; from < heads.size(); from += MOST) {
-      int count = Math.min(MOST, heads.size() - from);
+  private void noteKeys(IntList summed) {
+    for (int from = 0; from < summed.size(); from += MOST) {
+      int count = Math.min(MOST, summed.size() - from);
       for (int i = 0; i < count; i++) {
-        positions[i] = heads.get(from + i);
+        positions[i] = window.groups.heads[summed.get(from + i)];
       }
       matches.fetchKeys(positions, count);
       for (int i = 0; i < count; i++) {
-        int first = talliesByHead[positions[i]];
+        int first = talliesByNumber[summed.get(from + i)];
         matches.noteKey(positions[i], keys, first);
         keys[first + MatchColumns.KEY_WORDS] = window.summaries[positions[i]];
       }
@@ -132,22 +141,36 @@ final class KeySums {
   }
 
   private int pick(int from, int to) {
-    int[] heads = window.groups.heads;
+    int[] candidates = window.groups.candidates;
+    int[] numberByCandidate = window.groups.numbers;
+    int start = firstCandidateFrom(from);
+    int end = firstCandidateFrom(to);
     int count = 0;
-    for (int position = from; position < to; position++) {
-      int first = talliesByHead[heads[position]];
-      positions[count] = position;
+    for (int i = start; i < end; i++) {
+      int first = talliesByNumber[numberByCandidate[i]];
+      positions[count] = candidates[i];
+      numbers[count] = numberByCandidate[i];
       tallies[count] = first;
       count += -first >>> 31;
     }
     return count;
   }
 
+  private int firstCandidateFrom(int position) {
+    KeyGroups groups = window.groups;
+    int next = nextCandidate;
+    while (next < groups.candidateCount && groups.candidates[next] < position) {
+      next++;
+    }
+    nextCandidate = next;
+    return next;
+  }
+
   /** Keys that share a hash lose their tallies. */
   private void compareKeys(int picked) {
     for (int i = 0; i < picked; i++) {
       if (!matches.hasKey(positions[i], keys, tallies[i])) {
-        talliesByHead[window.groups.heads[positions[i]]] = 0;
+        talliesByNumber[numbers[i]] = 0;
       }
     }
   }
@@ -183,14 +206,16 @@ final class KeySums {
       for (int from = 0; from < terms.summed.size(); from += MOST) {
         int count = 0;
         for (int i = from; i < Math.min(terms.summed.size(), from + MOST); i++) {
-          int head = terms.summed.get(i);
-          if (talliesByHead[head] == 0) {
+          int number = terms.summed.get(i);
+          int head = window.groups.heads[number];
+          if (talliesByNumber[number] == 0
+              || (terms.family.wide == 0 && terms.underBusyParent(-1, matches, head) != 0)) {
             others.add(head);
           } else {
+            talliesByKey[count] = talliesByNumber[number];
             positions[count++] = head;
           }
         }
-        count = terms.family.wide == 0 ? runs.withoutBusyParents(terms, positions, count) : count;
         runs.run.find(matches, positions, count);
         partByOrder(count);
         runs.take(terms, positions, count, group -> step(group, terms, pass, times));
@@ -206,7 +231,7 @@ final class KeySums {
   private void partByOrder(int count) {
     for (int key = 0; key < count; key++) {
       int summary = window.summaries[positions[key]];
-      long order = order(talliesByHead[positions[key]], Integer.bitCount(summary));
+      long order = order(talliesByKey[key], Integer.bitCount(summary));
       orders[key] = order << RuleFamily.MOST_SLOTS | summary;
       runs.run.setApart(key, (char) ((orders[key] * 0x9E37_79B9_7F4A_7C15L) >>> 48));
     }
@@ -235,7 +260,7 @@ final class KeySums {
       RowGroup group, FamilyTerms terms, PassTerms pass, PassTimes times) {
     long order = orders[group.keys[0]];
     for (int i = 0; i < group.before.count; i++) {
-      tallies[i] = talliesByHead[group.positions[i]];
+      tallies[i] = talliesByKey[group.keys[i]];
       if (orders[group.keys[i]] != order) {
         return null;
       }
@@ -263,6 +288,6 @@ final class KeySums {
   }
 
   long bytes() {
-    return (long) Integer.BYTES * talliesByHead.length + 2L * Long.BYTES * keys.length;
+    return (long) Integer.BYTES * talliesByNumber.length + 2L * Long.BYTES * keys.length;
   }
 }

@@ -36,7 +36,7 @@ final class LoneKeys {
     Entrance entrance = pass.entrances[matches.entrances[from]];
     FamilyTerms terms = pass.families[entrance.id];
     long members = pass.applying[entrance.id];
-    part(pickLone(from, to), times);
+    part(from, to, times);
     if (terms.family.wide == 0 || entrance.isWide()) {
       dueCount = runs.withoutBusyParents(terms, due, dueCount);
       otherCount = runs.withoutBusyParents(terms, others, otherCount);
@@ -53,28 +53,22 @@ final class LoneKeys {
     runs.left.clear();
   }
 
-  private int pickLone(int from, int to) {
+  /** Lists a run's lone matches. Whether one is lone, or due, cannot be predicted. */
+  private void part(int from, int to, PassTimes times) {
     int[] sizes = window.groups.sizes;
-    int count = 0;
-    for (int position = from; position < to; position++) {
-      others[count] = position;
-      count += ((sizes[position] ^ 1) - 1) >>> 31;
-    }
-    return count;
-  }
-
-  private void part(int count, PassTimes times) {
     int dueEnd = 0;
     int otherEnd = 0;
-    for (int i = 0; i < count; i++) {
-      int position = others[i];
-      if ((window.summaries[position] & MatchWindow.UNUSUAL) != 0) {
+    for (int position = from; position < to; position++) {
+      int isLone = ((sizes[position] ^ 1) - 1) >>> 31;
+      if ((window.summaries[position] & MatchWindow.UNUSUAL) != 0 && isLone == 1) {
         runs.left.add(position);
-      } else if (times.isDue(matches.timesNs[position])) {
-        due[dueEnd++] = position;
-      } else {
-        others[otherEnd++] = position;
+        continue;
       }
+      int isDue = times.isDue(matches.timesNs[position]) ? 1 : 0;
+      due[dueEnd] = position;
+      others[otherEnd] = position;
+      dueEnd += isLone & isDue;
+      otherEnd += isLone & ~isDue;
     }
     dueCount = dueEnd;
     otherCount = otherEnd;

@@ -89,7 +89,10 @@ final class MatchWindow {
     summaries = groups.summaries;
     order = sort.start(matches.size);
     for (int position = 0; isAnyOdd() && position < matches.size; position++) {
-      summaries[groups.heads[position]] |= isOdd(position) ? UNUSUAL : 0;
+      summaries[position] |= isOdd(position) ? UNUSUAL : 0;
+    }
+    for (int i = 0; isAnyOdd() && i < groups.candidateCount; i++) {
+      summaries[groups.heads[groups.numbers[i]]] |= isOdd(groups.candidates[i]) ? UNUSUAL : 0;
     }
   }
 
