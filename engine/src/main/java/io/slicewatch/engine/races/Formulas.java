@@ -70,6 +70,11 @@ final class Formulas {
         .orElse(null);
   }
 
+  /** Whether a guard has each of another's conditions, so that it holds only if that one does. */
+  static boolean implies(@Nullable Expr guard, @Nullable Expr other) {
+    return conjuncts(guard).toList().containsAll(conjuncts(other).toList());
+  }
+
   private static Stream<Expr> conjuncts(@Nullable Expr guard) {
     return guard instanceof Binary both && both.operator() == Operator.AND
         ? Stream.concat(conjuncts(both.left()), conjuncts(both.right()))
