@@ -24,6 +24,8 @@ public enum Profile {
   SHARED_SENDER,
   /** Every account is equally likely. */
   EVEN,
+  /** Every rule asks for prompt alerts. */
+  PROMPT,
   /** There is no running total. */
   NO_TOTAL,
   /** There is no running total, and captures and releases name only the hold. */

@@ -200,7 +200,9 @@ record Team(
       declare(IMPORTED, text);
       text.append(LONG_LIVED_RULES.replace("$", Workload.SUFFIX));
     }
-    return text.toString();
+    return workload.has(Profile.PROMPT)
+        ? text.toString().replaceAll("(?m)^rule .*\\{$", "$0 prompt")
+        : text.toString();
   }
 
   /** The names of the rules in that file. */

@@ -189,7 +189,7 @@ final class EmitterSession implements ClientListener.Connection, FrameIntake.Ref
 
   private boolean hasUnaskedAck() {
     return lane.isCommitted(unaskedOffset)
-        && periodNs == lane.periodNs()
+        && periodNs == lane.periodNs(sources.values())
         && nodes.equals(lane.nodes());
   }
 
@@ -308,8 +308,8 @@ final class EmitterSession implements ClientListener.Connection, FrameIntake.Ref
   private void reply(
       long stampNs, long nowNs, boolean awaited, Function<ClockReading, Reply> reply) {
     long receivedNs = nowNs - client.waitedNs();
-    if (periodNs != lane.periodNs()) {
-      periodNs = lane.periodNs();
+    if (periodNs != lane.periodNs(sources.values())) {
+      periodNs = lane.periodNs(sources.values());
       reply(new Reply.Cadence(periodNs));
     }
     if (!nodes.equals(lane.nodes())) {

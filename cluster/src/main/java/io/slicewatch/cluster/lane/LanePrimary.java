@@ -14,6 +14,7 @@ import io.slicewatch.cluster.runtime.ClientListener;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.cluster.services.NodeServices;
+import io.slicewatch.cluster.services.Programs;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.wire.ClockReading;
 import io.slicewatch.wire.DataFrame;
@@ -21,6 +22,7 @@ import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Reply;
 import io.slicewatch.wire.Request;
 import io.slicewatch.wire.WireException;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -51,6 +53,7 @@ final class LanePrimary implements ClientListener {
 
   private final Context context;
   private final ClusterClock clock;
+  private final Programs programs;
   private final int lane;
   private final int entryBytes;
   private final LaneState committed;
@@ -86,6 +89,7 @@ final class LanePrimary implements ClientListener {
   private final Context.Timer reporting;
   private Context.Timer ticking;
   private ClusterMap map;
+  private PromptTypes prompt;
   private List<String> nodes;
   private long advancedAtNs;
   private int ticksAhead = 1;
@@ -104,7 +108,9 @@ final class LanePrimary implements ClientListener {
       @Nullable Long resumeNs) {
     this.context = context;
     this.clock = services.clock();
+    this.programs = services.programs();
     this.map = map;
+    this.prompt = PromptTypes.of(programs.latest(map));
     this.nodes = Directory.endpoints(map);
     this.lane = lane;
     this.entryBytes = EntryFormat.fullBytes(services.memoryBytes());
@@ -125,7 +131,7 @@ final class LanePrimary implements ClientListener {
     majority = new MajorityContact(context, clock);
     watch =
         new SourceWatch(
-            context, services, draft.state(), gaps, majority, map.settings().crowd(), newLane);
+            context, services, draft.state(), gaps, majority, prompt, map.settings().crowd(), newLane);
     bridges = new Bridges(draft, gaps, () -> marks.newestTypes(this.map));
     StandIns standIns =
         new StandIns(draft, gaps, watch, bridges, clock, () -> marks.renames(this.map));
@@ -385,8 +391,11 @@ final class LanePrimary implements ClientListener {
     return home == lane ? null : moveTo(home, hello.handle());
   }
 
-  long periodNs() {
-    return watch.periodNs(map.sourceWaitNs());
+  /** How often a connection with these sources should send. */
+  long periodNs(Collection<Source> sources) {
+    return prompt.exist() && sources.stream().anyMatch(prompt::areSentBy)
+        ? PromptTypes.PERIOD_NS
+        : watch.periodNs(map.sourceWaitNs());
   }
 
   long floorNs(Source source) {
@@ -471,6 +480,8 @@ final class LanePrimary implements ClientListener {
       committed.forget(draft.state().trim(trimOffset));
     }
     map = newer;
+    prompt = PromptTypes.of(programs.latest(newer));
+    watch.follow(prompt);
     standbys.follow(newer);
     misfits.follow(newer);
     ruleFrontiers.follow(newer);
@@ -481,11 +492,11 @@ final class LanePrimary implements ClientListener {
 
   private void tick() {
     boolean empty = draft.state().openSources() == 0 && !draft.hasRecords();
-    majority.ask(map, lane);
+    majority.ask(map, lane, prompt.exist());
     postWatermark.ask(map);
     newSourceWait.ask(map);
     boolean asksNodes = majority.isAsking() || !postedTypes.all().isEmpty();
-    planTick(!empty ? 1 : asksNodes ? QUIET_TICKS : TICKS_WITHOUT_SOURCES);
+    planTick(!empty || prompt.exist() ? 1 : asksNodes ? QUIET_TICKS : TICKS_WITHOUT_SOURCES);
     earlyEntries.tick();
     rollback.tick(map);
     timeDoubts.log(map, lane);
@@ -495,7 +506,8 @@ final class LanePrimary implements ClientListener {
     admission.setCutOff(clock.nowNs() - majority.heardNs() > SourceWatch.OUTAGE_NS);
     admission.update(draft.state(), draft.writtenBytes(), clock.nowNs());
 
-    boolean stale = context.monotonicNs() - advancedAtNs > QUIET_TICKS * TICK_NS - TICK_NS / 2;
+    int quietTicks = prompt.exist() ? 1 : QUIET_TICKS;
+    boolean stale = context.monotonicNs() - advancedAtNs > quietTicks * TICK_NS - TICK_NS / 2;
     // Under a stream of posts one entry is nearly always in flight, and those move no frontier.
     long inFlight = draft.entriesInFlight();
     // Nor does one that is written while newcomers are awaited, as after each slow commit.

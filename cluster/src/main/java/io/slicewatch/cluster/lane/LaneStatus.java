@@ -206,7 +206,7 @@ public record LaneStatus(
     if (watch.isHeldBack(source)) {
       return State.HELD_BACK;
     }
-    return source.promiseNs + source.usualLagNs < frontier.commonNs()
+    return source.promiseNs + source.usualLagNs < watch.keptUpNs(source, frontier)
         ? State.OVERDUE
         : State.ON_TIME;
   }

@@ -39,7 +39,8 @@ final class MajorityContact {
     this.clock = clock;
   }
 
-  void ask(ClusterMap map, int lane) {
+  /** A lane with {@link PromptTypes} knocks at each call. */
+  void ask(ClusterMap map, int lane, boolean isPrompt) {
     List<Integer> others = new ArrayList<>(map.voters());
     int voters = others.size();
     others.removeAll(map.log(lane).open().holders());
@@ -50,7 +51,7 @@ final class MajorityContact {
     long nowNs = clock.nowNs();
     heardNsByVoter.keySet().retainAll(others);
     others.forEach(node -> heardNsByVoter.putIfAbsent(node, nowNs - SourceWatch.NEWCOMER_SLACK_NS));
-    if (nowNs - knockedNs >= KNOCK_NS) {
+    if (isPrompt || nowNs - knockedNs >= KNOCK_NS) {
       knockedNs = nowNs;
       if (map.lanes().size() >= MANY_LANES
           && others.size() > othersNeeded + 1

@@ -6,9 +6,11 @@ import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.cluster.services.Reconnections;
 import io.slicewatch.wire.Protocol;
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -63,6 +65,10 @@ final class SourceWatch {
   private long lastCommitNs;
   private long frozenUntilNs;
   private long lastSourceWaitNs;
+  private PromptTypes prompt;
+
+  /** The frontier of the types that are neither prompt nor overdue, if any are prompt. */
+  private long usualNs;
 
   SourceWatch(
       Context context,
@@ -70,8 +76,11 @@ final class SourceWatch {
       LaneState state,
       SourceGaps gaps,
       MajorityContact majority,
+      PromptTypes prompt,
       int crowd,
       boolean newLane) {
+    this.prompt = prompt;
+    this.usualNs = state.frontier().commonNs();
     this.crowd = crowd;
     this.context = context;
     this.reconnections = services.reconnections();
@@ -79,7 +88,7 @@ final class SourceWatch {
     this.gaps = gaps;
     this.clock = services.clock();
     this.majority = majority;
-    this.lastCommitNs = newLane ? clock.nowNs() : state.frontier().commonNs() + NEWCOMER_SLACK_NS;
+    this.lastCommitNs = newLane ? clock.nowNs() : state.frontier().commonNs() + slackNs();
     // However short the change of primary was, a source that was born in it must find the new one.
     this.frozenUntilNs = newLane ? 0 : clock.nowNs() + NEWCOMER_SLACK_NS;
     for (Source source : state.sources()) {
@@ -92,6 +101,25 @@ final class SourceWatch {
       source.promiseNs =
           Math.max(source.promiseNs, Math.max(source.impliedPromiseNs(), source.postedPromiseNs));
     }
+  }
+
+  void follow(PromptTypes newer) {
+    usualNs = prompt.exist() ? usualNs : state.frontier().commonNs();
+    prompt = newer;
+  }
+
+  private long slackNs() {
+    return prompt.exist() ? PromptTypes.PERIOD_NS : NEWCOMER_SLACK_NS;
+  }
+
+  /** Whether the common frontier runs ahead of a source that keeps up. */
+  private boolean isOutrun(Source source) {
+    return prompt.exist() && !prompt.areSentBy(source);
+  }
+
+  /** The frontier that a source has promised to reach, unless it is overdue. */
+  long keptUpNs(Source source, LaneFrontier frontier) {
+    return isOutrun(source) ? usualNs : frontier.commonNs();
   }
 
   void committed() {
@@ -212,7 +240,7 @@ final class SourceWatch {
     return source.heldBackUntilNs > lastCommitNs;
   }
 
-  /** How often sources should send. One is overdue when it is this much behind the slack. */
+  /** How often sources should send, unless they are prompt. One is overdue when it is this much behind the slack. */
   long periodNs(long sourceWaitNs) {
     boolean patient = sourceWaitNs >= 10 * CROWDED_PERIOD_NS;
     return patient && state.openSources() >= crowd ? CROWDED_PERIOD_NS : Protocol.PERIOD_NS;
@@ -252,23 +280,35 @@ final class SourceWatch {
     if (waitsForNewcomers()) {
       return before;
     }
-    long commonNs = Math.min(clock.confirmedNs() - NEWCOMER_SLACK_NS, majority.heardNs());
-    long overdueNs = Math.min(commonNs, horizonNs) - periodNs(sourceWaitNs);
+    long commonNs = Math.min(clock.confirmedNs() - slackNs(), majority.heardNs());
+    long outrunNs = Math.min(clock.confirmedNs() - NEWCOMER_SLACK_NS, commonNs);
+    long overdueNs = Math.min(outrunNs, horizonNs) - periodNs(sourceWaitNs);
     // Most sources share their list of types, which may be long.
     IdentityHashMap<List<String>, Long> overdue = new IdentityHashMap<>();
+    Set<List<String>> outrun = Collections.newSetFromMap(new IdentityHashMap<>());
+    outrun.add(prompt.others());
     for (Source source : state.sources()) {
       if (!source.holdsFrontier || !isStillAwaited(source, sourceWaitNs)) {
         continue;
       }
       // A source with its own times may be unable to promise more until it is let further ahead.
-      if (source.promiseNs >= before.commonNs()
-          && (source.promiseNs >= overdueNs || (isHeldBack(source) && !source.info.ownTimes()))) {
-        commonNs = Math.min(commonNs, source.promiseNs);
-      } else {
+      boolean keepsUp =
+          source.promiseNs >= keptUpNs(source, before)
+              && (source.promiseNs >= overdueNs || (isHeldBack(source) && !source.info.ownTimes()));
+      if (!keepsUp) {
         overdue.merge(source.awaitedTypes(), source.promiseNs, Math::min);
+      } else if (isOutrun(source)) {
+        outrunNs = Math.min(outrunNs, source.promiseNs);
+        outrun.add(source.awaitedTypes());
+      } else {
+        commonNs = Math.min(commonNs, source.promiseNs);
       }
     }
     commonNs = Math.max(commonNs, before.commonNs());
+    usualNs = Math.max(usualNs, outrunNs);
+    for (List<String> types : outrun) {
+      overdue.merge(types, outrunNs, Math::min);
+    }
     return new LaneFrontier(
         commonNs, lagging(overdue, before, commonNs), before.change(), before.markNs());
   }

@@ -8,6 +8,7 @@ import io.slicewatch.cluster.lane.LaneStatus;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.PastTypes;
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.map.Revision;
 import io.slicewatch.cluster.map.RuleEdit;
 import io.slicewatch.cluster.runtime.Actor;
@@ -196,6 +197,11 @@ public final class RuleDesk implements Actor {
     TeamBounds bounds = new TeamBounds(map.changes().getLast().ruleFiles(), merge);
     RuleMemory memory = new RuleMemory(map, before);
     RuleSet after = compile(map, merge, memory.mostCells());
+    if (map.level() < Release.THIRD_LEVEL
+        && after.rules().stream().anyMatch(rule -> rule.info().prompt())) {
+      throw new RuleFileMerge.BadRequest(
+          "nothing was changed: 'prompt' needs 'slicewatch upgrade finalize' first");
+    }
     String team = apply.request.author().team();
     SpellingClaims claims = new SpellingClaims(team, map, programs.latest(map), after);
     Job started =

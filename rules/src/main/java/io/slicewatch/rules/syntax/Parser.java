@@ -38,7 +38,7 @@ final class Parser {
   private static final Set<String> STATE_PARTS =
       Set.of("event", "rule", "state", "}", "on", "after");
   private static final Set<String> INFO =
-      Set.of("about", "owner", "severity", "runbook", "shadow", "show");
+      Set.of("about", "owner", "severity", "runbook", "shadow", "prompt", "show");
   private static final List<String> RULE_WORDS =
       List.of(
           "state",
@@ -50,6 +50,7 @@ final class Parser {
           "severity",
           "runbook",
           "shadow",
+          "prompt",
           "show");
   private static final List<String> TYPES = List.of("key", "text", "int", "decimal", "bool");
 
@@ -232,7 +233,7 @@ final class Parser {
         } while (tokens.accept(","));
       } else if (word.is("severity") && tokens.peek().kind() == Kind.NAME) {
         value = tokens.take();
-      } else if (!word.is("shadow")) {
+      } else if (!word.is("shadow") && !word.is("prompt")) {
         value = tokens.expect(Kind.STRING, "a string", "write " + word.text() + " \"...\"");
       }
       if (!word.is("show") && given.put(word.text(), value.text()) != null) {
@@ -246,7 +247,8 @@ final class Parser {
         given.getOrDefault("owner", ""),
         given.getOrDefault("severity", ""),
         given.getOrDefault("runbook", ""),
-        given.containsKey("shadow"));
+        given.containsKey("shadow"),
+        given.containsKey("prompt"));
   }
 
   private void body(Machine machine) {
