@@ -165,3 +165,9 @@ Setting the host's wall clock changes nothing once the cluster has answered. Bef
 jump ahead is taken for a suspension.
 
 Just after a suspension, the emitter may take a good time or tag for one that is over 1 s ahead, and drop its event. The next events then lack its lift, so the cluster makes a `clock` gap for them.
+
+## Why Python is not within 5 µs
+
+On a busy machine `emit` took 7.8 to 11.4 µs in Python 3.11 and 4.3 to 6.1 in Node 20, and with a tag 17 and 5.8 to 8.3. Python's calls, timed alone there, were: `fstat` 1.3 µs, `write` 1.0, `getpid` 0.3, the clocks 0.3,
+the line 0.4, and JSON 2.7, or 1.4 by hand. That is 4.8 µs at best before any line of the client runs. The `fstat` is what keeps an event out of a deleted log, or out of a descriptor that a daemon has reused.
+So 5 µs needs a spool in shared memory or a compiled module. Neither was built, and the clients were left as they are.

@@ -19,6 +19,7 @@ A default is the choice that cannot give a wrong verdict, lose data or hide a fa
 | The disk may be an old copy | `node vouch --restored` | A needless gap |
 | Times are in this zone | `--zone` | They shift by hours |
 | Nobody need hear of this rule yet | `shadow` | Its violations reach nobody |
+| Half a second matters to this rule | [`prompt`](prompt-rules.md) | Its types' sources send up to five times as often, and new ones have 100 ms to be heard |
 | The application acts only once the cluster has answered | `actsOnceAccepted()` | A lost host gives false violations |
 | The node shares its machine | `--cores`, `--memory` | Some of the machine lies idle |
 

@@ -3,7 +3,6 @@ package io.slicewatch.simulator;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.cluster.control.OperatorReply;
 import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.lane.LaneStatus;
@@ -17,7 +16,6 @@ import io.slicewatch.simulator.cluster.SimulatedSubscriber;
 import io.slicewatch.simulator.world.EmitterHost;
 import io.slicewatch.simulator.world.SimulatedWorld;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -87,13 +85,10 @@ class PromptRulesTest {
   void itIsRefusedWhileOlderNodesMayRun() {
     SimulatedWorld older = new SimulatedWorld(2);
     SimulatedCluster atLevelTwo =
-        new SimulatedCluster(older, Shape.PLAIN, Map.of("all", PLAIN), List.of(), 2);
-    List<OperatorReply> replies = new ArrayList<>();
+        new SimulatedCluster(older, Shape.PLAIN, Map.of("all", PLAIN), 0, 2);
+    older.runFor(Duration.ofSeconds(8));
 
-    new Operator(atLevelTwo).request(applying(RULES), replies::add);
-    older.runFor(Duration.ofSeconds(5));
-
-    assertThat(replies).singleElement().asString().contains("'prompt' needs");
+    assertThat(new Operator(atLevelTwo).await(applying(RULES))).get().asString().contains("'prompt' needs");
     older.shutDown();
   }
 

@@ -73,8 +73,10 @@ public final class Scout implements Inbox.Latecomers, AutoCloseable {
    * @param overdue the event types with an earlier frontier than that
    */
   public boolean advance(Inbox inbox, long commonNs, Map<String, Long> overdue) {
+    // Beside a prompt rule, one that is level stays over half of the patience behind.
+    long levelNs = commonNs - patienceNs / 4 * 3;
     for (ScoutGroup scoutGroup : List.copyOf(scoutGroups)) {
-      if (scoutGroup.leave(rule -> engine.cutNs(rule) >= commonNs - patienceNs / 2)) {
+      if (scoutGroup.leave(rule -> engine.cutNs(rule) >= levelNs)) {
         end(scoutGroup);
       } else if (scoutGroup.isWornOut()) {
         end(scoutGroup);
