@@ -35,6 +35,7 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [doubt-and-levels](doubt-and-levels.md): Changing verdicts while twins run two releases
 - [ordering](ordering.md): Putting a shard's input in order
 - [clock-bounds-after-a-stall](clock-bounds-after-a-stall.md): Clock bounds after a stall
+- [prompt-rules](prompt-rules.md): A rule that asks for prompt alerts
 
 ## Lanes and logs
 
@@ -75,6 +76,7 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [cold-rows](cold-rows.md): Cold rows go to disk by the page
 - [frozen-index](frozen-index.md): Index entries follow their rows to disk
 - [shared-rows](shared-rows.md): Rules that share a row, which the sieve has replaced
+- [cliffs](cliffs.md): The cliffs that had small fixes
 
 ## The sieve
 
@@ -180,3 +182,4 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [promise-numbers](promise-numbers.md): The promises, by number
 - [second-reading-0.4.0](second-reading-0.4.0.md): A second reading of the tests that changed for 0.4.0: feeds and edits
 - [promises-checked-for-0.4.0](promises-checked-for-0.4.0.md): The promises under faults, before 0.4.0
+- [one-harness](one-harness.md): One harness for tests, and a shorter CI

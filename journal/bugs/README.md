@@ -101,7 +101,7 @@ read only by its author.
 | [V13](V13-timers-forget-clock-error.md) | fixed | timers forgot the error of cluster time |
 | [V14](V14-rules-that-read-dates.md) | partly fixed | rules that read dates |
 | [V15](V15-timely-event-taken-for-future.md) | fixed | a waking node or emitter took a timely event for one from the future |
-| [V16](V16-suspension-without-agent.md) | partly fixed | bounds that missed a stop of the clock |
+| [V16](V16-suspension-without-agent.md) | fixed | bounds that missed a stop of the clock |
 | [V17](V17-needless-withdrawals.md) | fixed | true violations were withdrawn after a suspension, or a fault of the cluster |
 | [V18](V18-a-dropped-event-that-fails.md) | fixed | a failing event that was itself dropped or late was not even a suspect |
 | [V19](V19-stale-promise-reopens.md) | fixed | a stale promise reopened a source that had closed |
@@ -697,4 +697,4 @@ read only by its author.
 | [N5600](N5600-short-pause-withdraws-later.md) | fixed | a short pause of a node withdraws true violations up to 15 s later |
 | [N5601](N5601-message-just-after-an-adjustment.md) | open | just after an adjustment, a violation has the old message or none |
 | [N5602](N5602-withdrawn-just-before-a-gap.md) | open | a true violation just before a `delayed` gap is withdrawn |
-| [N5650](N5650-delete-without-its-old-row.md) | open | a delete without its old row has null or 0 in the other columns |
+| [N5650](N5650-delete-without-its-old-row.md) | fixed | a delete without its old row has null or 0 in the other columns |
