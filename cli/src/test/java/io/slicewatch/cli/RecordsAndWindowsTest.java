@@ -116,7 +116,8 @@ class RecordsAndWindowsTest {
 
   private JsonNode post(int sequence, String lines) {
     Described.Reply reply =
-        api.post("/v1/events?source=books&on_arrival=true&incarnation=1&sequence=" + sequence, lines);
+        api.post(
+            "/v1/events?source=books&on_arrival=true&incarnation=1&sequence=" + sequence, lines);
     assertThat(reply.status()).as(reply.body()).isEqualTo(200);
     return reply.json();
   }

@@ -88,7 +88,10 @@ class PromptRulesTest {
         new SimulatedCluster(older, Shape.PLAIN, Map.of("all", PLAIN), 0, 2);
     older.runFor(Duration.ofSeconds(8));
 
-    assertThat(new Operator(atLevelTwo).await(applying(RULES))).get().asString().contains("'prompt' needs");
+    assertThat(new Operator(atLevelTwo).await(applying(RULES)))
+        .get()
+        .asString()
+        .contains("'prompt' needs");
     older.shutDown();
   }
 

@@ -131,7 +131,14 @@ final class LanePrimary implements ClientListener {
     majority = new MajorityContact(context, clock);
     watch =
         new SourceWatch(
-            context, services, draft.state(), gaps, majority, prompt, map.settings().crowd(), newLane);
+            context,
+            services,
+            draft.state(),
+            gaps,
+            majority,
+            prompt,
+            map.settings().crowd(),
+            newLane);
     bridges = new Bridges(draft, gaps, () -> marks.newestTypes(this.map));
     StandIns standIns =
         new StandIns(draft, gaps, watch, bridges, clock, () -> marks.renames(this.map));

@@ -240,7 +240,10 @@ final class SourceWatch {
     return source.heldBackUntilNs > lastCommitNs;
   }
 
-  /** How often sources should send, unless they are prompt. One is overdue when it is this much behind the slack. */
+  /**
+   * How often sources should send, unless they are prompt. One is overdue when it is this much
+   * behind the slack.
+   */
   long periodNs(long sourceWaitNs) {
     boolean patient = sourceWaitNs >= 10 * CROWDED_PERIOD_NS;
     return patient && state.openSources() >= crowd ? CROWDED_PERIOD_NS : Protocol.PERIOD_NS;

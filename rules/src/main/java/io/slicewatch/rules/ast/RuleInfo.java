@@ -2,7 +2,8 @@ package io.slicewatch.rules.ast;
 
 // `shadow` lets a rule be tried on real traffic without paging anyone. It is off because its
 // violations then reach nobody. Use it until a new rule has proved right. See journal/switches.md.
-// `prompt` halves the wait for a rule's alerts. It is off because its types' sources then send up to
+// `prompt` halves the wait for a rule's alerts. It is off because its types' sources then send up
+// to
 // five times as many frames. Use it where half a second matters. See journal/prompt-rules.md.
 /**
  * What a rule says about itself. None of it changes a verdict or the rule's version. A text that
