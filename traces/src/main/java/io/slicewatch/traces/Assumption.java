@@ -39,7 +39,10 @@ public enum Assumption {
   PRIMARY_KEYS("each table has a primary key"),
 
   /** Unless its producer chooses, Kafka may put a record with no key in any partition. */
-  SAME_PARTITION("a record that is written again goes to the same partition");
+  SAME_PARTITION("a record that is written again goes to the same partition"),
+
+  /** A record with no time of its own gets a new one when it is written again. */
+  RECENT_REPEATS("a record with no time is written again only within --id-window or --max-delay");
 
   private final String meaning;
 
@@ -47,7 +50,7 @@ public enum Assumption {
     this.meaning = meaning;
   }
 
-  String meaning() {
+  public String meaning() {
     return meaning;
   }
 

@@ -6,6 +6,7 @@ import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.DecimalNode;
+import tools.jackson.databind.node.IntNode;
 
 /**
  * What a change's schema says of one column. It gives values that are equal in the database one
@@ -20,6 +21,8 @@ public enum ColumnType {
   PADDED,
   /** A date, with or without a time of day. */
   DATE,
+  /** MySQL's {@code year}, whose 0000 Debezium sends as 1900, which it cannot otherwise hold. */
+  YEAR,
   /** A type whose strings mean what they say. */
   TEXT,
   /** A type with any other name, which may be that of a domain over any of these. */
@@ -67,6 +70,8 @@ public enum ColumnType {
       return UNSTATED;
     } else if (DATES.contains(name)) {
       return DATE;
+    } else if (name.equals("YEAR") && !form.isEmpty()) {
+      return YEAR;
     } else if (!form.isEmpty() || TEXTS.matcher(name).matches()) {
       return TEXT;
     } else if (PADDED_TEXTS.contains(name)) {
@@ -84,6 +89,8 @@ public enum ColumnType {
   JsonNode read(JsonNode value, RowChange change, Set<Assumption> assumed) {
     if (isAmbiguous(value, change, assumed)) {
       return UnknownValue.node();
+    } else if (this == YEAR && value.asInt(0) == 1900) {
+      return IntNode.valueOf(0);
     } else if (this == NUMBER && value.isString()) {
       return number(value.asString());
     } else if (this == UNSTATED
@@ -99,13 +106,11 @@ public enum ColumnType {
   private boolean isAmbiguous(JsonNode value, RowChange change, Set<Assumption> assumed) {
     String text = value.asString("");
     boolean mayBeZeroDate =
-        change.isOfBinlog()
-            && !assumed.contains(Assumption.NO_ZERO_DATES)
-            && (value.isNull() || EPOCH.matcher(text).matches());
+        change.mayHaveZeroDates(assumed) && (value.isNull() || EPOCH.matcher(text).matches());
     boolean mayBePadded =
         text.endsWith(" ") && change.sendsPadding() && !assumed.contains(Assumption.NO_PADDING);
     return switch (this) {
-      case NUMBER, PADDED, TEXT -> false;
+      case NUMBER, PADDED, YEAR, TEXT -> false;
       // The connector sends null for NaN.
       case BINARY_DECIMAL -> value.isNull() && change.isOfPostgres();
       case DATE -> mayBeZeroDate;

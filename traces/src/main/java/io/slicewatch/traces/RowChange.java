@@ -147,9 +147,8 @@ public final class RowChange {
   public ObjectNode toEvent(Set<Assumption> assumed, JsonNode recordKey) {
     JsonNode key = recordKey.has("schema") ? recordKey.path("payload") : recordKey;
     ObjectNode event = envelope.objectNode().setAll(envelope);
-    String table = source.path(source.has("collection") ? "collection" : "table").asString("");
     event
-        .put("event", (operation.equals("m") ? "" : table) + suffix())
+        .put("event", (operation.equals("m") ? "" : table()) + suffix())
         .put("time", time().toString());
     for (String side : List.of("before", "after")) {
       if (envelope.get(side) instanceof ObjectNode row) {
@@ -168,6 +167,10 @@ public final class RowChange {
    */
   public boolean mayLackOldRow(Set<Assumption> assumed) {
     return operation.equals("d") && isOfPostgres() && !assumed.contains(Assumption.FULL_IDENTITY);
+  }
+
+  public String table() {
+    return source.path(source.has("collection") ? "collection" : "table").asString("");
   }
 
   boolean hasSchema() {
@@ -189,7 +192,8 @@ public final class RowChange {
               && !isPlaceholder(old);
       JsonNode sent = !isPlaceholder(value) ? value : hasOld ? old : UnknownValue.node();
       boolean mayBeMadeUp =
-          mayLackOldRow(assumed) && columns.mayBeMadeUp(column, value, key.has(column));
+          (mayLackOldRow(assumed) && columns.mayBeMadeUp(column, value, key.has(column)))
+              || (mayHaveZeroDates(assumed) && columns.isDefaultDate(column, value));
       known.set(
           column,
           mayBeMadeUp ? UnknownValue.node() : columns.typeOf(column).read(sent, this, assumed));
@@ -242,6 +246,10 @@ public final class RowChange {
 
   boolean sendsPadding() {
     return OF_PADDING.contains(database());
+  }
+
+  boolean mayHaveZeroDates(Set<Assumption> assumed) {
+    return isOfBinlog() && !assumed.contains(Assumption.NO_ZERO_DATES);
   }
 
   boolean isOfBinlog() {

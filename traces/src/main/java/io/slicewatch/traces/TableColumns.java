@@ -18,6 +18,8 @@ public final class TableColumns {
   /** The columns that are known to have no default, or one that is their type's zero. */
   private final Set<String> withoutDefault = new HashSet<>();
 
+  private final Map<String, String> defaultDates = new HashMap<>();
+
   /** Reads the schema that Kafka Connect writes beside a change in JSON. */
   static TableColumns in(JsonNode schema) {
     TableColumns columns = new TableColumns();
@@ -41,6 +43,8 @@ public final class TableColumns {
     types.put(name, type);
     if (isZero(defaultValue)) {
       withoutDefault.add(name);
+    } else if (type == ColumnType.DATE) {
+      defaultDates.put(name, defaultValue.asString(""));
     }
   }
 
@@ -63,6 +67,11 @@ public final class TableColumns {
    */
   boolean mayBeMadeUp(String column, JsonNode value, boolean isInKey) {
     return isZero(value) || value.isObject() || !(isInKey || withoutDefault.contains(column));
+  }
+
+  /** Debezium sends a zero date as its column's default, if that cannot be NULL. */
+  boolean isDefaultDate(String column, JsonNode value) {
+    return value.asString("").equals(defaultDates.get(column));
   }
 
   private static boolean isZero(JsonNode value) {

@@ -284,6 +284,19 @@ class RowChangeTest {
     assertThat(valueOf("postgresql", column, sent)).isEqualTo(sent);
   }
 
+  @Test
+  void soIsADatesDefaultAndAYearOfZeroIsZero() {
+    String date = "'default':18262,'parameters':{'" + ColumnType.SQL_NAME + "':'DATE'}";
+    String year = "'name':'io.debezium.time.Year','parameters':{'" + ColumnType.SQL_NAME + "':'YEAR'}";
+
+    assertThat(valueOf("mysql", date, "18262")).isEqualTo("['@unknown']");
+    assertThat(valueOf("mysql", date, "18263")).isEqualTo("18263");
+    assertThat(valueOf("mysql", date, "18262", Assumption.NO_ZERO_DATES)).isEqualTo("18262");
+    assertThat(valueOf("postgresql", date, "18262")).isEqualTo("18262");
+    assertThat(valueOf("mysql", year, "1900")).isEqualTo("0");
+    assertThat(valueOf("mysql", year, "1901")).isEqualTo("1901");
+  }
+
   /** The escape in a name sends a line to the general reader of JSON. */
   @ParameterizedTest
   @CsvSource({"row.v,x", "after.v,x", "row.v.inner,x", "row.v,x\\t"})

@@ -6,6 +6,7 @@ import io.slicewatch.feeds.Nodes;
 import io.slicewatch.feeds.RareWarning;
 import io.slicewatch.feeds.Relay;
 import io.slicewatch.traces.Events;
+import io.slicewatch.traces.Assumption;
 import io.slicewatch.traces.RowChange;
 import io.slicewatch.traces.relay.RelayBatch;
 import io.slicewatch.traces.relay.RelayedLog;
@@ -198,6 +199,14 @@ final class Partition {
     RowChange change = content.change();
     if (change != null) {
       reading.reader.requireAssumptions(change);
+      reading.reader.requireOwnTopic(change, record.topic());
+    }
+    if (content.repetition() == RecordReader.Repetition.UNDATED) {
+      throw new KafkaProblem(
+          "%s has no time, and so may repeat one from before --id-window. Give records their times, or state with --assume %s that %s"
+              .formatted(
+                  nameOf(record), Assumption.RECENT_REPEATS, Assumption.RECENT_REPEATS.meaning()),
+          true);
     }
     return content;
   }

@@ -131,7 +131,10 @@ final class PartitionIds {
       events.forEach(this::doubt);
       return Repetition.ELSEWHERE;
     } else if (seen == Repeats.Seen.NO && !repeats.mayHaveForgotten(original)) {
-      return Repetition.NONE;
+      boolean isUndated = ownNs == Long.MAX_VALUE && repeats.forgotten().timeNs() > 0;
+      return isUndated && !layout.assumed().contains(Assumption.RECENT_REPEATS)
+          ? Repetition.UNDATED
+          : Repetition.NONE;
     }
     events.forEach(this::doubt);
     return seen == Repeats.Seen.NO ? Repetition.BEYOND_WINDOW : Repetition.PERHAPS;

@@ -43,14 +43,16 @@ final class RecordReader {
     }
   }
 
-  /** What the search for a record's ID has found. Of the last three, only a gap is left. */
+  /** What the search for a record's ID has found. From PERHAPS on, a record must not count. */
   enum Repetition {
     NONE,
     NO_ID,
     REPEAT,
     PERHAPS,
     BEYOND_WINDOW,
-    ELSEWHERE
+    ELSEWHERE,
+    /** It has no time that could tell it from a repeat of a record that has been forgotten. */
+    UNDATED
   }
 
   /** The bytes of a number and of a UUID, as keys. */
@@ -86,6 +88,20 @@ final class RecordReader {
         .ifPresent(refusal -> {
           throw new KafkaProblem(refusal, true);
         });
+  }
+
+  /** Does the same if a change is of a partition, whose name would hide it from the rules. */
+  void requireOwnTopic(RowChange change, String topic) {
+    String named = topic.substring(topic.lastIndexOf('.') + 1);
+    if (layout.eventColumn().equals("event") && change.table().startsWith(named + "_")) {
+      throw new KafkaProblem(
+          ("%s has changes of the table %s, which rules about %s would ignore. If that is a"
+                  + " partition, set publish_via_partition_root on the connector's publication, or"
+                  + " give --event-column @topic. If it is a type of its own, give --event-column"
+                  + " source.table")
+              .formatted(topic, change.table(), named),
+          true);
+    }
   }
 
   /** How many questions about a topic's schemas the registry has answered. */

@@ -52,6 +52,16 @@ final class OtlpIds {
         null);
   }
 
+  /** Whether a log's span and time are so exact that another request would hardly share them. */
+  static boolean isPinnedDown(String context, long ownTimeNs) {
+    return !context.isBlank() && ownTimeNs % 1_000_000 != 0;
+  }
+
+  /** Gives an ID that is in doubt beside another of this place, whatever their attributes. */
+  static Repeats.Id lookingLike(Repeats.Id id, String place) {
+    return new Repeats.Id(id.hash(), id.detail(), Repeats.Id.of(place).hash());
+  }
+
   /** A hash that does not depend on the order of members. */
   static long hashOf(JsonNode value) {
     return value.isObject()

@@ -7,10 +7,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.feeds.kafka.RecordReader.Repetition;
+import io.slicewatch.traces.Assumption;
 import io.slicewatch.traces.TraceOptions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -51,13 +53,24 @@ class PartitionIdsTest {
   }
 
   @Test
-  void recordsWithoutTimesCountWhileTheWindowSpansTheDelay() {
+  void recordsWithoutTimesCountWhileTheWindowSpansTheDelayIfRepeatsAreRecent() {
+    reader = reader(false, null, Assumption.RECENT_REPEATS);
+    ids = newIds();
     for (int n = 0; n < 20; n++) {
       nowMs += 500;
       assertThat(read("{'id':" + n + "}").repetition()).isEqualTo(NONE);
     }
 
     assertThat(write(20, 30, n -> "{'id':" + n + "}")).startsWith(NONE).endsWith(BEYOND_WINDOW);
+  }
+
+  @Test
+  void otherwiseTheyCountOnlyUntilAnIdIsForgotten() {
+    for (int n = 0; n < 20; n++) {
+      nowMs += 500;
+      assertThat(read("{'id':" + n % 10 + "}").repetition())
+          .isEqualTo(n <= 5 ? NONE : Repetition.UNDATED);
+    }
   }
 
   @Test
@@ -162,11 +175,11 @@ class PartitionIdsTest {
     return reader.newIds(2_000_000_000, () -> nowMs * 1_000_000);
   }
 
-  private static RecordReader reader(boolean isDebezium, @Nullable String eventsIn) {
+  private static RecordReader reader(boolean isDebezium, @Nullable String eventsIn, Assumption... assumed) {
     return new RecordReader(
         new TopicFormat(List.of(), isDebezium, false, isDebezium ? null : "id", 5, false),
         new TraceOptions(
-            "event", "time", null, null, null, null, null, false, null, eventsIn, null, null),
+            "event", "time", null, null, null, null, null, false, null, eventsIn, null, Set.of(assumed)),
         null);
   }
 }

@@ -72,6 +72,19 @@ class PartitionTest implements Nodes {
   }
 
   @Test
+  void soDoesAChangeOfWhatMayBeAPartitionOfItsTopicsTable() throws InterruptedException {
+    Partition partition = open(false, 0, changeReader(false, Set.of()));
+    String ofTable = change("postgresql", 0).replace("\"ts_ms", "\"table\":\"%s\",\"ts_ms");
+    relay(partition, new byte[0], ofTable.formatted("pay"));
+    relay(partition, new byte[1], ofTable.formatted("payouts"));
+
+    assertThatThrownBy(() -> relay(partition, new byte[2], ofTable.formatted("pay_2027")))
+        .isInstanceOfSatisfying(KafkaProblem.class, it -> assertThat(it.isBadSetting()).isTrue())
+        .hasMessageContaining("publish_via_partition_root");
+    assertThat(partition.fetchedUntil().offset()).isEqualTo(2);
+  }
+
+  @Test
   void aChangeWithNoKeyIsAGapIfItsRepeatMayBeInAnotherPartition() throws InterruptedException {
     for (int count = 1; count <= 2; count++) {
       partitions = count;

@@ -105,6 +105,18 @@ class RepeatedRecordsTest implements Nodes {
     assertThat(relayed).containsExactly("event", "gap", "gap");
   }
 
+  @Test
+  void soIsOneWithAnothersSpanAndExactTimeThoughItsAttributesDiffer() throws Exception {
+    String inSpan = LOG + ",'traceId':'%s','spanId':'%s'".formatted(TRACE, SPAN_ID);
+    for (String members : List.of(inSpan, inSpan.replace("'5'", "'7000000'"))) {
+      send(log("a", members, "order=1", "gateway=a"));
+      send(log("a", members, "order=1", "gateway=a"));
+      send(log("a", members, "order=1", "gateway=b"));
+    }
+
+    assertThat(relayed).containsExactly("event", "gap", "event", "event");
+  }
+
   /** It may have been read twice, or written twice within one tick of a coarse clock. */
   @Test
   void soIsOneThatWasObservedAtAnotherTime() throws Exception {
