@@ -54,7 +54,8 @@ final class OtlpIds {
 
   /** Whether a log's span and time are so exact that another request would hardly share them. */
   static boolean isPinnedDown(String context, long ownTimeNs) {
-    return !context.isBlank() && ownTimeNs % 1_000_000 != 0;
+    boolean hasSpan = context.chars().skip(context.indexOf(' ') + 1).anyMatch(digit -> digit != '0');
+    return hasSpan && ownTimeNs % 1_000_000 != 0;
   }
 
   /** Gives an ID that is in doubt beside another of this place, whatever their attributes. */
