@@ -6,6 +6,7 @@ import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.traces.Repeats;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -17,6 +18,8 @@ import tools.jackson.databind.node.ObjectNode;
  * <p>Lanes compare these hashes. A change of them needs a new {@code RelayBatch.Ids.VERSION}.
  */
 final class OtlpIds {
+  private static final Pattern HAS_SPAN = Pattern.compile("\\w+ 0*[1-9a-f]\\w*");
+
   private OtlpIds() {}
 
   /** Of a record with an identity. One with that identity and another type or time is in doubt. */
@@ -54,7 +57,7 @@ final class OtlpIds {
 
   /** Whether a log's span and time are so exact that another request would hardly share them. */
   static boolean isPinnedDown(String context, long ownTimeNs) {
-    boolean hasSpan = context.chars().skip(context.indexOf(' ') + 1).anyMatch(digit -> digit != '0');
+    boolean hasSpan = HAS_SPAN.matcher(context).matches();
     return hasSpan && ownTimeNs % 1_000_000 != 0;
   }
 
