@@ -114,7 +114,6 @@ final class LanePrimary implements ClientListener {
     this.nodes = Directory.endpoints(map);
     this.lane = lane;
     this.entryBytes = EntryFormat.fullBytes(services.memoryBytes());
-
     this.committed = committed;
     this.reportedEvents = committed.accepted();
     boolean newLane = log.committedEnd() == 0;
@@ -148,7 +147,6 @@ final class LanePrimary implements ClientListener {
     newSourceWait = new NewSourceWait(context, services, draft, watch, map, newLane);
     rollback = new Rollback(services, draft, gaps);
     timeDoubts = new TimeDoubts(services, draft, gaps, newLane);
-
     postedTypes = new PostedTypes(clock, draft);
     senderDelays =
         new SenderDelays(clock, draft, postedTypes, () -> services.programs().latest(this.map));
@@ -174,7 +172,6 @@ final class LanePrimary implements ClientListener {
     overtaking = new OvertakingCheck(context, services.programs(), draft, lane);
     shedder = new Shedder(draft.state(), clock);
     standbys = new StandbyRoll(context, map, lane, log);
-
     feed =
         new Feed(
             context,
