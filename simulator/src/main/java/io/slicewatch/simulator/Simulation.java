@@ -2,8 +2,10 @@ package io.slicewatch.simulator;
 
 import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.map.Release;
+import io.slicewatch.cluster.map.Settings;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.verdicts.Retention;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
@@ -66,6 +68,14 @@ public final class Simulation {
   /** An overload takes many events, so few runs have one, unless there are few other faults. */
   private static final int OVERLOAD_ONE_IN = 40;
 
+  /** After a restore most failures may be suspects, so few runs have one. */
+  private static final int RESTORE_ONE_IN = 6;
+
+  private static final Duration LONG_RETENTION = Duration.ofMinutes(20);
+
+  /** Twice as long as a fault can keep the subscriber from the verdict log. */
+  private static final Duration SHORT_RETENTION = Duration.ofSeconds(12);
+
   /** Below the third level, each of these may take the only copy of a kept event. */
   private static final Set<Fault> DISK_LOSSES =
       Set.of(Fault.OLD_DISK, Fault.EMPTY_DISK, Fault.FLIPPED_BITS, Fault.NODE_LOSS);
@@ -75,7 +85,8 @@ public final class Simulation {
   private final RandomGenerator random;
   private final Consumer<String> history;
   private final boolean overloads;
-  private final boolean isUpgraded;
+  private final boolean restores;
+  private final SeedFeatures features;
   private final List<Tenant> tenants;
   private final SimulatedCluster cluster;
   private final SimulatedSubscriber subscriber;
@@ -89,6 +100,10 @@ public final class Simulation {
   private Duration greatestLag = Duration.ZERO;
   private @Nullable List<FaultStep> savedSteps;
   private long fingerprint;
+
+  /** Whether a restore will undo what happens now, so that no invariant may remember it. */
+  private boolean isDoomed;
+
   private OracleTally tally = OracleTally.NONE;
 
   /**
@@ -101,10 +116,11 @@ public final class Simulation {
     this.history =
         line ->
             history.accept(String.format(Locale.ROOT, "%8.3f %s", world.elapsedNs() / 1e9, line));
-    SeedFeatures features = SeedFeatures.of(recipe.seed());
+    this.features = SeedFeatures.of(recipe.seed());
     Set<Fault> faults = features.among(recipe.faults());
     int overloadOneIn = Math.min(OVERLOAD_ONE_IN, faults.size());
     this.overloads = faults.contains(Fault.OVERLOAD) && random.nextInt(overloadOneIn) == 0;
+    this.restores = faults.contains(Fault.RESTORE) && random.nextInt(RESTORE_ONE_IN) == 0;
     this.tenants =
         Stream.of(Tenant.Fate.values())
             .map(fate -> new Tenant(fate, world.newRandom(), !overloads, features.language()))
@@ -112,8 +128,7 @@ public final class Simulation {
     Shape shape =
         Shape.random(random, recipe.nodes()).crowdedIf(recipe.isCrowded() || features.isCrowded());
     int zones = features.hasZones() && shape.machines() == shape.nodes() ? 3 : 0;
-    this.isUpgraded = features.isUpgraded();
-    int level = isUpgraded ? Release.lowestLevel() : Release.highestLevel();
+    int level = features.isUpgraded() ? Release.lowestLevel() : Release.highestLevel();
     this.cluster = new SimulatedCluster(world, shape, Nemesis.ruleFiles(tenants), zones, level);
     this.subscriber = new SimulatedSubscriber(cluster);
     this.operator = new Operator(cluster);
@@ -126,11 +141,19 @@ public final class Simulation {
     this.recovery = new RecoveryCheck(cluster, operator);
     Stream.<Network.Observer>of(
             new SyncedOnTwoDisks(cluster, nemesis::hasBadDisk),
-            new DecisionsStand(),
+            unlessDoomed(new DecisionsStand()),
             new TrimmedBelowCheckpoints(cluster),
-            sameVerdicts,
+            unlessDoomed(sameVerdicts),
             this::fingerprint)
         .forEach(world.network()::addObserver);
+  }
+
+  private Network.Observer unlessDoomed(Network.Observer observer) {
+    return (from, to, message) -> {
+      if (!isDoomed) {
+        observer.sent(from, to, message);
+      }
+    };
   }
 
   /** Makes a run with the faults of a saved one. */
@@ -190,14 +213,24 @@ public final class Simulation {
     history.accept(cluster.shape().toString());
     Invariant.PROGRESS.require(
         world.runUntil(cluster::isReady, READY_WITHIN), () -> "not ready: " + cluster.map().logs());
+    if (features.hasPast()) {
+      operator.await(OperatorRequest.SetValue.of(Settings.NO_PAST, null));
+    }
+    if (features.keepsLittle()) {
+      String ageNs = Long.toString(SHORT_RETENTION.toNanos());
+      operator.await(OperatorRequest.SetValue.of(Retention.AGE_KEY, ageNs));
+    }
     if (backtests != null) {
-      backtests.startKeeping();
+      backtests.startKeeping(features.keepsLittle() ? SHORT_RETENTION : LONG_RETENTION);
     }
     tenants.forEach(tenant -> tenant.start(cluster, nemesis.habits()));
     if (overloads) {
       greatestLag = new Overload(world, tenants, subscriber, limits, history).run();
     }
     world.runFor(Duration.ofMillis(random.nextInt(2_000)));
+    if (restores) {
+      restore();
+    }
     if (cluster.map().level() < Release.highestLevel()) {
       world.schedule(random.nextLong(UPGRADE_WITHIN.toNanos()), this::finalizeUpgrade);
     }
@@ -209,6 +242,20 @@ public final class Simulation {
     world.runFor(Duration.ofSeconds(random.nextInt(8) == 0 ? 45 : random.nextInt(5, 20)));
     history.accept("the faults stop");
     nemesis.stop();
+  }
+
+  /** The other faults then strike while the cluster recovers from it. */
+  private void restore() {
+    world.runFor(Duration.ofMillis(random.nextInt(1_000, 8_000)));
+    Runnable putBack = nemesis.backUp();
+    Runnable lookAgain = subscriber.lookAway();
+    isDoomed = true;
+    world.runFor(Duration.ofMillis(random.nextInt(4_000)));
+    putBack.run();
+    recovery.allowLosses();
+    // Pages from before the restore may still be on their way.
+    world.schedule(LOOK_EVERY.toNanos(), lookAgain);
+    isDoomed = false;
   }
 
   /** It is refused while a node is down, so the operator keeps asking. */
@@ -234,6 +281,8 @@ public final class Simulation {
     world.runFor(DELIVERY_WITHIN);
     awaitDismissals(untilNs - closedNs);
     history.accept("all is judged up to " + untilNs);
+    Invariant.PROGRESS.require(
+        !subscriber.hasMissedVerdicts(), () -> "verdicts expired before they could be read");
     List<Verdict> verdicts = subscriber.verdicts();
     sameVerdicts.checkStoredOnce(verdicts);
     TrueTime.check(cluster, verdicts);
@@ -244,7 +293,7 @@ public final class Simulation {
       history.accept("the backtests begin");
       boolean mayHaveHoles =
           nemesis.struck().containsKey(Fault.FULL_DISK)
-              || (isUpgraded && DISK_LOSSES.stream().anyMatch(nemesis.struck()::containsKey));
+              || restores || features.keepsLittle() || (features.isUpgraded() && DISK_LOSSES.stream().anyMatch(nemesis.struck()::containsKey));
       backtests.judge(tenants, mayHaveHoles, verdicts, untilNs);
     }
 

@@ -102,17 +102,7 @@ class RestoredFoldersTest extends ClusterScenario {
   }
 
   private void putBack(List<FakeDisk.Image> copies) {
-    cluster.hosts().forEach(Host::losePower);
-    for (Host host : cluster.hosts()) {
-      Map<String, byte[]> files = new TreeMap<>(copies.get(host.id()).files());
-      List.copyOf(files.keySet()).stream()
-          .map(path -> path.replaceFirst("/[^/]+$", ""))
-          .filter(RestoredMarks::isSegment)
-          .forEach(segment -> files.put(segment + "/" + RestoredMarks.NAME, new byte[1]));
-      host.disk().restore(new FakeDisk.Image(files));
-      cluster.boot(host);
-    }
-    cluster.believeOlderMaps();
+    cluster.restore(copies);
     run(20_000);
   }
 

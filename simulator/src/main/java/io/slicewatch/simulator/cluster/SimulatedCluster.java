@@ -1,5 +1,6 @@
 package io.slicewatch.simulator.cluster;
 
+import io.slicewatch.cluster.log.RestoredMarks;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.MapUpdate;
@@ -11,6 +12,7 @@ import io.slicewatch.cluster.node.NodeAgent;
 import io.slicewatch.cluster.node.NodeConfig;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.simulator.world.FakeDisk;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.SimulatedWorld;
 import java.util.ArrayList;
@@ -178,6 +180,21 @@ public final class SimulatedCluster {
     NodeConfig config = new NodeConfig(clusterId, self, seeds, founding);
     world.host(node).spawn(Address.agent(node), context -> new NodeAgent(context, config));
     openPort(world.host(node));
+  }
+
+  /** Restarts every node on a copy of its disk, which is marked as the manual says. */
+  public void restore(List<FakeDisk.Image> copies) {
+    hosts().forEach(Host::losePower);
+    for (Host host : hosts()) {
+      Map<String, byte[]> files = new TreeMap<>(copies.get(host.id()).files());
+      List.copyOf(files.keySet()).stream()
+          .map(path -> path.replaceFirst("/[^/]+$", ""))
+          .filter(RestoredMarks::isSegment)
+          .forEach(segment -> files.put(segment + "/" + RestoredMarks.NAME, new byte[1]));
+      host.disk().restore(new FakeDisk.Image(files));
+      boot(host);
+    }
+    believeOlderMaps();
   }
 
   /** After every disk was put back from a copy, the maps that follow may be older. */

@@ -29,6 +29,8 @@ public final class SimulatedSubscriber {
   private final List<Delivery> deliveries = new ArrayList<>();
   private long cursor;
   private long epoch;
+  private boolean isLookingAway;
+  private boolean hasMissedVerdicts;
   private Context.Timer retry;
 
   public SimulatedSubscriber(SimulatedCluster cluster) {
@@ -37,6 +39,17 @@ public final class SimulatedSubscriber {
     this.context = cluster.world().addHost(HOST).spawn(self, _ -> new MessageInbox(this::receive));
     this.retry = context.schedule(0, this::read);
     cluster.onNewMap(this::follow);
+  }
+
+  /** Takes no verdicts until the returned task is run. */
+  public Runnable lookAway() {
+    isLookingAway = true;
+    return () -> isLookingAway = false;
+  }
+
+  /** Whether verdicts have expired before it could read them. */
+  public boolean hasMissedVerdicts() {
+    return hasMissedVerdicts;
   }
 
   public long cursor() {
@@ -86,7 +99,10 @@ public final class SimulatedSubscriber {
   }
 
   private void receive(Message message) {
-    if (message instanceof Page page && page.from() == cursor) {
+    if (message instanceof Page page && page.from() > cursor) {
+      hasMissedVerdicts = true;
+    }
+    if (!isLookingAway && message instanceof Page page && page.from() == cursor) {
       long nowNs = cluster.world().trueTimeNs();
       page.batches().stream()
           .flatMap(batch -> decode(batch).stream())

@@ -80,8 +80,14 @@ public enum Fault {
   RULE_SUSPENSION,
   /** The rules of an earlier change are applied again. */
   RULE_ROLLBACK,
+  /** A rule gets another name, which makes it a new rule. */
+  RULE_RENAME,
+  /** A tenant's file gets another name, which must change nothing for its rules. */
+  FILE_RENAME,
   /** Before any other fault, CPU and network get a cost, and the load is far above capacity. */
   OVERLOAD,
+  /** Just before the other faults, every disk is put back from a copy that is seconds old. */
+  RESTORE,
   /** All through the run, one source's event is followed within microseconds by another's. */
   HAND_OFFS,
   /** All through the run, events come just before and just after deadlines. */

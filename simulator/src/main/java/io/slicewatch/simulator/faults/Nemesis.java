@@ -104,13 +104,27 @@ public final class Nemesis {
   /** The cluster's rules as the tenants have them now, by file name. */
   public static Map<String, String> ruleFiles(List<Tenant> tenants) {
     Map<String, String> files = new TreeMap<>();
-    tenants.forEach(tenant -> files.put(tenant.name(), tenant.rules().text()));
+    tenants.forEach(tenant -> files.put(tenant.rules().fileName(), tenant.rules().text()));
     return files;
   }
 
   /** What the clients do all through this run. */
   public Set<Tenant.Habit> habits() {
     return habits;
+  }
+
+  /** Copies every disk now, and returns the task that puts the copies back. */
+  public Runnable backUp() {
+    Runnable putBack = nodes.copyEveryDisk();
+    List<Runnable> excuses = tenants.stream().map(Tenant::beginDoomedStretch).toList();
+    return () -> {
+      schedule.note(Fault.RESTORE.toString());
+      count(Fault.RESTORE);
+      guesses.struck(Fault.CLUSTER_POWER_LOSS);
+      limits.begin(Duration.ZERO).run();
+      putBack.run();
+      excuses.forEach(Runnable::run);
+    };
   }
 
   public void start() {
@@ -242,6 +256,8 @@ public final class Nemesis {
       case MOVE_SOURCES -> moveSources();
       case RULE_CHANGE -> changeRules(fault, TenantRules::edit);
       case RULE_ROLLBACK -> changeRules(fault, TenantRules::rollBack);
+      case RULE_RENAME -> changeRules(fault, TenantRules::renameRule);
+      case FILE_RENAME -> changeRules(fault, _ -> schedule.pick(tenants).rules().renameFile());
       case RULE_SUSPENSION -> suspendRule();
       case PARTITION_WITH_CLIENTS -> {
         List<Client> clients = sources.exposedClients();
@@ -380,9 +396,10 @@ public final class Nemesis {
   private void changeRules(Fault fault, Consumer<TenantRules> change) {
     change.accept(editedRules());
     boolean fresh = random.nextInt(3) > 0;
+    boolean prunes = struck.containsKey(Fault.FILE_RENAME);
     request(
         fault + (fresh ? ", fresh" : ""),
-        new OperatorRequest.ApplyRules(ruleFiles(tenants), fresh, false));
+        new OperatorRequest.ApplyRules(ruleFiles(tenants), List.of(), prunes, fresh, false));
   }
 
   private void request(Object what, OperatorRequest request) {

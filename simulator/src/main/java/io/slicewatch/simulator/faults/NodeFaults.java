@@ -57,6 +57,12 @@ final class NodeFaults {
     images.add(fragile.disk().image());
   }
 
+  /** Returns a task that restarts every node on its disk of this moment, marked as restored. */
+  Runnable copyEveryDisk() {
+    List<FakeDisk.Image> copies = cluster.hosts().stream().map(host -> host.disk().image()).toList();
+    return () -> cluster.restore(copies);
+  }
+
   /** Faults that need a victim of their own, or none, ignore the host. */
   void strike(Fault fault, Host host) {
     String what = fault + " of node " + host.id();

@@ -31,10 +31,16 @@ public final class RecoveryCheck {
 
   private final SimulatedCluster cluster;
   private final Operator operator;
+  private boolean mayHaveLosses;
 
   public RecoveryCheck(SimulatedCluster cluster, Operator operator) {
     this.cluster = cluster;
     this.operator = operator;
+  }
+
+  /** After a restore, a log has a segment with no copy in place of what it lost. */
+  public void allowLosses() {
+    mayHaveLosses = true;
   }
 
   /** What does not have two working copies, or has not been judged up to a time. */
@@ -68,13 +74,13 @@ public final class RecoveryCheck {
     for (LogChain log : cluster.map().logs()) {
       for (int i = 0; i < log.segments().size(); i++) {
         Segment segment = log.segments().get(i);
-        int from = (int) Math.max(segment.firstOffset(), log.trimOffset());
+        long from = Math.max(segment.firstOffset(), log.trimOffset());
         for (int node : segment.holders()) {
           LogStatus status = statusOf(node, log);
           long end =
               segment.equals(log.open()) && status != null ? status.committedEnd() : log.endOf(i);
           FakeDisk disk = cluster.world().host(node).disk();
-          int lacking = SyncedEntries.of(disk, log.id(), segment.epoch(), from).nextClearBit(from);
+          long lacking = SyncedEntries.firstLacking(disk, log.id(), segment.epoch(), from);
           if (lacking < end) {
             damage.add("node " + node + " lacks entry " + lacking + " of " + log);
           }
@@ -117,6 +123,9 @@ public final class RecoveryCheck {
 
   private void checkLog(LogChain log, List<String> shortfalls) {
     for (Segment segment : log.segments()) {
+      if (mayHaveLosses && segment.isLost()) {
+        continue;
+      }
       if (segment.holders().stream().filter(node -> cluster.world().host(node).running()).count()
           < 2) {
         shortfalls.add("log " + log.id() + " lacks a copy of " + segment);

@@ -85,7 +85,7 @@ public final class SyncedOnTwoDisks implements Network.Observer {
   private void check(LogChain chain, int node, long offset) {
     FakeDisk disk = cluster.world().host(node).disk();
     boolean synced =
-        SyncedEntries.of(disk, chain.id(), chain.open().epoch(), offset).get((int) offset);
+        SyncedEntries.firstLacking(disk, chain.id(), chain.open().epoch(), offset) > offset;
     Invariant.SYNCED_ON_TWO_DISKS.require(
         synced || hasBadDisk.test(node),
         () ->

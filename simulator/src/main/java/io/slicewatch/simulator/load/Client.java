@@ -50,6 +50,9 @@ public interface Client {
   /** Notes what a fault of the cluster may cost it, which for an emitter is nothing. */
   default void noteFaultOfCluster() {}
 
+  /** Notes that the cluster may have forgotten events that it has answered for. */
+  default void noteRestore() {}
+
   /** Sends no new events, and ends its source. */
   void close();
 

@@ -70,7 +70,9 @@ final class PostingClient implements Client {
   private Emission.Tag tag = Emission.Tag.NONE;
   private long clusterAheadNs;
   private long promisedNs;
+  private long incarnation = 1;
   private long sequence;
+  private boolean mayBeForgotten;
   private int posts;
   private boolean answered;
   private boolean closing;
@@ -182,6 +184,11 @@ final class PostingClient implements Client {
   }
 
   @Override
+  public void noteRestore() {
+    mayBeForgotten = true;
+  }
+
+  @Override
   public void close() {
     closing = true;
     post();
@@ -247,11 +254,11 @@ final class PostingClient implements Client {
                   random.nextInt(1 << 30),
                   null,
                   lines);
-          case NUMBERED -> new Post.Part(name, Post.Numbering.CLIENT, 1, sequence, null, lines);
+          case NUMBERED -> new Post.Part(name, Post.Numbering.CLIENT, incarnation, sequence, null, lines);
           case OWN_TIMES -> {
             promisedNs = ownTimeNs() - 1;
             Post.OwnTimes times = new Post.OwnTimes(0, promisedNs, closing);
-            yield new Post.Part(name, Post.Numbering.CLIENT, 1, sequence, times, lines);
+            yield new Post.Part(name, Post.Numbering.CLIENT, incarnation, sequence, times, lines);
           }
         };
     return new Post(schemas, List.of(part), values.toByteArray(), null);
@@ -293,6 +300,15 @@ final class PostingClient implements Client {
               : new Emission.Tag(taken.tag().timeNs(), taken.tag().giver(), lastTaken, true, 0);
       finish(post);
       repeatNowAndThen(post);
+    } else if (answer instanceof Post.Conflict && mayBeForgotten) {
+      // It no longer has the events that the cluster asks for, so it starts to count again.
+      mayBeForgotten = false;
+      post.events.forEach(history::allowLoss);
+      incarnation++;
+      sequence = 0;
+      open = null;
+      batch.addAll(0, post.events);
+      post();
     } else if (answer instanceof Post.Conflict conflict) {
       throw new AssertionError(name + " kept to its numbers, and got " + conflict);
     } else if (style == Style.PLAIN && !(answer instanceof Post.Busy)) {

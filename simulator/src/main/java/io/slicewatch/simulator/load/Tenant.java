@@ -189,6 +189,28 @@ public final class Tenant {
         .forEach(poster -> poster.beginWrongClock(error).run());
   }
 
+  /**
+   * Notes that a restore will undo what the cluster accepts from now until the task is run. That
+   * must then be a gap.
+   */
+  public Runnable beginDoomedStretch() {
+    int firstSerial = history.emissions().size();
+    List<Emission> unanswered =
+        history.emissions().stream().filter(one -> isPosted(one) && history.answerNs(one) == 0).toList();
+    clients.forEach(client -> client.allowClockGap(Duration.ZERO));
+    List<Runnable> ends = clients.stream().map(Client::beginSilence).toList();
+    return () -> {
+      unanswered.forEach(history::allowLoss);
+      history.emissions().stream().skip(firstSerial).forEach(history::allowLoss);
+      ends.forEach(Runnable::run);
+      clients.forEach(Client::noteRestore);
+    };
+  }
+
+  private boolean isPosted(Emission emission) {
+    return emitters().stream().noneMatch(emitter -> emitter.name().equals(emission.client()));
+  }
+
   /** Sends nothing more. */
   public void stop() {
     stopped = true;

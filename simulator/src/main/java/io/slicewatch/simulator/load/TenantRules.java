@@ -8,6 +8,7 @@ import io.slicewatch.reference.RandomRules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.regex.MatchResult;
@@ -118,6 +119,7 @@ public final class TenantRules {
   private final boolean lengthens;
   private int limit = 8;
   private int named;
+  private int fileRenames;
 
   TenantRules(String tenant, RandomGenerator random, boolean mayBeRandom, Language language) {
     this.tenant = tenant;
@@ -212,6 +214,25 @@ public final class TenantRules {
     } else {
       write(name);
     }
+  }
+
+  /** Gives one rule a name that none has had, if there is any. */
+  public void renameRule() {
+    if (!rules.isEmpty()) {
+      earlier.add(new Edition(Map.copyOf(rules), limit));
+      String old = List.copyOf(rules.keySet()).get(random.nextInt(rules.size()));
+      String name = newName();
+      rules.put(name, Objects.requireNonNull(rules.remove(old)).replace(old, name));
+    }
+  }
+
+  /** The file's name, which starts with the tenant's. */
+  public String fileName() {
+    return fileRenames == 0 ? tenant : tenant + "-" + fileRenames;
+  }
+
+  public void renameFile() {
+    fileRenames++;
   }
 
   /** Goes back to the rules as they were before one of the edits, if there was any. */

@@ -26,7 +26,6 @@ import java.util.Set;
 
 /** Has the cluster keep its events, and gives the oracle what a backtest makes of them. */
 public final class BacktestJudge {
-  private static final Duration KEPT_FOR = Duration.ofMinutes(20);
   private static final Duration PATIENCE = Duration.ofSeconds(4);
 
   /** A backtest with holes misses failures, and doubts more. It must still report nothing false. */
@@ -49,12 +48,12 @@ public final class BacktestJudge {
   }
 
   /** Call it before the first event. */
-  public void startKeeping() {
+  public void startKeeping(Duration age) {
     EventRetention.of(cluster.map().settings())
         .beforeChangeAt(cluster.world().trueTimeNs())
         .forEach(
             (key, value) -> operator.await(OperatorRequest.SetValue.of(key, value.toString())));
-    String ageNs = Long.toString(KEPT_FOR.toNanos());
+    String ageNs = Long.toString(age.toNanos());
     operator.await(OperatorRequest.SetValue.of(EventRetention.AGE_KEY, ageNs));
     cluster.world().runFor(PATIENCE);
     keptFromNs = cluster.world().trueTimeNs();

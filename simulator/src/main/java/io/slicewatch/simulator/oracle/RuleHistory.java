@@ -18,7 +18,6 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -90,17 +89,21 @@ final class RuleHistory {
   }
 
   /**
-   * The histories of the rules in one file, by their names.
+   * The histories of the rules in one tenant's file, by their names.
    *
    * @param hasHoles whether they were run on only some of the time, so that no text knows its past
    */
-  static Map<String, RuleHistory> of(String file, SimulatedCluster cluster, boolean hasHoles) {
+  static Map<String, RuleHistory> of(String tenant, SimulatedCluster cluster, boolean hasHoles) {
     Map<String, RuleHistory> histories = new TreeMap<>();
     Set<String> namesBefore = new HashSet<>();
     for (Change change : cluster.map().changes()) {
       if (change.inForce()) {
         RuleSet rules =
-            RuleSet.compile(Objects.requireNonNull(cluster.ruleFilesOf(change).get(file)));
+            cluster.ruleFilesOf(change).entrySet().stream()
+                .filter(file -> file.getKey().startsWith(tenant))
+                .map(file -> RuleSet.compile(file.getValue()))
+                .findAny()
+                .orElseThrow();
         rules
             .rules()
             .forEach(rule -> histories.putIfAbsent(rule.name(), new RuleHistory(hasHoles)));
