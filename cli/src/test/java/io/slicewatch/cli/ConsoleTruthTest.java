@@ -150,6 +150,7 @@ class ConsoleTruthTest {
             .getFirst()
             .path("id")
             .asString();
+    post("/v1/rules/unmute", "{'rule':'guests'}", 200);
 
     page.waitForResponse("**/v1/rules/mutes*", () -> open("alert?from=0&id=" + id));
     page.waitForResponse("**/v1/rules/mutes*", () -> {});
