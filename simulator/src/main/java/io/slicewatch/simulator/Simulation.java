@@ -293,7 +293,10 @@ public final class Simulation {
       history.accept("the backtests begin");
       boolean mayHaveHoles =
           nemesis.struck().containsKey(Fault.FULL_DISK)
-              || restores || features.keepsLittle() || (features.isUpgraded() && DISK_LOSSES.stream().anyMatch(nemesis.struck()::containsKey));
+              || restores
+              || features.keepsLittle()
+              || (features.isUpgraded()
+                  && DISK_LOSSES.stream().anyMatch(nemesis.struck()::containsKey));
       backtests.judge(tenants, mayHaveHoles, verdicts, untilNs);
     }
 

@@ -3,7 +3,6 @@ package io.slicewatch.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.OperatorRequest;
-import io.slicewatch.cluster.log.RestoredMarks;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
@@ -13,7 +12,6 @@ import io.slicewatch.simulator.world.Host;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 

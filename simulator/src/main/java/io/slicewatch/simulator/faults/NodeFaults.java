@@ -59,7 +59,8 @@ final class NodeFaults {
 
   /** Returns a task that restarts every node on its disk of this moment, marked as restored. */
   Runnable copyEveryDisk() {
-    List<FakeDisk.Image> copies = cluster.hosts().stream().map(host -> host.disk().image()).toList();
+    List<FakeDisk.Image> copies =
+        cluster.hosts().stream().map(host -> host.disk().image()).toList();
     return () -> cluster.restore(copies);
   }
 

@@ -254,7 +254,8 @@ final class PostingClient implements Client {
                   random.nextInt(1 << 30),
                   null,
                   lines);
-          case NUMBERED -> new Post.Part(name, Post.Numbering.CLIENT, incarnation, sequence, null, lines);
+          case NUMBERED ->
+              new Post.Part(name, Post.Numbering.CLIENT, incarnation, sequence, null, lines);
           case OWN_TIMES -> {
             promisedNs = ownTimeNs() - 1;
             Post.OwnTimes times = new Post.OwnTimes(0, promisedNs, closing);

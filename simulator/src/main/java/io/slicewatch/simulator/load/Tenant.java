@@ -196,7 +196,9 @@ public final class Tenant {
   public Runnable beginDoomedStretch() {
     int firstSerial = history.emissions().size();
     List<Emission> unanswered =
-        history.emissions().stream().filter(one -> isPosted(one) && history.answerNs(one) == 0).toList();
+        history.emissions().stream()
+            .filter(one -> isPosted(one) && history.answerNs(one) == 0)
+            .toList();
     clients.forEach(client -> client.allowClockGap(Duration.ZERO));
     List<Runnable> ends = clients.stream().map(Client::beginSilence).toList();
     return () -> {
