@@ -11,7 +11,10 @@ No violation was false.
 - Once one emitter has overflowed, the rest of that backlog is judged under a mass loss, at about 150,000 events a second. The profile is flat, with 40% of it in steps that are watched for doubt.
 - Millions of holds have then lost their captures, and their deadlines are judged in doubt too. The emitters rest meanwhile, so time passes in which no event is checked.
 
-**Fix,** of the first. The window is now as many bytes as the shards have lately been seen to take in 5 s, and at least 2 s of event time (`Backlog`). A steady load keeps its 5 s even while the shards stand still, and so does a backlog of under 8 MiB.
+**Fix.** A backlog now waits in the lanes' logs, for up to ten minutes, so a surge or a stall overflows no emitter: see [the log as the queue](../log-as-queue.md), and `BacklogTest`.
+What follows an overflow, once that bound or a low disk is reached, is as slow as before.
+
+**An earlier fix,** of the first cause, since deleted with its tests. The window was as many bytes as the shards have lately been seen to take in 5 s, and at least 2 s of event time (`Backlog`). A steady load keeps its 5 s even while the shards stand still, and so does a backlog of under 8 MiB.
 
 | Window | Offered/s | Checked/s | In the worst 10 s | Lag 40 s after the end |
 |---|---|---|---|---|
@@ -30,7 +33,7 @@ Another cause was found later: wide bounds had shards sort the same events many 
 **Left.** In the last run no event was checked for 30 s after the overload, while the lost holds' deadlines were judged and the emitters rested. The lag was gone 20 s after the load had stopped. Ending that means making doubt cheaper, or not judging some of what was accepted.
 And the test below still fails. It needs lanes to push back within seconds when the verdict log is what lags, but one rule's storm is let fall 30 s behind, so that it delays no other rule.
 
-**Test.** `AdmissionTest.aSurgeIsLetInForNoMoreThanTheShardsTakeInSomeSeconds`, and its neighbour for a stall. Then `AdmittedWorkTest`, marked as expected to fail. It passes at half of capacity. At three times, the simulated cluster
+**Test.** `BacklogTest` and `AdmissionTest`. Then `AdmittedWorkTest`, marked as expected to fail. It passes at half of capacity. At three times, the simulated cluster
 also checks only a tenth to a quarter of its capacity, which has another cause. Every event of that test is a violation, and the verdict log is what falls behind.
 The simulated nodes are about a thousand times slower than real ones, so a relay's window of 6 MiB is minutes of work for that log. It then fails over, and each failover sends the window again. With the source left running, that went on for
 five minutes, until the costs were lifted and all 50,000 violations came. With one violation in a hundred the run ended by itself, but up to 110 s late. So a fix of `Admission` alone will not make this test pass.

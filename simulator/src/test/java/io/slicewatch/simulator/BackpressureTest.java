@@ -19,7 +19,10 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
-/** One busy source and many quiet ones, while lanes cannot reach the shards of other nodes. */
+/**
+ * One busy source and many quiet ones, while lanes cannot reach the shards of other nodes, and the
+ * disks have no room for a backlog.
+ */
 class BackpressureTest extends ClusterScenario {
   private static final String RULES =
       """
@@ -39,6 +42,7 @@ class BackpressureTest extends ClusterScenario {
 
   BackpressureTest() {
     super(new Shape(4, 4, 2, 2, 1L << 30, Duration.ofSeconds(6)), RULES);
+    cluster.hosts().forEach(host -> host.disk().setCapacity(1L << 30));
   }
 
   @Test

@@ -12,6 +12,7 @@ import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.Loss;
 import io.slicewatch.cluster.map.MapUpdate;
 import io.slicewatch.cluster.map.Release;
+import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
@@ -38,17 +39,14 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Subscribers at one offset are served together: an entry is read and routed once for all of
  * them, twins share one batch, and each node gets one message. Routing an entry costs nearly as
- * much for one subscriber as for all, so a slow one stays in that group, and its batches queue
- * here. Only when the queues are full does it fall behind, and its input wait in the log.
+ * much for one subscriber as for all, so they are kept together: see {@link Cursors}.
  *
  * <p>An entry's batches can be many times its size, since an event may go to every shard, once for
  * each of its declarations. Such an entry is served in {@linkplain FeedMessage.Piece pieces}.
  *
  * <p>Those at the end of the log always come first, then those whose entries are still in memory,
- * then the {@linkplain Subscribers#mostUrgent most urgent} of the rest. A group that reaches the
- * next joins it, so the fifty shards of a restarted node cost one pass over the log, not fifty.
- * Catching up gets a third of the thread at most, or two thirds if alerts are waiting for it. While
- * the whole cluster is behind, all but the slowest range share a tenth, so that their groups join.
+ * and then the cursors in the order of their kinds. Catching up gets two thirds of the thread at
+ * most, and a third if no alert waits for it.
  */
 public final class Feed {
   private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
@@ -74,12 +72,10 @@ public final class Feed {
   private static final long MAX_RECENT_BYTES = 12 << 20;
   private static final long IDLE_NS = TimeUnit.MILLISECONDS.toNanos(400);
   private static final long EXPIRY_NS = TimeUnit.SECONDS.toNanos(6);
-  private static final long TAKEN_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  /** When some range has taken nothing this recent, every further pass over the log delays it. */
-  private static final long BEHIND_NS = TimeUnit.SECONDS.toNanos(3);
+  /** While trailing copies wait for their share of the thread, a leading one may get room. */
+  private static final long TRAILING_POLL_NS = TimeUnit.MILLISECONDS.toNanos(5);
 
-  private static final int SIDE_PASS_PAUSES = 9;
   private static final long BUG_PAUSE_NS = TimeUnit.SECONDS.toNanos(2);
 
   private final Context context;
@@ -90,6 +86,7 @@ public final class Feed {
   private final LongSupplier reliefNs;
   private final RecentEntries recent;
   private final Subscribers subscribers = new Subscribers();
+  private final Cursors cursors;
   private final RouteSampler sampler;
   private final EntryRouter.Shared shared;
   private final Map<Integer, EntryRouter> routersByChange = new TreeMap<>();
@@ -101,17 +98,14 @@ public final class Feed {
   private boolean hasHeldAnEntry;
   private long pausedUntilNs;
 
-  /** When the log may next be read for copies that do not hold up intake, if some do. */
-  private long sidePassNs;
+  /** When the log may next be read for copies that no alert waits for. */
+  private long trailingReadNs;
 
   /** The end of the log at the last tick. */
   private long liveOffset;
 
   /** The mismatches before this have been counted. */
   private LanePlace counted;
-
-  private long takenNs;
-  private long takenAtNs;
 
   public Feed(
       Context context,
@@ -135,9 +129,9 @@ public final class Feed {
     this.recent =
         new RecentEntries(
             liveOffset, Math.min(MAX_RECENT_BYTES, shareOf(HeapShare.RECENT_ENTRIES)));
-    this.takenAtNs = context.monotonicNs();
-    this.sidePassNs = takenAtNs;
-    this.pausedUntilNs = takenAtNs;
+    this.trailingReadNs = context.monotonicNs();
+    this.pausedUntilNs = trailingReadNs;
+    this.cursors = new Cursors(subscribers, this::isNewCopy, trailingReadNs);
     this.upkeep = context.every(IDLE_NS, this::keepUp);
   }
 
@@ -191,16 +185,17 @@ public final class Feed {
   }
 
   /**
-   * The lane's frontier as far as, for every position, some copy has kept up with it. It never goes
-   * back, and is 0 until every position has a subscriber.
+   * How far the shards let the lane's frontier go: for the worst position, what its best copy has
+   * taken, and a backlog more unless that copy is out of memory. It is {@code Long.MIN_VALUE} while
+   * a position has no subscriber.
    */
-  public long takenFrontierNs() {
-    long nowNs = context.monotonicNs();
-    if (nowNs - takenAtNs >= TAKEN_PERIOD_NS) {
-      takenAtNs = nowNs;
-      takenNs = Math.max(takenNs, Math.min(subscribers.takenNs(), services.clock().nowNs()));
-    }
-    return takenNs;
+  public long intakeLimitNs(long backlogNs) {
+    return subscribers.intakeLimitNs(backlogNs);
+  }
+
+  /** Whether every position has a subscriber. */
+  public boolean hasSubscribersForAll() {
+    return intakeLimitNs(0) != Long.MIN_VALUE;
   }
 
   private void tick() {
@@ -227,16 +222,30 @@ public final class Feed {
     }
   }
 
+  /**
+   * The groups to serve now, by their next offset. Entries before the trim offset may still be on
+   * disk, but the lane has forgotten sources that they name. A copy that needs one learns from the
+   * map that it is too old.
+   */
   private NavigableMap<Long, List<Subscriber>> waiting() {
     if (pausedUntilNs - context.monotonicNs() > 0) {
       return new TreeMap<>();
     }
-    return subscribers.waiting(
-        map.inForce().number(),
-        map.log(lane).trimOffset(),
+    long nowNs = context.monotonicNs();
+    long trimOffset = map.log(lane).trimOffset();
+    int change = map.inForce().number();
+    return cursors.ready(
+        each ->
+            each.nextOffset() >= trimOffset && each.change <= change && nowNs - each.retryNs >= 0,
+        recent.firstOffset(),
         recent.endOffset(),
         shareOf(HeapShare.FEED_QUEUES),
-        context.monotonicNs());
+        nowNs);
+  }
+
+  private boolean isNewCopy(long id) {
+    ShardCopy copy = map.shard(id);
+    return copy == null || !copy.live();
   }
 
   private long shareOf(HeapShare share) {
@@ -262,30 +271,26 @@ public final class Feed {
     Long nearOffset = waiting.ceilingKey(recent.firstOffset());
     if (nearOffset != null && nearOffset < liveOffset) {
       long startNs = context.monotonicNs();
-      boolean awaited = subscribers.leadsAt(nearOffset);
+      boolean awaited = Cursors.leads(requireNonNull(waiting.get(nearOffset)));
       serve(waiting.tailMap(nearOffset, true), recent.from(nearOffset));
-      pause(startNs, awaited);
+      long workedNs = context.monotonicNs() - startNs;
+      pause(awaited ? workedNs / 2 : workedNs * 2);
     } else if (!reading && !waiting.isEmpty() && waiting.firstKey() < recent.firstOffset()) {
       readFor(waiting.headMap(recent.firstOffset(), false));
     }
   }
 
   private void readFor(NavigableMap<Long, List<Subscriber>> groups) {
-    if (takenFrontierNs() <= 0 || services.clock().nowNs() - takenFrontierNs() < BEHIND_NS) {
-      read(subscribers.mostUrgent(groups, liveOffset), false);
+    Map.Entry<Long, List<Subscriber>> first = Cursors.first(groups);
+    boolean awaited = Cursors.leads(first.getValue());
+    long waitNs = awaited ? 0 : trailingReadNs - context.monotonicNs();
+    if (waitNs > 0) {
+      catchUpAfter(Math.min(waitNs, TRAILING_POLL_NS));
       return;
     }
-    Long slowest = subscribers.ofSlowestRange(groups);
-    if (slowest != null) {
-      read(slowest, false);
-    } else if (context.monotonicNs() - sidePassNs >= 0) {
-      read(groups.firstKey(), true);
-    }
-  }
-
-  private void read(long offset, boolean isSidePass) {
     reading = true;
-    log.read(offset, READ_BYTES, read -> serveRead(offset, read, isSidePass));
+    long offset = first.getKey();
+    log.read(offset, READ_BYTES, read -> serveRead(offset, read, awaited));
   }
 
   private void passLoss(long offset, List<Subscriber> group) {
@@ -297,10 +302,9 @@ public final class Feed {
     }
   }
 
-  private void serveRead(long offset, List<byte[]> read, boolean isSidePass) {
+  private void serveRead(long offset, List<byte[]> read, boolean awaited) {
     reading = false;
     long startNs = context.monotonicNs();
-    boolean awaited = subscribers.leadsAt(offset);
     if (read.isEmpty()) {
       for (Subscriber subscriber : waiting().getOrDefault(offset, List.of())) {
         subscriber.retryNs = startNs + IDLE_NS;
@@ -313,18 +317,18 @@ public final class Feed {
         inside = waiting().subMap(offset, true, endOffset, false)) {
       serve(inside, read.subList((int) (inside.firstKey() - offset), (int) (endOffset - offset)));
     }
-    if (isSidePass) {
-      sidePassNs = context.monotonicNs() + SIDE_PASS_PAUSES * (context.monotonicNs() - startNs);
+    long workedNs = context.monotonicNs() - startNs;
+    if (!awaited) {
+      trailingReadNs = context.monotonicNs() + workedNs * 2;
     }
-    pause(startNs, awaited);
+    pause(workedNs / 2);
   }
 
-  private void pause(long startNs, boolean awaited) {
-    long workedNs = context.monotonicNs() - startNs;
+  private void pause(long delayNs) {
     if (catchUp != null) {
       catchUp.cancel();
     }
-    catchUp = context.schedule(awaited ? workedNs / 2 : workedNs * 2, this::catchUp);
+    catchUp = context.schedule(delayNs, this::catchUp);
   }
 
   /** After an exception the group starts again, since its sessions may have missed a batch. */
@@ -336,12 +340,10 @@ public final class Feed {
     }
   }
 
-  /** Sends the first group one delivery of its next entries, stopping where the second group is. */
+  /** Sends the first group one delivery of its next entries, stopping where another one is. */
   private void serveFirst(NavigableMap<Long, List<Subscriber>> groups, List<byte[]> available) {
     long fromOffset = groups.firstKey();
-    Long nextGroup = groups.higherKey(fromOffset);
-    long limit =
-        Math.min(available.size(), nextGroup == null ? Long.MAX_VALUE : nextGroup - fromOffset);
+    long limit = Math.min(available.size(), subscribers.offsetAfter(fromOffset) - fromOffset);
     List<Subscriber> group = groups.firstEntry().getValue();
     LanePlace from = Collections.min(group.stream().map(each -> each.next).toList());
     Map<Integer, Map<PositionRange, List<Subscriber>>> byChange = new TreeMap<>();

@@ -22,6 +22,7 @@ public interface FeedMessage extends Message {
    * @param change the number of the change whose program routes for it
    * @param nextOffset the first entry that it lacks
    * @param ackedOffset what it has received below this no longer counts against the window
+   * @param windowBytes how much may be on its way to the copy; 0 while it is out of memory
    * @param takenNs the lane's frontier as far as the copy has kept up with it
    * @param judgedNs the latest cut of any of its rules
    */

@@ -7,6 +7,7 @@ import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.engine.PositionRange;
 import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,14 @@ final class Subscriber {
   /** What a delivery counts for beside its batch, so that empty ones fill a window too. */
   private static final int DELIVERY_BYTES = 256;
 
+  /** A node that runs renews its subscriptions every second. */
+  private static final long SILENT_NS = TimeUnit.MILLISECONDS.toNanos(1500);
+
+  private static final long PACE_PERIOD_NS = TimeUnit.SECONDS.toNanos(2);
+
+  /** Among slow copies it cannot show a better pace, so it gets another try after this long. */
+  private static final long SLOW_FOR_NS = TimeUnit.SECONDS.toNanos(20);
+
   /** A stretch of the log that was routed together. */
   record Span(LanePlace from, LanePlace to, long entryBytes, @Nullable LaneFrontier frontier) {}
 
@@ -26,6 +35,9 @@ final class Subscriber {
       return DELIVERY_BYTES + (batch == null ? 0 : batch.length);
     }
   }
+
+  /** What it had taken at a moment since which its queue has never been empty. */
+  private record Backlog(long sinceNs, long takenNs) {}
 
   private record Sent(LanePlace to, int bytes) {}
 
@@ -45,11 +57,18 @@ final class Subscriber {
   private long queuedBytes;
   private long unackedBytes;
   private long windowBytes;
+  private @Nullable Backlog backlog;
+  private long slowUntilNs;
 
   /** The end of what has been routed for it. */
   LanePlace next;
 
+  /** Which cursor it belongs to. See {@link Cursors}. */
+  Cursors.Kind kind = Cursors.Kind.LEADING;
+
+  long leadsUntilNs;
   long takenNs;
+  long judgedNs;
   long heardNs;
   long sentNs;
 
@@ -65,15 +84,42 @@ final class Subscriber {
     this.next = next;
     this.sentNs = nowNs;
     this.retryNs = nowNs;
+    this.slowUntilNs = nowNs;
+    this.leadsUntilNs = nowNs;
   }
 
   void heard(Subscription subscription, LanePlace acked, long nowNs) {
     heardNs = nowNs;
-    takenNs = subscription.takenNs();
+    // A copy of an older release says Long.MAX_VALUE while it waits for another lane.
+    takenNs = Math.min(subscription.takenNs(), Long.MAX_VALUE / 2);
+    judgedNs = subscription.judgedNs();
     windowBytes = subscription.windowBytes();
     while (!unacked.isEmpty() && unacked.getFirst().to.compareTo(acked) <= 0) {
       unackedBytes -= unacked.removeFirst().bytes;
     }
+  }
+
+  boolean isOutOfMemory() {
+    return windowBytes == 0;
+  }
+
+  /** Whether it can be expected to make room soon, so that waiting for it makes sense. */
+  boolean isWorking(long nowNs) {
+    return nowNs - heardNs < SILENT_NS && !isOutOfMemory();
+  }
+
+  /** Notes its pace, and tells whether it lately fell further behind though it had input. */
+  boolean isLosingGround(long nowNs) {
+    if (backlog != null && nowNs - backlog.sinceNs >= PACE_PERIOD_NS) {
+      if (takenNs - backlog.takenNs < nowNs - backlog.sinceNs) {
+        slowUntilNs = nowNs + SLOW_FOR_NS;
+      }
+      backlog = null;
+    }
+    if (backlog == null && !queued.isEmpty()) {
+      backlog = new Backlog(nowNs, takenNs);
+    }
+    return slowUntilNs - nowNs > 0;
   }
 
   void queue(Span span, byte @Nullable [] batch) {
@@ -93,6 +139,7 @@ final class Subscriber {
     unacked.add(new Sent(first.span.to, first.bytes()));
     unackedBytes += first.bytes();
     sentNs = nowNs;
+    backlog = queued.isEmpty() ? null : backlog;
     return first;
   }
 

@@ -3,12 +3,19 @@ package io.slicewatch.cluster.lane;
 import io.slicewatch.cluster.log.Log;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.services.DiskBudget;
 import io.slicewatch.cluster.services.HeapShare;
 import io.slicewatch.wire.Reply;
-import java.util.function.LongSupplier;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Decides how recent an event may be for the lane to take it now.
+ *
+ * <p>The log is the only queue. Shards that are behind hold no event back, since an emitter's
+ * buffer soon overflows, and a lost event costs far more to judge than a late one. They do so only
+ * once they are {@link #MOST_BACKLOG_NS} behind, or the disks are short of room for a backlog, or
+ * every copy of some position is out of memory.
  *
  * <p>Under pressure the lane goes on taking the oldest events, from whichever source, since only
  * they move the frontier and so relieve it. That is also what makes it fair: all sources are held
@@ -19,8 +26,14 @@ import java.util.function.LongSupplier;
  * primary finds its shards far behind.
  */
 final class Admission {
-  /** How far the log may run ahead of what the shards have taken in, at most. */
-  private static final long SHARD_WINDOW_NS = BacklogLimit.WINDOW_NS;
+  /**
+   * How far an event may be ahead of the lane's frontier. This keeps the log nearly in order of
+   * time, so that a shard need not hold a whole backlog to sort it.
+   */
+  private static final long WINDOW_NS = TimeUnit.SECONDS.toNanos(5);
+
+  /** How much further the log may run ahead of the shards, while its disks have room. */
+  static final long MOST_BACKLOG_NS = TimeUnit.MINUTES.toNanos(10);
 
   /** After an outage the shards are far behind in time but not in work, so this much is let in. */
   private static final long STARTING_BYTES = 8L << 20;
@@ -40,38 +53,36 @@ final class Admission {
    */
   private static final long AMPLE_NS = 2_000_000_000L;
 
-  /**
-   * Each rise of the credit costs a reply and a frame for every source that waits. So while shards
-   * are behind, it rises only by this part of what they have left, or once in a window.
-   */
-  private static final int RISES_IN_A_WINDOW = 3;
-
   /** Room for the frontiers and checkpoints that let the log be trimmed again. */
   private static final long DISK_RESERVE_BYTES = 256L << 20;
 
   private final Log log;
-  private final LongSupplier takenNs;
+  private final LongUnaryOperator shardsLimitNs;
   private final long termStartNs;
-  private final BacklogLimit backlog;
   private LaneStatus.Pressure pressure = LaneStatus.Pressure.NONE;
   private long tailBytes = MOST_TAIL_BYTES;
   private long horizonNs;
-  private long creditNs;
-  private long creditedNs;
-  private long logWindowNs = SHARD_WINDOW_NS;
+
+  /** The latest time that the shards have allowed in this term. It never goes back. */
+  private long allowedNs;
+
+  private long logWindowNs = WINDOW_NS;
   private long halvedNs;
   private long updatedNs;
   private boolean hasStalled;
   private boolean isCutOff;
   private boolean mayBeSkipped;
-  private boolean shardsHaveCaughtUp;
+  private boolean hasCaughtUp;
 
-  /** The shards' progress is not known until they subscribe, so it starts at the old frontier. */
-  Admission(Log log, LongSupplier takenNs, long termStartNs) {
+  /**
+   * @param shardsLimitNs see {@link io.slicewatch.cluster.feed.Feed#intakeLimitNs}
+   * @param termStartNs the old frontier, which stands for the shards' progress until they subscribe
+   */
+  Admission(Log log, LongUnaryOperator shardsLimitNs, long termStartNs) {
     this.log = log;
-    this.takenNs = takenNs;
+    this.shardsLimitNs = shardsLimitNs;
     this.termStartNs = termStartNs;
-    this.backlog = new BacklogLimit(termStartNs);
+    this.allowedNs = termStartNs + WINDOW_NS;
   }
 
   /**
@@ -110,7 +121,7 @@ final class Admission {
   /** What emitters are told. A lane that is well ahead of the clock needs to tell them nothing. */
   long creditNs(long nowNs) {
     long latestNs = horizonNs();
-    return latestNs > nowNs + AMPLE_NS ? Reply.Credit.UNLIMITED : Math.min(latestNs, creditNs);
+    return latestNs > nowNs + AMPLE_NS ? Reply.Credit.UNLIMITED : latestNs;
   }
 
   LaneStatus.Pressure pressure() {
@@ -129,7 +140,7 @@ final class Admission {
     } else {
       long shardsNs = shardsHorizonNs(commonNs, writtenBytes, nowNs);
       long logNs =
-          logWindowNs == SHARD_WINDOW_NS
+          logWindowNs == WINDOW_NS
               ? Long.MAX_VALUE
               : Math.max(hasStalled ? 0 : horizonNs, commonNs + logWindowNs);
       horizonNs = Math.min(shardsNs, logNs);
@@ -140,20 +151,11 @@ final class Admission {
       }
     }
     hasStalled &= isSlow;
-    long leftNs = creditNs - Math.min(commonNs, takenNs.getAsLong());
-    boolean isSmallRise =
-        horizonNs < nowNs
-            && horizonNs - creditNs < leftNs / RISES_IN_A_WINDOW
-            && nowNs - creditedNs < SHARD_WINDOW_NS;
-    if (pressure != LaneStatus.Pressure.SHARDS || !isSmallRise || horizonNs < creditNs) {
-      creditNs = horizonNs;
-      creditedNs = nowNs;
-    }
   }
 
   private void resizeLogWindow(boolean isSlow, long nowNs) {
     if (!isSlow && !hasStalled) {
-      logWindowNs = Math.min(SHARD_WINDOW_NS, logWindowNs + (nowNs - updatedNs) / 2);
+      logWindowNs = Math.min(WINDOW_NS, logWindowNs + (nowNs - updatedNs) / 2);
     } else if (nowNs - halvedNs >= HALVE_EVERY_NS) {
       halvedNs = nowNs;
       logWindowNs = Math.max(MIN_LOG_WINDOW_NS, logWindowNs / 2);
@@ -162,15 +164,12 @@ final class Admission {
   }
 
   private long shardsHorizonNs(long commonNs, long writtenBytes, long nowNs) {
-    long windowNs = backlog.windowNs(commonNs, writtenBytes, takenNs.getAsLong(), nowNs);
-    shardsHaveCaughtUp |= takenNs.getAsLong() + SHARD_WINDOW_NS >= nowNs;
-    if (!shardsHaveCaughtUp && writtenBytes < STARTING_BYTES) {
-      return nowNs + SHARD_WINDOW_NS;
-    }
-    long doneNs = Math.min(takenNs.getAsLong(), isCutOff ? nowNs : commonNs);
-    long fromNs = Math.max(termStartNs, doneNs);
-    // A window that shrinks takes back no credit that emitters have been told.
-    return Math.clamp(
-        Math.min(horizonNs, nowNs + AMPLE_NS), fromNs + windowNs, fromNs + SHARD_WINDOW_NS);
+    long backlogNs = log.freeBytes() < DiskBudget.LOW_BYTES ? 0 : MOST_BACKLOG_NS;
+    long limitNs = shardsLimitNs.applyAsLong(backlogNs);
+    limitNs = limitNs == Long.MIN_VALUE ? termStartNs + backlogNs : limitNs;
+    long frontierNs = Math.max(termStartNs, isCutOff ? nowNs : commonNs);
+    allowedNs = Math.max(allowedNs, Math.min(frontierNs, limitNs) + WINDOW_NS);
+    hasCaughtUp |= allowedNs >= nowNs;
+    return !hasCaughtUp && writtenBytes < STARTING_BYTES ? nowNs + WINDOW_NS : allowedNs;
   }
 }

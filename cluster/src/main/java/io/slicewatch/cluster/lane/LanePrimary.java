@@ -174,10 +174,10 @@ final class LanePrimary implements ClientListener {
     admission =
         new Admission(
             log,
-            feed::takenFrontierNs,
+            feed::intakeLimitNs,
             newLane ? clock.nowNs() : draft.state().frontier().commonNs());
     admission.follow(map, lane);
-    admission.setMayBeSkipped(rollback.maySkip(0));
+    admission.setMayBeSkipped(rollback.maySkip(() -> false));
     admission.update(draft.state(), draft.writtenBytes(), clock.nowNs());
     advancedAtNs = context.monotonicNs() - QUIET_TICKS * TICK_NS;
     stopListening = context.listen(lane, this);
@@ -491,7 +491,7 @@ final class LanePrimary implements ClientListener {
     timeDoubts.log(map, lane);
     shedder.advise(this::move);
     standbys.tick();
-    admission.setMayBeSkipped(rollback.maySkip(feed.takenFrontierNs()));
+    admission.setMayBeSkipped(rollback.maySkip(feed::hasSubscribersForAll));
     admission.setCutOff(clock.nowNs() - majority.heardNs() > SourceWatch.OUTAGE_NS);
     admission.update(draft.state(), draft.writtenBytes(), clock.nowNs());
 

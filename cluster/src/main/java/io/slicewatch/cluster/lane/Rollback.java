@@ -9,6 +9,7 @@ import io.slicewatch.wire.Protocol;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 
 /**
  * Notices that shards have read more of the log than there is, as after an operator has vouched for
@@ -53,13 +54,9 @@ final class Rollback {
     return shardsOffset != 0;
   }
 
-  /**
-   * Whether an entry that is written now might be skipped by every copy of some position.
-   *
-   * @param takenNs 0 until every position has a subscriber
-   */
-  boolean maySkip(long takenNs) {
-    awaitsShards &= takenNs == 0;
+  /** Whether an entry that is written now might be skipped by every copy of some position. */
+  boolean maySkip(BooleanSupplier everyPositionHasSubscriber) {
+    awaitsShards = awaitsShards && !everyPositionHasSubscriber.getAsBoolean();
     return awaitsShards || isFilling();
   }
 

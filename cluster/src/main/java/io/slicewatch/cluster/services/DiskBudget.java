@@ -11,6 +11,11 @@ import java.util.Set;
  * the log had filled would stay full for ever. Any of the node's threads may call this.
  */
 public final class DiskBudget {
+  /**
+   * With less room than this for logs, a disk is low: it takes no backlog, and is trimmed often.
+   */
+  public static final long LOW_BYTES = 2L << 30;
+
   /** What verdicts leave free in any case: twice what lanes need to accept events. */
   public static final long VERDICT_RESERVE_BYTES = 512L << 20;
 

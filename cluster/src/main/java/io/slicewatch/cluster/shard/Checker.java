@@ -221,7 +221,7 @@ final class Checker {
     }
     scouting.turned(leastCutNs(), frontiers.commonNs(), lagNs > STEP_NS && !full);
     intake.worked(
-        parts::cutNs, frontiers.commonNs(), isOutOfMemory() && !seeksRelief() ? 0 : progressNs);
+        parts::cutNs, frontiers.commonNs(), progressNs, isOutOfMemory() && !seeksRelief());
     pace.turned(startNs, more ? lagNs : 0, Math.max(0, frontiers.commonNs()) - lagNs);
     long commonNs = Math.max(0, frontiers.commonNs());
     pace.sawBounds(commonNs - intake.inbox().lookBackNs(commonNs));

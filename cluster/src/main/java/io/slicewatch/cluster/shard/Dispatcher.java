@@ -41,7 +41,7 @@ public final class Dispatcher implements Actor {
   private static final int TICKS_FOR_ROUTINE = 2;
   private static final long ROUTINE_A_MEMBER_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
-  /** Lanes admit events by the progress that they hear of, at times only 2 s ahead of it. */
+  /** Feeds tell leading copies from trailing ones by the progress that they hear of. */
   private static final long LONGEST_FOR_SIZE_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private static final long UNHEARD_NS = TimeUnit.SECONDS.toNanos(2);

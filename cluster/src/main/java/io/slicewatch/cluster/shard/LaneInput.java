@@ -104,7 +104,7 @@ final class LaneInput {
   }
 
   /**
-   * Decides how much more the lane may send and admit, after a turn of work.
+   * Decides how much more the lane may send, after a turn of work.
    *
    * <p>A copy that works off a stall is far behind but gaining, and must not hold up intake. So
    * what it has <em>taken</em> moves as fast as its cuts do, from where it last had nothing to do.
@@ -130,19 +130,12 @@ final class LaneInput {
     return urgent;
   }
 
-  /**
-   * The subscription as it stands, which the caller passes on.
-   *
-   * @param blocked whether the copy has nothing to do because some lane, or a change, stands still
-   */
-  Subscription subscription(
-      ShardCopy copy, int change, long windowBytes, boolean blocked, long judgedNs) {
+  /** The subscription as it stands, which the caller passes on. */
+  Subscription subscription(ShardCopy copy, int change, long windowBytes, long judgedNs) {
     if (acked.equals(next)) {
       unackedBytes = 0;
     }
     urgent = false;
-    // Waiting for another lane or for the controller is no reason for this lane to refuse events.
-    long reportedNs = blocked ? Long.MAX_VALUE : takenNs;
     return new Subscription(
         copy.id(),
         session,
@@ -152,7 +145,7 @@ final class LaneInput {
         next.offset(),
         acked.offset(),
         windowBytes,
-        reportedNs,
+        takenNs,
         judgedNs);
   }
 
@@ -180,11 +173,6 @@ final class LaneInput {
   /** The types that an overdue source holds back, with their frontiers. */
   Map<String, Long> lagging() {
     return lagging;
-  }
-
-  /** Whether the lane's frontier is this one, and it has nothing more for the copy. */
-  boolean isStoppedAt(long frontierNs) {
-    return commonNs == frontierNs && (atEnd || atMarker);
   }
 
   /** Whether the last delivery reached the end of the log. */

@@ -21,13 +21,15 @@ import org.jspecify.annotations.Nullable;
  * <p>A rule <em>runs away</em> if, since it fell behind the others, it has taken far more steps
  * than its events and instances account for. So a great many deadlines or children, which end, are
  * no runaway, and nor is a rule that merely has more events than the cluster can check. Those slow
- * the lanes down instead, and lose nothing.
+ * the other rules down instead, and lose nothing.
  *
  * <p>A node that is out of memory stops every rule. If that lasts, and one rule has most of the
  * instances, the others are not kept waiting for it.
  */
 final class RuleShares {
-  /** A rule that is this far behind its own frontier slows the lanes down, or is suspended. */
+  /**
+   * A rule that is this far behind its own frontier slows the other rules down, or is suspended.
+   */
   static final long MOST_LAG_NS = TimeUnit.SECONDS.toNanos(30);
 
   /** A copy takes in little more than it has judged, so only a rule on its own lags by this. */

@@ -31,9 +31,6 @@ final class ShardIntake {
   private static final long SECOND_NS = TimeUnit.SECONDS.toNanos(1);
   private static final long FOLLOW_NS = TimeUnit.MILLISECONDS.toNanos(150);
 
-  /** Lanes take turns at being the slowest. Only one that stands still this long excuses a copy. */
-  private static final long BLOCKED_NS = 2 * SECOND_NS;
-
   private static final long MIN_WINDOW_BYTES = 4 << 10;
   private static final long MAX_WINDOW_BYTES = 16 << 20;
 
@@ -50,9 +47,7 @@ final class ShardIntake {
   private long events;
   private long entryBytes;
   private long followedNs;
-  private long lastCommonNs;
-  private long movedNs;
-  private boolean blocked;
+  private boolean isOutOfMemory;
 
   /** Starts to read each lane from an offset. {@code loaded} runs when spilled input is back. */
   ShardIntake(ShardSite site, Map<Integer, Long> offsets, Runnable loaded, Parts parts) {
@@ -153,16 +148,12 @@ final class ShardIntake {
    * Lets go of what has been applied and makes room for more, after a turn of work.
    *
    * @param progressNs see {@link LaneInput#worked}
+   * @param outOfMemory whether the copy can take no more, however long it is given
    */
-  void worked(IntToLongFunction cutNs, long commonNs, long progressNs) {
+  void worked(IntToLongFunction cutNs, long commonNs, long progressNs, boolean outOfMemory) {
     long nowNs = site.context.monotonicNs();
-    if (commonNs != lastCommonNs || progressNs != Long.MAX_VALUE) {
-      lastCommonNs = commonNs;
-      movedNs = nowNs;
-    }
-    blocked =
-        nowNs - movedNs >= BLOCKED_NS
-            && lanes.values().stream().anyMatch(lane -> lane.isStoppedAt(commonNs));
+    boolean urgent = outOfMemory != isOutOfMemory;
+    isOutOfMemory = outOfMemory;
     if (inbox.isDamaged()) {
       Shard.LOG.warn("{} found its spilled input damaged, and reads it again", site);
       readAgain();
@@ -175,9 +166,12 @@ final class ShardIntake {
     long waitNs = crowded ? commonNs + SECOND_NS : Long.MAX_VALUE;
     // A larger window brings more recent bytes, so all the lanes' windows need one bound.
     windowSeconds = Math.min(2, (double) mostBusyBytes() / (double) Math.max(1, recentBytes()));
-    boolean urgent = false;
+    // Input that would have to be spilled stays in the log, unless the copy cannot go on without
+    // it.
+    boolean hasRoom = inbox.memoryBytes() <= maxBytes || progressNs == Long.MAX_VALUE;
+    boolean canStore = hasRoom && spill.unwrittenBytes() <= shareBytes;
     for (LaneInput lane : lanes.values()) {
-      lane.worked(progressNs, waitNs, spill.unwrittenBytes() <= shareBytes, windowBytes(lane));
+      lane.worked(outOfMemory ? 0 : progressNs, waitNs, canStore, windowBytes(lane));
       urgent |= lane.isUrgent();
     }
     if (urgent || nowNs - followedNs >= FOLLOW_NS) {
@@ -204,7 +198,7 @@ final class ShardIntake {
   }
 
   /**
-   * A window that closes makes the feed route the same entries again, so it covers a long pause.
+   * A window that closes holds up the feed's cursor, or costs a second one, so it covers a pause.
    */
   private long windowBytes(LaneInput lane) {
     long busyBytes = (long) (windowSeconds * (double) lane.recent.get());
@@ -219,8 +213,8 @@ final class ShardIntake {
     Map<Integer, Inside> inside = new TreeMap<>();
     for (LaneInput lane : lanes.values()) {
       urgent |= lane.isUrgent();
-      byLane.put(
-          lane.lane, lane.subscription(site.copy, change, windowBytes(lane), blocked, judgedNs));
+      long windowBytes = isOutOfMemory ? 0 : windowBytes(lane);
+      byLane.put(lane.lane, lane.subscription(site.copy, change, windowBytes, judgedNs));
       lane.inside().ifPresent(records -> inside.put(lane.lane, records));
     }
     tell(new ShardMessage.Following(site.copy.id(), byLane, urgent, inside));

@@ -1,30 +1,73 @@
 package io.slicewatch.cluster.feed;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.feed.FeedMessage.Subscription;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.engine.PositionRange;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class SubscribersTest {
   private static final long END = 10_000;
+  private static final long SECOND = 1_000_000_000;
+  private static final long QUEUE_BYTES = 100_000;
+  private static final long NEW_COPY = 99;
   private static final PositionRange LOW = PositionRange.part(0, 2);
   private static final PositionRange HIGH = PositionRange.part(1, 2);
 
   private final Subscribers subscribers = new Subscribers();
+  private final Cursors cursors = new Cursors(subscribers, copy -> copy == NEW_COPY, 0);
+  private final Map<Long, Subscription> subscriptions = new TreeMap<>();
   private long sessions;
+  private long nowNs;
 
-  private void subscribe(long copy, PositionRange range, long offset, long takenNs) {
+  /** A copy that has judged one second for each entry before its offset. */
+  private Subscriber subscribe(long copy, PositionRange range, long offset, long takenNs) {
+    return subscribe(copy, range, offset, takenNs, 1000);
+  }
+
+  private Subscriber subscribe(
+      long copy, PositionRange range, long offset, long takenNs, long windowBytes) {
     Subscription subscription =
         new Subscription(
-            copy, sessions++, range.first(), range.last(), 0, offset, offset, 1000, takenNs, 0);
-    subscribers.update(Address.agent(0), new FeedMessage.Subscribe(List.of(subscription), true), 0);
+            copy,
+            sessions++,
+            range.first(),
+            range.last(),
+            0,
+            offset,
+            offset,
+            windowBytes,
+            takenNs,
+            offset * SECOND);
+    subscriptions.put(copy, subscription);
+    renew(copy);
+    return subscribers.of(List.of(subscription)).getFirst();
+  }
+
+  private void renew(long... copies) {
+    for (long copy : copies) {
+      List<Subscription> one = List.of(requireNonNull(subscriptions.get(copy)));
+      subscribers.update(Address.agent(0), new FeedMessage.Subscribe(one, true), nowNs);
+    }
+  }
+
+  private NavigableMap<Long, List<Subscriber>> ready() {
+    nowNs += SECOND / 10;
+    return cursors.ready(each -> each.nextOffset() >= 100, END, END, QUEUE_BYTES, nowNs);
   }
 
   private long mostUrgent() {
-    return subscribers.mostUrgent(subscribers.waiting(0, 0, END, 1000, 0), END);
+    return Cursors.first(ready()).getKey();
+  }
+
+  private static void fillQueue(Subscriber of) {
+    of.queue(new Subscriber.Span(of.next, of.next, 0, null), new byte[(int) QUEUE_BYTES / 2]);
   }
 
   @Test
@@ -43,63 +86,97 @@ class SubscribersTest {
   }
 
   @Test
-  void onlyTheCopiesOfTheRangeThatIsMostBehindHoldUpIntake() {
+  void onlyTheHindmostLeadingAndTheHindmostTrailingCopiesMove() {
     subscribe(1, LOW, 100, 0);
     subscribe(2, LOW, 900, 0);
     subscribe(3, HIGH, 200, 0);
-    subscribe(4, HIGH, 500, 0);
-    var groups = subscribers.waiting(0, 0, END, 1000, 0);
+    Subscriber slowestLeader = subscribe(4, HIGH, 500, 0);
+    assertThat(ready()).containsOnlyKeys(100L, 500L);
 
-    assertThat(subscribers.ofSlowestRange(groups)).isEqualTo(500);
-    groups.remove(500L);
-    assertThat(subscribers.ofSlowestRange(groups)).isEqualTo(200);
-    groups.remove(200L);
-    assertThat(subscribers.ofSlowestRange(groups)).isNull();
+    fillQueue(slowestLeader);
+    assertThat(ready()).containsOnlyKeys(100L);
   }
 
   @Test
-  void aSubscriberBelowTheTrimOffsetIsNotServed() {
+  void aSubscriberThatCannotBeServedHoldsNobodyBack() {
     subscribe(1, LOW, 99, 0);
-    subscribe(2, LOW, 100, 0);
+    subscribe(2, HIGH, 100, 0);
 
-    assertThat(subscribers.waiting(0, 100, END, 1000, 0)).containsOnlyKeys(100L);
+    assertThat(ready()).containsOnlyKeys(100L);
   }
 
   @Test
-  void aCopyWithAFullWindowIsRoutedWithTheOthersUntilTheQueuesAreFull() {
-    subscribe(1, LOW, 0, 0);
-    subscribe(2, HIGH, 0, 0);
-    List<Subscriber> both = List.copyOf(subscribers.all());
-    Subscriber slow = both.getFirst();
-    long queueBytes = 100_000;
+  void aGroupWaitsForAFullCopyUntilOthersHaveJudgedAllItsPositionsFurther() {
+    Subscriber whole = subscribe(1, PositionRange.ALL, 500, 0);
+    Subscriber low = subscribe(2, LOW, 500, 0);
+    Subscriber high = subscribe(3, HIGH, 500, 0);
+    assertThat(ready().get(500L)).containsExactly(whole, low, high);
 
-    long offset = 0;
-    for (; both.equals(subscribers.waiting(0, 0, END, queueBytes, 0).get(offset)); offset++) {
-      slow.queue(
-          new Subscriber.Span(LanePlace.before(offset), LanePlace.before(offset + 1), 0, null),
-          new byte[744]);
-      both.getLast().next = LanePlace.before(offset + 1);
-      Subscribers.send(both, END, 0);
-    }
+    fillQueue(whole);
+    low.judgedNs += SECOND;
+    assertThat(ready()).isEmpty();
 
-    assertThat(slow.unsentOffset()).isOne();
-    assertThat(slow.queuedBytes()).isEqualTo(queueBytes / 2);
-    assertThat(subscribers.waiting(0, 0, END, queueBytes, 0).get(offset))
-        .containsExactly(both.getLast());
+    high.judgedNs += SECOND;
+    assertThat(ready()).as("it may still overtake them").isEmpty();
+
+    nowNs += SECOND;
+    assertThat(ready().get(500L)).containsExactly(low, high);
+  }
+
+  @Test
+  void aGroupDoesNotWaitForASilentNode() {
+    fillQueue(subscribe(1, LOW, 500, 0));
+    Subscriber high = subscribe(2, HIGH, 500, 0);
+    assertThat(ready()).isEmpty();
+
+    nowNs += 2 * SECOND;
+    renew(2);
+    assertThat(ready().get(500L)).containsExactly(high);
+  }
+
+  @Test
+  void aTrailingCopyThatLosesGroundStopsHoldingBackThoseThatCatchUp() {
+    subscribe(1, PositionRange.ALL, END, 0);
+    fillQueue(subscribe(2, LOW, 100, 0));
+    subscribe(3, HIGH, 200, 0);
+    assertThat(ready()).isEmpty();
+
+    nowNs += 2 * SECOND;
+    renew(1, 2, 3);
+    assertThat(ready()).containsOnlyKeys(200L);
+  }
+
+  @Test
+  void aNewCopyOfADrowningRangeDoesNotWaitForItsTrailingTwin() {
+    fillQueue(subscribe(1, PositionRange.ALL, 900, 0));
+    fillQueue(subscribe(2, PositionRange.ALL, 100, 0));
+    subscribe(NEW_COPY, LOW, 800, 0);
+
+    assertThat(ready()).containsOnlyKeys(800L);
+  }
+
+  @Test
+  void aBacklogIsAllowedUnlessEveryCopyOfSomePositionIsOutOfMemory() {
+    subscribe(1, LOW, 0, 50);
+    subscribe(2, HIGH, 0, 30, 0);
+    assertThat(subscribers.intakeLimitNs(1000)).isEqualTo(30);
+
+    subscribe(3, HIGH, 0, 20);
+    assertThat(subscribers.intakeLimitNs(1000)).isEqualTo(1020);
   }
 
   @Test
   void theLaneIsHeldBackByTheBestCopyOfTheWorstPosition() {
     subscribe(1, LOW, 0, 50);
-    assertThat(subscribers.takenNs()).isEqualTo(Long.MIN_VALUE);
+    assertThat(subscribers.intakeLimitNs(0)).isEqualTo(Long.MIN_VALUE);
 
     subscribe(2, PositionRange.ALL, 0, 10);
-    assertThat(subscribers.takenNs()).isEqualTo(10);
+    assertThat(subscribers.intakeLimitNs(0)).isEqualTo(10);
 
     subscribe(3, PositionRange.part(2, 4), 0, 70);
-    assertThat(subscribers.takenNs()).isEqualTo(10);
+    assertThat(subscribers.intakeLimitNs(0)).isEqualTo(10);
 
     subscribe(4, PositionRange.part(3, 4), 0, 30);
-    assertThat(subscribers.takenNs()).isEqualTo(30);
+    assertThat(subscribers.intakeLimitNs(0)).isEqualTo(30);
   }
 }

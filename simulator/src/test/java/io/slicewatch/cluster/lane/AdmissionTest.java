@@ -5,21 +5,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.log.Log;
 import io.slicewatch.wire.Reply;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
 
-/** The credit that a lane gives while its shards keep up, and its log does not. */
+/** The credit that a lane gives while its shards or its log do not keep up. */
 class AdmissionTest implements Log {
   private static final long SECOND = 1_000_000_000;
 
   private final LaneState state = new LaneState(0);
   private long nowNs = 1000 * SECOND;
   private long uncommittedBytes;
-  private final Admission admission = new Admission(this, () -> state.frontier().commonNs(), nowNs);
+  private long freeBytes = Long.MAX_VALUE;
+  private LongUnaryOperator shards = backlogNs -> state.frontier().commonNs() + backlogNs;
+  private final Admission admission =
+      new Admission(this, backlogNs -> shards.applyAsLong(backlogNs), nowNs);
 
   @Test
   void aHealthyLaneSetsNoLimit() {
@@ -57,65 +59,56 @@ class AdmissionTest implements Log {
   }
 
   @Test
-  void aSurgeIsLetInForNoMoreThanTheShardsTakeInSomeSeconds() {
-    Load load = new Load();
-    load.play(100, 0.5);
-    load.play(100, 3);
+  void shardsThatStandStillHoldNothingBackUntilTheBacklogHasReachedItsBound() {
+    long stoppedNs = stopShards();
+    tick(6000, true);
+    assertThat(admission.creditNs(nowNs)).isEqualTo(Reply.Credit.UNLIMITED);
 
-    assertThat(load.mostWaitingBytes).isLessThan(9 * Load.CAPACITY);
-    assertThat(load.admission.pressure()).isEqualTo(LaneStatus.Pressure.SHARDS);
+    tick(100, true);
+    assertThat(admission.creditNs(nowNs)).isEqualTo(stoppedNs + 605 * SECOND);
+    assertThat(admission.pressure()).isEqualTo(LaneStatus.Pressure.SHARDS);
   }
 
   @Test
-  void aSteadyLoadIsLetInForFourSecondsWhileTheShardsStandStill() {
-    Load load = new Load();
-    load.play(100, 0.9);
-    load.speed = 0;
-    load.play(40, 0.9);
+  void soDoPositionsWithNoSubscriber() {
+    shards = _ -> Long.MIN_VALUE;
+    tick(6000, true);
+    assertThat(admission.creditNs(nowNs)).isEqualTo(Reply.Credit.UNLIMITED);
 
-    assertThat(load.admission.horizonNs()).isGreaterThan(nowNs);
+    tick(100, true);
+    assertThat(admission.pressure()).isEqualTo(LaneStatus.Pressure.SHARDS);
   }
 
   @Test
-  void whileShardsAreBehindCreditRisesSeldomAndNeverLeavesThemIdle() {
-    Load load = new Load();
-    load.play(100, 0.5);
-    load.play(200, 3);
-    long fromNs = load.takenNs;
-    Set<Long> credits = new HashSet<>();
-    for (int tick = 0; tick < 300; tick++) {
-      load.play(1, 3);
-      credits.add(load.frontierNs);
-    }
+  void aLowDiskTakesNoMoreBacklogButNoCreditIsTakenBack() {
+    stopShards();
+    tick(600, true);
+    long givenNs = admission.horizonNs();
 
-    assertThat(credits).hasSizeLessThan(30);
-    assertThat(load.takenNs - fromNs).isGreaterThan(9_900_000_000L);
+    freeBytes = 1L << 30;
+    tick(100, true);
+    assertThat(admission.creditNs(nowNs)).isEqualTo(givenNs);
+    assertThat(admission.pressure()).isEqualTo(LaneStatus.Pressure.SHARDS);
+
+    shards = backlogNs -> state.frontier().commonNs() + backlogNs;
+    tick(1, true);
+    assertThat(admission.creditNs(nowNs)).isEqualTo(Reply.Credit.UNLIMITED);
   }
 
-  /** Sources that send all that they may, and shards that take so many bytes a second. */
-  private final class Load {
-    static final long CAPACITY = 20 << 20;
-    long takenNs = nowNs;
-    final Admission admission = new Admission(AdmissionTest.this, () -> takenNs, nowNs);
+  @Test
+  void noSourceGetsFarAheadOfTheLanesOwnFrontier() {
+    tick(10, true);
     long frontierNs = nowNs;
-    long writtenBytes;
-    long mostWaitingBytes;
-    double speed = 1;
+    tick(200, false);
 
-    void play(int ticks, double multiple) {
-      double bytesPerNs = multiple * CAPACITY / SECOND;
-      for (int i = 0; i < ticks; i++) {
-        nowNs += SECOND / 10;
-        admission.update(state, writtenBytes, nowNs);
-        long nextNs = Math.clamp(admission.creditNs(nowNs), frontierNs, nowNs);
-        writtenBytes += (long) ((double) (nextNs - frontierNs) * bytesPerNs);
-        frontierNs = nextNs;
-        state.frontier(new LaneFrontier(frontierNs, Map.of(), 0, 0));
-        takenNs = Math.min(frontierNs, takenNs + (long) (speed / multiple * SECOND / 10));
-        mostWaitingBytes =
-            Math.max(mostWaitingBytes, (long) ((double) (frontierNs - takenNs) * bytesPerNs));
-      }
-    }
+    assertThat(admission.creditNs(nowNs)).isEqualTo(frontierNs + 5 * SECOND);
+  }
+
+  private long stopShards() {
+    tick(10, true);
+    long takenNs = nowNs;
+    shards = backlogNs -> takenNs + backlogNs;
+    return takenNs;
   }
 
   private void tick(int ticks, boolean frontierMoves) {
@@ -140,7 +133,7 @@ class AdmissionTest implements Log {
 
   @Override
   public long freeBytes() {
-    return Long.MAX_VALUE;
+    return freeBytes;
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.slicewatch.cluster.map.LaneLoad;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.ShardCopy;
+import io.slicewatch.cluster.services.DiskBudget;
 import io.slicewatch.cluster.shard.ShardLoad;
 import io.slicewatch.engine.PositionRange;
 import java.time.Duration;
@@ -31,7 +32,6 @@ public final class LoadHistory {
   public static final int SECONDS_TO_MEASURE = Demand.SECONDS_TO_MEASURE;
 
   private static final double NEWEST_WEIGHT = 0.3;
-  private static final long LOW_DISK_BYTES = 2L << 30;
   static final long LAGGING_NS = Duration.ofSeconds(1).toNanos();
 
   private final Map<Long, ShardLoad> reports = new HashMap<>();
@@ -68,7 +68,7 @@ public final class LoadHistory {
 
   /** Takes what a node's logs may still write. */
   public void recordRoom(int node, long bytes) {
-    if (bytes < LOW_DISK_BYTES) {
+    if (bytes < DiskBudget.LOW_BYTES) {
       lowDisks.add(node);
     } else {
       lowDisks.remove(node);
