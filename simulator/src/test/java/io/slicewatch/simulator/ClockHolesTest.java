@@ -223,17 +223,28 @@ class ClockHolesTest {
   }
 
   /** The monotonic clocks disagree with the uptimes, so only those have measured the outage. */
-  @Test
-  void anOutageThatOnlyACoarseUptimeMeasuredIsAGap() {
-    run(5000);
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2, 4, 6, 8})
+  void anOutageThatOnlyACoarseUptimeMeasuredWidensBoundsAndIsNoGap(int phaseMs) {
+    Application before = connect("order");
+    long dueNs = order(before);
+    before.emit("order", Map.of("id", "never settled"));
+    before.close();
+    run(2000);
+    before.kill();
     cluster.hosts().forEach(Host::kill);
+    cluster.hosts().forEach(host -> host.jumpMonotonicClock(Duration.ofMillis(100)));
     setWallClocks(900);
-    run(5000);
-    cluster.hosts().forEach(host -> host.loseUptime(Duration.ofMillis(30)));
+    run(5000 + phaseMs);
     cluster.hosts().forEach(cluster::boot);
-    run(10_000);
-    assertNoFalseViolation();
-    assertThat(rulesWithAClockGap()).contains("settled").doesNotContain("locked");
+    run(5000);
+    settle(connect("settle"), dueNs - MS / 2);
+    run(5000);
+
+    assertThat(subscriber.violations())
+        .extracting(one -> one.binding().get("id"))
+        .containsExactly("never settled");
+    assertThat(rulesWithAClockGap()).isEmpty();
   }
 
   private static void storeClockAs(Class<? extends Record> format, Host host) {

@@ -23,6 +23,8 @@ final class ClockElection {
   /** Every deadline is allowed an error of this much, so an election may have it too. */
   static final long NEGLIGIBLE_NS = Duration.ofMillis(2).toNanos();
 
+  static final long UNBOUNDED = Long.MAX_VALUE;
+
   private static final long VOTING_NS = Duration.ofSeconds(2).toNanos();
 
   /** Emitters look for the cluster a few times a second, and get this long to be heard. */
@@ -44,9 +46,10 @@ final class ClockElection {
   /**
    * Cluster time, as an offset from this node's monotonic clock.
    *
-   * @param isGuess whether timers that span the outage may be too wrong to be trusted
+   * @param timerErrorNs how wrong a timer that spans the outage may be: 0 if that is negligible,
+   *     and {@link #UNBOUNDED} if nothing measured it
    */
-  record Result(long offsetNs, long errorNs, boolean isGuess) {}
+  record Result(long offsetNs, long errorNs, long timerErrorNs) {}
 
   private record Counted(
       ClockVote vote, Result result, long wallOffsetNs, long atNs, long witnessSetNs) {
@@ -86,7 +89,7 @@ final class ClockElection {
     if (2 * Math.abs(halfTripNs) <= patienceNs) {
       long castNs = nowNs - halfTripNs;
       Result result =
-          new Result(vote.nowNs() - castNs, vote.errorNs() + Math.abs(halfTripNs), false);
+          new Result(vote.nowNs() - castNs, vote.errorNs() + Math.abs(halfTripNs), 0);
       votes.put(node, new Counted(vote, result, vote.wallNs() - castNs, nowNs, witnessSetNs));
     }
   }
@@ -160,13 +163,13 @@ final class ClockElection {
       return new Result(
           unmeasured.offsetNs(),
           unmeasured.errorNs(),
-          !with(Basis.REMEMBERED, votes.values()).isEmpty());
+          with(Basis.REMEMBERED, votes.values()).isEmpty() ? 0 : UNBOUNDED);
     }
     // Every clock has gone back. After this wait, the time is past all that the cluster has used,
     // and still not ahead of the truth.
     return waitedNs < ClockMemory.OLDEST_SAVE_NS
         ? null
-        : new Result(floorNs + waitedNs - nowNs, ClockMemory.ERROR_NS, true);
+        : new Result(floorNs + waitedNs - nowNs, ClockMemory.ERROR_NS, UNBOUNDED);
   }
 
   /**
@@ -194,10 +197,8 @@ final class ClockElection {
   }
 
   /**
-   * Timers run on through this election, and no event's bound covers what a slow network shifts the
-   * time by. So it takes a vote that came promptly. Without one it is a guess, unless every other
-   * clock runs on, so that such a vote can still put the time right, or this node has kept the time
-   * itself.
+   * Timers run on through this election, and are wrong by what a slow network shifts the time by.
+   * So it waits a while for a vote that comes promptly.
    */
   private @Nullable Result byRunningClocks(List<Counted> running, long nowNs) {
     List<Counted> sure = running.stream().filter(c -> c.vote().errorNs() < UNSURE_NS).toList();
@@ -219,9 +220,9 @@ final class ClockElection {
     Counted own = votes.get(self);
     if (isLoose && !isProvisional && own != null && hasKeptTime(own, chosen)) {
       long apartNs = Math.abs(own.offsetNs() - chosen.offsetNs());
-      return new Result(own.offsetNs(), errorNs + apartNs, false);
+      return new Result(own.offsetNs(), errorNs + apartNs, 0);
     }
-    return new Result(chosen.offsetNs(), errorNs, isLoose && !isProvisional);
+    return new Result(chosen.offsetNs(), errorNs, isLoose ? chosen.looseNs() : 0);
   }
 
   /**
@@ -236,7 +237,7 @@ final class ClockElection {
         && Math.abs(own.offsetNs() - running.offsetNs()) <= running.looseNs();
   }
 
-  /** Whether the result becomes a guess unless a prompt vote follows. */
+  /** Whether every other clock runs on, so that a prompt vote can still put the result right. */
   boolean isProvisional() {
     return isProvisional;
   }
@@ -285,27 +286,26 @@ final class ClockElection {
   /** A rough vote yields to a better one that agrees with it, and without one is a guess. */
   private @Nullable Result resultOf(Counted chosen, List<Counted> better, long waitedNs) {
     if (chosen.vote().basis() != Basis.ROUGH) {
-      return exactOrGuessed(chosen, waitedNs);
+      return bestWitnessed(chosen, waitedNs);
     }
     List<Counted> agreeing = better.stream().filter(other -> agree(chosen, other)).toList();
     return agreeing.isEmpty()
-        ? new Result(chosen.offsetNs(), chosen.result().errorNs(), true)
-        : exactOrGuessed(latestOf(agreeing), waitedNs);
+        ? new Result(chosen.offsetNs(), chosen.result().errorNs(), UNBOUNDED)
+        : bestWitnessed(latestOf(agreeing), waitedNs);
   }
 
   /**
-   * No event's bound covers what a timer gains or loses over an outage. So the time is that of a
-   * witnessed vote whose error is negligible. If none comes in time, it is a guess.
+   * The time is that of the most exact witnessed vote. One whose error is not negligible is taken
+   * only once better ones have been waited for.
    */
-  private @Nullable Result exactOrGuessed(Counted chosen, long waitedNs) {
+  private @Nullable Result bestWitnessed(Counted chosen, long waitedNs) {
     Counted best = tightestNear(chosen, witnessed());
     if (best.looseNs() <= NEGLIGIBLE_NS) {
       return best.result();
     }
-    Result likely = mostExactOf(chosen);
     return waitedNs < WITNESS_WAIT_NS
         ? null
-        : new Result(likely.offsetNs(), likely.errorNs(), true);
+        : new Result(best.offsetNs(), best.result().errorNs(), best.looseNs());
   }
 
   /** Describes each vote for the log, by how far it is from a result. */

@@ -47,7 +47,7 @@ public final class ClockFollower {
       return;
     }
     clock.setCalendarSkew(reading.calendarSkewNs());
-    clock.setLeanError(reading.leanErrorNs());
+    clock.setTimerError(clock.timerError().restated(reading.leanErrorNs(), reading.clusterNs()));
     clock.noteGuess(reading.guess());
     clock.confirm(reading.clusterNs() - reading.errorNs());
     long tripNs = nowNs - reading.sentNs();

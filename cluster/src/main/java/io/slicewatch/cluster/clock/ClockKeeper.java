@@ -2,6 +2,7 @@ package io.slicewatch.cluster.clock;
 
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.map.Segment;
 import io.slicewatch.cluster.runtime.Uptime;
 import io.slicewatch.wire.Protocol;
@@ -18,7 +19,8 @@ import org.slf4j.LoggerFactory;
 /**
  * The leader's care of cluster time, for which its own clock is the reference. A leader that was a
  * follower runs on, and states the error that it had until the others have come over to its clock.
- * One that has only now started holds a {@link ClockElection}.
+ * One that has only now started holds a {@link ClockElection}. What that may be wrong by is added to every bound
+ * as a {@link TimerError}, or if it is large or unknown makes the time a {@link TimeGuess}.
  *
  * <p>Time runs at the {@linkplain ClockRates median rate} of the nodes' monotonic clocks, and takes
  * back what it {@linkplain UnprovedDrift gains before that is proved}. If the leader's clock stops,
@@ -89,12 +91,16 @@ public final class ClockKeeper {
   /** How far the network may have shifted the election, until a prompt vote has checked it. */
   private long uncheckedShiftNs;
 
-  /** Whether that check must come, from a clock that ran on, or else the time is a guess. */
-  private boolean isProvisional;
+  /** The election's error for timers, while a clock that ran on may still put it right. */
+  private long provisionalErrorNs;
+
+  /** The error of elections, and whatever earlier leaders stated. */
+  private TimerError carried;
 
   public ClockKeeper(SlewedClock clock, int self, long nowNs) {
     this.clock = clock;
     this.self = self;
+    this.carried = clock.timerError();
     this.upsets = clock.upsets();
     this.upsetAtNs = nowNs;
     this.drift = new UnprovedDrift(clock, self, nowNs);
@@ -105,6 +111,13 @@ public final class ClockKeeper {
     this.probedNs = nowNs;
     this.keptNs = nowNs - 2 * ABSENCE_NS;
     clock.noticeStopAnew();
+  }
+
+  /** Takes the error that a voter states, until this leader has the time and states its own. */
+  public void inherit(@Nullable TimerError error, ClockVote vote) {
+    if (!clock.isSet()) {
+      carried = carried.covering(error, vote.floorNs(), clock.longestDurationNs());
+    }
   }
 
   /** Counts the vote in a heartbeat that has just arrived, and sets the clock once it can. */
@@ -128,10 +141,13 @@ public final class ClockKeeper {
     ClockElection.Result result = clock.isSet() ? null : election.result(map.voters(), nowNs);
     if (result != null && !doubtsLoneClock(nowNs + result.offsetNs(), nowNs, map)) {
       boolean isReset = !election.remembersTime() && hasRunRules(map);
-      if (result.isGuess() || isReset) {
-        clock.noteGuess(
-            clock.guess().nextAfterOutage(nowNs + result.offsetNs(), election.floorNs()));
+      long timeNs = nowNs + result.offsetNs();
+      provisionalErrorNs = election.isProvisional() ? result.timerErrorNs() : 0;
+      boolean isGuess = isReset || !carry(result.timerErrorNs() - provisionalErrorNs, timeNs, map);
+      if (isGuess) {
+        clock.noteGuess(clock.guess().nextAfterOutage(timeNs, election.floorNs()));
       }
+      stateTimerError(timeNs);
       clock.aimAt(result.offsetNs());
       // Its first answers replace the skew that the other nodes know.
       clock.setCalendarSkew(result.offsetNs() - election.roughWallOffsetNs(result.offsetNs()));
@@ -140,15 +156,14 @@ public final class ClockKeeper {
       electedNs = nowNs;
       long shiftNs = election.shiftNs(result);
       uncheckedShiftNs = shiftNs > ClockElection.NEGLIGIBLE_NS ? shiftNs : 0;
-      isProvisional = election.isProvisional();
       keep(nowNs, 0);
       LOG.info(
           "Cluster time was {} from the votes {}",
-          result.isGuess() || isReset ? "guessed" : "set",
+          isGuess ? "guessed" : "set",
           election.describeVotes(result));
     } else if (uncheckedShiftNs > 0 && node != self) {
       long halfTripNs = Math.abs(nowNs - notBeforeNs) / 2;
-      if (isProvisional) {
+      if (provisionalErrorNs > 0) {
         confirmElection(vote, halfTripNs, nowNs);
       } else {
         reviewElection(vote, halfTripNs, nowNs);
@@ -162,6 +177,22 @@ public final class ClockKeeper {
             > Protocol.MAX_ERROR_NS) {
       measureSkew(nowNs);
     }
+  }
+
+  /**
+   * Adds an election's error to every bound, and returns true, unless they would be too wide. Below
+   * level 3 the next leader may be one that would forget it.
+   */
+  private boolean carry(long addedNs, long timeNs, ClusterMap map) {
+    if (addedNs == 0) {
+      return true;
+    }
+    long beforeNs = carried.remainingNs(timeNs, clock.longestDurationNs());
+    if (addedNs > TimerError.MOST_NS - beforeNs || map.level() < Release.THIRD_LEVEL) {
+      return false;
+    }
+    carried = new TimerError(beforeNs + addedNs, timeNs);
+    return true;
   }
 
   /** Whether rules have run on a time that came before this election's. */
@@ -280,6 +311,8 @@ public final class ClockKeeper {
     if (shiftNs > ClockElection.NEGLIGIBLE_NS + halfTripNs && shiftNs <= 2 * uncheckedShiftNs) {
       putRight(offsetNs);
       errorNs = Math.max(errorNs, shiftNs);
+      // That node's own witness may be the rough one.
+      carried = carried.errorNs() == 0 ? carried : carried.plus(shiftNs);
     }
     uncheckedShiftNs = 0;
   }
@@ -296,7 +329,7 @@ public final class ClockKeeper {
       putRight(offsetNs);
       errorNs = Math.max(errorNs, shiftNs);
       uncheckedShiftNs = 0;
-      isProvisional = false;
+      provisionalErrorNs = 0;
     }
   }
 
@@ -325,9 +358,11 @@ public final class ClockKeeper {
       return null;
     }
     // A node that takes a provisional time could lead next, and would not know to check it.
-    if (isProvisional && (vote != null || nowNs - electedNs >= LONGEST_REVIEW_NS)) {
-      isProvisional = false;
-      clock.noteGuess(clock.guess().next(clock.nowNs()));
+    if (provisionalErrorNs > 0 && (vote != null || nowNs - electedNs >= LONGEST_REVIEW_NS)) {
+      if (!carry(provisionalErrorNs, clock.nowNs(), map)) {
+        clock.noteGuess(clock.guess().next(clock.nowNs()));
+      }
+      provisionalErrorNs = 0;
     }
     hearPushed(node, probe, nowNs);
     followMedianRate(nowNs);
@@ -340,21 +375,24 @@ public final class ClockKeeper {
       drift.hear(node, probe, nowNs, periodNs);
     }
     keep(nowNs, periodNs);
-    clock.setLeanError(leanErrorNs());
+    stateTimerError(clock.nowNs());
     long slewingNs = clock.farAheadNs();
     return new ClockMessage.Reading(
         probe.bootId(),
         probe.sentNs(),
         clock.nowNs() - slewingNs,
         Math.max(errorNs, clock.ownErrorNs() - slewingNs),
-        leanErrorNs(),
+        clock.timerError().errorNs(),
         clock.calendarSkewNs(),
         clock.guess());
   }
 
-  /** How wrong a duration may be, though every node's clock agrees with this one. */
-  private long leanErrorNs() {
-    return correction.errorNs() + Math.abs(drift.aheadNs());
+  private void stateTimerError(long timeNs) {
+    long carriedNs = carried.remainingNs(timeNs, clock.longestDurationNs());
+    carried = carriedNs == 0 ? TimerError.NONE : carried;
+    long statedNs = carriedNs + correction.errorNs() + Math.abs(drift.aheadNs());
+    TimerError stated = clock.timerError().restated(statedNs, timeNs);
+    clock.setTimerError(new TimerError(statedNs, Math.max(stated.sinceNs(), carried.sinceNs())));
   }
 
   /** Probes come often, so these steps are small. None is made up after an absence. */
@@ -403,7 +441,7 @@ public final class ClockKeeper {
     gain = rates.medianGain(nowNs);
     measureSkew(nowNs);
     long leanNs = correction.tick(clock.calendarSkewNs(), clock.longestDurationNs(), nowNs);
-    clock.setLeanError(leanErrorNs());
+    stateTimerError(clock.nowNs());
     drift.move(leanNs);
     if (!leapCheck.isOpen(nowNs) && nowNs - probedNs > SURELY_LEADING_NS) {
       keep(nowNs, ABSENCE_NS / 2);

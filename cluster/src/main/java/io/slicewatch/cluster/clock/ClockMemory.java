@@ -35,14 +35,15 @@ public final class ClockMemory {
   private static final long SAVE_AFTER_NS = Duration.ofMillis(1500).toNanos();
   public static final String PATH = "clock";
 
-  /** Release 0.1.0 stored only the first two, and 0.2.0 ignores the last. */
+  /** Release 0.1.0 stored only the first two, and 0.3.0 lacks the last two. */
   record Saved(
       long clusterNs,
       long aheadOfWallNs,
       @Nullable Uptime uptime,
       long monotonicNs,
       @Nullable TimeGuess guess,
-      @Nullable List<SkewHistory.PastSkew> skews) {
+      @Nullable List<SkewHistory.PastSkew> skews,
+      @Nullable TimerError timerError) {
     long guessedAtNs() {
       return guess == null ? 0 : guess.atNs();
     }
@@ -105,6 +106,7 @@ public final class ClockMemory {
                 clock.remember(
                     saved.clusterNs, Objects.requireNonNullElse(saved.guess, TimeGuess.NONE));
                 clock.skews.merge(Objects.requireNonNullElse(saved.skews, List.of()));
+                clock.setTimerError(Objects.requireNonNullElse(saved.timerError, TimerError.NONE));
               }
               done.run();
             });
@@ -152,7 +154,8 @@ public final class ClockMemory {
         uptime,
         monotonicNs,
         clock.guess(),
-        clock.skews.largerThan(0));
+        clock.skews.largerThan(0),
+        clock.timerError());
   }
 
   /** A vote, and when the cluster last set the witness that it rests on, or 0 if it has none. */
@@ -214,6 +217,7 @@ public final class ClockMemory {
             context.uptime(),
             context.monotonicNs(),
             vote.guess(),
+            null,
             null),
         vote.errorNs(),
         vote.basis().compareTo(Basis.CORRECTED) >= 0,

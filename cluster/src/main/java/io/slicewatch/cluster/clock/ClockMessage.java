@@ -32,8 +32,7 @@ public sealed interface ClockMessage extends Message {
   /**
    * Answers a probe, whose first two fields it repeats.
    *
-   * @param leanErrorNs what stamps must add to their bounds for a {@link SkewCorrection}, and for
-   *     {@link UnprovedDrift}
+   * @param leanErrorNs what stamps must add to their bounds: see {@link TimerError}
    * @param calendarSkewNs as {@link ClusterClock#calendarSkewNs} gives it
    */
   record Reading(

@@ -84,7 +84,7 @@ public final class SlewedClock implements ClusterClock {
   private long stopNoticedNs;
   private volatile long calendarSkewNs;
   private long mostUnmeasuredNs;
-  private volatile long leanErrorNs;
+  private volatile TimerError timerError = TimerError.NONE;
 
   /** The longest duration that rules measure, by the time at which they are removed. */
   private volatile NavigableMap<Long, Long> longestByUntilNs =
@@ -177,7 +177,7 @@ public final class SlewedClock implements ClusterClock {
 
   @Override
   public long errorNs() {
-    return ownErrorNs() + leanErrorNs;
+    return ownErrorNs() + timerError.errorNs();
   }
 
   /** How far this clock may be from the leader's, which is all that other nodes need to know. */
@@ -245,8 +245,13 @@ public final class SlewedClock implements ClusterClock {
     longestByUntilNs = longest;
   }
 
-  void setLeanError(long errorNs) {
-    leanErrorNs = errorNs;
+  /** The part of the error that the leader has asked every node to add. */
+  public TimerError timerError() {
+    return timerError;
+  }
+
+  void setTimerError(TimerError error) {
+    timerError = error;
   }
 
   synchronized void setCalendarSkew(long skewNs) {

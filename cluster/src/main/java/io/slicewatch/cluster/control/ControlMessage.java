@@ -1,6 +1,7 @@
 package io.slicewatch.cluster.control;
 
 import io.slicewatch.cluster.clock.ClockVote;
+import io.slicewatch.cluster.clock.TimerError;
 import io.slicewatch.cluster.clock.SkewHistory.PastSkew;
 import io.slicewatch.cluster.map.Ancestry;
 import io.slicewatch.cluster.map.ClusterMap;
@@ -44,6 +45,7 @@ public sealed interface ControlMessage extends Message {
    * @param echo null if the node has had no pulse yet
    * @param witnessSetNs when the witness of the vote in {@code clock} was last set. 0 from 0.2.0
    * @param skews the wall clocks' past skews that the node knows of. Null from 0.3.0 and earlier
+   * @param timerError what the node adds to its bounds. Null from 0.3.0 and earlier
    */
   record Heartbeat(
       Member node,
@@ -57,7 +59,8 @@ public sealed interface ControlMessage extends Message {
       List<ShardLoad> shards,
       List<LaneLoad> lanes,
       long witnessSetNs,
-      @Nullable List<PastSkew> skews)
+      @Nullable List<PastSkew> skews,
+      @Nullable TimerError timerError)
       implements ControlMessage {}
 
   /**

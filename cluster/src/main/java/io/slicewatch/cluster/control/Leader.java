@@ -169,6 +169,7 @@ final class Leader {
       liveness.heard(member.id(), nowNs);
       consensus.heardFrom(member.id());
       clock.hearOfSkews(heartbeat.skews());
+      keeper.inherit(heartbeat.timerError(), heartbeat.clock());
       if (echo != null && echoes) {
         RoundTrip trip = new RoundTrip(echo.leaderNs(), echo.receivedNs(), echo.sentNs(), nowNs);
         keeper.count(member.id(), heartbeat.clock(), heartbeat.witnessSetNs(), trip, feed.map());

@@ -249,7 +249,8 @@ public final class NodeAgent implements Actor {
             List.copyOf(shardLoads.values()),
             List.copyOf(laneLoads.values()),
             dated.witnessSetNs(),
-            clock.pastSkews());
+            clock.pastSkews(),
+            clock.timerError());
     checkpoints.clear();
     shardLoads.clear();
     laneLoads.clear();

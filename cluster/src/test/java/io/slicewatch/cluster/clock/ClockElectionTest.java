@@ -46,7 +46,7 @@ class ClockElectionTest {
     election.count(0, vote(Basis.CORRECTED, 3, 10), 0, 0, 0);
     election.count(1, vote(Basis.RUNNING, 0, 5000), 0, 0, 0);
     assertThat(election.result(List.of(0, 1), 2000 * MS))
-        .isEqualTo(new ClockElection.Result(OFFSET_NS, 20 * MS, false));
+        .isEqualTo(new ClockElection.Result(OFFSET_NS, 20 * MS, 0));
   }
 
   @Test
@@ -57,7 +57,7 @@ class ClockElectionTest {
     assertThat(election.result(List.of(0, 1), 0)).isNull();
     election.count(1, vote(Basis.RUNNING, 0, 1), 0, 0, 0);
     assertThat(election.result(List.of(0, 1), 0))
-        .isEqualTo(new ClockElection.Result(OFFSET_NS, MS, false));
+        .isEqualTo(new ClockElection.Result(OFFSET_NS, MS, 0));
   }
 
   @Test
@@ -68,7 +68,7 @@ class ClockElectionTest {
     assertThat(election.result(List.of(0, 1, 2), 0)).isNull();
     election.count(1, vote(Basis.RUNNING, 0, 30), 0, 0, 0);
     assertThat(election.result(List.of(0, 1, 2), 0))
-        .isEqualTo(new ClockElection.Result(OFFSET_NS, 30 * MS, false));
+        .isEqualTo(new ClockElection.Result(OFFSET_NS, 30 * MS, 0));
   }
 
   @Test
@@ -94,19 +94,19 @@ class ClockElectionTest {
     election.count(1, vote(Basis.CORRECTED, -1100, 11), 0, 0, 0);
     election.count(2, vote(Basis.CORRECTED, 0, 11), 0, 0, 0);
     assertThat(election.result(List.of(0, 1, 2), 0))
-        .isEqualTo(new ClockElection.Result(OFFSET_NS, 11 * MS, false));
+        .isEqualTo(new ClockElection.Result(OFFSET_NS, 11 * MS, 0));
   }
 
   /** The leader has only a wrong wall clock, and the other's vote is delayed or coarse. */
   @ParameterizedTest
-  @CsvSource({"1, 0, false", "9, 0, true", "26, 0, true", "0, 10, true", "3, 1, true"})
-  void aTimeThatMayBeOffByMoreThanIsNegligibleIsAGuess(int tripMs, int withinMs, boolean isGuess) {
+  @CsvSource({"1, 0, 0", "9, 0, 4500", "26, 0, 13000", "0, 10, 10000", "3, 1, 2500"})
+  void anErrorThatIsMoreThanNegligibleIsStated(int tripMs, int withinMs, long errorUs) {
     ClockElection election = new ClockElection(0, -2000 * MS);
     election.count(0, vote(Basis.REMEMBERED, 900, 20), 0, 0, 0);
     election.count(
         1, vote(Basis.CORRECTED, 0, 20).measuredWithin(withinMs * MS), -tripMs * MS, 0, 0);
-    assertThat(Objects.requireNonNull(election.result(List.of(0, 1), 0)).isGuess())
-        .isEqualTo(isGuess);
+    assertThat(Objects.requireNonNull(election.result(List.of(0, 1), 0)).timerErrorNs())
+        .isEqualTo(errorUs * 1000);
   }
 
   @Test
@@ -117,7 +117,7 @@ class ClockElectionTest {
     assertThat(election.result(List.of(0, 1), 0)).isNull();
     election.count(1, vote(Basis.CORRECTED, 0, 1), 0, 0, 0);
     assertThat(election.result(List.of(0, 1), 0))
-        .isEqualTo(new ClockElection.Result(OFFSET_NS, MS, false));
+        .isEqualTo(new ClockElection.Result(OFFSET_NS, MS, 0));
   }
 
   @Test
@@ -138,7 +138,7 @@ class ClockElectionTest {
     election.count(0, rebooted, 0, 0, 0);
     election.count(1, rebooted, 0, 0, 0);
     election.count(2, absent, 0, 0, floorNs - earlierNs);
-    return Objects.requireNonNull(election.result(List.of(0, 1, 2), 2000 * MS)).isGuess();
+    return Objects.requireNonNull(election.result(List.of(0, 1, 2), 2000 * MS)).timerErrorNs() == ClockElection.UNBOUNDED;
   }
 
   private static long mistakeOf(ClockVote own, ClockVote other) {

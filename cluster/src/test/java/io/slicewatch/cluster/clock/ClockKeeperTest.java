@@ -2,9 +2,13 @@ package io.slicewatch.cluster.clock;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.map.Settings;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -15,8 +19,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ClockKeeperTest {
   private static final long MS = 1_000_000;
   private static final long START_NS = 1000 * MS;
-  private static final ClusterMap MAP = ClusterMap.empty(Settings.defaults(1));
 
+  private ClusterMap map = mapAt(Release.THIRD_LEVEL);
   private long monotonicNs;
   private long stoppedNs;
   private final SlewedClock clock =
@@ -36,7 +40,7 @@ class ClockKeeperTest {
   private ClockMessage.Reading probe(ClockKeeper keeper, int node, long aheadNs) {
     ClockMessage.Probe probe =
         new ClockMessage.Probe(node, 0, START_NS + monotonicNs + aheadNs, 0, 0, null);
-    return Objects.requireNonNull(keeper.answer(node, probe, monotonicNs, MAP));
+    return Objects.requireNonNull(keeper.answer(node, probe, monotonicNs, map));
   }
 
   @Test
@@ -63,7 +67,7 @@ class ClockKeeperTest {
           new ClockVote(ClockVote.Basis.RUNNING, nowNs, MS, nowNs, monotonicNs, TimeGuess.NONE),
           0,
           new RoundTrip(monotonicNs - MS, 0, 1000 * MS, monotonicNs),
-          MAP);
+          map);
     }
     assertThat(clock.errorNs()).isLessThan(10 * MS);
   }
@@ -80,25 +84,45 @@ class ClockKeeperTest {
   }
 
   @Test
-  void orCallsItAGuessIfNoVoteIsPromptForAMinute() {
+  void orAddsItToEveryBoundIfNoVoteIsPromptForAMinute() {
     ClockKeeper keeper = restartBehindAOneWayDelay();
     for (int i = 0; i < 600; i++) {
       hearNodeOne(keeper, 26 * MS);
     }
-    assertThat(probe(keeper, 1, -20 * MS).guess().atNs()).isPositive();
+    assertThat(probe(keeper, 1, -20 * MS).leanErrorNs()).isEqualTo(13 * MS);
+    assertThat(clock.guess().atNs()).isZero();
   }
 
-  @Test
-  void orIfAnotherNodeNeedsTheTimeFirst() {
+  /** A leader of release 0.3.0 would forget the error, so below level 3 the time is a guess. */
+  @ParameterizedTest
+  @CsvSource({"3, 13, false", "2, 0, true"})
+  void orIfAnotherNodeNeedsTheTimeFirst(int level, long errorMs, boolean isGuess) {
+    map = mapAt(level);
     ClockKeeper keeper = restartBehindAOneWayDelay();
-    var _ = keeper.answer(2, new ClockMessage.Probe(2, 0, 0, 0, 0, byWall()), monotonicNs, MAP);
-    assertThat(clock.guess().atNs()).isPositive();
+    var _ = keeper.answer(2, new ClockMessage.Probe(2, 0, 0, 0, 0, byWall()), monotonicNs, map);
+    assertThat(clock.timerError().errorNs()).isEqualTo(errorMs * MS);
+    assertThat(clock.guess().atNs() > 0).isEqualTo(isGuess);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"30, 43, false", "40, 40, true"})
+  void errorsAddUpUntilAGapIsBetter(long votersMs, long errorMs, boolean isGuess) {
+    ClockKeeper keeper = new ClockKeeper(clock, 0, monotonicNs);
+    keeper.inherit(new TimerError(votersMs * MS, START_NS), byWall());
+    monotonicNs += 1000 * MS;
+    while (!clock.isSet()) {
+      hearNodeOne(keeper, 26 * MS);
+      keeper.count(0, byWall(), 0, new RoundTrip(monotonicNs, 0, 0, monotonicNs), map);
+      keeper.count(2, byWall(), 0, new RoundTrip(monotonicNs, 0, 0, monotonicNs), map);
+    }
+    assertThat(clock.timerError().errorNs()).isEqualTo(errorMs * MS);
+    assertThat(clock.guess().atNs() > 0).isEqualTo(isGuess);
   }
 
   @ParameterizedTest
   @CsvSource({"3000, 0, 0, false", "60000, 0, 0, true", "3000, 5, 0, true", "3000, 0, 10, true"})
   void butNotIfItsOwnClockHasJustCarriedTheTimeExactly(
-      long downMs, long aheadMs, long measuredMs, boolean isGuess) {
+      long downMs, long aheadMs, long measuredMs, boolean isOff) {
     ClockKeeper keeper = new ClockKeeper(clock, 0, monotonicNs);
     long savedNs = START_NS + monotonicNs - downMs * MS;
     monotonicNs += 1000 * MS;
@@ -109,12 +133,12 @@ class ClockKeeperTest {
       var own =
           new ClockVote(
               ClockVote.Basis.CONFIRMED, ownNs, 20 * MS, savedNs, monotonicNs, TimeGuess.NONE);
-      keeper.count(0, own.measuredWithin(measuredMs * MS), 0, instant, MAP);
-      keeper.count(2, byWall(), 0, instant, MAP);
+      keeper.count(0, own.measuredWithin(measuredMs * MS), 0, instant, map);
+      keeper.count(2, byWall(), 0, instant, map);
     }
 
-    assertThat(clock.guess().atNs() > 0).isEqualTo(isGuess);
-    assertThat(clock.nowNs()).isEqualTo(START_NS + monotonicNs - (isGuess ? 13 * MS : 0));
+    assertThat(clock.timerError().errorNs()).isEqualTo(isOff ? 13 * MS : 0);
+    assertThat(clock.nowNs()).isEqualTo(START_NS + monotonicNs - (isOff ? 13 * MS : 0));
   }
 
   private ClockKeeper restartBehindAOneWayDelay() {
@@ -122,11 +146,15 @@ class ClockKeeperTest {
     monotonicNs += 1000 * MS;
     while (!clock.isSet()) {
       hearNodeOne(keeper, 26 * MS);
-      keeper.count(0, byWall(), 0, new RoundTrip(monotonicNs, 0, 0, monotonicNs), MAP);
+      keeper.count(0, byWall(), 0, new RoundTrip(monotonicNs, 0, 0, monotonicNs), map);
     }
     assertThat(clock.nowNs()).isEqualTo(START_NS + monotonicNs - 13 * MS);
     assertThat(clock.guess().atNs()).isZero();
     return keeper;
+  }
+
+  private static ClusterMap mapAt(int level) {
+    return ClusterMap.empty(Settings.defaults(1)).with(new Change(0, Map.of(), null, Set.of(), Map.of(), Map.of(), true, 0, Set.of(), true, false, false, null, level));
   }
 
   private ClockVote byWall() {
@@ -138,7 +166,7 @@ class ClockKeeperTest {
     long castNs = monotonicNs - delayNs;
     var vote =
         new ClockVote(ClockVote.Basis.RUNNING, START_NS + castNs, MS, 0, castNs, TimeGuess.NONE);
-    keeper.count(1, vote, 0, new RoundTrip(castNs, castNs, castNs, monotonicNs), MAP);
+    keeper.count(1, vote, 0, new RoundTrip(castNs, castNs, castNs, monotonicNs), map);
   }
 
   @Test

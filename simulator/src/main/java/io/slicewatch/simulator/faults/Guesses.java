@@ -9,6 +9,7 @@ import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
 import io.slicewatch.simulator.invariants.Invariant;
 import io.slicewatch.simulator.load.Tenant;
+import io.slicewatch.simulator.oracle.ClockLimits;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.Network;
 import io.slicewatch.simulator.world.SimulatedWorld;
@@ -22,7 +23,8 @@ import java.util.Set;
 /**
  * Allows the gap that follows when the cluster has to guess the time. Emitters run through every
  * outage here, so that takes a loss of power and another fault that keeps them from being heard
- * well.
+ * well. Also allows the wider bounds that follow when it knows the time only roughly, which takes a
+ * restart and such a fault.
  */
 final class Guesses implements Network.Observer {
   /** The longest that a fault lasts, with the restart after it. */
@@ -52,12 +54,17 @@ final class Guesses implements Network.Observer {
           Fault.ONE_WAY_DELAY,
           Fault.STALLED_CONNECTIONS);
 
+  /** The least that an election adds to bounds. */
+  private static final long LEAST_CARRIED_NS = Duration.ofMillis(2).toNanos();
+
   private record Strike(Fault fault, long atNs) {}
 
   private final SimulatedCluster cluster;
   private final SimulatedWorld world;
   private final List<Tenant> tenants;
   private final List<Strike> strikes = new ArrayList<>();
+  private final ClockLimits limits;
+  private long statedErrorNs;
   private long guessedAtNs;
   private long answeredNs;
 
@@ -67,7 +74,8 @@ final class Guesses implements Network.Observer {
   /** Whether no node has had the time at some moment since a leader last gave it. */
   private boolean allLostTheTime;
 
-  Guesses(SimulatedCluster cluster, List<Tenant> tenants) {
+  Guesses(SimulatedCluster cluster, List<Tenant> tenants, ClockLimits limits) {
+    this.limits = limits;
     this.cluster = cluster;
     this.world = cluster.world();
     this.tenants = tenants;
@@ -94,6 +102,10 @@ final class Guesses implements Network.Observer {
           allowRefusals(aheadNs - nowAheadNs, reading.clusterNs());
         }
       }
+      if (reading.leanErrorNs() - statedErrorNs > LEAST_CARRIED_NS && mayKnowTheTimeRoughly()) {
+        limits.widenForGood(reading.leanErrorNs());
+      }
+      statedErrorNs = reading.leanErrorNs();
       tenants.forEach(tenant -> tenant.history().noteTime(world.trueTimeNs(), reading.clusterNs()));
       allLostTheTime = false;
       answeredNs = world.trueTimeNs();
@@ -104,6 +116,12 @@ final class Guesses implements Network.Observer {
   /** The true time at which a leader last gave a node the time. */
   long answeredNs() {
     return answeredNs;
+  }
+
+  private boolean mayKnowTheTimeRoughly() {
+    long restarts = lately(OUTAGES) + lately(EnumSet.of(Fault.KILL, Fault.STOP_WITH_NOTICE));
+    long hindrances = lately(HINDRANCES) + lately(EnumSet.of(Fault.MONOTONIC_JUMP));
+    return (restarts > 0 && hindrances > 0) || lately(OUTAGES) > 1;
   }
 
   private void allow(int node) {

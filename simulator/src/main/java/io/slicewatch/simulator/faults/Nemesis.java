@@ -81,7 +81,7 @@ public final class Nemesis {
     this.random = schedule.random();
     this.messageTrigger = new MessageTrigger(cluster.world(), schedule);
     ClockFaults clocks = new ClockFaults(cluster, schedule, tenants);
-    this.guesses = new Guesses(cluster, tenants);
+    this.guesses = new Guesses(cluster, tenants, limits);
     cluster.world().network().addObserver(guesses);
     this.nodes = new NodeFaults(cluster, schedule, clocks);
     this.sources = new SourceFaults(cluster, operator, schedule, clocks, tenants);

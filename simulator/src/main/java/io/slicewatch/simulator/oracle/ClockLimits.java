@@ -7,6 +7,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
 
 /**
@@ -30,6 +33,9 @@ public final class ClockLimits {
   /** While clocks cannot be compared, their bounds grow by at most one part in this many. */
   private static final int DRIFT_DIVISOR = 400;
 
+  /** The most that a leader may add to all bounds, in place of a gap. */
+  private static final long MOST_CARRIED_NS = MILLISECONDS.toNanos(50);
+
   private static final class Trouble {
     final long fromNs;
     final long errorNs;
@@ -43,6 +49,7 @@ public final class ClockLimits {
 
   private final LongSupplier trueTimeNs;
   private final List<Trouble> troubles = new ArrayList<>();
+  private final NavigableMap<Long, Long> carriedByFromNs = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
 
   public ClockLimits(LongSupplier trueTimeNs) {
     this.trueTimeNs = trueTimeNs;
@@ -67,6 +74,12 @@ public final class ClockLimits {
     troubles.sort(Comparator.comparingLong(each -> each.fromNs));
   }
 
+  /** Notes that a leader, with good reason, has found the time only to within an error. */
+  public void widenForGood(long errorNs) {
+    long mostNs = Math.clamp(errorNs, carriedByFromNs.lastEntry().getValue(), MOST_CARRIED_NS);
+    carriedByFromNs.put(trueTimeNs.getAsLong(), mostNs);
+  }
+
   /** The limit for an event that happened at a true time. */
   long errorNs(long happenedNs) {
     long sinceNs = happenedNs;
@@ -85,6 +98,7 @@ public final class ClockLimits {
       addedNs = Math.max(addedNs, trouble.errorNs);
     }
     return HEALTHY_NS
+        + carriedByFromNs.floorEntry(happenedNs).getValue()
         + (happenedNs > untilNs ? 0 : UNSETTLED_NS + addedNs + driftNs(happenedNs - sinceNs));
   }
 

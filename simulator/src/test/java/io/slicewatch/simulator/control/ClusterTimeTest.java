@@ -266,8 +266,9 @@ class ClusterTimeTest {
 
   @ParameterizedTest
   @CsvSource({"0, false", "3, false", "9, true", "26, true"})
-  void aRestartedLeaderOnASlowNetworkKeepsTheTimeOrCallsItAGuess(int delayMs, boolean isGuess) {
+  void aRestartedLeaderOnASlowNetworkKeepsTheTimeOrStatesItsError(int delayMs, boolean isOff) {
     try (ControlRig rig = ControlRig.started(1, 3, 3)) {
+      applyATimerOfTwoMinutes(rig);
       rig.run(5);
       // The only running clock is out of reach until one of the others leads.
       rig.world.network().isolate(2);
@@ -281,14 +282,60 @@ class ClusterTimeTest {
       endDelay.run();
       rig.run(10);
 
-      long guessedAtNs = Objects.requireNonNull(rig.agent(2)).services().clock().guess().atNs();
-      assertThat(guessedAtNs > 0)
-          .as("a guess, with an error of " + rig.clockError(2))
-          .isEqualTo(isGuess);
-      if (!isGuess) {
+      assertThat(Objects.requireNonNull(rig.agent(2)).services().clock().guess().atNs()).isZero();
+      assertThat(rig.clockError(2).abs().compareTo(CLOSE) > 0).isEqualTo(isOff);
+      if (isOff) {
+        assertBoundsHoldTheTruth(rig);
+      } else {
         assertClose(rig);
       }
     }
+  }
+
+  @Test
+  void anElectionsErrorOutlastsItsLeaderAndAnOutageAndEndsWithTheLongestTimer() {
+    try (ControlRig rig = ControlRig.started(1, 3, 3)) {
+      applyATimerOfTwoMinutes(rig);
+      rig.run(5);
+      NODES.forEach(node -> rig.host(node).kill());
+      // The wall clocks are set, and the uptimes overrule the monotonic clocks, to within 10 ms.
+      NODES.forEach(node -> rig.host(node).setWallError(Duration.ofSeconds(5)));
+      NODES.forEach(node -> rig.host(node).loseUptime(Duration.ofMillis(-30)));
+      rig.run(1);
+      NODES.forEach(rig::boot);
+      rig.run(10);
+      assertBoundsAreAtLeast(rig, Duration.ofMillis(10));
+
+      NODES.forEach(node -> rig.host(node).setWallError(Duration.ZERO));
+      int leader = Objects.requireNonNull(rig.status(0).leader());
+      rig.host(leader).kill();
+      rig.run(10);
+      rig.boot(leader);
+      rig.run(10);
+      assertBoundsAreAtLeast(rig, Duration.ofMillis(10));
+
+      NODES.forEach(node -> rig.host(node).kill());
+      NODES.forEach(rig::boot);
+      rig.run(10);
+      assertBoundsAreAtLeast(rig, Duration.ofMillis(10));
+      assertThat(Objects.requireNonNull(rig.agent(0)).services().clock().guess().atNs()).isZero();
+
+      rig.run(130);
+      NODES.forEach(node -> assertThat(rig.clockBound(node)).isLessThan(CLOSE));
+    }
+  }
+
+  private static void applyATimerOfTwoMinutes(ControlRig rig) {
+    String rule = "event a(id: key) event b(id: key) rule r per id { expect a followed by b within 2m }";
+    var _ = rig.ask(0, new OperatorRequest.ApplyRules(Map.of("all", rule), true, false));
+  }
+
+  private static void assertBoundsAreAtLeast(ControlRig rig, Duration least) {
+    NODES.forEach(node -> assertThat(rig.clockBound(node)).isGreaterThanOrEqualTo(least));
+  }
+
+  private static void assertBoundsHoldTheTruth(ControlRig rig) {
+    NODES.forEach(node -> assertThat(rig.clockBound(node)).isGreaterThan(rig.clockError(node).abs()));
   }
 
   @Test
