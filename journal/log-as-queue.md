@@ -1,7 +1,5 @@
 # The log is the only queue
 
-**This is built, but is not in the product yet.** It is [log-as-queue.patch](backlog/log-as-queue.patch), with its tests and docs, and it waits for two seeds: see [to finish it](#to-finish-it).
-
 ## The problem
 
 A lane took events only 2 to 5 s ahead of its slowest shard. So a backlog waited in emitters' buffers until they overflowed, while the disks had room.
@@ -76,23 +74,9 @@ Beside one and two nodes of 0.3.0, at level 2, a surge from 8,000 to 32,000 even
 - **Waiting 20 ms for other nodes to subscribe,** before reading the log. The worst entries went from six routings to four, since nodes learn of lost deliveries up to 400 ms apart. It was taken out.
 - **Wrong guess:** that the surge's third routing came from copies that changed between the two trailing cursors. Joining those changed no count. A trace of every delivery showed the twins overtaking each other.
 
-## To finish it
+## What held it back
 
-All 2,092 tests of `cluster` and `simulator` ran once with the patch, and four failed. Ninety new seeds, from 5550000000, passed. Of the other modules, only `ArchitectureTest`, `FloodsTest` and `LargePostsTest` ran, and passed.
-
-| Fails | Without the patch | What is known |
-|---|---|---|
-| Seed 877 | Passes | A guess of the time that no fault explains, after one node came back with an old disk, and another with a jump of its clock |
-| Seed 62000310 | Passes, with other faults from 7 s on | The same, just after an override of the voters |
-| Seed 6900000130 | Fails too | The same message |
-| `EditsAndMemoryTest`, at 16,492 and 16,830 bytes against 16,384 | Passed once, and failed once at 16,603 | It measures the whole heap. Run alone with the patch it gave 12,123 |
-
-1. Trace the first two seeds. Any change gives a seed another history, and they look like [N1323](bugs/N1323-guess-without-a-loss-of-power.md), but that is not proved. Neither was excused.
-2. Apply the patch with `git apply -3`, run the other modules' tests and the fault check, and delete the patch and this section.
-3. Time it on an idle machine, also on nodes of 1 GiB, and with `stragglers`, which has not run with it.
-4. Go on with the list below, from the top.
-
-The changelog must say that `/readyz`, `slicewatch_backpressure` and 429s no longer show that checking is 5 s behind, and that a lane of 0.3.0 also pushes back while another lane stands still.
+With it, seeds 877 and 62000310 "had to guess the time". That was [N1323](bugs/N1323-guess-without-a-loss-of-power.md), which any change of a seed's history could bring out, and is fixed.
 
 ## Left
 

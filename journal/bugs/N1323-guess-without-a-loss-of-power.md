@@ -1,35 +1,34 @@
 # N1323: the cluster guesses the time though some clocks ran on
 
-State: partly fixed
+State: fixed
 
-**Found by** seeds 6900000130 and 6900000210 of the simulator, at `f29c649f`: 2 of 250 with only kills, losses of power, suspensions and delays. Each is a `clock` gap, and no verdict is false.
+**Found by** seeds 6900000130 and 6900000210 of the simulator, at `f29c649f`: 2 of 250 with only kills, losses of power, suspensions and delays. With all faults, 10 of 13,500 seeds showed it.
+Each is a `clock` gap, and no verdict is false. Any change gives a seed another history, so it kept turning up in seeds that had passed. A tester's run of three power cuts on real processes had it too.
 
-**Cause.** [N490](N490-time-comes-back-10-ms-behind.md) makes the time a guess unless it is known to 2 ms. In both seeds most nodes restart while the network is slow and machines are suspended.
-In the first, no witness is exact to better than 2.08 ms. In the second, the votes take 73 ms to reach the leader, which cannot wait for a prompt one, since other nodes need the time too.
+**Cause.** [N490](N490-time-comes-back-10-ms-behind.md) left an election two outcomes: exact to 2 ms, or a guess, which is a gap of unknown size. But in these runs the time was neither. It was known, to a few milliseconds more:
 
-With all faults, 10 of 13,500 seeds showed it. In 6000021006 both nodes restart amid jumps of their monotonic clocks, and the best witness is within 4.5 ms.
-In 6000011365 two restarted voters had witnesses within 3.4 ms, and did not hear the node that still had the time.
+| Seed | Why no vote was within 2 ms | The best |
+|---|---|---|
+| 6900000130 | All six nodes were killed and suspended on a slow network. A suspension leaves only the uptime, which counts in 10 ms | 8.96 ms |
+| 62000310 | Both nodes that were left had been suspended, and the emitters had gone long without a reading | 7.9 ms |
+| 8000000344 | Three outages in a row, after each of which the emitters knew the time less well | 2.03, 2.8 and 4.3 ms |
+| 6900000210 | The votes took 73 ms to reach the leader | 37 ms |
 
-**Tried, and taken back.** In commit `f693bc0d` the leader passed its unchecked time on to restarted nodes, and only a later leader that had nothing better guessed.
-That passed 6900000210. In 83000597 and in seed 7 the leader's term ended within a second, so the guess only came later, and seed 7 then failed.
-It may deserve another try. Six of those ten had a running clock behind a slow network, and were found only afterwards: 6000060956, 6000061416, 6000070223, 6000090810, 6000090982 and 6000091209.
+No better choice among the votes can help there: the knowledge does not exist. Two earlier fixes each spared one more arrangement of votes, and so moved the symptom to other seeds.
 
-**Not done.** The oracle once excused such guesses, which also hid needless ones. Sparing them takes timers that carry the election's error.
+**Fix.** An election's error of up to 50 ms is added to every bound (`TimerError`), by the field that a lean of the clock already used. An event that close to a deadline then races with it, which is all that the error can change.
+Nodes save it with the time, and tell it to a new leader, so it outlasts failovers and further outages. Errors add up, and beyond 50 ms the time is a guess as before.
 
-## A leader whose own clock kept the time
+It ends with the longest duration that any rule measures, or after 100 s for each millisecond, whichever is sooner. By then it is 10 parts in a million of any timer that spans the outage, which is less than clocks drift, and drift that all clocks share is [not covered](../../docs/limits.md) anyway.
 
-In seed 83003595 the leader had been down for under 2 s, and everything took 9 ms to reach it. Its own uptime gave the time exactly. It preferred the running clocks, which the delay put 4.4 ms behind, and so had to call the time a guess.
-The election could not stay provisional, because another node had restarted too.
+**Weighed.** N490 had turned this down, because bounds would be wide for days and each leader would have to inherit them. The second limit answers the first objection: 10 ms last for 17 minutes at most.
+Adding the error only to the timers that span the outage is more exact, but needs a second kind of input in the engine.
 
-**Fix.** Where it would guess, a leader now runs on its own witness if that is exact, was set in the last 10 s, and lies within the trip of a running clock's vote. It is then as well off as a follower that starts to lead, which makes no guess either.
-It states the running clock's error and their distance. N490 had set the uptime aside for its drift, which the 10 s bound as they do after an outage.
+**Tried, and taken back.** In commit `f693bc0d` the leader passed its unchecked time on to restarted nodes, and only a later leader that had nothing better guessed. The guess then only came later.
 
-**Test.** The first case of `ClockKeeperTest.butNotIfItsOwnClockHasJustCarriedTheTimeExactly` and the seed failed before. The seed has no excuse now.
+**Kept from before.** A leader that would have a rough time runs on its own witness, if that is exact, was set in the last 10 s, and lies within the trip of a running clock's vote.
 
-**Cost.** An error that the node had before its restart stays in the time, as it would have with no restart.
+**Test.** `ClockHolesTest.anOutageThatOnlyACoarseUptimeMeasuredWidensBoundsAndIsNoGap`, `ClusterTimeTest.anElectionsErrorOutlastsItsLeaderAndAnOutageAndEndsWithTheLongestTimer`, `ClockKeeperTest`, and seeds 6900000130 and 62000310, which failed before. No seed is excused for it now.
+The simulator's oracle allows the wider bounds only after a restart together with a fault that hinders clocks, and allows a gap no more often than before.
 
-**Left.** A leader with no exact witness of its own still guesses. `ClockKeeperTest.orIfAnotherNodeNeedsTheTimeFirst` shows that guess, and demands it, since the time could be wrong without it.
-
-The first seeds passed for a while only because other changes had given them other histories. Seed 6900000130 failed again at 42ad67bd, and is now this bug's expected failure.
-Its log shows the first cause: all six nodes had lost the time to kills and suspensions on a slow network, and the best witness was within 8.96 ms, where 2 ms is needed.
-With those faults, 600 new seeds showed it three times at 18d8358e, and once among the changes for 0.4.0.
+**Cost.** While bounds are wider, untagged events of different sources race over as many more milliseconds. Below level 3 the time is still a guess, since a leader of 0.3.0 would forget the error.
