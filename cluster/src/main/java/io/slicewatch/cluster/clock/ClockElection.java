@@ -88,8 +88,7 @@ final class ClockElection {
     // A trip is negative if the voter's clock has jumped ahead meanwhile.
     if (2 * Math.abs(halfTripNs) <= patienceNs) {
       long castNs = nowNs - halfTripNs;
-      Result result =
-          new Result(vote.nowNs() - castNs, vote.errorNs() + Math.abs(halfTripNs), 0);
+      Result result = new Result(vote.nowNs() - castNs, vote.errorNs() + Math.abs(halfTripNs), 0);
       votes.put(node, new Counted(vote, result, vote.wallNs() - castNs, nowNs, witnessSetNs));
     }
   }

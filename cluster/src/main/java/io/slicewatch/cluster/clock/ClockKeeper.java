@@ -19,8 +19,9 @@ import org.slf4j.LoggerFactory;
 /**
  * The leader's care of cluster time, for which its own clock is the reference. A leader that was a
  * follower runs on, and states the error that it had until the others have come over to its clock.
- * One that has only now started holds a {@link ClockElection}. What that may be wrong by is added to every bound
- * as a {@link TimerError}, or if it is large or unknown makes the time a {@link TimeGuess}.
+ * One that has only now started holds a {@link ClockElection}. What that may be wrong by is added
+ * to every bound as a {@link TimerError}, or if it is large or unknown makes the time a {@link
+ * TimeGuess}.
  *
  * <p>Time runs at the {@linkplain ClockRates median rate} of the nodes' monotonic clocks, and takes
  * back what it {@linkplain UnprovedDrift gains before that is proved}. If the leader's clock stops,

@@ -1,8 +1,8 @@
 package io.slicewatch.cluster.control;
 
 import io.slicewatch.cluster.clock.ClockVote;
-import io.slicewatch.cluster.clock.TimerError;
 import io.slicewatch.cluster.clock.SkewHistory.PastSkew;
+import io.slicewatch.cluster.clock.TimerError;
 import io.slicewatch.cluster.map.Ancestry;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LaneLoad;

@@ -138,7 +138,8 @@ class ClockElectionTest {
     election.count(0, rebooted, 0, 0, 0);
     election.count(1, rebooted, 0, 0, 0);
     election.count(2, absent, 0, 0, floorNs - earlierNs);
-    return Objects.requireNonNull(election.result(List.of(0, 1, 2), 2000 * MS)).timerErrorNs() == ClockElection.UNBOUNDED;
+    return Objects.requireNonNull(election.result(List.of(0, 1, 2), 2000 * MS)).timerErrorNs()
+        == ClockElection.UNBOUNDED;
   }
 
   private static long mistakeOf(ClockVote own, ClockVote other) {

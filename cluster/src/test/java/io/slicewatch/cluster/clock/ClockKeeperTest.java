@@ -154,7 +154,11 @@ class ClockKeeperTest {
   }
 
   private static ClusterMap mapAt(int level) {
-    return ClusterMap.empty(Settings.defaults(1)).with(new Change(0, Map.of(), null, Set.of(), Map.of(), Map.of(), true, 0, Set.of(), true, false, false, null, level));
+    return ClusterMap.empty(Settings.defaults(1))
+        .with(
+            new Change(
+                0, Map.of(), null, Set.of(), Map.of(), Map.of(), true, 0, Set.of(), true, false,
+                false, null, level));
   }
 
   private ClockVote byWall() {

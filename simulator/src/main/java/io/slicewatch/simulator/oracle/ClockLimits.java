@@ -49,7 +49,8 @@ public final class ClockLimits {
 
   private final LongSupplier trueTimeNs;
   private final List<Trouble> troubles = new ArrayList<>();
-  private final NavigableMap<Long, Long> carriedByFromNs = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
+  private final NavigableMap<Long, Long> carriedByFromNs =
+      new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
 
   public ClockLimits(LongSupplier trueTimeNs) {
     this.trueTimeNs = trueTimeNs;

@@ -326,7 +326,8 @@ class ClusterTimeTest {
   }
 
   private static void applyATimerOfTwoMinutes(ControlRig rig) {
-    String rule = "event a(id: key) event b(id: key) rule r per id { expect a followed by b within 2m }";
+    String rule =
+        "event a(id: key) event b(id: key) rule r per id { expect a followed by b within 2m }";
     var _ = rig.ask(0, new OperatorRequest.ApplyRules(Map.of("all", rule), true, false));
   }
 
@@ -335,7 +336,8 @@ class ClusterTimeTest {
   }
 
   private static void assertBoundsHoldTheTruth(ControlRig rig) {
-    NODES.forEach(node -> assertThat(rig.clockBound(node)).isGreaterThan(rig.clockError(node).abs()));
+    NODES.forEach(
+        node -> assertThat(rig.clockBound(node)).isGreaterThan(rig.clockError(node).abs()));
   }
 
   @Test
