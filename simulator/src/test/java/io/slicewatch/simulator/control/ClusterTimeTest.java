@@ -307,7 +307,7 @@ class ClusterTimeTest {
       assertBoundsAreAtLeast(rig, Duration.ofMillis(10));
 
       NODES.forEach(node -> rig.host(node).setWallError(Duration.ZERO));
-      int leader = Objects.requireNonNull(rig.status(0).leader());
+      int leader = rig.status(0).leader();
       rig.host(leader).kill();
       rig.run(10);
       rig.boot(leader);
