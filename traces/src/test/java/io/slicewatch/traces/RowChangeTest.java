@@ -287,7 +287,8 @@ class RowChangeTest {
   @Test
   void soIsADatesDefaultAndAYearOfZeroIsZero() {
     String date = "'default':18262,'parameters':{'" + ColumnType.SQL_NAME + "':'DATE'}";
-    String year = "'name':'io.debezium.time.Year','parameters':{'" + ColumnType.SQL_NAME + "':'YEAR'}";
+    String year =
+        "'name':'io.debezium.time.Year','parameters':{'" + ColumnType.SQL_NAME + "':'YEAR'}";
 
     assertThat(valueOf("mysql", date, "18262")).isEqualTo("['@unknown']");
     assertThat(valueOf("mysql", date, "18263")).isEqualTo("18263");

@@ -168,7 +168,9 @@ final class ExportReader {
       id = Repeats.Id.of(id + " " + copy);
     } else if (identity == null && OtlpIds.isPinnedDown(origin.context, origin.ownTimeNs)) {
       String place = origin.context + " " + origin.ownTimeNs + " " + type;
-      id = OtlpIds.lookingLike(id, place + " " + copies.merge(Repeats.Id.of(place), 1, Integer::sum));
+      id =
+          OtlpIds.lookingLike(
+              id, place + " " + copies.merge(Repeats.Id.of(place), 1, Integer::sum));
     }
 
     if (!traceId.isEmpty()) {

@@ -175,11 +175,23 @@ class PartitionIdsTest {
     return reader.newIds(2_000_000_000, () -> nowMs * 1_000_000);
   }
 
-  private static RecordReader reader(boolean isDebezium, @Nullable String eventsIn, Assumption... assumed) {
+  private static RecordReader reader(
+      boolean isDebezium, @Nullable String eventsIn, Assumption... assumed) {
     return new RecordReader(
         new TopicFormat(List.of(), isDebezium, false, isDebezium ? null : "id", 5, false),
         new TraceOptions(
-            "event", "time", null, null, null, null, null, false, null, eventsIn, null, Set.of(assumed)),
+            "event",
+            "time",
+            null,
+            null,
+            null,
+            null,
+            null,
+            false,
+            null,
+            eventsIn,
+            null,
+            Set.of(assumed)),
         null);
   }
 }
