@@ -37,6 +37,7 @@ The journal still names scripts by their old paths. `git show c136017b9:finds/PA
 `.ci/tests` builds nothing, and starts six groups of classes together, each with its own Maven. The classes of `cli` that take minutes are one group, so that none starts late.
 The static checks run beside them, on a copy. Since classes are now chosen by name, the script fails if one leaves no report.
 The first try had four groups, all of one priority. `SeedsTest` then started late and ended last, and a resumed cluster of `UpAndNodeTest` had a `clock` gap, probably since its nodes were starved.
+That run took 15 minutes, on a machine that had other work.
 So the seeds start at once, and the groups that only use CPU run with `nice`.
 
 `OldDataFoldersTest` took 480 s, nearly all of it waiting for clusters to start. Its cases about wrongly stored rules are now `RepairedFoldersTest`.

@@ -35,5 +35,6 @@ Quick edits also cost CPU. At each one, every copy works out `RuleShape` and `De
 With 20 rules edited every few seconds on nodes of 512m, and about five busy threads for each core, two runs had edits 18 and 20 fail for a minute. The second was traced: that was the refusal of [N760](N760-replaced-versions-fill-the-heap.md), and checking was 79 s behind after 320 events. No node died.
 On six cores shared with two other tests, all 80 edits came into force.
 
-**The test has no margin by itself.** Run alone, `EditsAndMemoryTest` measured exactly its bound of 16,384 bytes a version at 18d8358e, though it passes in the whole suite. It counts all of the JVM's heap, the simulated disks too.
-N5250's fix added a hash map to each version, about 300 bytes, which a histogram of the heap showed. That is now an immutable map, and the test alone then measured 16,449, which still fails. A third of the figure is byte arrays, which were not traced.
+**The test counted the simulated disks.** Run alone, `EditsAndMemoryTest` measured exactly its bound of 16,384 bytes a version at 18d8358e, and 16,449 after N5250's fix, though it passed in the whole suite.
+A histogram of the heap showed that a third was byte arrays. The simulator holds each file twice, in arrays that double, and a real node holds none. Less those, a version takes 11,339 bytes, which is the history above.
+The test now takes the disks off, and its bound is 12 KiB. That leaves about 1,000 bytes more room than the old one did.

@@ -63,6 +63,11 @@ public final class FakeDisk {
     return files.values().stream().mapToLong(StoredFile::size).sum();
   }
 
+  /** How much of the JVM's heap its files take, which a real disk's would not. */
+  public long heapBytes() {
+    return files.values().stream().mapToLong(StoredFile::heapBytes).sum();
+  }
+
   public Set<String> paths() {
     return files.keySet();
   }

@@ -55,6 +55,11 @@ final class StoredFile {
     return file;
   }
 
+  /** The arrays that hold it, once as it reads and once as it is synced. */
+  long heapBytes() {
+    return (long) current.array.length + durable.array.length;
+  }
+
   int size() {
     return current.size;
   }

@@ -52,7 +52,7 @@ class EditsAndMemoryTest {
 
     assertThat(grownBytes / (NODES * RULES * EDITS))
         .as("bytes for each version")
-        .isLessThan(16 << 10);
+        .isLessThan(12 << 10);
     shop.emit("pay", Map.of("id", "twice"));
     rig.run(3);
     assertThat(rig.violated("once", "id")).containsExactly("twice");
@@ -130,7 +130,8 @@ class EditsAndMemoryTest {
     assertThat(programs.stream().filter(program -> program.get() != null).count())
         .as("programs on the heap")
         .isLessThanOrEqualTo(2);
-    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed()
+        - rig.cluster.hosts().stream().mapToLong(host -> host.disk().heapBytes()).sum();
   }
 
   private Message apply(String body, boolean fresh) {
