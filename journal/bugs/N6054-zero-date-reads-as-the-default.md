@@ -1,6 +1,6 @@
 # N6054: a zero date of MySQL reads as its column's default
 
-State: open
+State: fixed
 
 **Found by** a tester, which is a model, on real processes, from what [N5453](N5453-unsent-columns-read-as-absent.md) had left. The other 22 columns of that run read rightly, or were gaps.
 
@@ -8,4 +8,8 @@ State: open
 
 **Cause.** Debezium sends those values. `ColumnType` doubts only null and the start of 1970.
 
-**Test.** None in the suite.
+**Fix.** A date that equals its column's default is unknown, unless `--assume no-zero-dates` is given. A `year` of 1900, which MySQL cannot hold, reads as 0.
+
+**Test.** `RowChangeTest.soIsADatesDefaultAndAYearOfZeroIsZero`.
+
+**Left.** A format without types shows neither defaults nor years.
