@@ -449,7 +449,7 @@ read only by its author.
 | [N1320](N1320-another-rules-number-in-a-text-variable.md) | fixed | one copy called a step a violation and another a suspect, by what other rules had computed |
 | [N1321](N1321-split-onto-a-node-without-a-partner.md) | fixed | the controller threw when a split chose a node that can pair with no other |
 | [N1322](N1322-oracle-demands-of-a-frozen-window.md) | fixed | the oracle demanded violations of an instance that a window's sum had frozen |
-| [N1323](N1323-guess-without-a-loss-of-power.md) | partly fixed | the cluster guesses the time though some clocks ran on |
+| [N1323](N1323-guess-without-a-loss-of-power.md) | fixed | the cluster guesses the time though some clocks ran on |
 | [N1324](N1324-reader-overtakes-its-own-sources-parent.md) | fixed | a window's reader seemed to race with a parent's event of its own source |
 | [N1325](N1325-oracle-and-a-miss-by-a-stopped-clock.md) | fixed | the oracle refused the report of a miss that a stopped clock had dated |
 | [N1326](N1326-oracle-and-a-zone-that-returns.md) | fixed | the simulator demanded two zones in the moment in which a second one returned |
@@ -698,3 +698,9 @@ read only by its author.
 | [N5601](N5601-message-just-after-an-adjustment.md) | open | just after an adjustment, a violation has the old message or none |
 | [N5602](N5602-withdrawn-just-before-a-gap.md) | open | a true violation just before a `delayed` gap is withdrawn |
 | [N5650](N5650-delete-without-its-old-row.md) | fixed | a delete without its old row has null or 0 in the other columns |
+| [N6050](N6050-restore-repeats-a-violation-as-a-suspect.md) | open | after a restore, a step that is a violation comes again as a suspect |
+| [N6051](N6051-untimed-replay-counts-twice.md) | fixed | records with no time count twice if they are replayed from beyond the window |
+| [N6052](N6052-gateway-adds-an-attribute.md) | partly fixed | a log counts twice if two routes add different attributes to it |
+| [N6053](N6053-old-publication-hides-a-partitioned-table.md) | fixed | with a publication from before, changes of a partitioned table are ignored |
+| [N6054](N6054-zero-date-reads-as-the-default.md) | fixed | a zero date of MySQL reads as its column's default |
+| [N6100](N6100-relays-heap-grows.md) | fixed | a busy relay's heap grows to half of the machine's memory |

@@ -64,6 +64,11 @@ record SeedFeatures(
         drawsAll ? Set.of() : FROM_RANGE_10);
   }
 
+  /** Whether tenants may have rules that say {@code prompt}, which needs the highest level. */
+  boolean hasPromptRules(long seed) {
+    return seed / RANGE >= 11 && !isUpgraded;
+  }
+
   /** Those of some faults that this seed may draw. */
   Set<Fault> among(Set<Fault> faults) {
     return faults.stream()

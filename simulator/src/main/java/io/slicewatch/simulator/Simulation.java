@@ -125,6 +125,9 @@ public final class Simulation {
         Stream.of(Tenant.Fate.values())
             .map(fate -> new Tenant(fate, world.newRandom(), !overloads, features.language()))
             .toList();
+    if (features.hasPromptRules(recipe.seed())) {
+      tenants.forEach(tenant -> tenant.rules().drawPromptRule());
+    }
     Shape shape =
         Shape.random(random, recipe.nodes()).crowdedIf(recipe.isCrowded() || features.isCrowded());
     int zones = features.hasZones() && shape.machines() == shape.nodes() ? 3 : 0;

@@ -121,6 +121,9 @@ public final class TenantRules {
   private int named;
   private int fileRenames;
 
+  /** The start of the rule that says {@code prompt}, or of none. */
+  private String promptRule = "rule  {";
+
   TenantRules(String tenant, RandomGenerator random, boolean mayBeRandom, Language language) {
     this.tenant = tenant;
     this.random = random;
@@ -172,7 +175,15 @@ public final class TenantRules {
             + "rule %s per %s { state start { on %s if %s fail \"seen\" } }\n"
                 .formatted(witness(), SERIAL, types, SENT))
         .replaceAll("\\be(\\d)\\b", "@_e$1")
-        .replace("@", tenant);
+        .replace("@", tenant)
+        .replace(promptRule, promptRule + " prompt");
+  }
+
+  /** Makes all of the tenant's event types prompt, or one, or none. */
+  public void drawPromptRule() {
+    List<String> starts =
+        List.of(witness() + " per " + SERIAL + " {", tenant + "_counts per account {", promptRule);
+    promptRule = starts.get(random.nextInt(starts.size()));
   }
 
   private String events() {
