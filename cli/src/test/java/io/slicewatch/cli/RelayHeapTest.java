@@ -40,7 +40,9 @@ final class RelayHeapTest {
         waiting.remove();
       }
       mostBytes =
-          i % PIECES_A_MIB == 0 ? Math.max(mostBytes, Runtime.getRuntime().totalMemory()) : mostBytes;
+          i % PIECES_A_MIB == 0
+              ? Math.max(mostBytes, Runtime.getRuntime().totalMemory())
+              : mostBytes;
     }
     System.out.println(mostBytes);
   }
