@@ -140,9 +140,11 @@ public final class SlewedClock implements ClusterClock {
   /** A leap can only have put this clock ahead, so it widens only the reading's early end. */
   @Override
   public synchronized ClockReading reading(long stampNs, long receivedNs) {
-    long nowNs = nowNs();
-    long halfNs = leapNs > 0 && hasJustLeapt() ? leapNs / 2 : 0;
-    return new ClockReading(stampNs, receivedNs - halfNs, nowNs - halfNs, errorNs() + halfNs);
+    // This looks at the clocks, once for all three.
+    long errorNs = errorNs();
+    long nowNs = lookedNs + offsetAt(lookedNs);
+    long halfNs = lookedNs - leapEndedNs < DISPUTED_WITHIN_NS ? leapNs / 2 : 0;
+    return new ClockReading(stampNs, receivedNs - halfNs, nowNs - halfNs, errorNs + halfNs);
   }
 
   /** How much of the target rests on leaps that no other node has borne out. */

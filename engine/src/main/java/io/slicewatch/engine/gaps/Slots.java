@@ -12,7 +12,7 @@ import java.util.List;
  * fit where the slot's last entry was. Each slot is on one doubly linked hash chain for each index,
  * and in a binary heap by due time. No slot has the number 0.
  *
- * <p>Most look-ups are for bindings that are not here. A Bloom filter of a byte for each slot,
+ * <p>Most look-ups are for bindings that are not here. A Bloom filter of every index's hashes,
  * which is small enough for the cache, turns those away. It cannot forget, and so is made anew at
  * times.
  */
@@ -31,6 +31,9 @@ final class Slots {
   private static final int PREVIOUS = 4;
   private static final int NEXT = 8;
   private static final int LINK_BYTES = 12;
+  /** A filter has four bytes for each hash up to this many words, and never less than one. */
+  private static final int ROOMY_FILTER_WORDS = 4096;
+
   private static final int WARMED_BYTES = 6 * Memory.LINE_BYTES;
 
   private final Room room;
@@ -45,7 +48,8 @@ final class Slots {
   private Room.Area chains;
   private Room.Area filter;
   private int capacity;
-  private int hashesInFilter;
+  private int filterWords;
+  private int entriesInFilter;
   private int size;
   private int everUsed;
   private long dataEnd;
@@ -64,7 +68,7 @@ final class Slots {
     this.chains = room.new Area((long) indexes * capacity * Integer.BYTES);
     this.order = room.new Area((long) capacity * Integer.BYTES);
     this.data = room.new Area(dataBytes);
-    this.filter = room.new Area((long) filterWords() * Long.BYTES);
+    this.filter = newFilter();
   }
 
   int size() {
@@ -92,7 +96,7 @@ final class Slots {
     }
     if (size == capacity) {
       grow();
-    } else if (hashesInFilter > capacity + capacity / 2) {
+    } else if (entriesInFilter > capacity + capacity / 2) {
       renewFilter();
     }
     return true;
@@ -115,18 +119,27 @@ final class Slots {
 
   private void renewFilter() {
     filter.free();
-    filter = room.new Area((long) filterWords() * Long.BYTES);
-    hashesInFilter = 0;
+    filter = newFilter();
+    entriesInFilter = 0;
     for (int slot = 1; slot <= everUsed; slot++) {
       if (get(slot, PLACE) < size) {
-        addToFilter(get(slot, link(0) + HASH));
+        addToFilter(slot);
       }
     }
   }
 
-  private void addToFilter(int hash) {
-    filter.putLong(filterWord(hash), filter.getLong(filterWord(hash)) | filterBits(hash));
-    hashesInFilter++;
+  private Room.Area newFilter() {
+    long hashes = (long) indexes * capacity;
+    filterWords = (int) Math.max(hashes / Long.BYTES, Math.min(hashes / 2, ROOMY_FILTER_WORDS)) + 1;
+    return room.new Area((long) filterWords * Long.BYTES);
+  }
+
+  private void addToFilter(int slot) {
+    for (int index = 0; index < indexes; index++) {
+      int hash = get(slot, link(index) + HASH);
+      filter.putLong(filterWord(hash), filter.getLong(filterWord(hash)) | filterBits(hash));
+    }
+    entriesInFilter++;
   }
 
   boolean isSparse() {
@@ -138,14 +151,14 @@ final class Slots {
     return order.getInt((long) place * Integer.BYTES);
   }
 
-  /** Returns false only if no entry has a hash in the first index. */
+  /** Returns false only if no entry has a hash in any index. */
   boolean mayHave(int hash) {
     return (~filter.getLong(filterWord(hash)) & filterBits(hash)) == 0;
   }
 
   /** Returns the first slot with a hash in an index. */
   int first(int index, int hash) {
-    return index > 0 || mayHave(hash)
+    return mayHave(hash)
         ? withHash(chains.getInt(chain(index, hash)), index, hash)
         : NONE;
   }
@@ -214,7 +227,7 @@ final class Slots {
     for (int index = 0; index < indexes; index++) {
       link(slot, index, hashes[index]);
     }
-    addToFilter(hashes[0]);
+    addToFilter(slot);
   }
 
   void addAll(Slots from) {
@@ -340,12 +353,8 @@ final class Slots {
     return (bytes + 7) & -8;
   }
 
-  private int filterWords() {
-    return capacity / Long.BYTES + 1;
-  }
-
   private long filterWord(int hash) {
-    return ((Integer.toUnsignedLong(hash) * filterWords()) >>> Integer.SIZE) * Long.BYTES;
+    return ((Integer.toUnsignedLong(hash) * filterWords) >>> Integer.SIZE) * Long.BYTES;
   }
 
   private static long filterBits(int hash) {
