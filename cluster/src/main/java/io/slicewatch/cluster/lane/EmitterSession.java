@@ -119,7 +119,7 @@ final class EmitterSession implements ClientListener.Connection, FrameIntake.Ref
     sendRefusal();
     boolean hasWritten = sendCredit(nowNs, frame.isOutOfCredit() || frame.wantsAck());
     // A write costs less now than after the commit, when the socket has left the processor's cache.
-    boolean isAnswered = frame.takesEarlierAck() && hasUnaskedAck();
+    boolean isAnswered = frame.takesEarlierAck() && hasUnaskedAck() && lane.commitsPromptly();
     if (isAnswered || (hasWritten && hasUnaskedAck())) {
 
       sendUnaskedAck(lane.reading(frame.stampNs(), nowNs - client.waitedNs()));

@@ -378,6 +378,11 @@ final class LanePrimary implements ClientListener {
     return offset < draft.offset() - draft.entriesInFlight();
   }
 
+  /** Whether no entry has waited for a whole tick, as they do once the backup is cut off. */
+  boolean commitsPromptly() {
+    return draft.entriesInFlight() <= 1;
+  }
+
   DataFrame frameView() {
     return frameView;
   }

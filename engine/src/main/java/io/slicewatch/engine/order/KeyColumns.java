@@ -2,7 +2,6 @@ package io.slicewatch.engine.order;
 
 import static io.slicewatch.rules.program.ColumnFrame.MOST;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.order.KeyHasher.KeyField;
@@ -24,12 +23,12 @@ final class KeyColumns {
     private boolean isHashed;
   }
 
-  private final Hasher64 hasher;
+  private final KeyHash hasher;
   private @Nullable KeyColumn[] byPlace = {};
   private byte[] bytes = {};
   private int count;
 
-  KeyColumns(Hasher64 hasher) {
+  KeyColumns(KeyHash hasher) {
     this.hasher = hasher;
   }
 
@@ -98,7 +97,7 @@ final class KeyColumns {
   private void hash(int[] starts, int[] ends, long[] into) {
     byte[] rows = bytes;
     for (int i = 0, events = count; i < events; i++) {
-      into[i] = hasher.hashBytesToLong(rows, starts[i], ends[i] - starts[i]);
+      into[i] = hasher.of(rows, starts[i], ends[i] - starts[i]);
     }
   }
 

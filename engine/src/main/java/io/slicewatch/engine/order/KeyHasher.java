@@ -1,6 +1,5 @@
 package io.slicewatch.engine.order;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.wire.FieldType;
 import io.slicewatch.wire.Keys;
@@ -33,13 +32,13 @@ final class KeyHasher {
   /** Where a key starts, above where it ends. */
   long[] spans = {0};
 
-  private final Hasher64 hasher;
+  private final KeyHash hasher;
   private long[] hashByField = {};
 
   /** Types that are alike share their lists, so that thousands of them stay in the cache. */
   private final Map<Wanted, KeyField> prepared = new HashMap<>();
 
-  KeyHasher(Hasher64 hasher) {
+  KeyHasher(KeyHash hasher) {
     this.hasher = hasher;
   }
 
@@ -74,7 +73,7 @@ final class KeyHasher {
     for (KeyField field = first; field != null; field = field.next) {
       at = field.before == null ? at : skip(field.before, bytes, at, keysOnly);
       int length = Keys.length(bytes, at);
-      hashes[field.place] = hasher.hashBytesToLong(bytes, at, length);
+      hashes[field.place] = hasher.of(bytes, at, length);
       spans[field.place] = (long) at << Integer.SIZE | (at + length);
       at += length;
     }
