@@ -56,7 +56,9 @@ final class AckRequests {
   /** Returns what the frame that has just been filled asks for. */
   Asks next(boolean awaited, LaneConnection lane) {
     long intervalNs =
-        lane.answersSeldom() && !awaited ? Math.max(INTERVAL_NS, LONGEST_INTERVAL_NS - lane.periodNs()) : INTERVAL_NS;
+        lane.answersSeldom() && !awaited
+            ? Math.max(INTERVAL_NS, LONGEST_INTERVAL_NS - lane.periodNs())
+            : INTERVAL_NS;
     boolean urgent = awaited && outbox.nextSequence() > askedSequence;
     if (!urgent && sender.nowNs() - askedNs < intervalNs) {
       return Asks.NOTHING;

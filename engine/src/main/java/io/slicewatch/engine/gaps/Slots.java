@@ -31,6 +31,7 @@ final class Slots {
   private static final int PREVIOUS = 4;
   private static final int NEXT = 8;
   private static final int LINK_BYTES = 12;
+
   /** A filter has four bytes for each hash up to this many words, and never less than one. */
   private static final int ROOMY_FILTER_WORDS = 4096;
 
@@ -158,9 +159,7 @@ final class Slots {
 
   /** Returns the first slot with a hash in an index. */
   int first(int index, int hash) {
-    return mayHave(hash)
-        ? withHash(chains.getInt(chain(index, hash)), index, hash)
-        : NONE;
+    return mayHave(hash) ? withHash(chains.getInt(chain(index, hash)), index, hash) : NONE;
   }
 
   /** Returns the next slot with the same hash. */

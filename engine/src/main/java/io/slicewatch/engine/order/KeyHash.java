@@ -36,7 +36,8 @@ final class KeyHash {
       return library.hashBytesToLong(bytes, at, length);
     }
     // The tail's bytes, with a bit set above them.
-    long tail = (word(bytes, at + length - Long.BYTES) >>> 1 | Long.MIN_VALUE) >>> ~(tailBytes << 3);
+    long tail =
+        (word(bytes, at + length - Long.BYTES) >>> 1 | Long.MIN_VALUE) >>> ~(tailBytes << 3);
     return mix(seed1 ^ word(bytes, at), seed5 ^ word(bytes, at + Long.BYTES), tail);
   }
 

@@ -103,7 +103,8 @@ final class KeyGroups {
     for (int i = 0; i < listed; i++) {
       int position = candidates[i];
       long hash = hashes[position];
-      int isCandidate = (int) (filter[(int) ((hash * MIXER) >>> shift)] >>> (hash | Integer.SIZE)) & 1;
+      int isCandidate =
+          (int) (filter[(int) ((hash * MIXER) >>> shift)] >>> (hash | Integer.SIZE)) & 1;
       sizes[position] = 1 - isCandidate;
       summaries[position] = summaryByEntrance[entrances[position]];
       candidates[count] = position;

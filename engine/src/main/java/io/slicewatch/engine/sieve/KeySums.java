@@ -34,8 +34,8 @@ final class KeySums {
   private final List<FamilyTerms> families = new ArrayList<>();
 
   /**
-   * By the number of a key's group, the first of its tallies, or 0 if it has none. A key has one for each slot in
-   * its summary.
+   * By the number of a key's group, the first of its tallies, or 0 if it has none. A key has one
+   * for each slot in its summary.
    */
   private int[] talliesByNumber = {};
 
