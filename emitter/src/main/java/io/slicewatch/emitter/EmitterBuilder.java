@@ -35,7 +35,7 @@ public final class EmitterBuilder {
   private @Nullable Path spoolDirectory;
   private int bufferBytes = 32 << 20;
   private int maxEventBytes = 16_000;
-  private int knownDrops = 100_000;
+  private int knownDrops = 1000;
   private boolean ownTimes;
   private boolean isRecording;
   private boolean mayRelayAnyType;
@@ -160,7 +160,10 @@ public final class EmitterBuilder {
     return this;
   }
 
-  /** Says how many drops in a row are sure to keep their keys: 100,000 by default. */
+  /**
+   * Says how many drops in a row are sure to keep their keys: 1,000 by default, which is as many as
+   * the cluster uses.
+   */
   public EmitterBuilder knownDrops(int drops) {
     require(drops >= 0, "knownDrops cannot be negative");
     knownDrops = drops;

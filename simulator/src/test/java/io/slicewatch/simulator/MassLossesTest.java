@@ -94,6 +94,35 @@ class MassLossesTest {
     assertThat(subscriber.verdicts()).anyMatch(verdict -> verdict.lostEvents() > 1_000);
   }
 
+  /** Each start of a gap sends every key with an event nearby from the sieve to the engine. */
+  @Test
+  void sourcesThatOverflowInTurnShareTheStartsOfTheirGaps() {
+    Application holds = connect("holds", "hold", 1 << 16);
+    List<Application> crowd = crowd(20, 1 << 12);
+    crowd.forEach(each -> each.host().pause());
+    for (Application each : crowd) {
+      holds.emit("hold", Map.of("hold", each.name()));
+      world.runFor(Duration.ofMillis(200));
+      emit(each, "capture", 5_000);
+      each.emit("capture", Map.of("hold", each.name()));
+    }
+    for (Application each : crowd) {
+      each.host().resume();
+      world.runFor(Duration.ofMillis(300));
+    }
+    run(3);
+    holds.emit("hold", Map.of("hold", "afterwards"));
+    run(40);
+
+    List<Verdict> pieces = subscriber.verdicts().stream().filter(v -> v.lostEvents() > 0).toList();
+    assertThat(pieces).hasSizeGreaterThanOrEqualTo(crowd.size());
+    assertThat(pieces.stream().map(Verdict::timeNs).distinct()).hasSizeLessThan(crowd.size() / 2);
+    assertThat(subscriber.verdicts()).filteredOn(Verdict::suspect).hasSize(crowd.size());
+    assertThat(subscriber.violations())
+        .extracting(Verdict::binding)
+        .containsExactly(Map.of("hold", "afterwards"));
+  }
+
   @Test
   void manySilentSourcesShareAGapThatEndsWhenTheLastReturns() {
     List<Application> crowd = silentCrowd();

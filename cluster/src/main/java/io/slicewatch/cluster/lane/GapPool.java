@@ -35,13 +35,20 @@ final class GapPool {
     Joined(String source) {
       this.source = source;
     }
+
+    void startAt(long startNs) {
+      fromNs = startNs;
+      untilNs = Math.max(untilNs, startNs);
+    }
   }
 
   private final EntryDraft draft;
+  private final LoggedOverflows overflows;
   private final LongSupplier newId;
   private final Map<Kind, Joined> pending = new LinkedHashMap<>();
 
-  GapPool(EntryDraft draft, LongSupplier newId) {
+  GapPool(EntryDraft draft, LoggedOverflows overflows, LongSupplier newId) {
+    this.overflows = overflows;
     this.draft = draft;
     this.newId = newId;
     draft.beforeEachFrontier(this::flush);
@@ -76,6 +83,9 @@ final class GapPool {
 
   private void flush() {
     pending.forEach((kind, joined) -> {
+      if (kind.isMassLoss && kind.reason == Gap.Reason.OVERFLOW && kind.openGapId == 0) {
+        joined.startAt(overflows.add(joined.types, joined.fromNs, joined.untilNs, kind.frontierNs));
+      }
       Gap gap =
           new Gap(
               newId.getAsLong(),

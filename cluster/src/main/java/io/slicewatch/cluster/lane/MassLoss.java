@@ -55,15 +55,17 @@ final class MassLoss {
    * Counts some drops of a source, and tells whether they are part of a mass loss.
    *
    * @param timeNs the time of the last of them
+   * @param isInOne whether they lie in a mass loss of their types that is logged already
    */
-  boolean includes(Source source, long stated, long timeNs, long nowNs) {
+  boolean includes(Source source, long stated, long timeNs, boolean isInOne, long nowNs) {
     long count = Math.clamp(stated, 1, Integer.MAX_VALUE);
     source.dropsInARow += count;
     long most = Math.max(source.dropsInARow, all.add(count, timeNs));
     // Its size includes the drops that led up to it, although those kept their keys.
     lostEvents = nowNs < goesOnUntilNs ? lostEvents + count : most;
     boolean isStray = source.dropsInARow < SHORTEST_RUN;
-    boolean isMassLoss = (isStray ? strays.add(count, timeNs) : most) > MOST_KEYED_DROPS;
+    boolean isMassLoss =
+        isStray ? strays.add(count, timeNs) > MOST_KEYED_DROPS : isInOne || most > MOST_KEYED_DROPS;
     goesOnUntilNs = isMassLoss ? nowNs + PAUSE_NS : goesOnUntilNs;
     return isMassLoss;
   }

@@ -41,6 +41,7 @@ final class SourceGaps {
   private final RandomGenerator random;
   private final GapPool pool;
   private final MassLoss massLoss = new MassLoss();
+  private final LoggedOverflows overflows = new LoggedOverflows();
   private final Map<Long, Set<Source>> sourcesByOpenGap = new HashMap<>();
   private final Map<List<String>, Gap> sharedByTypes = new HashMap<>();
   private final Queue<Long> endedSilences = new ArrayDeque<>();
@@ -52,7 +53,7 @@ final class SourceGaps {
     this.draft = draft;
     this.clock = clock;
     this.random = random;
-    this.pool = new GapPool(draft, this::newId);
+    this.pool = new GapPool(draft, overflows, this::newId);
     draft.state().sources().stream().filter(Source::hasOpenGap).forEach(this::join);
   }
 
@@ -188,7 +189,8 @@ final class SourceGaps {
    */
   boolean takeIfMassLoss(
       Source source, List<String> types, long count, long fromNs, long untilNs, Gap.Reason reason) {
-    boolean isMassLoss = massLoss.includes(source, count, untilNs, clock.nowNs());
+    boolean isInOne = reason == Gap.Reason.OVERFLOW && overflows.reach(types, fromNs);
+    boolean isMassLoss = massLoss.includes(source, count, untilNs, isInOne, clock.nowNs());
     if (isMassLoss) {
       pool.add(
           new Gap(source.gapId, source.info.name(), types, fromNs, reason),
@@ -304,6 +306,7 @@ final class SourceGaps {
    */
   void dismiss(long gapId, LaneFrontier logged) {
     sharedByTypes.clear();
+    overflows.forget();
     long atNs = Math.max(clock.nowNs(), commonNs()) + 1;
     Set<Long> ids = new TreeSet<>();
     if (gapId == Gap.ALL) {
