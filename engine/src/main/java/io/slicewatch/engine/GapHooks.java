@@ -82,15 +82,10 @@ public interface GapHooks {
   void abandoned(int rule, long checkedNs);
 
   /**
-   * A step of a rule, or the failure that stands for it in another order, may truly have come so
-   * long after its time. Tell this even while idle.
+   * A failure, or the one that stands for it in another order, may truly have come as late as
+   * {@code latestNs}. Tell this even while idle.
    */
-  default void mayBeLater(RuleVersion rule, long timeNs, long byNs) {
-    mayBeLater(rule, timeNs, Times.plus(timeNs, byNs), byNs);
-  }
-
-  /** The same for steps whose stretches cover a longer one, and are each up to so long. */
-  void mayBeLater(RuleVersion rule, long fromNs, long untilNs, long byNs);
+  void mayBeLater(RuleVersion rule, long timeNs, long latestNs);
 
   /**
    * Until a time, other orders may give some binding another instance. Tell this even while idle.

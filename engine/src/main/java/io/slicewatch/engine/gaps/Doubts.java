@@ -226,8 +226,8 @@ public final class Doubts implements GapHooks {
   }
 
   @Override
-  public void mayBeLater(RuleVersion rule, long fromNs, long untilNs, long byNs) {
-    newsMaker.lateBounds.add(rule.name(), fromNs, untilNs, byNs);
+  public void mayBeLater(RuleVersion rule, long timeNs, long latestNs) {
+    newsMaker.lateBounds.add(rule.name(), timeNs, latestNs, latestNs - timeNs);
   }
 
   @Override
@@ -352,9 +352,8 @@ public final class Doubts implements GapHooks {
     boolean isNearGap =
         ledger.startsAnyAfter(verdict.timeNs())
             && !ledger.starting(version, verdict.timeNs(), latestNs).isEmpty();
-    if (isNearGap) {
-      reach(version, verdict.timeNs());
-    }
+    // An idle tracker has seen no step since the last edit, and may still have the old text.
+    reach(version, verdict.timeNs());
     Tracker tracker = isNearGap || version.hasWindowsOrLookups() ? tracker(version) : find(rule);
     if (tracker != null && verdict.isViolation()) {
       tracker.raised(
@@ -466,7 +465,9 @@ public final class Doubts implements GapHooks {
       tracker.cases.lossTally.write(out);
     }
     newsMaker.write(out);
+    // Release 0.3.0 stops reading here.
     givenUp.write(out);
+    newsMaker.lateBounds.writeShort(out);
     return out.toArray();
   }
 
@@ -521,9 +522,14 @@ public final class Doubts implements GapHooks {
     }
     if (format > FORMAT_WITHOUT_OVERHANGS) {
       newsMaker.read(in);
-      givenUp.read(in);
     } else {
       engine.program().rules().forEach(rule -> newsMaker.forget(rule, find(rule.index()) != null));
+    }
+    if (format > FORMAT_WITHOUT_OVERHANGS && in.hasMore()) {
+      givenUp.read(in);
+      newsMaker.lateBounds.readShort(in);
+    } else {
+      engine.program().rules().forEach(newsMaker::forgetShortBounds);
     }
   }
 

@@ -36,8 +36,8 @@ final class GivenUpRules {
     return gap == null || rule.untilNs() != Long.MAX_VALUE ? List.of() : List.of(gap);
   }
 
-  /** Ends a snapshot. Release 0.3.0 stops reading before this. */
   void write(ByteWriter out) {
+    out.writeVarint(gapByRule.size());
     gapByRule.forEach((rule, gap) -> {
       out.writeVarint(rule);
       DoubtCodec.writeNotice(gap, out);
@@ -45,7 +45,7 @@ final class GivenUpRules {
   }
 
   void read(ByteReader in) {
-    while (in.hasMore()) {
+    for (int left = in.readCount(); left > 0; left--) {
       keep(in.readCount(), DoubtCodec.readStretch(in));
     }
   }

@@ -361,10 +361,12 @@ final class Judge implements Case.TimerListener {
       Edges.@Nullable Sparing sparing) {
     Decision decision = sparing == null ? decided : decided.alsoHeldBy(sparing.cause());
     List<Stretch> coming = sparing == null ? List.of() : sparing.coming();
+    long failedByNs = edges.failedByNs(binding, step);
+    rows.gaps().mayBeLater(rule(), step.timeNs(), failedByNs);
     IndirectDoubt doubt = indirect(binding, step);
     if (rule().hasWindowsOrLookups()) {
       Cause missed =
-          RuleGaps.cause(cases, doubt.events(), doubt.fromNs(), edges.failedByNs(binding, step));
+          RuleGaps.cause(cases, doubt.events(), doubt.fromNs(), failedByNs);
       decision = cases.timeline.allows(missed) ? decision.alsoHeldBy(missed) : decision;
     }
     String unsettled = decision.kind() == Ruling.Kind.SILENT ? null : doubt.reason();
@@ -418,7 +420,7 @@ final class Judge implements Case.TimerListener {
           && cause != null
           && gaps.stream().noneMatch(Stretch::isKnownLoss)
           && !rows.others().raceBearsOnLastSuspect(id)) {
-        heldBack.hold(binding, violation, cause, step, edges.failedByNs(binding, step));
+        heldBack.hold(binding, violation, cause, step, failedByNs);
       }
     }
   }

@@ -1,7 +1,5 @@
 package io.slicewatch.engine.gaps;
 
-import static io.slicewatch.engine.gaps.LateNews.GRADES;
-
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import java.util.List;
@@ -11,36 +9,59 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * For each rule's name, the stretches from a step's stamp to the latest that it may truly have
- * happened, where that is long. A late event in one may have averted a violation from its start on.
- * Overlapping stretches are joined, and so are the oldest. So that many short ones do not pass for
- * a long one, they are kept by {@linkplain LateNews#gradeOf length}, each with all the longer ones.
+ * For each rule's name, the stretches from a failure's stamp to the latest that it may truly have
+ * happened. Verdicts keep no error bounds, so only this tells whether a late event may have come
+ * before a violation that is stamped earlier.
+ *
+ * <p>Overlapping stretches are joined, and so are the oldest. So that many short ones do not pass
+ * for a long one, they are kept by <em>grade</em> of length, each with all the longer ones.
  */
 final class LateBounds {
+  /** The first grade is up to 2^21 ns, about 2 ms, and each other twice the one before. */
+  private static final int LEAST_BITS = 21;
+
+  private static final int GRADES = 12;
+
+  /** Releases before 0.4.0 know only the grades from this one on. */
+  private static final int SHORT_GRADES = 5;
+
   private final Map<String, List<Periods>> byRule = new TreeMap<>();
 
+  /** Adds failures that are stamped from one time on, and each up to {@code byNs} later. */
   void add(String rule, long stampNs, long latestNs, long byNs) {
-    for (int i = 0; byNs > LateNews.OTHERS_ERROR_NS && i <= LateNews.gradeOf(byNs); i++) {
+    for (int i = 0; i < GRADES && byNs > (i == 0 ? 0 : longestNs(i - 1)); i++) {
       of(rule).get(i).add(stampNs, latestNs);
     }
+  }
+
+  private static long longestNs(int grade) {
+    return 1L << (LEAST_BITS + grade);
   }
 
   private List<Periods> of(String rule) {
     return byRule.computeIfAbsent(rule, _ -> Stream.generate(Periods::new).limit(GRADES).toList());
   }
 
-  /** Returns the earliest stamp of a step that may have come at or after a time. */
+  /** Returns the earliest stamp of a failure that may have come at or after a time. */
   long earliestStampNs(String rule, long timeNs) {
     List<Periods> byGrade = byRule.getOrDefault(rule, List.of());
     return IntStream.range(0, byGrade.size())
-        .mapToLong(i -> Math.max(byGrade.get(i).startOf(timeNs), timeNs - LateNews.longestNs(i)))
+        .mapToLong(i -> Math.max(byGrade.get(i).startOf(timeNs), timeNs - longestNs(i)))
         .reduce(timeNs, Math::min);
   }
 
   void write(ByteWriter out) {
-    out.writeVarint((long) byRule.size() * GRADES);
+    write(out, SHORT_GRADES, GRADES);
+  }
+
+  void writeShort(ByteWriter out) {
+    write(out, 0, SHORT_GRADES);
+  }
+
+  private void write(ByteWriter out, int fromGrade, int toGrade) {
+    out.writeVarint((long) byRule.size() * (toGrade - fromGrade));
     byRule.forEach((rule, byGrade) -> {
-      for (Periods stretches : byGrade.reversed()) {
+      for (Periods stretches : byGrade.subList(fromGrade, toGrade).reversed()) {
         out.writeString(rule);
         stretches.write(out);
       }
@@ -49,10 +70,18 @@ final class LateBounds {
 
   /** Adds what {@link #write} wrote. Earlier releases wrote only the longest grade. */
   void read(ByteReader in) {
+    read(in, GRADES);
+  }
+
+  void readShort(ByteReader in) {
+    read(in, SHORT_GRADES);
+  }
+
+  private void read(ByteReader in, int toGrade) {
     Map<String, Integer> seen = new TreeMap<>();
     for (int left = in.readCount(); left > 0; left--) {
       String rule = in.readString();
-      of(rule).get(GRADES - seen.merge(rule, 1, Integer::sum)).read(in);
+      of(rule).get(toGrade - seen.merge(rule, 1, Integer::sum)).read(in);
     }
   }
 }

@@ -32,17 +32,6 @@ public record LateNews(
    */
   public static final long OTHERS_ERROR_NS = 50_000_000;
 
-  /** Longer bounds are told apart by so many grades, each twice as long as the one before. */
-  public static final int GRADES = 7;
-
-  public static int gradeOf(long boundNs) {
-    return Math.min(GRADES - 1, Long.SIZE - Long.numberOfLeadingZeros((boundNs - 1) >> 26));
-  }
-
-  public static long longestNs(int grade) {
-    return 1L << (26 + grade);
-  }
-
   /** Returns a stretch as long as all the times at which it may come among other events. */
   static Stretch widened(Stretch stretch, long earlyNs, long lateNs) {
     Gap gap = stretch.gap();

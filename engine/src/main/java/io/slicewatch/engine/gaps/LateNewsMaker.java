@@ -106,26 +106,29 @@ final class LateNewsMaker {
     RuleVersion rule = event.route().rule();
     boolean isExact = !event.hasErrorBound() && worstErrorNs(rule, drop.gap().fromNs()) == 0;
     Stretch span = event.hasErrorBound() ? Drops.span(event, drop) : LateNews.widened(drop, 0, 0);
-    tell(rule, event.binding(), isExact ? drop : span, gaps);
+    tell(rule, event.binding(), isExact ? drop : span, Drops.within(event, drop), gaps);
   }
 
   /** Does the same for a gap that was announced late, and bears on some slices. */
   void tell(RuleVersion rule, Stretch gap, Collection<Binding> slices, @Nullable Timeline gaps) {
-    slices.forEach(keys -> tell(rule, keys, LateNews.widened(gap, 0, 0), gaps));
+    slices.forEach(keys -> tell(rule, keys, LateNews.widened(gap, 0, 0), gap, gaps));
   }
 
   /**
    * Verdicts keep no error bounds, so the worst that this shard has met since, or that a timer can
    * have had from its start, stands for those of their evidence. But a violation that is stamped
    * before the news counts only if it may be later.
+   *
+   * @param span where the news may lie among the stamps of other events
+   * @param own when its events may truly have happened
    */
-  private void tell(RuleVersion rule, Binding keys, Stretch span, @Nullable Timeline gaps) {
+  private void tell(RuleVersion rule, Binding keys, Stretch span, Stretch own, @Nullable Timeline gaps) {
     long fromNs = span.gap().fromNs();
     long mostNs =
         pastDoubts(rule).hasRacedSince(fromNs - Edges.MOST_OVERHANG_NS)
             ? Edges.MOST_OVERHANG_NS
             : ErrorGrade.errorNs(ErrorGrade.of((int) Protocol.MAX_ERROR_NS));
-    long firstNs = Math.max(fromNs - mostNs, lateBounds.earliestStampNs(rule.name(), fromNs));
+    long firstNs = Math.max(fromNs - mostNs, lateBounds.earliestStampNs(rule.name(), own.gap().fromNs()));
     long errorNs = worstErrorNs(rule, fromNs);
     // The span allows only for the usual bounds of other events.
     long moreNs = Math.max(fromNs - firstNs, errorNs - LateNews.OTHERS_ERROR_NS);
@@ -186,6 +189,15 @@ final class LateNewsMaker {
     lateBounds.read(in);
     for (int left = in.readCount(); left > 0; left--) {
       pastDoubts.computeIfAbsent(in.readCount(), _ -> new PastDoubts()).read(in);
+    }
+  }
+
+  /** Allows for the bounds of up to 50 ms, which releases before 0.4.0 did not note. */
+  void forgetShortBounds(RuleVersion rule) {
+    long cutNs = engine.cutNs(rule.index());
+    if (cutNs > Presumption.BEGINNING_NS) {
+      long byNs = LateNews.OTHERS_ERROR_NS;
+      lateBounds.add(rule.name(), Presumption.BEGINNING_NS, Value.later(cutNs, byNs), byNs);
     }
   }
 

@@ -130,6 +130,11 @@ final class JoinLayout {
     return List.copyOf(names);
   }
 
+  /** Whether some cells are all fields of the event itself, so that no look-up changes them. */
+  boolean areOwn(int[] cells) {
+    return Arrays.stream(cells).allMatch(cell -> ownFields[cell] >= 0);
+  }
+
   /** Returns the input through which the rule gets an event, if it does. */
   @Nullable Route inputOf(EventBlock block, int event, Frame scratch) {
     long timeNs = block.timeNs(event);

@@ -1,7 +1,6 @@
 package io.slicewatch.engine.lookups;
 
 import io.slicewatch.engine.Binding;
-import io.slicewatch.rules.ast.Lookup;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,41 +19,36 @@ final class LateSlices {
   private final List<LookupTable> tables;
   private final Function<String, JoinLayout> layoutOfEvent;
 
-  /** Whether an event that gets fields is also looked up, so that a change may spread. */
-  private final boolean hasChain;
-
   /** See {@link KeyOrigins#matchesAt}. */
   long graceSinceNs = Long.MIN_VALUE;
 
   LateSlices(List<LookupTable> tables, Function<String, JoinLayout> layoutOfEvent) {
     this.tables = tables;
     this.layoutOfEvent = layoutOfEvent;
-    List<Lookup> lookups = tables.stream().map(table -> table.lookup).toList();
-    List<String> origins = lookups.stream().map(Lookup::origin).toList();
-    this.hasChain = lookups.stream().map(Lookup::event).anyMatch(origins::contains);
   }
 
   /** Call this while the tables have the event's block. */
   Collection<Binding> of(JoinedEvent late) {
-    if (hasChain) {
-      return ALL;
-    }
     Set<Binding> slices = new LinkedHashSet<>();
-    addOwn(late, slices);
+    byte[][] cells = cellsInTime(late);
+    if (late.mayBeSeenWith(cells)) {
+      add(late.layout, cells, JoinLayout.BoundCells::writes, slices);
+    }
     for (LookupTable table : tables) {
-      if (table.isAnsweredBy(late)) {
+      if (table.isAnsweredBy(late.layout)) {
         // The events that ask would have left the slices of their match for this one's.
         for (byte[][] match : table.matchesAt(late, table.originKeys, graceSinceNs)) {
-          addAskers(table, late, match, _ -> true, slices);
+          addAskers(table, cells, match, _ -> true, slices);
         }
-        byte[][] own = Cells.pick(late.cells, table.taken);
-        addAskers(table, late, own, JoinLayout.BoundCells::writes, slices);
+        byte[][] own = Cells.pick(cells, table.taken);
+        addAskers(table, cells, own, JoinLayout.BoundCells::writes, slices);
       }
     }
     return slices.contains(Binding.EMPTY) ? ALL : slices;
   }
 
-  private void addOwn(JoinedEvent late, Set<Binding> slices) {
+  /** The cells that a late event would have had at its own time. */
+  private byte[][] cellsInTime(JoinedEvent late) {
     byte[][] cells = late.cells.clone();
     for (LookupTable table : tables) {
       if (table.isAskedBy(late)) {
@@ -70,26 +64,38 @@ final class LateSlices {
             table.given);
       }
     }
-    if (late.mayBeSeenWith(cells)) {
-      add(late.layout, cells, JoinLayout.BoundCells::writes, slices);
-    }
+    return cells;
   }
 
   private static boolean usesOwnKeys(JoinedEvent event, LookupTable table) {
     return table.lookup.by().stream().allMatch(key -> event.layout.type.schema().indexOf(key) >= 0);
   }
 
+  /**
+   * Adds the slices of the events that ask under an origin's keys, if they get some cells. In a
+   * chain they pass those on to the events that look them up.
+   */
   private void addAskers(
       LookupTable table,
-      JoinedEvent origin,
+      byte[][] origin,
       byte[][] match,
       Predicate<JoinLayout.BoundCells> triggers,
       Set<Binding> slices) {
     JoinLayout asker = layoutOfEvent.apply(table.lookup.event());
     byte[][] cells = Cells.allOf(Cells.UNKNOWN, asker.cellNames.size());
-    Cells.put(Cells.pick(origin.cells, table.originKeys), cells, table.askedKeys);
+    Cells.put(Cells.pick(origin, table.originKeys), cells, table.askedKeys);
     Cells.put(match, cells, table.given);
-    add(asker, cells, triggers, slices);
+    if (!Cells.anyIs(Cells.MISSING, cells, asker.lookedUp)) {
+      add(asker, cells, triggers, slices);
+    }
+    for (LookupTable next : tables) {
+      if (next.isAnsweredBy(asker) && next.hasLookedUpKeys()) {
+        // An origin that changes its keys leaves those who ask to some earlier one.
+        addAskers(next, cells, Cells.allOf(Cells.UNKNOWN, next.given.length), _ -> true, slices);
+      } else if (next.isAnsweredBy(asker) && !asker.areOwn(next.taken)) {
+        addAskers(next, cells, Cells.pick(cells, next.taken), triggers, slices);
+      }
+    }
   }
 
   private static void add(

@@ -87,8 +87,13 @@ final class LookupTable {
     return (event.layout.asks >>> index & 1) != 0;
   }
 
-  boolean isAnsweredBy(JoinedEvent event) {
-    return (event.layout.answers >>> index & 1) != 0;
+  boolean isAnsweredBy(JoinLayout event) {
+    return (event.answers >>> index & 1) != 0;
+  }
+
+  /** Whether an origin's keys are looked up themselves. */
+  boolean hasLookedUpKeys() {
+    return keysReachNs > 0;
   }
 
   /**
@@ -103,7 +108,7 @@ final class LookupTable {
     @Nullable KeyOrigins[] asked = new KeyOrigins[events.size()];
     for (int i = 0; i < asked.length; i++) {
       JoinedEvent event = events.get(i);
-      if (isAnsweredBy(event) && !event.isLate) {
+      if (isAnsweredBy(event.layout) && !event.isLate) {
         expect(event);
       }
       asked[i] = isAskedBy(event) ? originsAskedBy(event.cells) : null;
@@ -230,7 +235,7 @@ final class LookupTable {
    */
   List<byte[][]> matchesAt(JoinedEvent late, int[] keyCells, long graceSinceNs) {
     Binding key = Cells.keys(index, late.cells, keyCells);
-    List<byte[][]> known = key == null ? null : open.peek(key).matchesAt(late, graceSinceNs);
+    List<byte[][]> known = key == null || hasLookedUpKeys() ? null : open.peek(key).matchesAt(late, graceSinceNs);
     return known == null ? List.<byte[][]>of(unknown) : known;
   }
 

@@ -290,8 +290,12 @@ final class MatchDoubts {
   }
 
   boolean mayHaveHiddenMatch(JoinedEvent event) {
-    return event.needsMatch()
-        && lastGapNs(event.sinceNs, event.time.latestNs(), event.placeNs) != NO_TIME;
+    return event.needsMatch() && meetsGap(event);
+  }
+
+  /** Whether a gap may have held a match of an event, also one that only other events use. */
+  boolean meetsGap(JoinedEvent event) {
+    return lastGapNs(event.sinceNs, event.time.latestNs(), event.placeNs) != NO_TIME;
   }
 
   /**

@@ -284,10 +284,13 @@ final class RuleLookups {
         .anyMatch(
             text -> text.untilNs() <= gap.atNs() && text.verdictsUntilNs() > gap.gap().fromNs())) {
       return LateSlices.ALL;
+    } else if (!doubts.meetsGap(late)) {
+      return late.lateSlices;
     }
-    return doubts.mayHaveHiddenMatch(late)
-        ? Stream.concat(late.ownBindings().stream(), late.lateSlices.stream()).distinct().toList()
-        : late.lateSlices;
+    // What it would have passed on to those who look it up is unknown too.
+    return late.layout.answers != 0
+        ? LateSlices.ALL
+        : Stream.concat(late.ownBindings().stream(), late.lateSlices.stream()).distinct().toList();
   }
 
   /**

@@ -163,15 +163,7 @@ final class FailureJudge {
 
   /** See {@link RaceFacts#writtenByNs}. */
   long writtenByNs(RuleRaces races, Binding binding, long timeNs) {
-    Margins margins = slice(races, binding).margins;
-    return margins
-        .slice
-        .subList(margins.firstFrom(timeNs - RACE_NS), margins.firstFrom(timeNs + 1))
-        .stream()
-        .filter(event -> !races.commutation().isObserver(event.trigger()))
-        .mapToLong(event -> event.span().lastNs())
-        .max()
-        .orElse(Long.MIN_VALUE);
+    return slice(races, binding).margins.writtenByNs(timeNs);
   }
 
   private Slice slice(RuleRaces races, Binding binding) {

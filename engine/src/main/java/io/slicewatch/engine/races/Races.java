@@ -222,10 +222,6 @@ public final class Races implements Lookahead, VerdictSink {
         stretch,
         (route, event) -> ofRule(route.rule().index()).busy.step(route, around, event));
     int errorNs = ErrorGrade.errorNs(grade);
-    if (errorNs > StoredTimes.USUAL_ERROR_NS) {
-      // Late news in this very stretch must know of them.
-      slices.forEachStep(rules, stretch, (route, event) -> noteOverhang(route, around, event));
-    }
     BitSet noting = new BitSet();
     rules.stream().filter(rule -> ofRule(rule).storedTimes().notes(errorNs)).forEach(noting::set);
     if (!noting.isEmpty()) {
@@ -342,11 +338,6 @@ public final class Races implements Lookahead, VerdictSink {
       judges[rule] = judge;
     }
     judging.or(rules);
-  }
-
-  private void noteOverhang(Route route, EventBlock block, int event) {
-    long timeNs = block.timeNs(event);
-    engine.gaps().mayBeLater(route.rule(), timeNs, block.latestNs(event) - timeNs);
   }
 
   @Override

@@ -223,7 +223,7 @@ final class Replays {
     for (Matched each : result.matched) {
       long timeNs = each.step().timeNs();
       races.failures.matched(violationId(binding, each.step()), each.byNs());
-      engine.gaps().mayBeLater(races.rule(), timeNs, each.byNs() - timeNs);
+      engine.gaps().mayBeLater(races.rule(), timeNs, each.byNs());
     }
     result.meetingOthers.forEach(step -> races.failures.meetingOthers(violationId(binding, step)));
     races.freeze(binding, result.frozenNs);

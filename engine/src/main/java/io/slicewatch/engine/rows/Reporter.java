@@ -3,6 +3,8 @@ package io.slicewatch.engine.rows;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Evidence;
+import io.slicewatch.engine.Times;
+import io.slicewatch.engine.gaps.LateNews;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.VerdictSink;
@@ -116,12 +118,10 @@ final class Reporter {
     if (!owned && !watched) {
       return;
     }
-    if (route == null) {
-      watchedRules.hooks.mayBeLater(rule, timeNs, RowInspector.worstErrorNs(row));
-    }
     table.run.stepsInTurn += Interruptions.STEPS_PER_VERDICT;
     table.run.hasMetOverflow = isOverflowing.getAsBoolean();
     Binding binding = keys.toBinding(table.mask);
+    watchedRules.hooks.mayBeLater(rule, timeNs, latestNs(rule, binding, row, route, timeNs));
     List<Evidence> evidence = inspector.evidence(table, row);
     if (last == null || !last.rule.equals(rule)) {
       last = new LastVerdict(engine, rule);
@@ -151,5 +151,17 @@ final class Reporter {
     } else {
       sink.accept(verdict);
     }
+  }
+
+  /** How late a failing step may truly have come, or an earlier event whose amount it met. */
+  private long latestNs(RuleVersion rule, Binding binding, Row row, @Nullable Route route, long timeNs) {
+    if (route != null) {
+      long writtenNs = engine.races().facts(rule.index()).writtenByNs(binding, timeNs);
+      return Math.max(block.latestNs(event), writtenNs);
+    }
+    // A stored time may be from a step that the row no longer remembers.
+    boolean isStored = rule.timer(row.state).isComputed() && !engine.races().isIdle();
+    long storedNs = isStored ? LateNews.OTHERS_ERROR_NS : 0;
+    return Times.plus(timeNs, Math.max(storedNs, RowInspector.worstErrorNs(row)));
   }
 }

@@ -17,7 +17,6 @@ import io.slicewatch.engine.rings.RingStore;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
@@ -168,9 +167,6 @@ final class SievePass {
       int entrance = matches.entrances[parents.get(i)];
       steps.forwarded.add(parents.get(i), terms.families[entrance], terms.applying[entrance]);
     }
-    if (matches.mostLateNs > LateNews.OTHERS_ERROR_NS) {
-      noteOverhangs(terms, times);
-    }
     Map<IntList, BitSet> groups = steps.forwarded.groups(sieved);
     groups.forEach((heads, rules) -> {
       fill(heads);
@@ -300,45 +296,6 @@ final class SievePass {
       int rule = terms.rule(Long.numberOfTrailingZeros(rest));
       sieved.clear(rule);
       sieve.busy.set(rule);
-    }
-  }
-
-  /** Tells the reasoning about gaps of the steps that may have come long after their stamps. */
-  private void noteOverhangs(PassTerms terms, PassTimes times) {
-    long[] fromNs = new long[terms.entrances.length * LateNews.GRADES];
-    long[] untilNs = new long[fromNs.length];
-    Arrays.fill(fromNs, Long.MAX_VALUE);
-    int longest = LateNews.gradeOf(matches.mostLateNs);
-    for (int position = 0; position < matches.size; position++) {
-      long timeNs = matches.timesNs[position];
-      int id = matches.entrances[position] * LateNews.GRADES + longest;
-      if (!times.isDue(timeNs)
-          || (timeNs >= fromNs[id] && timeNs + matches.mostLateNs <= untilNs[id])) {
-        continue;
-      }
-      long latestNs = window.latestNs(position);
-      if (latestNs - timeNs > LateNews.OTHERS_ERROR_NS) {
-        id += LateNews.gradeOf(latestNs - timeNs) - longest;
-        if (latestNs < fromNs[id] || timeNs > untilNs[id]) {
-          noteOverhang(terms, id, fromNs[id], untilNs[id]);
-          fromNs[id] = timeNs;
-          untilNs[id] = latestNs;
-        }
-        fromNs[id] = Math.min(fromNs[id], timeNs);
-        untilNs[id] = Math.max(untilNs[id], latestNs);
-      }
-    }
-    for (int id = 0; id < fromNs.length; id++) {
-      noteOverhang(terms, id, fromNs[id], untilNs[id]);
-    }
-  }
-
-  private void noteOverhang(PassTerms terms, int id, long fromNs, long untilNs) {
-    int entrance = id / LateNews.GRADES;
-    RuleFamily family = terms.entrances[entrance].family;
-    for (long rest = terms.applying[entrance]; rest != 0 && fromNs <= untilNs; rest &= rest - 1) {
-      RuleVersion rule = family.rule(Long.numberOfTrailingZeros(rest));
-      engine.gaps().mayBeLater(rule, fromNs, untilNs, LateNews.longestNs(id % LateNews.GRADES));
     }
   }
 

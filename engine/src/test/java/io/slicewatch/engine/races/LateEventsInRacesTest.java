@@ -128,6 +128,45 @@ class LateEventsInRacesTest extends StampedScenarios {
     assertThat(withdrawnMs(DOOR, 3)).as("in one batch").hasSize(count);
   }
 
+  /** The order of another key has a wide bound, as a post that was held up does. */
+  @ParameterizedTest
+  @CsvSource({"1, 4001, 1", "1, 4010, 0", "30, 4020, 1", "30, 4040, 0"})
+  void aGapThatIsToldLateWithdrawsOnlyTheTimeoutsThatMayLieInIt(
+      int boundMs, int gapMs, int count) {
+    emit(1000, boundMs, "shop", "order");
+    emit(3990, 500, "slow", "order", Map.of("k", "k2"));
+    Gap gap = new Gap(1, "posts", List.of("order", "pay"), at(gapMs), Gap.Reason.DELAYED);
+    notice(new GapNotice.Stretch(at(4600), gap, at(9000)));
+
+    assertThat(withdrawnMs(ORDERS + "rule r per k { expect order followed by pay within 3s }", 1))
+        .hasSize(count);
+  }
+
+  /** The second order crosses the limit, unless the first truly came after it. */
+  @ParameterizedTest
+  @CsvSource({"1, 4010, 0", "30, 4010, 1", "30, 4040, 0", "800, 4500, 1"})
+  void aFailureMayBeAsLateAsAnEventThatRacesWithIt(int firstBoundMs, int payMs, int count) {
+    emit(3999, firstBoundMs, "shop", "order", 3);
+    emit(4000, 1, "kiosk", "order", 3);
+    emit(9000, 1, "newcomer", "pay");
+    lateFrom(payMs);
+    String rule =
+        """
+        event order(k: key, n: int) event pay(k: key)
+        rule r per k {
+          var owed: int = 0
+          state start {
+            on order if owed + n > 5 set owed = owed + n fail "over"
+            on order set owed = owed + n
+            on pay set owed = 0
+          }
+        }
+        """;
+
+    assertThat(failures(rule)).contains("violation 4000");
+    assertThat(withdrawnMs(rule, 1)).hasSize(count);
+  }
+
   /** Another key's wide bounds overlap without a break, from before the failure until the event. */
   @ParameterizedTest
   @CsvSource({"4100, 1", "4900, 0"})

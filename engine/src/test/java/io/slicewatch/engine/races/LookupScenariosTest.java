@@ -188,6 +188,33 @@ class LookupScenariosTest extends StampedScenarios {
     assertThat(withdrawnMs(EACH_USE, 1)).isEmpty();
   }
 
+  /** Ann's use fails. It takes its user from a grant, which took that from a login. */
+  @ParameterizedTest
+  @CsvSource({
+    "opened, bob, t, g, 0",
+    "opened, bob, s, g, 1",
+    "granted, bob, t, other, 0",
+    "granted, bob, t, g, 1",
+    "used, bob, t, g, 0"
+  })
+  void norInAChainOfLookups(String type, String user, String login, String grant, int count) {
+    opened(1000, "x", "ann", "s");
+    opened(1100, "x", "bob", "t");
+    emit(2000, 2, "x", "granted", Map.of("login", "s", "grant", "g"));
+    emit(4000, 2, "y", "used", Map.of("grant", "g"));
+    emit(9000, 2, "new", type, Map.of("user", user, "login", login, "grant", grant));
+    lateFrom(type.equals("opened") ? 1500 : 3000);
+
+    String rules =
+        """
+        event opened(user: key, login: key)
+        event granted(login: key, grant: key) with user from last opened by login within 10s
+        event used(grant: key) with user from last granted by grant within 10s
+        rule r per user { state s { on used fail "x" } }
+        """;
+    assertThat(withdrawnMs(rules, 1)).hasSize(count);
+  }
+
   @Test
   @KnownBug("N1523")
   void norDoesItPutTheirLaterFailuresInDoubt() {

@@ -67,8 +67,7 @@ class LookupsPropertyTest {
             start ->
                 seed % 3 == 0
                     ? start.writer.file(2)
-                    : RacedTrace.commonRuleWithLookups(start)
-                        .replaceAll("z\\(c: key\\) with .*", "z(a: key)"));
+                    : withChain(RacedTrace.commonRuleWithLookups(start), seed / 3));
     List<Finding> truth = Interpreter.check(given.rules, given.trace, given.endNs);
     for (int round = 0; round < 10; round++) {
       List<Stamped> logged = new ArrayList<>();
@@ -99,6 +98,15 @@ class LookupsPropertyTest {
       }
       assertThat(standingByCut.getFirst()).as(given.text).isEqualTo(standingByCut.getLast());
     }
+  }
+
+  /** Leaves the chain as it is, takes it out, or has it look up its own keys. */
+  private static String withChain(String rules, int choice) {
+    return switch (choice % 3) {
+      case 0 -> rules.replaceAll("z\\(c: key\\) with .*", "z(a: key)");
+      case 1 -> rules.replace("z(c: key) with a from last q by c", "z(a: key) with c from last q by a");
+      default -> rules;
+    };
   }
 
   /** A late event is taken to overflow nothing, and a violation may say that it came earlier. */

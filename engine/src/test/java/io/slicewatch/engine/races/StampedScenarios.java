@@ -102,7 +102,11 @@ abstract class StampedScenarios {
 
   /** The same, if the log's entries have so many events. */
   List<Verdict> verdicts(String rules, int entryEvents) {
-    return shards(Program.of(RuleSet.compile(rules)), entryEvents).whole().verdicts;
+    return verdicts(Program.of(RuleSet.compile(rules)), entryEvents);
+  }
+
+  List<Verdict> verdicts(Program program, int entryEvents) {
+    return shards(program, entryEvents).whole().verdicts;
   }
 
   List<String> failures(Program program) {

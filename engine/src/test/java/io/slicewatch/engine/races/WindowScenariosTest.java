@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.program.AppliedRules;
+import io.slicewatch.rules.program.Program;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -77,6 +81,31 @@ class WindowScenariosTest extends StampedScenarios {
         }
         """;
     assertThat(failures(rules)).containsExactly(kind + " 1000");
+  }
+
+  /** The rule's past leaves the count unknown, but over both limits. */
+  @ParameterizedTest
+  @CsvSource({"1", "100"})
+  void aViolationJustAfterAnAdjustmentHasTheNewMessage(int oldLimit) {
+    String text =
+        EVENTS + "rule r per k { window w = count(a) in any 1m state s { on b if w > %d fail f\"%s {w}\" } }";
+    Program program =
+        Program.of(
+            List.of(
+                new AppliedRules(
+                    RuleSet.compile(text.formatted(oldLimit, "old")), at(0), Set.of("a", "b")),
+                new AppliedRules(RuleSet.compile(text.formatted(2, "new")), at(9000), Set.of())),
+            0);
+    IntStream.of(1000, 1100, 1200).forEach(ms -> emit(ms, 0, "x", "a"));
+    emit(8900, 0, "x", "a");
+    emit(9001, 0, "x", "b");
+
+    for (int entryEvents : List.of(1, 100)) {
+      assertThat(verdicts(program, entryEvents))
+          .filteredOn(Verdict::isViolation)
+          .extracting(Verdict::message)
+          .containsExactly("new ?");
+    }
   }
 
   @Test
