@@ -1,14 +1,27 @@
-# N5602: a true violation just before a `delayed` gap is withdrawn
+# N5602: a true violation just before a `delayed` gap was withdrawn
 
-State: open
+State: fixed
 
 **Found by** a tester, which is a model, with a checker that is not in this repository. It failed two [runs under faults](../promises-checked-for-0.4.0.md), with one violation each.
 
-**How it shows.** Posts without times are held up, and a gap begins. A violation from 10 to 50 ms before the gap's start is reported, and then withdrawn for that gap. It becomes a suspect.
-At 55cfcd18 a script that pauses the posts' node twice showed it in 1 of 4 turns. With one pause, and at 18d8358e, it showed in none of 4, which proves little.
+**How it showed.** Posts without times were held up, and a gap was told late. A violation from 10 to 50 ms before the gap's start was withdrawn, and became a suspect. Late events did the same.
 
-**Cause.** Read, and not proved. The gap starts at the lane's frontier, so the shard may have judged right up to it. `LateNews.widened` then moves its start back by 50 ms and more, for error bounds. It was 50, 117 and 587 ms in these runs.
+**Cause.** Verdicts keep no error bounds. So a withdrawal took every violation to be up to 50 ms later than its stamp, the usual bound of posts with their own times. An emitter's or a node's is about 2 ms.
+Longer bounds were noted by rule, for every step of every key. So one held-up post also widened the withdrawals of all other keys.
+
+**Fix.** Each failure notes how late it may truly have been, and nothing else does. That is its own bound, that of an earlier writer in its slice, or that of the failure which stands for it in another order.
+`LateBounds` has five more grades, from 2 ms. The sieve and the search for races no longer note anything, which removes a pass over their events.
+
+| Option that lost | Why |
+|---|---|
+| Use the shard's worst recent bound in place of 50 ms | It was 67 and 537 ms in two of the three sightings, because of the held-up posts themselves |
+| Store the bound in each verdict | Exact, but a new format for the verdict log, and for verdicts that 0.3.0 nodes compare |
 
 **A wrong guess.** The first sighting was put down to N5600. It showed again after that fix.
 
-**Fix.** None yet. **Test.** None yet.
+**Test.** Four cases of `LateEventsInRacesTest.aGapThatIsToldLateWithdrawsOnlyTheTimeoutsThatMayLieInIt` and `aFailureMayBeAsLateAsAnEventThatRacesWithIt` failed without the fix. Their other cases must still withdraw.
+
+**Cost.** A failing event reads its key's events in the pass once. The short grades follow what 0.3.0 reads of a checkpoint.
+
+**Left.** Stretches are kept by rule, and are joined. So in a storm of violations, or 128 violations later, one may count as up to twice as late as the worst of its neighbours.
+A computed deadline still counts as 50 ms late, and a violation from before a checkpoint of 0.3.0 as 67 ms.

@@ -235,6 +235,15 @@ public final class Doubts implements GapHooks {
     newsMaker.pastDoubts(rule).raced(untilNs);
   }
 
+  /** Does all that is due before a gap's place, which {@link #notice} would begin with. */
+  public void reachGap(int index, long atNs) {
+    RuleVersion rule = engine.program().rule(index);
+    if (atNs >= rule.fromNs() && atNs < rule.untilNs()) {
+      reach(rule, atNs);
+      Optional.ofNullable(find(index)).ifPresent(tracker -> tracker.reach(atNs));
+    }
+  }
+
   /** A notice has reached its place. Earlier timers have fired. */
   public void notice(int index, GapNotice notice) {
     notice(index, notice, ANY_KEYS);

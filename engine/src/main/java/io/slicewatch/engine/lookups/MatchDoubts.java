@@ -468,7 +468,11 @@ final class MatchDoubts {
   /** Takes a notice at its place, and has the reasoning about gaps take it too. */
   void notice(GapNotice notice, Runnable tellGaps) {
     long atNs = notice.atNs();
-    if (!coming.isEmpty() && coming.getFirst().placeNs < atNs) {
+    if (notice.precedesEvents()) {
+      // A gap that is told late must not renew a mark that has ended, but is still stored.
+      gapDoubts.reachGap(rule, atNs);
+      advance(atNs - 1);
+    } else if (!coming.isEmpty() && coming.getFirst().placeNs < atNs) {
       // Earlier events are weighed against the gaps as they were.
       gaps = gaps();
     }

@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Takes events out of a random trace with look-ups and exact times. */
 class LookupsPropertyTest {
@@ -59,6 +60,7 @@ class LookupsPropertyTest {
    */
   @ParameterizedTest
   @MethodSource("seeds")
+  @ValueSource(ints = {2_100_000_266, 2_100_000_410})
   void lateEventsWithdrawEveryFalseViolationHoweverTheLogIsCut(int seed) {
     RandomCase given =
         new RandomCase(
