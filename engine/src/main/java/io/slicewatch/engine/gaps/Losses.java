@@ -151,7 +151,17 @@ final class Losses {
   void allowForLateEventsAround(Case doubt, Occasion.Event event) {
     if (doubt.racesWithLate(event)) {
       admit(doubt, cases.shape().mask(event.route().trigger()), false);
+      if (!onlyCounts(cases.shape())) {
+        // The late one may be this very event, which is then not one more but in another place.
+        doubt.straying = doubt.straying.onlyHastened(false);
+      }
     }
+  }
+
+  /** Whether no order of a rule's events and deadlines spares it a failure. */
+  private static boolean onlyCounts(RuleShape shape) {
+    return shape.version.rule().isCountingForm()
+        || (shape.writers.length == 1 && shape.longestStayNs() == 0);
   }
 
   /** Takes an event with known keys whose time has already been judged. */

@@ -6,6 +6,7 @@ import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -126,6 +127,31 @@ class LateEventsInRacesTest extends StampedScenarios {
 
     assertThat(withdrawnMs(DOOR, 1)).hasSize(count);
     assertThat(withdrawnMs(DOOR, 3)).as("in one batch").hasSize(count);
+  }
+
+  /** The second order may have come before the payment, which then settled both. */
+  @Test
+  void aPartlyLateEventDoesMoreThanHastenAFailure() {
+    emit(1000, 1, "shop", "order");
+    emit(2000, 1, "bank", "pay");
+    emit(2400, 1, "new", "order");
+    lifted(600);
+    partlyLateUntil(2100);
+
+    assertThat(failures(ORDERS + "rule r per k { expect order followed by pay within 3s }", 1))
+        .contains("suspect 5400")
+        .doesNotContain("violation 5400");
+  }
+
+  @Test
+  void butNoPlaceOfItsOwnSparesARepeat() {
+    emit(2400, 1, "new", "order");
+    lifted(600);
+    partlyLateUntil(2100);
+    emit(5000, 1, "shop", "order");
+
+    assertThat(failures(ORDERS + "rule r per k { expect order at most once }", 1))
+        .contains("violation 5000");
   }
 
   /** The order of another key has a wide bound, as a post that was held up does. */
