@@ -43,14 +43,16 @@ final class RecordReader {
     }
   }
 
-  /** What the search for a record's ID has found. Of the last three, only a gap is left. */
+  /** What the search for a record's ID has found. From PERHAPS on, a record must not count. */
   enum Repetition {
     NONE,
     NO_ID,
     REPEAT,
     PERHAPS,
     BEYOND_WINDOW,
-    ELSEWHERE
+    ELSEWHERE,
+    /** It has no time that could tell it from a repeat of a record that has been forgotten. */
+    UNDATED
   }
 
   /** The bytes of a number and of a UUID, as keys. */
@@ -88,6 +90,20 @@ final class RecordReader {
         });
   }
 
+  /** Does the same if a change is of a partition, whose name would hide it from the rules. */
+  void requireOwnTopic(RowChange change, String topic) {
+    String named = topic.substring(topic.lastIndexOf('.') + 1);
+    if (layout.eventColumn().equals("event") && change.table().startsWith(named + "_")) {
+      throw new KafkaProblem(
+          ("%s has changes of the table %s, which rules about %s would ignore. If that is a"
+                  + " partition, set publish_via_partition_root on the connector's publication, or"
+                  + " give --event-column @topic. If it is a type of its own, give --event-column"
+                  + " source.table")
+              .formatted(topic, change.table(), named),
+          true);
+    }
+  }
+
   /** How many questions about a topic's schemas the registry has answered. */
   long answersFor(String topic) {
     return registry == null
@@ -119,8 +135,7 @@ final class RecordReader {
     try {
       JsonNode value = parse(record.topic() + "-value", record.value());
       RowChange change = format.isDebezium() ? changeIn(record, value) : null;
-      if (!((change != null ? change.toEvent(layout.assumed()) : value)
-          instanceof ObjectNode event)) {
+      if (!((change != null ? eventOf(change, record) : value) instanceof ObjectNode event)) {
         return Content.unreadable("its value has no members");
       }
       if (format.addsMetadata()) {
@@ -168,6 +183,13 @@ final class RecordReader {
     } catch (TraceException notWrapped) {
       return RecordDecoder.timeOf(noTypes, json);
     }
+  }
+
+  private ObjectNode eventOf(RowChange change, ConsumerRecord<byte[], byte[]> record)
+      throws SchemaRegistry.Awaited {
+    return change.mayLackOldRow(layout.assumed())
+        ? change.toEvent(layout.assumed(), key(record.topic(), record.key()))
+        : change.toEvent(layout.assumed());
   }
 
   private RowChange changeIn(ConsumerRecord<byte[], byte[]> record, JsonNode value) {
