@@ -365,8 +365,7 @@ final class Judge implements Case.TimerListener {
     rows.gaps().mayBeLater(rule(), step.timeNs(), failedByNs);
     IndirectDoubt doubt = indirect(binding, step);
     if (rule().hasWindowsOrLookups()) {
-      Cause missed =
-          RuleGaps.cause(cases, doubt.events(), doubt.fromNs(), failedByNs);
+      Cause missed = RuleGaps.cause(cases, doubt.events(), doubt.fromNs(), failedByNs);
       decision = cases.timeline.allows(missed) ? decision.alsoHeldBy(missed) : decision;
     }
     String unsettled = decision.kind() == Ruling.Kind.SILENT ? null : doubt.reason();

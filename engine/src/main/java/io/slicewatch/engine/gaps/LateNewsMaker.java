@@ -122,13 +122,15 @@ final class LateNewsMaker {
    * @param span where the news may lie among the stamps of other events
    * @param own when its events may truly have happened
    */
-  private void tell(RuleVersion rule, Binding keys, Stretch span, Stretch own, @Nullable Timeline gaps) {
+  private void tell(
+      RuleVersion rule, Binding keys, Stretch span, Stretch own, @Nullable Timeline gaps) {
     long fromNs = span.gap().fromNs();
     long mostNs =
         pastDoubts(rule).hasRacedSince(fromNs - Edges.MOST_OVERHANG_NS)
             ? Edges.MOST_OVERHANG_NS
             : ErrorGrade.errorNs(ErrorGrade.of((int) Protocol.MAX_ERROR_NS));
-    long firstNs = Math.max(fromNs - mostNs, lateBounds.earliestStampNs(rule.name(), own.gap().fromNs()));
+    long firstNs =
+        Math.max(fromNs - mostNs, lateBounds.earliestStampNs(rule.name(), own.gap().fromNs()));
     long errorNs = worstErrorNs(rule, fromNs);
     // The span allows only for the usual bounds of other events.
     long moreNs = Math.max(fromNs - firstNs, errorNs - LateNews.OTHERS_ERROR_NS);

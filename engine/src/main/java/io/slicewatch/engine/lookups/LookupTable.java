@@ -235,7 +235,8 @@ final class LookupTable {
    */
   List<byte[][]> matchesAt(JoinedEvent late, int[] keyCells, long graceSinceNs) {
     Binding key = Cells.keys(index, late.cells, keyCells);
-    List<byte[][]> known = key == null || hasLookedUpKeys() ? null : open.peek(key).matchesAt(late, graceSinceNs);
+    List<byte[][]> known =
+        key == null || hasLookedUpKeys() ? null : open.peek(key).matchesAt(late, graceSinceNs);
     return known == null ? List.<byte[][]>of(unknown) : known;
   }
 

@@ -4,11 +4,11 @@ import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Evidence;
 import io.slicewatch.engine.Times;
-import io.slicewatch.engine.gaps.LateNews;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.Verdicts;
+import io.slicewatch.engine.gaps.LateNews;
 import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.Route;
@@ -154,7 +154,8 @@ final class Reporter {
   }
 
   /** How late a failing step may truly have come, or an earlier event whose amount it met. */
-  private long latestNs(RuleVersion rule, Binding binding, Row row, @Nullable Route route, long timeNs) {
+  private long latestNs(
+      RuleVersion rule, Binding binding, Row row, @Nullable Route route, long timeNs) {
     if (route != null) {
       long writtenNs = engine.races().facts(rule.index()).writtenByNs(binding, timeNs);
       return Math.max(block.latestNs(event), writtenNs);

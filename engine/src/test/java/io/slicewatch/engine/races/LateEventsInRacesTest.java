@@ -157,8 +157,7 @@ class LateEventsInRacesTest extends StampedScenarios {
   /** The order of another key has a wide bound, as a post that was held up does. */
   @ParameterizedTest
   @CsvSource({"1, 4001, 1", "1, 4010, 0", "30, 4020, 1", "30, 4040, 0"})
-  void aGapThatIsToldLateWithdrawsOnlyTheTimeoutsThatMayLieInIt(
-      int boundMs, int gapMs, int count) {
+  void aGapThatIsToldLateWithdrawsOnlyTheTimeoutsThatMayLieInIt(int boundMs, int gapMs, int count) {
     emit(1000, boundMs, "shop", "order");
     emit(3990, 500, "slow", "order", Map.of("k", "k2"));
     Gap gap = new Gap(1, "posts", List.of("order", "pay"), at(gapMs), Gap.Reason.DELAYED);

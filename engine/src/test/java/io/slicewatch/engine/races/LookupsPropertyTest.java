@@ -106,7 +106,8 @@ class LookupsPropertyTest {
   private static String withChain(String rules, int choice) {
     return switch (choice % 3) {
       case 0 -> rules.replaceAll("z\\(c: key\\) with .*", "z(a: key)");
-      case 1 -> rules.replace("z(c: key) with a from last q by c", "z(a: key) with c from last q by a");
+      case 1 ->
+          rules.replace("z(c: key) with a from last q by c", "z(a: key) with c from last q by a");
       default -> rules;
     };
   }

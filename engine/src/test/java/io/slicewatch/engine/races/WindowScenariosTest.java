@@ -88,7 +88,8 @@ class WindowScenariosTest extends StampedScenarios {
   @CsvSource({"1", "100"})
   void aViolationJustAfterAnAdjustmentHasTheNewMessage(int oldLimit) {
     String text =
-        EVENTS + "rule r per k { window w = count(a) in any 1m state s { on b if w > %d fail f\"%s {w}\" } }";
+        EVENTS
+            + "rule r per k { window w = count(a) in any 1m state s { on b if w > %d fail f\"%s {w}\" } }";
     Program program =
         Program.of(
             List.of(
