@@ -235,7 +235,7 @@ public final class Doubts implements GapHooks {
     newsMaker.pastDoubts(rule).raced(untilNs);
   }
 
-  /** Does all that is due before a gap's place, which {@link #notice} would begin with. */
+  /** Does all that is due before a gap's place, as {@link #notice} does first. */
   public void reachGap(int index, long atNs) {
     RuleVersion rule = engine.program().rule(index);
     if (atNs >= rule.fromNs() && atNs < rule.untilNs()) {
@@ -534,12 +534,11 @@ public final class Doubts implements GapHooks {
     } else {
       engine.program().rules().forEach(rule -> newsMaker.forget(rule, find(rule.index()) != null));
     }
-    if (format > FORMAT_WITHOUT_OVERHANGS && in.hasMore()) {
+    boolean hasRest = format > FORMAT_WITHOUT_OVERHANGS && in.hasMore();
+    if (hasRest) {
       givenUp.read(in);
-      newsMaker.lateBounds.readShort(in);
-    } else {
-      engine.program().rules().forEach(newsMaker::forgetShortBounds);
     }
+    newsMaker.readShortBounds(hasRest ? in : null);
   }
 
   private Tracker savedTracker(int rule) {
@@ -579,10 +578,8 @@ public final class Doubts implements GapHooks {
 
   /** Returns the gaps with unknown keys that a rule's doubt may rest on. */
   public List<Gap> gapsThatCount(int rule) {
-    Tracker tracker = find(rule);
-    return tracker == null || holdsNothing(rule)
-        ? List.of()
-        : gapsOf(tracker).stream().map(Stretch::gap).toList();
+    Stream<Tracker> counting = Stream.ofNullable(find(rule)).filter(_ -> !holdsNothing(rule));
+    return counting.flatMap(tracker -> gapsOf(tracker).stream()).map(Stretch::gap).toList();
   }
 
   private static List<Stretch> gapsOf(Tracker tracker) {

@@ -194,12 +194,18 @@ final class LateNewsMaker {
     }
   }
 
-  /** Allows for the bounds of up to 50 ms, which releases before 0.4.0 did not note. */
-  void forgetShortBounds(RuleVersion rule) {
-    long cutNs = engine.cutNs(rule.index());
-    if (cutNs > Presumption.BEGINNING_NS) {
+  /** Releases before 0.4.0 wrote none, and noted no bounds of up to 50 ms. */
+  void readShortBounds(@Nullable ByteReader in) {
+    if (in != null) {
+      lateBounds.readShort(in);
+      return;
+    }
+    for (RuleVersion rule : engine.program().rules()) {
+      long cutNs = engine.cutNs(rule.index());
       long byNs = LateNews.OTHERS_ERROR_NS;
-      lateBounds.add(rule.name(), Presumption.BEGINNING_NS, Value.later(cutNs, byNs), byNs);
+      if (cutNs > Presumption.BEGINNING_NS) {
+        lateBounds.add(rule.name(), Presumption.BEGINNING_NS, Value.later(cutNs, byNs), byNs);
+      }
     }
   }
 

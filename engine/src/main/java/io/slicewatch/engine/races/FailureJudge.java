@@ -36,7 +36,9 @@ final class FailureJudge {
 
   private record Key(int rule, Binding binding) {}
 
-  private record Slice(List<Match> matches, Margins margins) {}
+  /** @param writtenByNs by index, how late the earlier events that can change the binding may have come */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Slice(List<Match> matches, Margins margins, long[] writtenByNs) {}
 
   private final EngineCore engine;
   private final Slices slices;
@@ -163,7 +165,18 @@ final class FailureJudge {
 
   /** See {@link RaceFacts#writtenByNs}. */
   long writtenByNs(RuleRaces races, Binding binding, long timeNs) {
-    return slice(races, binding).margins.writtenByNs(timeNs);
+    Slice slice = slice(races, binding);
+    return slice.writtenByNs[slice.margins.firstFrom(timeNs + 1)];
+  }
+
+  private static long[] writtenByNs(Commutation commutation, List<SliceEvent> events) {
+    long[] byNs = new long[events.size() + 1];
+    byNs[0] = Long.MIN_VALUE;
+    for (int i = 0; i < events.size(); i++) {
+      boolean writes = !commutation.isObserver(events.get(i).trigger());
+      byNs[i + 1] = Math.max(byNs[i], writes ? events.get(i).span().lastNs() : Long.MIN_VALUE);
+    }
+    return byNs;
   }
 
   private Slice slice(RuleRaces races, Binding binding) {
@@ -172,7 +185,7 @@ final class FailureJudge {
     if (slice == null) {
       List<Match> matches = slices.after(races.rule(), binding, Long.MIN_VALUE);
       List<SliceEvent> events = races.storedTimes().mark(binding, slices.events(matches), cutNs);
-      slice = new Slice(matches, new Margins(races.steps(), events));
+      slice = new Slice(matches, new Margins(races.steps(), events), writtenByNs(races.commutation(), events));
       if (matches.size() >= LONG_SLICE) {
         rememberedEvents += matches.size();
         if (rememberedEvents > MOST_REMEMBERED_EVENTS) {

@@ -65,9 +65,6 @@ final class Margins {
 
   private int amountsState = -1;
 
-  /** By index, how late the earlier events that can change the binding may have come. */
-  private long @Nullable [] writtenByNs;
-
   /**
    * By a sum's index and the values that it meets, the index up to which no order has a failure.
    */
@@ -93,20 +90,6 @@ final class Margins {
       high = slice.get(middle).timeNs() < timeNs ? high : middle;
     }
     return low;
-  }
-
-  /** See {@link io.slicewatch.engine.RaceFacts#writtenByNs}. */
-  long writtenByNs(long timeNs) {
-    if (writtenByNs == null) {
-      writtenByNs = new long[slice.size() + 1];
-      writtenByNs[0] = Long.MIN_VALUE;
-      for (int i = 0; i < slice.size(); i++) {
-        boolean writes = !steps.commutation.isObserver(slice.get(i).trigger());
-        long lastNs = writes ? slice.get(i).span().lastNs() : Long.MIN_VALUE;
-        writtenByNs[i + 1] = Math.max(writtenByNs[i], lastNs);
-      }
-    }
-    return writtenByNs[firstFrom(timeNs + 1)];
   }
 
   /**
