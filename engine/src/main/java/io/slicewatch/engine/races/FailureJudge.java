@@ -36,7 +36,10 @@ final class FailureJudge {
 
   private record Key(int rule, Binding binding) {}
 
-  /** @param writtenByNs by index, how late the earlier events that can change the binding may have come */
+  /**
+   * @param writtenByNs by index, how late the earlier events that can change the binding may have
+   *     come
+   */
   @SuppressWarnings("ArrayRecordComponent")
   private record Slice(List<Match> matches, Margins margins, long[] writtenByNs) {}
 
@@ -185,7 +188,11 @@ final class FailureJudge {
     if (slice == null) {
       List<Match> matches = slices.after(races.rule(), binding, Long.MIN_VALUE);
       List<SliceEvent> events = races.storedTimes().mark(binding, slices.events(matches), cutNs);
-      slice = new Slice(matches, new Margins(races.steps(), events), writtenByNs(races.commutation(), events));
+      slice =
+          new Slice(
+              matches,
+              new Margins(races.steps(), events),
+              writtenByNs(races.commutation(), events));
       if (matches.size() >= LONG_SLICE) {
         rememberedEvents += matches.size();
         if (rememberedEvents > MOST_REMEMBERED_EVENTS) {
