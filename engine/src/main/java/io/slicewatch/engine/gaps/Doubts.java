@@ -578,8 +578,8 @@ public final class Doubts implements GapHooks {
 
   /** Returns the gaps with unknown keys that a rule's doubt may rest on. */
   public List<Gap> gapsThatCount(int rule) {
-    Stream<Tracker> counting = Stream.ofNullable(find(rule)).filter(_ -> !holdsNothing(rule));
-    return counting.flatMap(tracker -> gapsOf(tracker).stream()).map(Stretch::gap).toList();
+    Tracker tracker = holdsNothing(rule) ? null : find(rule);
+    return tracker == null ? List.of() : gapsOf(tracker).stream().map(Stretch::gap).toList();
   }
 
   private static List<Stretch> gapsOf(Tracker tracker) {
