@@ -1,5 +1,6 @@
 package io.slicewatch.engine;
 
+import io.slicewatch.engine.rows.SnapshotCheck;
 import io.slicewatch.engine.memory.HeapColdStore;
 import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.engine.rings.TierShuffler;
@@ -187,8 +188,13 @@ public final class EngineDriver implements AutoCloseable {
     return allRules().stream().mapToObj(engine::digest).toList();
   }
 
-  public List<byte[]> snapshot() {
-    return snapshot(engine.range());
+  /** Takes a snapshot, and checks it as a checkpoint is checked. */
+public List<byte[]> snapshot() {
+    try (SnapshotCheck check = engine.newCheck()) {
+List<byte[]> chunks = snapshot(engine.range());
+chunks.forEach(check::add);
+check.finish();
+return chunks; }
   }
 
   public List<byte[]> snapshot(PositionRange part) {

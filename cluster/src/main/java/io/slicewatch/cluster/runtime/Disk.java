@@ -33,6 +33,12 @@ public interface Disk {
    */
   ColdStore newColdStore();
 
-  /** Roughly how much can still be written. Cheap to call. */
+  /**
+ * Runs a job on another thread, and then calls back. The job may touch nothing that the actor uses
+ * meanwhile, and must not throw.
+ */
+void inBackground(Runnable job, Runnable done);
+
+/** Roughly how much can still be written. Cheap to call. */
   long freeBytes();
 }

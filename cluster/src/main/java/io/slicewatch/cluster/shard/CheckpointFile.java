@@ -28,7 +28,7 @@ final class CheckpointFile {
   private final long copy;
   private final long number;
   private final DiskFile file;
-  private long position;
+  private long position; private boolean closed;
 
   CheckpointFile(ShardSite site, long number) {
     this.copy = site.copy.id();
@@ -88,7 +88,9 @@ final class CheckpointFile {
     append(new byte[0]);
   }
 
-  void sync(Runnable done) {
+  void rewind() { position = 0; }
+
+void sync(Runnable done) {
     file.sync(done);
   }
 
@@ -99,7 +101,7 @@ final class CheckpointFile {
         HEAD_BYTES,
         head -> {
           int length = head.length < HEAD_BYTES ? -1 : ByteBuffer.wrap(head).getInt();
-          if (length < 0 || length > file.size() - position - HEAD_BYTES) {
+          if (closed || length < 0 || length > file.size() - position - HEAD_BYTES) {
             done.accept(null);
             return;
           }
@@ -114,7 +116,7 @@ final class CheckpointFile {
                 position + HEAD_BYTES,
                 length,
                 found -> {
-                  if (found == expected) {
+                  if (found == expected && !closed) {
                     readChunk.run();
                   } else {
                     done.accept(null);
@@ -132,7 +134,7 @@ final class CheckpointFile {
         length,
         block -> {
           crc.update(block);
-          if (length == left) {
+          if (length == left || closed) {
             done.accept((int) crc.getValue());
           } else {
             sum(crc, at + length, left - length, done);
@@ -173,7 +175,6 @@ final class CheckpointFile {
     return position;
   }
 
-  void close() {
-    file.close();
+  void close() { closed = true; file.close();
   }
 }

@@ -24,7 +24,10 @@ final class RingCuts {
     cutsNs[rule] = Math.max(cutsNs[rule], cutNs);
   }
 
-  /** Returns the cut that goes with the engine's for a rule. */
+  /** Returns the cut that goes with the one that the engine has now. */
+static long of(EngineCore engine, int rule) { return following(engine, rule, engine.cutNs(rule)); }
+
+/** Returns the cut that goes with the engine's for a rule. */
   static long following(EngineCore engine, int rule, long cutNs) {
     return cutNs >= engine.program().rule(rule).untilNs() ? STOPPED : cutNs;
   }

@@ -21,14 +21,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * piece  = { SHAPE shape | SOURCE number, name, incarnation | ROWS rows }
- * shape  = stamps, numbers, the mask of a row's keys, that of the keys of its narrow parts, and for
- *          each part: its rule's index and key, what a ShapePart has, and the rule's trigger for
- *          each slot. It holds for the rows up to the next shape
- * rows   = how many; a column for each word of a row; the keys of each
+ * shape  = as in SavedShape. It holds for the rows up to the next shape
+* rows   = how many; a column for each word of a row; the keys of each
  * column = the least value, a width, and each value less the least in so many bytes
  * </pre>
  *
- * So it can be read with no knowledge of how rules were sorted into families. An origin is stored
+ * An origin is stored
  * with its source on top. Some of the rows may have expired by their rules' cuts.
  */
 public final class RingSnapshot implements AutoCloseable {
@@ -122,7 +120,7 @@ public final class RingSnapshot implements AutoCloseable {
 
   private void writeRows(ByteWriter out, RowRing ring, int count) {
     if (!ring.equals(described)) {
-      writeShape(out, ring);
+      out.writeByte(SHAPE); SavedShape.of(ring, store.program).write(out);
       described = ring;
     }
     for (int stamp = 0; stamp < ring.shape.stamps; stamp++) {
@@ -150,34 +148,8 @@ public final class RingSnapshot implements AutoCloseable {
     writeKeys(out, ring, count);
   }
 
-  private void writeShape(ByteWriter out, RowRing ring) {
-    out.writeByte(SHAPE);
-    out.writeVarint(ring.shape.stamps);
-    out.writeVarint(ring.shape.numbers);
-    out.writeVarint(ring.keyMask);
-    out.writeVarint(ring.ownMask);
-    out.writeVarint(ring.parts.length);
-    for (RingPart each : ring.parts) {
-      ShapePart part = each.part;
-      out.writeVarint(each.rule);
-      out.writeLong(store.program.rule(each.rule).key());
-      out.writeSigned(part.state());
-      out.writeSigned(part.opened());
-      out.writeSigned(part.openedState());
-      out.writeSigned(part.entered());
-      out.writeSigned(part.enteredFrom());
-      out.writeSigned(part.changed());
-      writeInts(out, part.numberByVariable());
-      writeInts(out, each.triggerBySlot);
-    }
-  }
-
-  private static void writeInts(ByteWriter out, int[] ints) {
-    out.writeVarint(ints.length);
-    Arrays.stream(ints).forEach(out::writeSigned);
-  }
-
-  private void nameSources(ByteWriter out, RowRing ring, int stamp, int count) {
+  
+private void nameSources(ByteWriter out, RowRing ring, int stamp, int count) {
     for (int i = 0; i < count; i++) {
       int source = RowImage.source(ring.origin(rows[i], stamp));
       if (source != RingInstance.TIMER && !isNamed[source]) {

@@ -143,7 +143,10 @@ public interface Engine extends EngineCore, AutoCloseable {
    */
   Snapshot snapshot(PositionRange part);
 
-  /** Starts to fill this engine, which must be empty, from one or more snapshots. */
+  /** Returns a check for a snapshot of the whole range that is started now. */
+SnapshotCheck newCheck();
+
+/** Starts to fill this engine, which must be empty, from one or more snapshots. */
   Restore restore();
 
   /**

@@ -240,7 +240,11 @@ public final class FileDisk implements AutoCloseable {
     }
 
     @Override
-    public ColdStore newColdStore() {
+public void inBackground(Runnable job, Runnable done) {
+  threads.execute(() -> { job.run(); turns.execute(done); });
+}
+
+@Override public ColdStore newColdStore() {
       return coldPages.newStore();
     }
 

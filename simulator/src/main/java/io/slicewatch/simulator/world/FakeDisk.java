@@ -27,6 +27,10 @@ public final class FakeDisk {
   }
 
   private static final long FULL_RETRY_NS = 100_000_000;
+private static final long JOB_NS = 100_000;
+
+/** The queue of background jobs, which is no file's. */
+private static final String JOBS = "";
 
   private final SimulatedWorld world;
   private final RandomGenerator random;
@@ -34,7 +38,7 @@ public final class FakeDisk {
   private final Map<String, StoredFile> deletedSinceSync = new TreeMap<>();
   private final Map<String, Queue> queues = new HashMap<>();
   private long syncNs = 1_000_000;
-  private int longestRead;
+  private int longestRead; private Predicate<String> spoiled = _ -> false;
   private long capacityBytes = 100L << 30;
 
   FakeDisk(SimulatedWorld world, RandomGenerator random) {
@@ -52,7 +56,18 @@ public final class FakeDisk {
     capacityBytes = bytes;
   }
 
-  /** The most bytes that one read of part of a file has put on the heap since this was asked. */
+  /** From now on, each write to one of the files that are chosen has a bit flipped. */
+public void spoilWrites(Predicate<String> chosen) { spoiled = chosen; }
+
+private byte[] asWritten(String path, byte[] bytes, int offset, int length) {
+  byte[] written = Arrays.copyOfRange(bytes, offset, offset + length);
+  if (length > 0 && spoiled.test(path)) {
+    written[random.nextInt(length)] ^= 1;
+  }
+  return written;
+}
+
+/** The most bytes that one read of part of a file has put on the heap since this was asked. */
   public int takeLongestRead() {
     int bytes = longestRead;
     longestRead = 0;
@@ -224,7 +239,11 @@ public final class FakeDisk {
     }
 
     @Override
-    public ColdStore newColdStore() {
+public void inBackground(Runnable job, Runnable done) {
+  enqueue(JOBS, JOB_NS, false, () -> { job.run(); turns.accept(done); });
+}
+
+@Override public ColdStore newColdStore() {
       return new HeapColdStore();
     }
 
@@ -262,7 +281,7 @@ public final class FakeDisk {
       ask(
           syncNs / 10,
           grows,
-          () -> file.write(position, Arrays.copyOfRange(bytes, offset, offset + length)));
+          () -> file.write(position, asWritten(path, bytes, offset, length)));
     }
 
     @Override
