@@ -13,9 +13,9 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.TypeRegistry;
 import com.google.protobuf.util.JsonFormat;
-import io.slicewatch.traces.ColumnType;
 import io.slicewatch.traces.ExactJson;
 import io.slicewatch.traces.RowChange;
+import io.slicewatch.traces.TableColumns;
 import io.slicewatch.traces.UnknownValue;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -39,7 +39,7 @@ final class ProtobufValues implements SchemaRegistry.ValueReader {
 
   private final FileDescriptor file;
   private final JsonFormat.Printer printer;
-  private final Map<String, ColumnType> columns = new HashMap<>();
+  private final TableColumns columns = new TableColumns();
 
   ProtobufValues(SchemaRegistry.Registered registered) {
     Map<String, FileDescriptor> files = new HashMap<>();
@@ -59,11 +59,11 @@ final class ProtobufValues implements SchemaRegistry.ValueReader {
                 && field.getJavaType() == FieldDescriptor.JavaType.MESSAGE)
         .limit(1)
         .flatMap(after -> after.getMessageType().getFields().stream())
-        .forEach(column -> columns.put(column.getName(), ColumnType.UNSTATED));
+        .forEach(column -> columns.addName(column.getName()));
   }
 
   @Override
-  public Map<String, ColumnType> columns() {
+  public TableColumns columns() {
     return columns;
   }
 
