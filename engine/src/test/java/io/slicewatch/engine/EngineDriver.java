@@ -1,11 +1,11 @@
 package io.slicewatch.engine;
 
-import io.slicewatch.engine.rows.SnapshotCheck;
 import io.slicewatch.engine.memory.HeapColdStore;
 import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.engine.rings.TierShuffler;
 import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.rows.RowEngine;
+import io.slicewatch.engine.rows.SnapshotCheck;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.Program;
@@ -189,12 +189,13 @@ public final class EngineDriver implements AutoCloseable {
   }
 
   /** Takes a snapshot, and checks it as a checkpoint is checked. */
-public List<byte[]> snapshot() {
+  public List<byte[]> snapshot() {
     try (SnapshotCheck check = engine.newCheck()) {
-List<byte[]> chunks = snapshot(engine.range());
-chunks.forEach(check::add);
-check.finish();
-return chunks; }
+      List<byte[]> chunks = snapshot(engine.range());
+      chunks.forEach(check::add);
+      check.finish();
+      return chunks;
+    }
   }
 
   public List<byte[]> snapshot(PositionRange part) {

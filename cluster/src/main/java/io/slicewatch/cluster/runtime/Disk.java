@@ -34,11 +34,11 @@ public interface Disk {
   ColdStore newColdStore();
 
   /**
- * Runs a job on another thread, and then calls back. The job may touch nothing that the actor uses
- * meanwhile, and must not throw.
- */
-void inBackground(Runnable job, Runnable done);
+   * Runs a job on another thread, and then calls back. The job may touch nothing that the actor
+   * uses meanwhile, and must not throw.
+   */
+  void inBackground(Runnable job, Runnable done);
 
-/** Roughly how much can still be written. Cheap to call. */
+  /** Roughly how much can still be written. Cheap to call. */
   long freeBytes();
 }

@@ -28,7 +28,8 @@ final class CheckpointFile {
   private final long copy;
   private final long number;
   private final DiskFile file;
-  private long position; private boolean closed;
+  private long position;
+  private boolean closed;
 
   CheckpointFile(ShardSite site, long number) {
     this.copy = site.copy.id();
@@ -88,9 +89,11 @@ final class CheckpointFile {
     append(new byte[0]);
   }
 
-  void rewind() { position = 0; }
+  void rewind() {
+    position = 0;
+  }
 
-void sync(Runnable done) {
+  void sync(Runnable done) {
     file.sync(done);
   }
 
@@ -175,6 +178,8 @@ void sync(Runnable done) {
     return position;
   }
 
-  void close() { closed = true; file.close();
+  void close() {
+    closed = true;
+    file.close();
   }
 }

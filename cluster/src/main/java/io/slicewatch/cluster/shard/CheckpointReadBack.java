@@ -1,10 +1,11 @@
 package io.slicewatch.cluster.shard;
 
-import io.slicewatch.cluster.services.Bugs;
 import io.slicewatch.cluster.runtime.Codec;
+import io.slicewatch.cluster.services.Bugs;
+import io.slicewatch.engine.rows.SnapshotCheck;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import io.slicewatch.engine.rows.SnapshotCheck;
+
 /**
  * Reads a new checkpoint back from its file and checks it, off the copy's thread. A fault in the
  * code that writes would spoil both twins' checkpoints alike, so none counts until it has passed.
@@ -27,7 +28,9 @@ final class CheckpointReadBack {
     this.check = check;
   }
 
-  /** Reads all that has been written, and tells whether it is sound. The file is then at its end. */
+  /**
+   * Reads all that has been written, and tells whether it is sound. The file is then at its end.
+   */
   void run(Consumer<Boolean> done) {
     file.rewind();
     readRest(done);
@@ -42,7 +45,8 @@ final class CheckpointReadBack {
       if (closed) {
         return;
       } else if (chunk == null) {
-        Shard.LOG.error("{} keeps its last checkpoint, since the disk has damaged the new one", site);
+        Shard.LOG.error(
+            "{} keeps its last checkpoint, since the disk has damaged the new one", site);
         end(false, done);
       } else {
         inBackground(() -> add(chunk), () -> readRest(done), done);
@@ -60,24 +64,29 @@ final class CheckpointReadBack {
   }
 
   private void inBackground(Runnable job, Runnable next, Consumer<Boolean> done) {
-    Runnable caught = () -> {
-      try {
-        job.run();
-      } catch (RuntimeException e) {
-        fault = e;
-      }
-    };
-    site.context.disk().inBackground(caught, () -> {
-      if (closed) {
-        check.close();
-      } else if (fault == null) {
-        next.run();
-      } else {
-        Shard.LOG.error("{} keeps its last checkpoint, since the new one is wrong", site);
-        Bugs.survive(site.context, fault);
-        end(false, done);
-      }
-    });
+    Runnable caught =
+        () -> {
+          try {
+            job.run();
+          } catch (RuntimeException e) {
+            fault = e;
+          }
+        };
+    site.context
+        .disk()
+        .inBackground(
+            caught,
+            () -> {
+              if (closed) {
+                check.close();
+              } else if (fault == null) {
+                next.run();
+              } else {
+                Shard.LOG.error("{} keeps its last checkpoint, since the new one is wrong", site);
+                Bugs.survive(site.context, fault);
+                end(false, done);
+              }
+            });
   }
 
   private void end(boolean isSound, Consumer<Boolean> done) {

@@ -8,7 +8,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when a copy checkpoints, writes each checkpoint in the background, reads it back, and reports it.
+ * Decides when a copy checkpoints, writes each checkpoint in the background, reads it back, and
+ * reports it.
  *
  * <p>A copy waits until the lanes have grown by twice its own size times the number of ranges, or
  * for two minutes. Whatever the shards' sizes, checkpoints of a small state then write about half
@@ -26,16 +27,20 @@ final class Checkpoints {
 
   private static final long LOW_DISK_PERIOD_NS = 15 * SECOND_NS;
   private static final long IDLE_PERIOD_NS = 900 * SECOND_NS;
-  /** Reading a checkpoint analyses each rule that has a gap, which can be slow however few the rows. */
-private static final int PERIODS_PER_READ_BACK = 10;
 
-private static final int LOG_RATIO = 2;
+  /**
+   * Reading a checkpoint analyses each rule that has a gap, which can be slow however few the rows.
+   */
+  private static final int PERIODS_PER_READ_BACK = 10;
+
+  private static final int LOG_RATIO = 2;
   private static final int IDLE_RATIO = 16;
 
   /** Checkpoints that write no more than this are not worth putting off, however idle the lanes. */
   private static final long CHEAP_BYTES_PER_SECOND = 256 << 10;
 
-  private record Writing(StateWriter state, CheckpointFile file, CheckpointReadBack readBack, boolean caughtUp) {}
+  private record Writing(
+      StateWriter state, CheckpointFile file, CheckpointReadBack readBack, boolean caughtUp) {}
 
   private final ShardSite site;
   private final Checker checker;
@@ -47,10 +52,10 @@ private static final int LOG_RATIO = 2;
   private long startedNs;
   private long entryBytesAtStart;
   private long sizeBytes;
-private long leastPeriodNs = MIN_PERIOD_NS;
+  private long leastPeriodNs = MIN_PERIOD_NS;
 
-/** No checkpoint starts before this, since the last was unsound. */
-private long retryNs;
+  /** No checkpoint starts before this, since the last was unsound. */
+  private long retryNs;
 
   /** The last checkpoint less its verdicts, which the next will not have to write again. */
   private long lastingBytes;
@@ -67,12 +72,15 @@ private long retryNs;
     this.afterEach = afterEach;
     List<Long> numbers = CheckpointFile.list(site);
     this.nextNumber = numbers.isEmpty() ? 1 : numbers.getLast() + 1;
-    this.startedNs = site.context.monotonicNs(); this.retryNs = startedNs;
+    this.startedNs = site.context.monotonicNs();
+    this.retryNs = startedNs;
   }
 
   /** Starts a checkpoint if one is due. */
   void poll() {
-    if (writing == null && site.context.monotonicNs() - retryNs >= 0 && checker.parts().isWhole()
+    if (writing == null
+        && site.context.monotonicNs() - retryNs >= 0
+        && checker.parts().isWhole()
         && isDue()
         && checker.makeWayForSave()
         && hasRoom()) {
@@ -81,8 +89,9 @@ private long retryNs;
       stretch = site.context.random().nextDouble(0.8, 1.2);
       CheckpointFile file = new CheckpointFile(site, nextNumber++);
       StateWriter state = checker.save(site.range);
-CheckpointReadBack readBack = new CheckpointReadBack(site, file, state.header, checker.parts().whole().newCheck());
-writing = new Writing(state, file, readBack, checker.isCaughtUp());
+      CheckpointReadBack readBack =
+          new CheckpointReadBack(site, file, state.header, checker.parts().whole().newCheck());
+      writing = new Writing(state, file, readBack, checker.isCaughtUp());
       writeSome(writing);
     }
   }
@@ -139,24 +148,24 @@ writing = new Writing(state, file, readBack, checker.isCaughtUp());
   }
 
   /** The end mark is written last, so a restart never loads a checkpoint that has not passed. */
-private void readBack(Writing current) {
-  long fromNs = site.context.monotonicNs();
-  current.readBack.run(isSound -> {
-    long nowNs = site.context.monotonicNs();
-    if (isSound) {
-      leastPeriodNs = Math.max(MIN_PERIOD_NS, PERIODS_PER_READ_BACK * (nowNs - fromNs));
-      current.file.appendEnd();
-      current.file.sync(() -> finished(current));
-    } else {
-      writing = null;
-      current.file.discard(site);
-      site.services.diskBudget().finished(site.copy.id());
-      retryNs = nowNs + MIN_PERIOD_NS;
-    }
-  });
-}
+  private void readBack(Writing current) {
+    long fromNs = site.context.monotonicNs();
+    current.readBack.run(isSound -> {
+      long nowNs = site.context.monotonicNs();
+      if (isSound) {
+        leastPeriodNs = Math.max(MIN_PERIOD_NS, PERIODS_PER_READ_BACK * (nowNs - fromNs));
+        current.file.appendEnd();
+        current.file.sync(() -> finished(current));
+      } else {
+        writing = null;
+        current.file.discard(site);
+        site.services.diskBudget().finished(site.copy.id());
+        retryNs = nowNs + MIN_PERIOD_NS;
+      }
+    });
+  }
 
-private void finished(Writing done) {
+  private void finished(Writing done) {
     if (closed) {
       return;
     }
@@ -199,7 +208,8 @@ private void finished(Writing done) {
     closed = true;
     site.services.diskBudget().forget(site.copy.id());
     if (writing != null) {
-      writing.state.close(); writing.readBack.close();
+      writing.state.close();
+      writing.readBack.close();
       writing.file.discard(site);
     }
   }

@@ -25,9 +25,11 @@ final class RingCuts {
   }
 
   /** Returns the cut that goes with the one that the engine has now. */
-static long of(EngineCore engine, int rule) { return following(engine, rule, engine.cutNs(rule)); }
+  static long of(EngineCore engine, int rule) {
+    return following(engine, rule, engine.cutNs(rule));
+  }
 
-/** Returns the cut that goes with the engine's for a rule. */
+  /** Returns the cut that goes with the engine's for a rule. */
   static long following(EngineCore engine, int rule, long cutNs) {
     return cutNs >= engine.program().rule(rule).untilNs() ? STOPPED : cutNs;
   }

@@ -1,13 +1,15 @@
 package io.slicewatch.engine.rings;
 
-import java.util.Arrays;
+import static java.util.Objects.requireNonNull;
+
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.Bytes;
 import io.slicewatch.engine.EngineCore;
-import org.jspecify.annotations.Nullable;
-import io.slicewatch.rules.program.Program;
 import io.slicewatch.engine.paths.RowImage;
-import static java.util.Objects.requireNonNull;
+import io.slicewatch.rules.program.Program;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
 /** Decodes the pieces of one {@link RingSnapshot}, for an engine that has the snapshot's cuts. */
 public abstract class RingPieces {
   /** Where the values of one word are in a piece. */
@@ -66,7 +68,8 @@ public abstract class RingPieces {
       sourceByNumber = Arrays.copyOf(sourceByNumber, number + number / 2 + 1);
       Arrays.fill(sourceByNumber, known, sourceByNumber.length, -1);
     }
-    sourceByNumber[number] = engine.sources().intern(in.array(), in.skip(length), length, in.readLong());
+    sourceByNumber[number] =
+        engine.sources().intern(in.array(), in.skip(length), length, in.readLong());
   }
 
   private void readRows(ByteReader in, SavedShape saved) {
@@ -98,7 +101,8 @@ public abstract class RingPieces {
       int number = RowImage.source(origin);
       int source = number == RingInstance.TIMER ? number : sourceByNumber[number];
       if (source < 0) {
-        throw new IllegalArgumentException("a snapshot has a row from a source that it does not name");
+        throw new IllegalArgumentException(
+            "a snapshot has a row from a source that it does not name");
       }
       words[word] = RowImage.origin(source, RowImage.grade(origin), RowImage.slot(origin));
     }

@@ -2,9 +2,10 @@ package io.slicewatch.engine.rings;
 
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.EngineCore;
-import org.jspecify.annotations.Nullable;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.rules.program.RuleVersion;
+import org.jspecify.annotations.Nullable;
+
 /** Gives an engine the rows that one {@link RingSnapshot} wrote. */
 public final class RingRestore extends RingPieces {
   private final EngineRows engineRows;
@@ -26,7 +27,11 @@ public final class RingRestore extends RingPieces {
    * @param overlaps whether an earlier snapshot had some of that range
    */
   public RingRestore(
-      EngineCore engine, @Nullable RingStore store, EngineRows engineRows, PositionRange range, boolean overlaps) {
+      EngineCore engine,
+      @Nullable RingStore store,
+      EngineRows engineRows,
+      PositionRange range,
+      boolean overlaps) {
     super(engine);
     this.engineRows = engineRows;
     this.store = store;
@@ -60,14 +65,17 @@ public final class RingRestore extends RingPieces {
       int at = keyStarts[i];
       boolean mayRepeat = overlaps;
       if (!isSameRange) {
-        PositionRange positions = key.positions(program, widest.layout(), widest.fullMask(), bytes, at);
+        PositionRange positions =
+            key.positions(program, widest.layout(), widest.fullMask(), bytes, at);
         if (!engine.range().overlaps(positions)) {
           continue;
         }
         mayRepeat |= !range.contains(positions) && !range.contains(engine.range());
       }
       readWords(saved, bytes, first + i);
-      if (rings == null || own == null || mayRepeat
+      if (rings == null
+          || own == null
+          || mayRepeat
           || !installer.putIfNew(rings, saved, own, image, hashes[i], bytes, at)) {
         installer.addInstances(rings, saved, image, bytes, at, mayRepeat);
       }

@@ -22,12 +22,12 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * piece  = { SHAPE shape | SOURCE number, name, incarnation | ROWS rows }
  * shape  = as in SavedShape. It holds for the rows up to the next shape
-* rows   = how many; a column for each word of a row; the keys of each
+ * rows   = how many; a column for each word of a row; the keys of each
  * column = the least value, a width, and each value less the least in so many bytes
  * </pre>
  *
- * An origin is stored
- * with its source on top. Some of the rows may have expired by their rules' cuts.
+ * An origin is stored with its source on top. Some of the rows may have expired by their rules'
+ * cuts.
  */
 public final class RingSnapshot implements AutoCloseable {
   static final int SHAPE = 1;
@@ -120,7 +120,8 @@ public final class RingSnapshot implements AutoCloseable {
 
   private void writeRows(ByteWriter out, RowRing ring, int count) {
     if (!ring.equals(described)) {
-      out.writeByte(SHAPE); SavedShape.of(ring, store.program).write(out);
+      out.writeByte(SHAPE);
+      SavedShape.of(ring, store.program).write(out);
       described = ring;
     }
     for (int stamp = 0; stamp < ring.shape.stamps; stamp++) {
@@ -148,8 +149,7 @@ public final class RingSnapshot implements AutoCloseable {
     writeKeys(out, ring, count);
   }
 
-  
-private void nameSources(ByteWriter out, RowRing ring, int stamp, int count) {
+  private void nameSources(ByteWriter out, RowRing ring, int stamp, int count) {
     for (int i = 0; i < count; i++) {
       int source = RowImage.source(ring.origin(rows[i], stamp));
       if (source != RingInstance.TIMER && !isNamed[source]) {

@@ -2,7 +2,10 @@ package io.slicewatch.engine.rings;
 
 import io.slicewatch.engine.EngineCore;
 import io.slicewatch.rules.program.RuleVersion;
-/** Adds up the digests of the live instances that one {@link RingSnapshot} wrote, and keeps none. */
+
+/**
+ * Adds up the digests of the live instances that one {@link RingSnapshot} wrote, and keeps none.
+ */
 public final class RingTally extends RingPieces {
   private final long[] digestByRule;
   private long[] cutsNs = {};
@@ -22,7 +25,10 @@ public final class RingTally extends RingPieces {
     int mask = saved.keyMask();
     for (int i = 0; i < count; i++) {
       readWords(saved, bytes, first + i);
-      long ofAllKeys = mask == saved.ownMask() ? hashes[i] : RowKey.hash(program, bytes, keyStarts[i], mask, mask);
+      long ofAllKeys =
+          mask == saved.ownMask()
+              ? hashes[i]
+              : RowKey.hash(program, bytes, keyStarts[i], mask, mask);
       for (int part = 0; part < cutsNs.length; part++) {
         SavedShape.Part each = saved.parts().get(part);
         if (image.deadlineNs(each.part()) > cutsNs[part]) {

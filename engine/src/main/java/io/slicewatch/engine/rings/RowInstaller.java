@@ -1,13 +1,14 @@
 package io.slicewatch.engine.rings;
 
-import java.util.Arrays;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.paths.Families;
-import org.jspecify.annotations.Nullable;
 import io.slicewatch.engine.paths.RowImage;
 import io.slicewatch.engine.paths.RuleFamily;
 import io.slicewatch.rules.program.RuleVersion;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Gives an engine rows that were saved. A row goes to its rings where it can, and otherwise its
  * instances become rows of the engine.
@@ -31,7 +32,13 @@ final class RowInstaller {
    * @param hash that of the row's own keys, with no salt
    */
   boolean putIfNew(
-      RingStore rings, SavedShape saved, SavedShape.InRings own, RowImage row, long hash, byte[] keys, int at) {
+      RingStore rings,
+      SavedShape saved,
+      SavedShape.InRings own,
+      RowImage row,
+      long hash,
+      byte[] keys,
+      int at) {
     RuleFamily family = own.shape().family;
     int ownAt = RowKey.start(keys, at, saved.ownMask());
     int ownLength = RowKey.length(keys, ownAt, saved.ownMask());
@@ -42,13 +49,18 @@ final class RowInstaller {
     for (int word = 1; word < 2 * saved.stamps(); word += 2) {
       int origin = (int) row.words[word];
       row.words[word] =
-          RowImage.origin(RowImage.source(origin), RowImage.grade(origin), own.slots()[RowImage.slot(origin)]);
+          RowImage.origin(
+              RowImage.source(origin), RowImage.grade(origin), own.slots()[RowImage.slot(origin)]);
     }
     int mask = saved.keyMask();
     WideKeys all =
         saved.ownMask() == mask
             ? null
-            : wide.set(keys, at, RowKey.length(keys, at, mask), (int) RowKey.hash(engine.program(), keys, at, mask, mask));
+            : wide.set(
+                keys,
+                at,
+                RowKey.length(keys, at, mask),
+                (int) RowKey.hash(engine.program(), keys, at, mask, mask));
     rings.put(hash ^ family.salt, RingStore.NONE, keys, ownAt, ownLength, row, all);
     return true;
   }
@@ -61,7 +73,12 @@ final class RowInstaller {
    *     races or gaps may keep something about such a binding, so it is given no rings
    */
   void addInstances(
-      @Nullable RingStore rings, SavedShape saved, RowImage row, byte[] keys, int at, boolean mayRepeat) {
+      @Nullable RingStore rings,
+      SavedShape saved,
+      RowImage row,
+      byte[] keys,
+      int at,
+      boolean mayRepeat) {
     for (SavedShape.Part each : saved.parts()) {
       RuleVersion rule = engine.program().rule(each.rule());
       int mask = rule.fullMask();
@@ -88,10 +105,13 @@ final class RowInstaller {
     return engine.find(rule.index(), new Binding(rule.fullMask(), keys)) != null;
   }
 
-  /** A row that was found by all its keys may have {@linkplain RuleFamily#steppedByOwnKey siblings}. */
+  /**
+   * A row that was found by all its keys may have {@linkplain RuleFamily#steppedByOwnKey siblings}.
+   */
   private static boolean mayHaveRing(Families families, SavedShape saved, int rule) {
     RuleFamily family = families.of(rule);
     return family != null
-        && (saved.ownMask() != saved.keyMask() || (family.steppedByOwnKey >>> families.member(rule) & 1) == 0);
+        && (saved.ownMask() != saved.keyMask()
+            || (family.steppedByOwnKey >>> families.member(rule) & 1) == 0);
   }
 }

@@ -1,21 +1,22 @@
 package io.slicewatch.engine.rings;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
-import java.util.Comparator;
 import io.slicewatch.engine.DigestTerms;
 import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.paths.Families;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.slicewatch.rules.program.Program;
 import io.slicewatch.engine.paths.RowImage;
 import io.slicewatch.engine.paths.RowShape;
 import io.slicewatch.engine.paths.RuleFamily;
-import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.engine.paths.ShapePart;
+import io.slicewatch.rules.program.Program;
+import io.slicewatch.rules.program.RuleVersion;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The shape of some rows outside the rings. It names rules and triggers, and so can be read with no
  * knowledge of how rules were sorted into families.
@@ -38,7 +39,8 @@ record SavedShape(int stamps, int numbers, int keyMask, int ownMask, List<Part> 
   static SavedShape of(RowRing ring, Program program) {
     List<Part> parts =
         Arrays.stream(ring.parts)
-            .map(each -> new Part(each.rule, program.rule(each.rule).key(), each.part, each.triggerBySlot))
+            .map(each ->
+                new Part(each.rule, program.rule(each.rule).key(), each.part, each.triggerBySlot))
             .toList();
     return new SavedShape(ring.stamps, ring.numbers, ring.keyMask, ring.ownMask, parts);
   }
@@ -73,7 +75,11 @@ record SavedShape(int stamps, int numbers, int keyMask, int ownMask, List<Part> 
   /** Reads a shape for an engine that has its cuts already. */
   static SavedShape read(ByteReader in, EngineCore engine) {
     return new SavedShape(
-        in.readCount(), in.readCount(), in.readCount(), in.readCount(), in.readAll(each -> readPart(each, engine)));
+        in.readCount(),
+        in.readCount(),
+        in.readCount(),
+        in.readCount(),
+        in.readAll(each -> readPart(each, engine)));
   }
 
   private static Part readPart(ByteReader in, EngineCore engine) {
@@ -149,11 +155,20 @@ record SavedShape(int stamps, int numbers, int keyMask, int ownMask, List<Part> 
 
   private static ShapePart asMember(ShapePart part, int member) {
     return new ShapePart(
-        member, part.state(), part.opened(), part.openedState(), part.entered(), part.enteredFrom(),
-        part.changed(), part.durationNs(), part.numberByVariable());
+        member,
+        part.state(),
+        part.opened(),
+        part.openedState(),
+        part.entered(),
+        part.enteredFrom(),
+        part.changed(),
+        part.durationNs(),
+        part.numberByVariable());
   }
 
-  /** Returns what one part of a row adds to its rule's digest, given the hash of the part's keys. */
+  /**
+   * Returns what one part of a row adds to its rule's digest, given the hash of the part's keys.
+   */
   long digest(RuleVersion rule, ShapePart part, RowImage row, int keysHash) {
     int[] numberByVariable = part.numberByVariable();
     long hash = 0;
@@ -162,6 +177,7 @@ record SavedShape(int stamps, int numbers, int keyMask, int ownMask, List<Part> 
       hash += number < 0 ? rule.variables().initialNumber(i) : row.words[2 * stamps + number];
       hash *= DigestTerms.MIX;
     }
-    return DigestTerms.weight(keysHash, hash) * DigestTerms.factor(part.state(), row.deadlineNs(part));
+    return DigestTerms.weight(keysHash, hash)
+        * DigestTerms.factor(part.state(), row.deadlineNs(part));
   }
 }

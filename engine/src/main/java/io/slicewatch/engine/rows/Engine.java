@@ -144,9 +144,9 @@ public interface Engine extends EngineCore, AutoCloseable {
   Snapshot snapshot(PositionRange part);
 
   /** Returns a check for a snapshot of the whole range that is started now. */
-SnapshotCheck newCheck();
+  SnapshotCheck newCheck();
 
-/** Starts to fill this engine, which must be empty, from one or more snapshots. */
+  /** Starts to fill this engine, which must be empty, from one or more snapshots. */
   Restore restore();
 
   /**

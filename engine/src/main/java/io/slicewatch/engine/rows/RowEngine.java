@@ -369,23 +369,29 @@ public final class RowEngine implements Engine {
     if (!started.isEmpty()) {
       throw new IllegalStateException("only an empty engine can be restored");
     }
-    return new SnapshotReader(this, spiller, bridge, null); }
-
-/** Starts a restore that keeps no instance, and adds each to its rule's digest in an array. */
-Restore tally(long[] digestByRule) { return new SnapshotReader(this, spiller, bridge, digestByRule); }
-
-/** Returns what such a tally must come to, for a snapshot of all that is here now. */
-long[] instanceDigests() {
-  long[] digests = new long[runs.length];
-  Arrays.setAll(digests, rule -> store.rings == null ? 0 : store.rings.reader().digest(rule));
-  for (RuleRun run : started) {
-    digests[run.index] += Arrays.stream(run.tables).mapToLong(table -> table.digest).sum();
+    return new SnapshotReader(this, spiller, bridge, null);
   }
-  return digests;
-}
 
-@Override
-public SnapshotCheck newCheck() { requireOpen(); return new SnapshotCheck(program, range, sources, instanceDigests()); }
+  /** Starts a restore that keeps no instance, and adds each to its rule's digest in an array. */
+  Restore tally(long[] digestByRule) {
+    return new SnapshotReader(this, spiller, bridge, digestByRule);
+  }
+
+  /** Returns what such a tally must come to, for a snapshot of all that is here now. */
+  long[] instanceDigests() {
+    long[] digests = new long[runs.length];
+    Arrays.setAll(digests, rule -> store.rings == null ? 0 : store.rings.reader().digest(rule));
+    for (RuleRun run : started) {
+      digests[run.index] += Arrays.stream(run.tables).mapToLong(table -> table.digest).sum();
+    }
+    return digests;
+  }
+
+  @Override
+  public SnapshotCheck newCheck() {
+    requireOpen();
+    return new SnapshotCheck(program, range, sources, instanceDigests());
+  }
 
   /** Returns what a snapshot must carry of the reasoning about gaps and races. */
   byte[] saveDoubts() {

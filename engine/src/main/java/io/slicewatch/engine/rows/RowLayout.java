@@ -1,7 +1,5 @@
 package io.slicewatch.engine.rows;
 
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import io.slicewatch.engine.DigestTerms;
 import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.memory.Memory;
@@ -11,6 +9,8 @@ import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.rules.program.Timer;
 import io.slicewatch.rules.program.Variables;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.stream.IntStream;
 
 /**
@@ -345,23 +345,24 @@ final class RowLayout {
   }
 
   /** Returns the {@linkplain #weight weight} that a row would have with some variables. */
-long weight(Frame frame, int keysHash) {
-  long hash = 0;
-  for (int number : numbers) {
-    hash = (hash + frame.number(number)) * MIX;
-  }
-  for (int text : texts) {
-    int length = frame.textLength(text);
-    ByteBuffer stored = ByteBuffer.allocate(Integer.BYTES + length).order(ByteOrder.LITTLE_ENDIAN);
-    stored.putInt(length).put(frame.textBytes(text), 0, length).flip();
-    while (stored.hasRemaining()) {
-      hash = (hash + (stored.remaining() >= Long.BYTES ? stored.getLong() : stored.get())) * MIX;
+  long weight(Frame frame, int keysHash) {
+    long hash = 0;
+    for (int number : numbers) {
+      hash = (hash + frame.number(number)) * MIX;
     }
+    for (int text : texts) {
+      int length = frame.textLength(text);
+      ByteBuffer stored =
+          ByteBuffer.allocate(Integer.BYTES + length).order(ByteOrder.LITTLE_ENDIAN);
+      stored.putInt(length).put(frame.textBytes(text), 0, length).flip();
+      while (stored.hasRemaining()) {
+        hash = (hash + (stored.remaining() >= Long.BYTES ? stored.getLong() : stored.get())) * MIX;
+      }
+    }
+    return weightOf(keysHash, hash);
   }
-  return weightOf(keysHash, hash);
-}
 
-private long hashVariables(long row) {
+  private long hashVariables(long row) {
     long hash = 0;
     for (long number = row + numbersOffset; number != row + linksOffset; number += Long.BYTES) {
       hash = (hash + Memory.getLong(number)) * MIX;

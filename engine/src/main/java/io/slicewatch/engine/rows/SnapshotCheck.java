@@ -1,10 +1,11 @@
 package io.slicewatch.engine.rows;
 
-import java.util.Arrays;
 import io.slicewatch.engine.PositionRange;
-import io.slicewatch.rules.program.Program;
 import io.slicewatch.engine.Restore;
 import io.slicewatch.engine.Sources;
+import io.slicewatch.rules.program.Program;
+import java.util.Arrays;
+
 /**
  * Reads a snapshot as a restore would, and compares its instances with those that the engine had.
  * It keeps almost nothing and never touches that engine, so another thread may run it.
@@ -40,7 +41,8 @@ public final class SnapshotCheck implements AutoCloseable {
     int rule = Arrays.mismatch(expected, found);
     if (rule >= 0) {
       throw new IllegalArgumentException(
-          "a snapshot has other instances of rule %s than its engine had".formatted(engine.program().rule(rule).name()));
+          "a snapshot has other instances of rule %s than its engine had"
+              .formatted(engine.program().rule(rule).name()));
     }
   }
 

@@ -1,12 +1,12 @@
 package io.slicewatch.engine.rows;
 
-import io.slicewatch.engine.rings.RingPieces;
-import io.slicewatch.engine.rings.RingTally;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Restore;
+import io.slicewatch.engine.rings.RingPieces;
 import io.slicewatch.engine.rings.RingRestore;
+import io.slicewatch.engine.rings.RingTally;
 import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.Program;
 import java.util.ArrayList;
@@ -24,7 +24,8 @@ final class SnapshotReader implements Restore {
 
   private final RowEngine engine;
   private final Spiller spiller;
-  private final RingBridge bridge; private final long @Nullable [] tally;
+  private final RingBridge bridge;
+  private final long @Nullable [] tally;
   private final List<PositionRange> ranges = new ArrayList<>();
   private ByteWriter gaps = new ByteWriter(0);
   private final Row row = new Row();
@@ -47,7 +48,8 @@ final class SnapshotReader implements Restore {
   private long rows;
 
   /** If there is a {@code tally}, each instance is only added to its rule's digest there. */
-SnapshotReader(RowEngine engine, Spiller spiller, RingBridge bridge, long @Nullable [] tally) { this.tally = tally;
+  SnapshotReader(RowEngine engine, Spiller spiller, RingBridge bridge, long @Nullable [] tally) {
+    this.tally = tally;
     this.bridge = bridge;
     this.engine = engine;
     this.spiller = spiller;
@@ -144,7 +146,10 @@ SnapshotReader(RowEngine engine, Spiller spiller, RingBridge bridge, long @Nulla
     ranges.add(range);
     engine.readHead(in, ranges.size() == 1, version);
     codec = new RowCodec(engine.sources(), version);
-    rings = tally != null ? new RingTally(engine, tally) : new RingRestore(engine, engine.rings(), bridge, range, overlapping);
+    rings =
+        tally != null
+            ? new RingTally(engine, tally)
+            : new RingRestore(engine, engine.rings(), bridge, range, overlapping);
     isOfOlderFormat |= version < Chunks.VERSION;
     rows = 0;
   }
@@ -165,7 +170,9 @@ SnapshotReader(RowEngine engine, Spiller spiller, RingBridge bridge, long @Nulla
       BoundKeys keys = pendingKeys[pending];
       in.skip(keys.view(in.array(), in.position(), table.mask, program) - in.position());
       rows++;
-      if (tally != null) { tally[rule] += table.layout.weight(frame, keys.hash) * row.digestFactor(); } else if (table.overlaps(engine.range(), keys) && !(mayRepeat && isKnown(table, keys))) {
+      if (tally != null) {
+        tally[rule] += table.layout.weight(frame, keys.hash) * row.digestFactor();
+      } else if (table.overlaps(engine.range(), keys) && !(mayRepeat && isKnown(table, keys))) {
         pendingRefs[pending++] = table.append(keys, row, frame);
         if (pending == BATCH_ROWS) {
           linkPending(table);

@@ -1,17 +1,20 @@
 package io.slicewatch.engine.rows;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.EngineDriver;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.SplittableRandom;
-import java.nio.charset.StandardCharsets;
 import io.slicewatch.engine.rings.TierShuffler;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 /** A writer's fault leaves good checksums, so only reading the instances can show it. */
 class SnapshotCheckTest {
-  private static final String RULES = """
+  private static final String RULES =
+      """
       event put(id: key, amount: int)
       rule kept per id {
         var last: int = 0

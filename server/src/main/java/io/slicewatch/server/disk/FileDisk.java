@@ -240,11 +240,15 @@ public final class FileDisk implements AutoCloseable {
     }
 
     @Override
-public void inBackground(Runnable job, Runnable done) {
-  threads.execute(() -> { job.run(); turns.execute(done); });
-}
+    public void inBackground(Runnable job, Runnable done) {
+      threads.execute(() -> {
+        job.run();
+        turns.execute(done);
+      });
+    }
 
-@Override public ColdStore newColdStore() {
+    @Override
+    public ColdStore newColdStore() {
       return coldPages.newStore();
     }
 

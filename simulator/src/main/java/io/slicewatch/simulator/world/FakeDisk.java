@@ -27,10 +27,10 @@ public final class FakeDisk {
   }
 
   private static final long FULL_RETRY_NS = 100_000_000;
-private static final long JOB_NS = 100_000;
+  private static final long JOB_NS = 100_000;
 
-/** The queue of background jobs, which is no file's. */
-private static final String JOBS = "";
+  /** The queue of background jobs, which is no file's. */
+  private static final String JOBS = "";
 
   private final SimulatedWorld world;
   private final RandomGenerator random;
@@ -38,7 +38,8 @@ private static final String JOBS = "";
   private final Map<String, StoredFile> deletedSinceSync = new TreeMap<>();
   private final Map<String, Queue> queues = new HashMap<>();
   private long syncNs = 1_000_000;
-  private int longestRead; private Predicate<String> spoiled = _ -> false;
+  private int longestRead;
+  private Predicate<String> spoiled = _ -> false;
   private long capacityBytes = 100L << 30;
 
   FakeDisk(SimulatedWorld world, RandomGenerator random) {
@@ -57,17 +58,19 @@ private static final String JOBS = "";
   }
 
   /** From now on, each write to one of the files that are chosen has a bit flipped. */
-public void spoilWrites(Predicate<String> chosen) { spoiled = chosen; }
-
-private byte[] asWritten(String path, byte[] bytes, int offset, int length) {
-  byte[] written = Arrays.copyOfRange(bytes, offset, offset + length);
-  if (length > 0 && spoiled.test(path)) {
-    written[random.nextInt(length)] ^= 1;
+  public void spoilWrites(Predicate<String> chosen) {
+    spoiled = chosen;
   }
-  return written;
-}
 
-/** The most bytes that one read of part of a file has put on the heap since this was asked. */
+  private byte[] asWritten(String path, byte[] bytes, int offset, int length) {
+    byte[] written = Arrays.copyOfRange(bytes, offset, offset + length);
+    if (length > 0 && spoiled.test(path)) {
+      written[random.nextInt(length)] ^= 1;
+    }
+    return written;
+  }
+
+  /** The most bytes that one read of part of a file has put on the heap since this was asked. */
   public int takeLongestRead() {
     int bytes = longestRead;
     longestRead = 0;
@@ -244,11 +247,19 @@ private byte[] asWritten(String path, byte[] bytes, int offset, int length) {
     }
 
     @Override
-public void inBackground(Runnable job, Runnable done) {
-  enqueue(JOBS, JOB_NS, false, () -> { job.run(); turns.accept(done); });
-}
+    public void inBackground(Runnable job, Runnable done) {
+      enqueue(
+          JOBS,
+          JOB_NS,
+          false,
+          () -> {
+            job.run();
+            turns.accept(done);
+          });
+    }
 
-@Override public ColdStore newColdStore() {
+    @Override
+    public ColdStore newColdStore() {
       return new HeapColdStore();
     }
 
@@ -283,10 +294,7 @@ public void inBackground(Runnable job, Runnable done) {
     public void write(long position, byte[] bytes, int offset, int length) {
       boolean grows = position + length > file.expectedSize;
       file.expectedSize = Math.max(file.expectedSize, position + length);
-      ask(
-          syncNs / 10,
-          grows,
-          () -> file.write(position, asWritten(path, bytes, offset, length)));
+      ask(syncNs / 10, grows, () -> file.write(position, asWritten(path, bytes, offset, length)));
     }
 
     @Override

@@ -125,26 +125,28 @@ class ShardTest {
   }
 
   @Test
-void checkpointsThatCannotBeReadBackReplaceNoOthersAndLetNoLogGo() {
-  try (ShardRig rig = new ShardRig(RULES)) {
-    Application source = rig.source("till", "pay", "audit");
-    rig.play(2_000, 20, i -> pay(source, i));
-    rig.run(10);
-    rig.cluster.hosts().forEach(host -> host.disk().spoilWrites(path -> path.endsWith(".checkpoint")));
-    for (int round = 0; round < 5; round++) {
+  void checkpointsThatCannotBeReadBackReplaceNoOthersAndLetNoLogGo() {
+    try (ShardRig rig = new ShardRig(RULES)) {
+      Application source = rig.source("till", "pay", "audit");
       rig.play(2_000, 20, i -> pay(source, i));
-      rig.run(60);
+      rig.run(10);
+      rig.cluster
+          .hosts()
+          .forEach(host -> host.disk().spoilWrites(path -> path.endsWith(".checkpoint")));
+      for (int round = 0; round < 5; round++) {
+        rig.play(2_000, 20, i -> pay(source, i));
+        rig.run(60);
+      }
+
+      rig.cluster.hosts().forEach(host -> host.disk().spoilWrites(_ -> false));
+      rig.cluster.hosts().forEach(Host::kill);
+      rig.cluster.hosts().forEach(rig.cluster::boot);
+      rig.run(20);
+      assertEachAccountPaid(rig, source, 600);
     }
-
-    rig.cluster.hosts().forEach(host -> host.disk().spoilWrites(_ -> false));
-    rig.cluster.hosts().forEach(Host::kill);
-    rig.cluster.hosts().forEach(rig.cluster::boot);
-    rig.run(20);
-    assertEachAccountPaid(rig, source, 600);
   }
-}
 
-@ParameterizedTest
+  @ParameterizedTest
   @ValueSource(strings = {"whole", "damaged", "old"})
   void aRestartedCopyAsksItsTwinOnlyIfItsCheckpointIsOfNoUse(String checkpoint) {
     try (ShardRig rig = new ShardRig(RULES)) {
