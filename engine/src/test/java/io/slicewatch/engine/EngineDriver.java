@@ -5,6 +5,7 @@ import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.engine.rings.TierShuffler;
 import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.rows.RowEngine;
+import io.slicewatch.engine.rows.SnapshotCheck;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.Program;
@@ -187,8 +188,14 @@ public final class EngineDriver implements AutoCloseable {
     return allRules().stream().mapToObj(engine::digest).toList();
   }
 
+  /** Takes a snapshot, and checks it as a checkpoint is checked. */
   public List<byte[]> snapshot() {
-    return snapshot(engine.range());
+    try (SnapshotCheck check = engine.newCheck()) {
+      List<byte[]> chunks = snapshot(engine.range());
+      chunks.forEach(check::add);
+      check.finish();
+      return chunks;
+    }
   }
 
   public List<byte[]> snapshot(PositionRange part) {

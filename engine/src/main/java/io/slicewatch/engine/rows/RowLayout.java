@@ -9,6 +9,8 @@ import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.rules.program.Timer;
 import io.slicewatch.rules.program.Variables;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.stream.IntStream;
 
 /**
@@ -340,6 +342,24 @@ final class RowLayout {
 
   static long weightOf(int keysHash, long variablesHash) {
     return DigestTerms.weight(keysHash, variablesHash);
+  }
+
+  /** Returns the {@linkplain #weight weight} that a row would have with some variables. */
+  long weight(Frame frame, int keysHash) {
+    long hash = 0;
+    for (int number : numbers) {
+      hash = (hash + frame.number(number)) * MIX;
+    }
+    for (int text : texts) {
+      int length = frame.textLength(text);
+      ByteBuffer stored =
+          ByteBuffer.allocate(Integer.BYTES + length).order(ByteOrder.LITTLE_ENDIAN);
+      stored.putInt(length).put(frame.textBytes(text), 0, length).flip();
+      while (stored.hasRemaining()) {
+        hash = (hash + (stored.remaining() >= Long.BYTES ? stored.getLong() : stored.get())) * MIX;
+      }
+    }
+    return weightOf(keysHash, hash);
   }
 
   private long hashVariables(long row) {

@@ -27,6 +27,10 @@ public final class FakeDisk {
   }
 
   private static final long FULL_RETRY_NS = 100_000_000;
+  private static final long JOB_NS = 100_000;
+
+  /** The queue of background jobs, which is no file's. */
+  private static final String JOBS = "";
 
   private final SimulatedWorld world;
   private final RandomGenerator random;
@@ -35,6 +39,7 @@ public final class FakeDisk {
   private final Map<String, Queue> queues = new HashMap<>();
   private long syncNs = 1_000_000;
   private int longestRead;
+  private Predicate<String> spoiled = _ -> false;
   private long capacityBytes = 100L << 30;
 
   FakeDisk(SimulatedWorld world, RandomGenerator random) {
@@ -50,6 +55,19 @@ public final class FakeDisk {
   /** Sets the disk's size. Below {@link #usedBytes}, it is full. */
   public void setCapacity(long bytes) {
     capacityBytes = bytes;
+  }
+
+  /** From now on, each write to one of the files that are chosen has a bit flipped. */
+  public void spoilWrites(Predicate<String> chosen) {
+    spoiled = chosen;
+  }
+
+  private byte[] asWritten(String path, byte[] bytes, int offset, int length) {
+    byte[] written = Arrays.copyOfRange(bytes, offset, offset + length);
+    if (length > 0 && spoiled.test(path)) {
+      written[random.nextInt(length)] ^= 1;
+    }
+    return written;
   }
 
   /** The most bytes that one read of part of a file has put on the heap since this was asked. */
@@ -229,6 +247,18 @@ public final class FakeDisk {
     }
 
     @Override
+    public void inBackground(Runnable job, Runnable done) {
+      enqueue(
+          JOBS,
+          JOB_NS,
+          false,
+          () -> {
+            job.run();
+            turns.accept(done);
+          });
+    }
+
+    @Override
     public ColdStore newColdStore() {
       return new HeapColdStore();
     }
@@ -264,10 +294,7 @@ public final class FakeDisk {
     public void write(long position, byte[] bytes, int offset, int length) {
       boolean grows = position + length > file.expectedSize;
       file.expectedSize = Math.max(file.expectedSize, position + length);
-      ask(
-          syncNs / 10,
-          grows,
-          () -> file.write(position, Arrays.copyOfRange(bytes, offset, offset + length)));
+      ask(syncNs / 10, grows, () -> file.write(position, asWritten(path, bytes, offset, length)));
     }
 
     @Override
