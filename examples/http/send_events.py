@@ -6,6 +6,7 @@ Usage: send_events.py HOST:PORT[,HOST:PORT...]
 import http.client
 import itertools
 import json
+import math
 import sys
 import time
 import urllib.error
@@ -43,9 +44,10 @@ class Source:
 
     def post(self, query, body):
         """Repeats a request, on one node after another, until its answer is final."""
+        first_try, waited = time.monotonic(), ""
         while True:
             try:
-                url = f"http://{self.node}/v1/events?{query}"
+                url = f"http://{self.node}/v1/events?{query}{waited}"
                 with urllib.request.urlopen(url, body, timeout=10) as response:
                     return response.status, json.load(response)
             except urllib.error.HTTPError as refusal:
@@ -55,6 +57,8 @@ class Source:
             except (OSError, http.client.HTTPException):
                 time.sleep(0.1)
             self.node = next(self.nodes)
+            # Without this, the events would count as happening only now.
+            waited = f"&waited_ms={math.ceil((time.monotonic() - first_try) * 1000)}"
 
 
 if __name__ == "__main__":

@@ -7,13 +7,12 @@ which the systemd unit restarts, where 2 is promised. The cluster's totals staye
 
 **Cause.** Its peers refuse a second process with one ID before the controller can say that it has been replaced, and their one answer also stood for cases that pass.
 
-**Fix.** A peer whose map lists another folder, at another address, adds a second byte to its answer, and the node exits with 2. Earlier releases read only the first.
+**Fix.** A peer whose map lists another folder, at another address, says so after the first byte of its answer, and the node exits with 2. Earlier releases read only that byte.
+At the successor's own address the two look alike, since a peer with an old map says the same to a true successor. So there the peer gives its map's version. A process exits with 2 if the newest map that lists its own folder is older than that.
 Only the controller's word marks the folder, so a wrong answer cannot keep a node out.
 
 Exiting with 2 for every such refusal would be wrong. A node that moves to a new address with its folder is refused until its old links time out, and must be started again.
 
-**Test.** `UpAndNodeTest.aReplacedMachineStaysOutAlsoWhileItsSuccessorRestarts`.
+**Test.** `UpAndNodeTest.aReplacedMachineStaysOutAlsoWhileItsSuccessorRestarts`, and `aReplacedMachineThatCallsItselfByItsSuccessorsAddressStops`, which had demanded the 3.
 
-**Left.** A replaced machine that calls itself by its successor's address still exits with 3. A peer with an old map would say the same to a true successor, which must try again.
-One whose stored map is on another branch, or that died before it stored any, is refused and keeps asking, until the controller can answer it.
-The test met that at first, because it killed the node as soon as it was listed. It now waits for the stored map.
+**Left.** A process that never stored a map exits with 3, which is right: for all that it can know it is the successor, and must try again. One whose stored map is on another branch is refused and keeps asking, until the controller can answer it.

@@ -94,8 +94,41 @@ class OwnTimesOverHttpTest {
     }
   }
 
+  /** The client was cut off with no connection open, so only its own word can show that. */
+  @Test
+  void aPostThatSaysHowLongItWaitedWithdrawsWhatItWasBlamedFor() throws IOException {
+    try (ScratchCluster own = new ScratchCluster(2, LocalCluster.freePorts(2))) {
+      String node = own.cluster().endpoints().getFirst();
+      ClusterClient reader = new ClusterClient(List.of(node), null);
+      String rules =
+          """
+          event order(id: key) event pay(id: key)
+          rule paid per id { expect order followed by pay within 3s }
+          """;
+      reader.applyRules(Map.of("paid.rules", rules), true, false);
+      Described http = new Described(node);
+      long firstTryNs = System.nanoTime();
+      assertThat(http.post("/v1/events", "{\"event\":\"order\",\"id\":\"a\"}").status())
+          .isEqualTo(200);
+      eventually(() -> verdicts(reader, "\"id\":\"a\""), found -> !found.isEmpty());
+
+      String query = "/v1/events?waited_ms=" + (System.nanoTime() - firstTryNs) / 1_000_000;
+      assertThat(http.post(query, "{\"event\":\"pay\",\"id\":\"a\"}").status()).isEqualTo(200);
+
+      eventually(
+          () -> verdicts(reader, "paid"),
+          all ->
+              all.stream()
+                  .filter(one -> one.path("verdict").asString().equals("violation"))
+                  .allMatch(blame ->
+                      all.stream().anyMatch(one -> one.path("withdraws").equals(blame.path("id")))));
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({
+    "waited_ms=soon, waited_ms",
+    "waited_ms=5&max_delay_ms=5, waited_ms is for events that are dated by their post",
     "max_delay_ms=900001, from 0 to 900000",
     "max_delay_ms=5&on_arrival=true, on_arrival is for events without times",
     "max_delay_ms=5&error_ms=1001, at most 1000",

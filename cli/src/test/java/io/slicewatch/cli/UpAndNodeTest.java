@@ -372,13 +372,13 @@ class UpAndNodeTest {
     Process returned = startNode("old", port + 2, "--bind=127.0.0.2");
 
     assertThat(returned.waitFor(Duration.ofSeconds(90))).isTrue();
-    assertThat(returned.exitValue()).isEqualTo(3);
+    assertThat(returned.exitValue()).isEqualTo(2);
     assertThat(folder.resolve("errors"))
         .content()
-        .contains("its ID is in use")
+        .contains("has replaced this one")
         .doesNotContain("PeerLinks.displaced");
 
-    // As if it had died before it stored its first map.
+    // As if it had died before it stored its first map. For all it knows, it is the successor.
     Files.move(folder.resolve("old/state"), folder.resolve("aside"));
     Process mapless = startNode("old", port + 2, "--bind=127.0.0.2");
 
@@ -410,6 +410,8 @@ class UpAndNodeTest {
     awaitMembers(client, first, 2);
     Process old = startNode("old", port + 2, join);
     awaitMembers(client, first, 3);
+    File storedMaps = folder.resolve("old/state/controller").toFile();
+    eventually(() -> hasCheckpoint(storedMaps), isStored -> isStored);
     old.destroyForcibly().onExit().join();
     Process fresh = startNode("successor", port + 2, join);
     eventually(client::status, status -> status.at("/nodes/2/pid").asLong(0) == fresh.pid());
@@ -424,7 +426,7 @@ class UpAndNodeTest {
 
     eventually(() -> successor.isAlive() && returned.isAlive(), both -> !both);
     assertThat(successor.isAlive()).isTrue();
-    assertThat(returned.exitValue()).isEqualTo(3);
+    assertThat(returned.exitValue()).isEqualTo(2);
     awaitMembers(client, first, 3);
   }
 

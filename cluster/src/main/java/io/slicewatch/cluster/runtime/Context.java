@@ -59,7 +59,7 @@ public interface Context {
   void setPeers(Map<Integer, String> endpoints);
 
   /** Tells the transport each member's folder, by ID, from a map that may be out of date. */
-  void presumeFolders(Map<Integer, Long> folders);
+  void presumeFolders(long mapVersion, Map<Integer, Long> folders);
 
   /**
    * Tells the transport which branch of the map's lineage this node is on. Between nodes of two

@@ -44,6 +44,7 @@ record PostOptions(
           "max_delay_ms",
           "error_ms",
           "on_arrival",
+          "waited_ms",
           "types");
   private static final long DEFAULT_ERROR_MS = Protocol.DEFAULT_OWN_ERROR_NS / 1_000_000;
   private static final long MAX_ERROR_MS = 86_400_000;
@@ -95,6 +96,11 @@ record PostOptions(
         call.parameter("error_ms") == null || isTimed,
         "error_ms goes with max_delay_ms, promise or close");
     require(!onArrival || !isTimed, "on_arrival is for events without times");
+    // The port has allowed for the wait already.
+    require(
+        call.number("waited_ms", 0, Long.MAX_VALUE) == 0 || !(isTimed || onArrival),
+        "waited_ms is for events that are dated by their post, so it does not go with max_delay_ms,"
+            + " promise, close or on_arrival");
     require(key == null || !key.isBlank(), "Idempotency-Key is empty");
     List<String> listed = types == null ? null : List.of(types.split(",", -1));
     return new PostOptions(

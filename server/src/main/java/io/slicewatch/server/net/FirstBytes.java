@@ -188,6 +188,13 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
     }
   }
 
+  private static ByteBuf otherIsListed(long mapVersion) {
+    return Unpooled.buffer()
+        .writeByte(PeerHello.ID_IS_TAKEN)
+        .writeByte(PeerHello.OTHER_IS_LISTED)
+        .writeLong(mapVersion);
+  }
+
   private void takePeer(Channel channel, @Nullable Guard guard) {
     if (guard != null && !isPeer(channel, guard)) {
       services.peers().warn(channel.remoteAddress() + " does not have the cluster's key");
@@ -206,12 +213,12 @@ final class FirstBytes extends ChannelInboundHandlerAdapter {
       services.peers().warn(hello.endpoint() + " is a second node " + hello.from());
       refuse(
           channel,
-          Unpooled.wrappedBuffer(
-              switch (claim) {
-                case REPLACED -> new byte[] {PeerHello.ID_IS_TAKEN, PeerHello.IS_REPLACED};
-                case SECOND -> new byte[] {PeerHello.ID_IS_TAKEN};
-                case FOREIGN, UNOPPOSED -> new byte[0];
-              }));
+          switch (claim) {
+            case REPLACED -> otherIsListed(PeerHello.ANY_VERSION);
+            case UNLISTED -> otherIsListed(services.peers().listedVersion());
+            case SECOND -> Unpooled.buffer().writeByte(PeerHello.ID_IS_TAKEN);
+            case FOREIGN, UNOPPOSED -> Unpooled.EMPTY_BUFFER;
+          });
     } else {
       slots.reserve(channel);
       IoLoop loop = services.peers().admit(hello);

@@ -274,8 +274,9 @@ final class PeerLink {
           && message instanceof ByteBuf bytes
           && bytes.isReadable()
           && bytes.readByte() == PeerHello.ID_IS_TAKEN) {
-        peers.displaced(
-            hello.to(), bytes.isReadable() && bytes.readByte() == PeerHello.IS_REPLACED);
+        boolean isListed =
+            bytes.isReadable(1 + Long.BYTES) && bytes.readByte() == PeerHello.OTHER_IS_LISTED;
+        peers.displaced(hello.to(), isListed ? bytes.readLong() : 0);
       }
       ReferenceCountUtil.release(message);
     }

@@ -44,6 +44,8 @@ public final class PeerLinks implements AutoCloseable {
     SECOND,
     /** The same, and a new start will not help: the map lists another folder and address. */
     REPLACED,
+    /** The map lists another folder at the same address. Its own map may be the newer one. */
+    UNLISTED,
     /** It is refused, and may try again. */
     FOREIGN
   }
@@ -96,6 +98,13 @@ public final class PeerLinks implements AutoCloseable {
   private final Map<Integer, String> pinned = new ConcurrentHashMap<>();
   private final Map<LinkId, PeerLink> outgoing = new ConcurrentHashMap<>();
   private final Map<LinkId, Incoming> incoming = new ConcurrentHashMap<>();
+
+  /** Of the map that gave the {@link #folders}. */
+  private volatile long listedVersion;
+
+  /** Of the newest known map that lists this process's folder, or 0. */
+  private volatile long ownVersion;
+
   private volatile long branch;
   private volatile long otherReleaseNs = System.nanoTime() - LIVE_FOR_NS;
   private volatile long warnedNs = System.nanoTime() - WARNING_PAUSE_NS;
@@ -206,13 +215,21 @@ public final class PeerLinks implements AutoCloseable {
   }
 
   /** Learns which folder each member has, by the newest map. */
-  public void setFolders(List<Member> members) {
+  public void setFolders(long mapVersion, List<Member> members) {
     members.forEach(member -> folders.put(member.id(), member.folderId()));
+    listedVersion = mapVersion;
+  }
+
+  long listedVersion() {
+    return listedVersion;
   }
 
   /** Learns which folders to prefer until the controller has spoken, as after an outage. */
-  public void presumeFolders(Map<Integer, Long> byNode) {
+  public void presumeFolders(long mapVersion, Map<Integer, Long> byNode) {
     presumedFolders.putAll(byNode);
+    if (Objects.equals(byNode.get(self.id()), self.folderId())) {
+      ownVersion = mapVersion;
+    }
   }
 
   /**
@@ -229,8 +246,8 @@ public final class PeerLinks implements AutoCloseable {
     }
     Claim refusal = hello.branch() == branch ? Claim.SECOND : Claim.FOREIGN;
     if (hello.from() == self.id()) {
-      return isReplacedBy(hello, self.folderId(), self.endpoint())
-          ? Claim.REPLACED
+      return isReplacedBy(hello, self.folderId())
+          ? replaced(hello, self.endpoint())
           : hello.isOtherThan(self.folderId(), self.endpoint()) ? refusal : Claim.UNOPPOSED;
     }
     Long listed = folders.get(hello.from());
@@ -248,8 +265,8 @@ public final class PeerLinks implements AutoCloseable {
           if (listed == null) {
             return other.folder() == hello.folder() ? refusal : Claim.FOREIGN;
           }
-          if (isReplacedBy(hello, other.folder(), other.endpoint())) {
-            return Claim.REPLACED;
+          if (isReplacedBy(hello, other.folder())) {
+            return replaced(hello, other.endpoint());
           }
           // The address leads to the listed folder, whichever branch its predecessor is on.
           boolean isReplaced =
@@ -261,15 +278,18 @@ public final class PeerLinks implements AutoCloseable {
 
   /**
    * A successor starts at its predecessor's address, where a node with an old map may take it for
-   * the one that must go. So only a process at another address is told to stay away.
+   * the one that must go. So there the process itself decides, by whose map is newer.
    */
-  private boolean isReplacedBy(PeerHello hello, long folder, String endpoint) {
+  private static Claim replaced(PeerHello hello, String listedEndpoint) {
+    return hello.endpoint().equals(listedEndpoint) ? Claim.UNLISTED : Claim.REPLACED;
+  }
+
+  private boolean isReplacedBy(PeerHello hello, long folder) {
     return hello.branch() == branch
         && Objects.equals(folders.get(hello.from()), folder)
         && folder != 0
         && hello.folder() != 0
-        && hello.folder() != folder
-        && !hello.endpoint().equals(endpoint);
+        && hello.folder() != folder;
   }
 
   private boolean hasListedFolder(PeerHello hello) {
@@ -284,8 +304,14 @@ public final class PeerLinks implements AutoCloseable {
         .filter(link -> link != null && link.hello.isOtherThan(hello.folder(), hello.endpoint()));
   }
 
-  /** Another node has found this one to be such a second process. */
-  void displaced(int by, boolean isReplaced) {
+  /**
+   * Another node has found this one to be such a second process.
+   *
+   * @param othersVersion of a map that lists the other process's folder, or 0
+   */
+  void displaced(int by, long othersVersion) {
+    boolean isReplaced =
+        othersVersion == PeerHello.ANY_VERSION || (ownVersion > 0 && othersVersion > ownVersion);
     String why =
         isReplaced
             ? "%s hears another node %d, which has replaced this one. Empty this node's folder, and"

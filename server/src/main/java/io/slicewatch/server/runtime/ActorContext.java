@@ -204,8 +204,8 @@ final class ActorContext implements Context {
   }
 
   @Override
-  public void presumeFolders(Map<Integer, Long> folders) {
-    runtime.peers().presumeFolders(folders);
+  public void presumeFolders(long mapVersion, Map<Integer, Long> folders) {
+    runtime.peers().presumeFolders(mapVersion, folders);
   }
 
   @Override

@@ -204,7 +204,7 @@ final class FakeContext implements Context {
   }
 
   @Override
-  public void presumeFolders(Map<Integer, Long> folders) {
+  public void presumeFolders(long mapVersion, Map<Integer, Long> folders) {
     // No two hosts have one ID.
   }
 
