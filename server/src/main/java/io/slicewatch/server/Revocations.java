@@ -28,7 +28,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Stream;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +46,7 @@ final class Revocations {
   /** If most voters have not answered by now, any node's answer must do. */
   private static final long VOTERS_PATIENCE_MS = 500;
 
-  /** Nodes that are asked besides the voters, which may all be down. */
+  /** Nodes that are asked if most voters do not answer. Asked always, they would link every pair of nodes. */
   private static final int OTHERS_ASKED = 3;
 
   /** These say what is wrong with a node that hears nobody. */
@@ -127,28 +127,34 @@ final class Revocations {
         new CompletableFuture<@Nullable Void>()
             .completeOnTimeout(null, VOTERS_PATIENCE_MS, MILLISECONDS);
     Message question = new ProcessStatus.AskRevoked(guard.revoked().size(), List.of());
-    for (int node : nodesToAsk(map)) {
-      var _ =
-          cluster
-              .ask(ProcessStatus.address(node), question, lease)
-              .thenAccept(reply -> {
-                learn(((ProcessStatus.Revoked) reply).ids());
-                if (voters.contains(node) && votersDue.decrementAndGet() == 0) {
-                  renew.run();
-                }
-                var _ = patience.thenRun(renew);
-              });
-    }
+    IntConsumer askNode =
+        node -> {
+          var _ =
+              cluster
+                  .ask(ProcessStatus.address(node), question, lease)
+                  .thenAccept(reply -> {
+                    learn(((ProcessStatus.Revoked) reply).ids());
+                    if (voters.contains(node) && votersDue.decrementAndGet() == 0) {
+                      renew.run();
+                    }
+                    var _ = patience.thenRun(renew);
+                  });
+        };
+    voters.stream().filter(node -> node != cluster.node()).forEach(askNode::accept);
+    var _ =
+        patience.thenRun(() -> {
+          if (votersDue.get() > 0) {
+            someOthers(map).forEach(askNode::accept);
+          }
+        });
   }
 
-  private List<Integer> nodesToAsk(ClusterMap map) {
+  private List<Integer> someOthers(ClusterMap map) {
     List<Integer> others = new ArrayList<>(map.members().stream().map(Member::id).toList());
     others.removeAll(map.voters());
     others.remove(Integer.valueOf(cluster.node()));
     Collections.shuffle(others);
-    return Stream.concat(map.voters().stream(), others.stream().limit(OTHERS_ASKED))
-        .filter(node -> node != cluster.node())
-        .toList();
+    return others.subList(0, Math.min(OTHERS_ASKED, others.size()));
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.control;
 
+import io.slicewatch.engine.PositionRange;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.ShardCopy;
@@ -7,7 +8,8 @@ import io.slicewatch.cluster.shard.CopyCheckpointed;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.List;
+import java.util.stream.Stream;
 import java.util.stream.Collectors;
 
 /**
@@ -28,8 +30,10 @@ final class LaneTrimmer {
    */
   private final Map<Long, Map<Integer, Long>> pins = new HashMap<>();
 
-  private Map<Integer, Long> lastFloor = Map.of();
-  private long firstCopyAfterLastFloor = Long.MAX_VALUE;
+  /** What each copy held the lanes at, in the last trim. */
+  private Map<ShardCopy, Map<Integer, Long>> lastHeld = Map.of();
+
+  private long firstCopyAfterLastTrim = Long.MAX_VALUE;
 
   /** Takes a report, and makes the copy live if it has caught up. */
   ClusterMap record(ClusterMap map, CopyCheckpointed report) {
@@ -80,14 +84,9 @@ final class LaneTrimmer {
     reports.keySet().removeIf(id -> map.shard(id) == null);
     pins.keySet().removeIf(id -> map.shard(id) == null);
     missed.keySet().removeIf(id -> map.shard(id) == null);
-    Map<Integer, Long> floor = new TreeMap<>();
-    map.lanes().forEach(lane -> floor.put(lane.id(), Long.MAX_VALUE));
-    for (ShardCopy copy : map.shards()) {
-      Map<Integer, Long> offsets = offsetsOf(copy);
-      floor.replaceAll((lane, least) -> Math.min(least, offsets.getOrDefault(lane, 0L)));
-    }
-    lastFloor = floor;
-    firstCopyAfterLastFloor = map.control().nextCopy();
+    lastHeld = map.shards().stream().collect(Collectors.toMap(copy -> copy, this::offsetsOf));
+    firstCopyAfterLastTrim = map.control().nextCopy();
+    Map<Integer, Long> floor = least(lastHeld.values().stream());
     ClusterMap trimmed = map;
     for (LogChain lane : map.lanes()) {
       trimmed = trimmed.with(lane.trimmedTo(floor.getOrDefault(lane.id(), 0L)));
@@ -100,9 +99,31 @@ final class LaneTrimmer {
     if (report != null) {
       return report.offsets();
     }
-    if (copy.id() >= firstCopyAfterLastFloor && !copy.founding()) {
-      pins.put(copy.id(), lastFloor);
+    if (copy.id() >= firstCopyAfterLastTrim && !copy.founding()) {
+      // Only copies of its own positions can give it a state. If other ranges' pins counted too,
+      // each move would inherit the pin of the one before.
+      PositionRange positions = positionsOf(copy);
+      pins.put(
+          copy.id(),
+          least(
+              lastHeld.entrySet().stream()
+                  .filter(source -> positionsOf(source.getKey()).overlaps(positions))
+                  .map(Map.Entry::getValue)));
     }
     return pins.getOrDefault(copy.id(), Map.of());
+  }
+
+  private static PositionRange positionsOf(ShardCopy copy) {
+    return new PositionRange(copy.firstPosition(), copy.lastPosition());
+  }
+
+  /** The least offset in each lane. A lane that is missing counts as 0. */
+  private static Map<Integer, Long> least(Stream<Map<Integer, Long>> offsets) {
+    List<Map<Integer, Long>> all = offsets.toList();
+    Map<Integer, Long> least = new HashMap<>(all.isEmpty() ? Map.of() : all.getFirst());
+    for (Map<Integer, Long> each : all) {
+      least.replaceAll((lane, offset) -> Math.min(offset, each.getOrDefault(lane, 0L)));
+    }
+    return least;
   }
 }

@@ -242,6 +242,7 @@ final class Leader {
     long nowNs = context.monotonicNs();
     keeper.tick(nowNs);
     feed.callMissing(leadership());
+    feed.keepRelaysWarm(leadership());
     ClusterMap reviewed = fitness.review(liveness.review(draft.map(), nowNs, TICK_NS), nowNs);
     if (history.lowDisks().isEmpty()) {
       checkpoints.forgiveLaggards();

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.control;
 
+import java.time.Duration;
 import io.slicewatch.cluster.clock.SlewedClock;
 import io.slicewatch.cluster.control.ControlMessage.Heartbeat;
 import io.slicewatch.cluster.control.ControlMessage.Leadership;
@@ -39,11 +40,13 @@ final class MapFeed {
   private static final int PUSHED_DIRECTLY = 64;
   private static final int GROUP = 32;
   private static final int RELAYS = 2;
+  private static final long WARM_NS = Duration.ofSeconds(10).toNanos();
 
   private final Context context;
   private final LongSupplier lapsedNs;
   private final ArrayDeque<MapDelta> recent = new ArrayDeque<>();
   private long valueChars;
+  private long pushedNs;
   private ClusterMap map;
   private @Nullable PackedMap packed;
 
@@ -74,6 +77,7 @@ final class MapFeed {
 
   /** With no delta, this only tells every node who leads. */
   void push(Leadership leadership, @Nullable MapDelta delta) {
+    pushedNs = context.monotonicNs();
     int size = map.members().size() <= PUSHED_DIRECTLY ? 1 : GROUP;
     Map<Integer, List<Integer>> groups =
         map.members().stream()
@@ -85,6 +89,13 @@ final class MapFeed {
       List<Integer> rest = List.copyOf(group.subList(relays, group.size()));
       Push push = new Push(leadership, ancestry(), context.wallNs(), delta, rest);
       group.subList(0, relays).forEach(relay -> context.send(Address.agent(relay), push));
+    }
+  }
+
+  /** Call this once a second. The next push may be a failover's, which must find the links open. */
+  void keepRelaysWarm(Leadership leadership) {
+    if (map.members().size() > PUSHED_DIRECTLY && context.monotonicNs() - pushedNs >= WARM_NS) {
+      push(leadership, null);
     }
   }
 

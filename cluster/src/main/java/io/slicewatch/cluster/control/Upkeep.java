@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.control;
 
+import java.util.Comparator;
+import java.util.HashSet;
 import io.slicewatch.cluster.control.balance.BackupSpreader;
 import io.slicewatch.cluster.control.balance.Balancer;
 import io.slicewatch.cluster.control.balance.LoadHistory;
@@ -110,7 +112,7 @@ final class Upkeep {
   }
 
   LogChain tend(ClusterMap map, LogChain log) {
-    return LogPlacement.tend(log, usable(map), staying(map), crampedFor(log));
+    return LogPlacement.tend(log, usableForLogs(map), staying(map), crampedFor(log));
   }
 
   private Set<Integer> crampedFor(LogChain log) {
@@ -144,7 +146,7 @@ final class Upkeep {
         usable(map).stream()
             .filter(node -> present.contains(node.id()) || liveness.heardLately(node.id()))
             .toList();
-    List<VoterSeat> seats = Voters.choose(eligible, present);
+    List<VoterSeat> seats = Voters.choose(map.isLarge() ? withLogsLast(eligible, map) : eligible, present);
     long heard = seats.stream().filter(seat -> liveness.heardLately(seat.node())).count();
     boolean same = Set.copyOf(seats).equals(Set.copyOf(map.control().seats()));
     boolean shrinksUnheard = seats.size() < map.voters().size() && !liveness.hasListened();
@@ -153,14 +155,25 @@ final class Upkeep {
         : map.withSeats(seats);
   }
 
+  /** A new voter gives its work away, and only the move of a log holds alerts up. */
+  private static List<Member> withLogsLast(List<Member> nodes, ClusterMap map) {
+    Set<Integer> holders = new HashSet<>();
+    map.logs().forEach(log -> holders.addAll(log.open().holders()));
+    return nodes.stream().sorted(Comparator.comparing(node -> holders.contains(node.id()))).toList();
+  }
+
   private List<Member> usable(ClusterMap map) {
     return staying(map).stream()
         .filter(node -> !node.shunned() && !liveness.isLost(map, node.id()))
         .toList();
   }
 
+  private List<Member> usableForLogs(ClusterMap map) {
+    return usable(map).stream().filter(node -> !map.onlyVotes(node.id())).toList();
+  }
+
   ClusterMap tendLogs(ClusterMap before) {
-    List<Member> usable = usable(before);
+    List<Member> usable = usableForLogs(before);
     List<Member> staying = staying(before);
     List<Member> basis = new ArrayList<>(usable);
     basis.addAll(staying);

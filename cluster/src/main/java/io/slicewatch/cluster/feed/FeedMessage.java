@@ -82,9 +82,7 @@ public interface FeedMessage extends Message {
     }
   }
 
-  /**
-   * From a node with shards to a lane's backup, and back, so that a failover finds the links open.
-   */
+  /** Release 0.3.0 opens its links to a lane's backup with this. It needs no answer. */
   record OpenLink() implements FeedMessage {}
 
   /** From the primary's feed to the backup's: see {@link Delivery#reliefNs}. */

@@ -41,7 +41,6 @@ final class BackupFeed {
 
   void receive(Address from, Message message, ClusterMap map) {
     switch (message) {
-      case FeedMessage.OpenLink link -> context.send(from, link);
       case FeedMessage.Relief relief -> reliefNs = relief.reliefNs();
       case FeedMessage.Subscribing subscribe when subscribe.wantsEntries() -> {
         if (feed == null) {

@@ -33,6 +33,8 @@ public record ClusterMap(
 
   public static final long VERSIONS_PER_GENERATION = 1_000_000;
 
+  private static final int MANY_NODES = 48;
+
   /**
    * The part that only the controller needs.
    *
@@ -88,6 +90,18 @@ public record ClusterMap(
   /** The members that run the controller. */
   public List<Integer> voters() {
     return control.seats().stream().map(VoterSeat::node).toList();
+  }
+
+  /** Whether nodes are so many that voters do nothing else, and a lane may have one to itself. */
+  public boolean isLarge() {
+    return members.size() >= MANY_NODES;
+  }
+
+  /** Whether a node is kept free of shards and logs, so that no load can cause an election. */
+  public boolean onlyVotes(int node) {
+    return isLarge()
+        && control.seats.stream().anyMatch(seat -> seat.node() == node)
+        && members.stream().filter(Member::available).count() >= MANY_NODES / 2;
   }
 
   public @Nullable Member member(int id) {

@@ -224,10 +224,15 @@ final class LinkTimer {
     }
   }
 
-  /** Voters come first, since they are spread out, and most of them are up whenever it matters. */
+  /**
+   * Voters come first, since they are spread out, and most of them are up whenever it matters. But
+   * in a large cluster that is short of CPU, hundreds of nodes would then ping the leader.
+   */
   private void addBystanders(ClusterMap known) {
     long missing = BYSTANDERS - links.values().stream().filter(Link::isBystander).count();
-    Stream.concat(known.voters().stream(), known.members().stream().map(Member::id))
+    List<Integer> first =
+        known.isLarge() ? WarmLinks.neighboursOf(context.self().node(), known) : known.voters();
+    Stream.concat(first.stream(), known.members().stream().map(Member::id))
         .filter(
             node -> node != context.self().node() && known.isUp(node) && !links.containsKey(node))
         .limit(Math.max(0, missing))

@@ -141,7 +141,13 @@ public final class NodeAgent implements Actor {
         ClientListener.DIRECTORY,
         witnesses.before(new Directory(this::served, clock, context.random())));
     keepProbingClock();
-    context.every(HealthCheck.TICK_NS, () -> health.tick(map));
+    WarmLinks warmLinks = new WarmLinks(context);
+    context.every(
+        HealthCheck.TICK_NS,
+        () -> {
+          health.tick(map);
+          warmLinks.tick(supervisor.map());
+        });
     context.spawn(RuleDesk.address(self.id()), own -> new RuleDesk(own, services));
     NodeConfig.Founding founding = config.founding();
     ClusterMap first = founding == null ? null : founding.firstMapFor(self.id());

@@ -51,7 +51,6 @@ public final class Dispatcher implements Actor {
   private static final long GATHER_NS = TimeUnit.MILLISECONDS.toNanos(30);
 
   private final Context context;
-  private final BackupLinks backupLinks;
   private final Map<Long, Following> byCopy = new TreeMap<>();
 
   /** Where each lane's last delivery came from. */
@@ -73,7 +72,6 @@ public final class Dispatcher implements Actor {
 
   public Dispatcher(Context context, ClusterMap map) {
     this.context = context;
-    this.backupLinks = new BackupLinks(context);
     this.map = map;
   }
 
@@ -228,9 +226,7 @@ public final class Dispatcher implements Actor {
     if (!subscriptions.isEmpty()) {
       Address feed = FeedZones.feedOf(map, lane, context.self().node());
       context.send(feed, subscribing(lane.id(), subscriptions, true));
-      if (feed.equals(lane.primary())) {
-        backupLinks.keepOpen(map, lane);
-      } else {
+      if (!feed.equals(lane.primary())) {
         context.send(lane.primary(), subscribing(lane.id(), subscriptions, false));
       }
       long nowNs = context.monotonicNs();

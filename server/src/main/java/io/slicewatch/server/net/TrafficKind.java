@@ -1,5 +1,6 @@
 package io.slicewatch.server.net;
 
+import io.slicewatch.cluster.node.WarmLinks;
 import io.slicewatch.cluster.lane.LaneReach;
 import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.cluster.runtime.Address;
@@ -29,7 +30,13 @@ enum TrafficKind {
   static TrafficKind of(Envelope envelope) {
     Address from = envelope.from();
     Address to = envelope.to();
-    if (isControl(from) || isControl(to)) {
+    if (envelope.message() instanceof WarmLinks.Greeting greeting) {
+      return switch (greeting.purpose()) {
+        case CONTROL -> CONTROL;
+        case LOG -> LOG;
+        case BULK -> BULK;
+      };
+    } else if (isControl(from) || isControl(to)) {
       return CONTROL;
     } else if (envelope.message() instanceof VerdictMessage.Publish publish && publish.isSmall()) {
       return LOG;

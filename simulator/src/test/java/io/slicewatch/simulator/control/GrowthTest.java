@@ -2,17 +2,17 @@ package io.slicewatch.simulator.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.cluster.feed.FeedMessage;
+import io.slicewatch.cluster.node.WarmLinks;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
 import java.util.Arrays;
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
@@ -25,8 +25,8 @@ class GrowthTest {
   private final Map<String, Integer> byType = new TreeMap<>();
   private final Map<String, Integer> leadersByType = new TreeMap<>();
 
-  /** Each as its two nodes. A real one takes a TLS handshake. */
-  private final Set<List<Integer>> feedLinks = new HashSet<>();
+  /** When each node last sent anything to each other. A real link takes a TLS handshake. */
+  private final Map<List<Integer>, Long> spokeNs = new HashMap<>();
 
   @Test
   void noNodeIsFloodedWhenIdleNorWhileALaneFailsOver() {
@@ -41,7 +41,7 @@ class GrowthTest {
   }
 
   @Test
-  void aSettledClusterAsksLittleAndFailsOverWithoutNewLinks() {
+  void aSettledClusterAsksLittle() {
     try (ControlRig rig = ControlRig.started(1, nodes, nodes)) {
       rig.world.network().addObserver(this::count);
       rig.await("every copy is live", 30, () -> isLive(rig.map(0)));
@@ -58,21 +58,62 @@ class GrowthTest {
       assertThat(byType.getOrDefault("Subscribe", 0) / (double) (pairs * SECONDS))
           .as("subscriptions a second from a node to a lane")
           .isBetween(0.5, 2.5);
-
-      List<Integer> primaries =
-          rig.map(0).lanes().stream().map(lane -> lane.primary().node()).toList();
-      LogChain lane =
-          rig.map(0).lanes().stream()
-              .filter(each -> !primaries.contains(each.open().holders().getLast()))
-              .findFirst()
-              .orElseThrow();
-      int linksBefore = feedLinks.size();
-      rig.host(lane.primary().node()).losePower();
-      assertNoFlood(rig);
-
-      assertThat(rig.map(0).log(lane.id()).primary()).isNotEqualTo(lane.primary());
-      assertThat(feedLinks.size()).as("links after the failover").isEqualTo(linksBefore);
+      assertThat(byType.getOrDefault("Greeting", 0))
+          .as("greetings, among %s", byType)
+          .isBetween(1, Arrays.stream(frames).sum() / 2 / 20);
     }
+  }
+
+  @Test
+  void noFailoverNeedsALinkThatHasBeenSilentForLong() {
+    try (ControlRig rig = ControlRig.started(1, nodes, nodes)) {
+      rig.await("every copy is live", 30, () -> isLive(rig.map(0)));
+      List<String> cold = new ArrayList<>();
+      rig.world.network().addObserver((from, to, message) -> {
+        long nowNs = rig.world.trueTimeNs();
+        Long lastNs = spokeNs.put(List.of(from.node(), to.node()), nowNs);
+        if (from.node() != to.node()
+            && !(message instanceof WarmLinks.Greeting)
+            && (lastNs == null || nowNs - lastNs > 12_000_000_000L)) {
+          cold.add("%s from %s to %s".formatted(message.getClass().getSimpleName(), from, to));
+        }
+      });
+      for (int id : List.of(rig.map(0).lanes().getLast().id(), LogChain.VERDICTS)) {
+        rig.run(14);
+        LogChain log = rig.map(0).log(id);
+        cold.clear();
+        rig.host(log.primary().node()).losePower();
+        rig.await("it fails over", 3, () -> !rig.map(0).log(id).primary().equals(log.primary()));
+        rig.run(1);
+
+        assertThat(cold).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void votersOfALargeClusterGiveAwayTheirShardsAndLogs() {
+    try (ControlRig rig = ControlRig.started(1, 46, 46)) {
+      rig.await("every copy is live", 30, () -> isLive(rig.map(0)));
+      assertThat(workingVoters(rig.map(0))).isNotEmpty();
+
+      rig.join(0, "m46");
+      rig.join(0, "m47");
+      rig.await("voters only vote", 60, () -> workingVoters(rig.map(0)).isEmpty());
+
+      int lost = rig.map(0).voters().getLast();
+      rig.host(lost).losePower();
+      rig.await("it is replaced", 60, () -> !rig.map(0).voters().contains(lost));
+      rig.await("voters only vote", 60, () -> workingVoters(rig.map(0)).isEmpty());
+    }
+  }
+
+  private static List<Integer> workingVoters(ClusterMap map) {
+    return map.voters().stream()
+        .filter(node ->
+            map.shards().stream().anyMatch(copy -> copy.node() == node)
+                || map.logs().stream().anyMatch(log -> log.open().holders().contains(node)))
+        .toList();
   }
 
   @Test
@@ -100,9 +141,6 @@ class GrowthTest {
       byType.merge(message.getClass().getSimpleName(), 1, Integer::sum);
       if (to.node() == 0) {
         leadersByType.merge(message.getClass().getSimpleName(), 1, Integer::sum);
-      }
-      if (message instanceof FeedMessage) {
-        feedLinks.add(List.of(from.node(), to.node()));
       }
     }
   }

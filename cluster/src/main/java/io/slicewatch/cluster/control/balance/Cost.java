@@ -25,9 +25,6 @@ final class Cost {
 
   private static final double UNUSED_NODE = 0.3;
 
-  /** Every rule waits for every lane, so from this many nodes on, a lane gets one to itself. */
-  static final int MANY_NODES = 48;
-
   private final Map<Integer, Weight> byNode = new HashMap<>();
   private final Loads loads;
   private final boolean roomy;
@@ -38,7 +35,8 @@ final class Cost {
 
   Cost(ClusterMap map, Loads loads, List<Member> nodes) {
     this.loads = loads;
-    this.roomy = nodes.size() >= MANY_NODES && map.lanes().size() <= 0.6 * nodes.size();
+    // Every rule waits for every lane, so where there are enough nodes, a lane gets one to itself.
+    this.roomy = map.isLarge() && map.lanes().size() <= 0.6 * map.members().size();
     for (ShardCopy copy : map.shards()) {
       if (!copy.leaving()) {
         add(copy.node(), Weight.of(loads.of(Range.positionsOf(copy))));
@@ -60,11 +58,6 @@ final class Cost {
     cpuScale = Math.max(leastCores / meanCores, total.cores() / cores);
     memoryScale = Math.max(PLENTIFUL_MEMORY_SHARE, total.bytes() / bytes);
     connectionScale = Math.max(PLENTIFUL_CONNECTIONS, total.connections() / count);
-  }
-
-  /** Whether each lane can have a node to itself. */
-  boolean isRoomy() {
-    return roomy;
   }
 
   Weight ofPrimary(int log) {

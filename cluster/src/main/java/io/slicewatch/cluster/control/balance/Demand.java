@@ -117,7 +117,7 @@ final class Demand {
   }
 
   /** Takes in the lanes' latest samples, and tells whether some range's steps have jumped. */
-  boolean forecast(List<Range> ranges, int nodes) {
+  boolean forecast(List<Range> ranges, boolean isLarge) {
     Map<PositionRange, Track> next = new LinkedHashMap<>();
     TreeMap<Long, Track> byFirst = new TreeMap<>(Long::compareUnsigned);
     for (Range range : ranges) {
@@ -137,7 +137,7 @@ final class Demand {
     boolean jumped = false;
     for (Track track : tracks.values()) {
       double steps = track.steps();
-      double cores = steps * (nodes >= Cost.MANY_NODES ? SECONDS_A_STEP_AMONG_MANY : secondsAStep);
+      double cores = steps * (isLarge ? SECONDS_A_STEP_AMONG_MANY : secondsAStep);
       if (track.sent.size() < LEAST_SAMPLES || cores <= Math.max(LITTLE_CORES, track.cores())) {
         continue;
       }

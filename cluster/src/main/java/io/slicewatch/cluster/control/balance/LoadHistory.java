@@ -100,7 +100,7 @@ public final class LoadHistory {
   /** Takes in the lanes' samples between two seconds, and tells whether the load has jumped. */
   public boolean foreseesAJump(ClusterMap map) {
     List<Range> ranges = Range.of(map);
-    if (ranges.isEmpty() || !demand.forecast(ranges, map.members().size())) {
+    if (ranges.isEmpty() || !demand.forecast(ranges, map.isLarge())) {
       return false;
     }
     rateLimit.changed();
@@ -114,7 +114,7 @@ public final class LoadHistory {
     lowDisks.removeIf(node -> !map.isUp(node));
     slowDisks.removeIf(node -> !map.isUp(node));
     List<Range> ranges = Range.of(map);
-    boolean jumped = demand.forecast(ranges, map.members().size());
+    boolean jumped = demand.forecast(ranges, map.isLarge());
     ranges.forEach(this::measure);
     demand.advance();
     boolean shrunk = capacities.advance(map, givenByShortNodes(map));

@@ -23,10 +23,6 @@ final class LogSpreader {
     this.plan = plan;
     this.role = role;
     plan.map().logs().forEach(log -> counts.merge(log.candidates().get(role), 1, Integer::sum));
-    if (plan.cost.isRoomy()) {
-      // Leading a large cluster is as much work as a lane.
-      plan.map().voters().forEach(voter -> counts.merge(voter, 1, Integer::sum));
-    }
   }
 
   static void spread(MovePlan plan) {

@@ -201,7 +201,7 @@ final class Model {
   private void cutSurges() {
     Truth all = truths.computeIfAbsent(PositionRange.ALL, this::truthOf);
     long[] positions = sample(all, 8_000).stream().mapToLong(Long::longValue).toArray();
-    boolean many = map.members().size() >= Cost.MANY_NODES;
+    boolean many = map.isLarge();
     double assumed = many ? Demand.SECONDS_A_STEP_AMONG_MANY : Demand.MOST_SECONDS_A_STEP;
     double steps = all.cores / (secondsAStep > 0 ? secondsAStep : assumed);
     history.record(new RouteSample(0, steps, positions));
