@@ -1,5 +1,6 @@
 package io.slicewatch.cli;
 
+import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.cluster.map.Member;
@@ -11,7 +12,9 @@ import io.slicewatch.server.Node;
 import io.slicewatch.server.NodeSettings;
 import io.slicewatch.server.StoredState;
 import io.slicewatch.server.disk.DataFolder;
-import io.slicewatch.server.process.CompilerWarmUp;
+import io.slicewatch.server.process.HeapWarmUp;
+import io.slicewatch.server.process.Machine;
+import java.time.Duration;
 import io.slicewatch.server.security.ClusterKey;
 import io.slicewatch.server.security.Role;
 import java.io.IOException;
@@ -51,6 +54,14 @@ import tools.jackson.databind.JsonNode;
 final class NodeCommand implements Callable<Integer> {
   static final int DEFAULT_PORT = 7400;
   static final String LOOPBACK = "127.0.0.1";
+
+  /** A node that is given this much memory is meant for a heavy load. */
+  private static final long LARGE_BYTES = 8L << 30;
+
+  private static final long LEAST_BYTES_TO_REHEARSE = 3L << 29;
+
+  /** A node that joins waits a minute for the first, which may still be rehearsing. */
+  private static final Duration LONGEST_REHEARSAL = Duration.ofSeconds(35);
 
   @Option(names = "--data", paramLabel = "DIR", description = "The node's folder.")
   @Nullable Path data;
@@ -137,6 +148,13 @@ final class NodeCommand implements Callable<Integer> {
       description = "This node's share of the memory, such as 16g. Default: all but 256m.")
   @Nullable Long memoryBytes;
 
+  @Option(
+      names = "--rehearse",
+      negatable = true,
+      description =
+          "Play load through a private cluster first, for up to 35 s, so that real load finds compiled code. Default: at the first start of a node that has a machine to itself, or --memory of 8g or more.")
+  @Nullable Boolean rehearse;
+
   @Mixin FoundingOptions foundingOptions;
 
   // It keeps `up` from leaving nodes behind when it is killed. It is off because a node under a
@@ -166,8 +184,9 @@ final class NodeCommand implements Callable<Integer> {
       Node node;
       try {
         key = settings.credentials() == null ? null : ClusterKey.read(settings.credentials());
+        boolean isEmpty = Membership.read(path) == null && StoredState.of(folder).isEmpty();
+        warmUp(folder, settings, key, isEmpty);
         if (bootstrap != null) {
-          boolean isEmpty = Membership.read(path) == null && StoredState.of(folder).isEmpty();
           init = isEmpty && Bootstrap.shouldFound(ClusterOption.parse(bootstrap), settings, key);
           join = init ? null : bootstrap;
           if (!isEmpty && !foundingOptions.arguments().isEmpty()) {
@@ -195,8 +214,25 @@ final class NodeCommand implements Callable<Integer> {
         System.in.transferTo(OutputStream.nullOutputStream());
         Runtime.getRuntime().halt(0);
       }
-      CompilerWarmUp.startIfLarge(settings.memoryBytes());
       new CompletableFuture<Void>().join();
+    }
+  }
+
+  /** A node that restarts is needed at once, and warms up on the backlog that it finds. */
+  private void warmUp(DataFolder folder, NodeSettings settings, @Nullable ClusterKey key, boolean isNew)
+      throws IOException {
+    Long memory = settings.memoryBytes();
+    boolean isLarge = local == null && memory != null && memory >= LARGE_BYTES;
+    if (isLarge) {
+      HeapWarmUp.startInBackground();
+    }
+    boolean hasAMachine =
+        key != null
+            && settings.isReachable()
+            && Objects.requireNonNullElse(settings.cores(), Integer.MAX_VALUE) >= Machine.cores()
+            && Objects.requireNonNullElse(memory, Machine.memoryBytes()) >= LEAST_BYTES_TO_REHEARSE;
+    if (rehearse != null ? rehearse : isNew && (isLarge || hasAMachine)) {
+      Rehearsal.runIn(folder.path().resolve("rehearsal"), key != null, LONGEST_REHEARSAL);
     }
   }
 

@@ -36,6 +36,14 @@ final class ScratchCluster implements AutoCloseable {
       return;
     }
     cluster.close();
+    remove(folder);
+  }
+
+  /** Removes a folder with all that it holds, if it exists. */
+  static void remove(Path folder) {
+    if (!Files.exists(folder)) {
+      return;
+    }
     try (Stream<Path> files = Files.walk(folder)) {
       files.sorted(Comparator.reverseOrder()).forEach(file -> file.toFile().delete());
     } catch (IOException | UncheckedIOException e) {

@@ -40,6 +40,13 @@ public record PositionRange(long first, long last) implements Comparable<Positio
         && Long.compareUnsigned(first, otherLast) <= 0;
   }
 
+  /** The least range that contains this one and another. */
+  public PositionRange span(PositionRange other) {
+    return new PositionRange(
+        Long.compareUnsigned(first, other.first) < 0 ? first : other.first,
+        Long.compareUnsigned(last, other.last) > 0 ? last : other.last);
+  }
+
   public boolean overlaps(PositionRange other) {
     return overlaps(other.first, other.last);
   }

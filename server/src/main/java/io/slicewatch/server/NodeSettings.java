@@ -102,6 +102,12 @@ public record NodeSettings(
     return everywhere ? new InetSocketAddress(port) : new InetSocketAddress(address, port);
   }
 
+  /** Whether its address is meant for other machines. */
+  public boolean isReachable() {
+    return isMachineName(host)
+        || (!LOOPBACK_NAME.matcher(host).matches() && !InetAddress.ofLiteral(host).isLoopbackAddress());
+  }
+
   private static boolean isMachineName(String host) {
     return !NetUtil.isValidIpV4Address(host)
         && !NetUtil.isValidIpV6Address(host)

@@ -1,5 +1,11 @@
 package io.slicewatch.simulator;
 
+import io.slicewatch.cluster.runtime.Address;
+import java.util.stream.IntStream;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.TreeMap;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.map.LogChain;
@@ -65,6 +71,37 @@ class WithdrawalsTest {
     restartEveryNode();
     run(45);
     assertOnlyWithdrawn(subscriber.violations().getLast());
+  }
+
+  @Test
+  void aCopyIsSentOnlyTheViolationsOfItsOwnRange() {
+    Application accounts = connect("close", "hold");
+    Application newcomer = startCutOff("reopen");
+    List<String> keys = IntStream.range(0, 60).mapToObj(i -> "account-" + i).toList();
+    keys.forEach(key -> accounts.emit("close", Map.of("account", key)));
+    run(1);
+    keys.forEach(key -> newcomer.emit("reopen", Map.of("account", key)));
+    run(1);
+    for (String key : keys) {
+      accounts.emit("hold", Map.of("account", key));
+      world.runFor(Duration.ofMillis(300));
+    }
+    run(2);
+    Map<Long, Set<Long>> sentByCopy = new TreeMap<>();
+    world.network().addObserver((_, to, message) -> {
+      if (to.kind() == Address.Kind.SHARD && message instanceof VerdictMessage.Page page) {
+        sentByCopy.computeIfAbsent(to.id(), _ -> new TreeSet<>()).addAll(page.offsets());
+      }
+    });
+
+    world.network().healAll();
+    run(10);
+
+    assertThat(subscriber.verdicts().stream().map(Verdict::withdraws).filter(Objects::nonNull))
+        .containsExactlyInAnyOrderElementsOf(subscriber.violations().stream().map(Verdict::id).toList())
+        .hasSize(keys.size());
+    assertThat(sentByCopy).hasSize(4);
+    assertThat(sentByCopy.values()).allMatch(batches -> batches.size() < keys.size() * 3 / 4);
   }
 
   @Test

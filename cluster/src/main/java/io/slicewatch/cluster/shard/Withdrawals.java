@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.shard;
 
+import io.slicewatch.cluster.verdicts.VerdictMessage.ReadRange;
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
@@ -131,8 +133,15 @@ final class Withdrawals {
     Span left = search.left;
     site.context.send(
         site.map().log(LogChain.VERDICTS).primary(),
-        left == null ? search.question : Read.inOrder(left.first(), PAGE_BYTES, 0));
+        left == null ? search.question : readFrom(left.first()));
     proceedAfter(RETRY_NS);
+  }
+
+  private Message readFrom(long cursor) {
+    int change = site.map().changes().getLast().number();
+    return site.map().level() < Release.THIRD_LEVEL
+        ? Read.inOrder(cursor, PAGE_BYTES, 0)
+        : new ReadRange(cursor, PAGE_BYTES, site.range.first(), site.range.last(), change);
   }
 
   private void proceedAfter(long delayNs) {

@@ -55,6 +55,15 @@ public interface VerdictMessage extends Message {
   }
 
   /**
+   * Like a {@link Read} in order, but the page may leave out any batch that has no violation or
+   * suspect whose binding reaches into these positions. It needs level 3.
+   *
+   * @param change the newest change of rules that the reader knows
+   */
+  record ReadRange(long cursor, int maxBytes, long firstPosition, long lastPosition, int change)
+      implements VerdictMessage {}
+
+  /**
    * Stored verdicts in log order, and then any that were let pass.
    *
    * @param from where the page starts: later than the request's cursor if verdicts have expired

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.verdicts;
 
+import io.slicewatch.engine.PositionRange;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.slicewatch.cluster.log.Log;
@@ -35,13 +36,16 @@ final class VerdictReaders {
 
   /** It asked for {@code cursor}, and reads from {@code offset}, as nothing between is kept. */
   private record Reader(
-      Address caller, long cursor, long offset, int maxBytes, @Nullable Long ahead) {
+      Address caller, long cursor, long offset, int maxBytes, @Nullable Long ahead, @Nullable Filter filter) {
     boolean lacks(long batchOffset, byte[] batch) {
       return ahead == null || batchOffset >= ahead || batch.length > SMALL_BYTES;
     }
   }
 
-  private record Queued(Address caller, Read read) {}
+  /** Only batches that may reach into this range are wanted. */
+  record Filter(PositionRange range, BatchPositions positions) {}
+
+  private record Queued(Address caller, Read read, @Nullable Filter filter) {}
 
   private final Context context;
   private final Log log;
@@ -72,11 +76,15 @@ final class VerdictReaders {
     this.stored = new StoredBatches(log, runs);
   }
 
-  void read(Address caller, Read read) {
+  void read(Address caller, Read read, @Nullable Filter filter) {
     long offset = Math.max(read.cursor(), runs.firstKept());
     int maxBytes = Math.clamp(read.maxBytes(), 0, MAX_PAGE_BYTES);
-    Reader reader = new Reader(caller, read.cursor(), offset, maxBytes, read.ahead());
     long readable = stored.pastHole(offset);
+    if (filter != null && readable == offset) {
+      readable = filter.positions.skip(offset, filter.range);
+      maxBytes = filter.positions.bytesToRead(readable, filter.range, maxBytes);
+    }
+    Reader reader = new Reader(caller, read.cursor(), offset, maxBytes, read.ahead(), filter);
     if (readable > offset) {
       answer(reader, Map.of(), readable);
     } else if (offset >= log.committedEnd()) {
@@ -89,7 +97,7 @@ final class VerdictReaders {
     } else if (readingBytes <= maxReadingBytes) {
       readStored(reader);
     } else if (queued.size() < MAX_WAITING) {
-      queued.add(new Queued(caller, read));
+      queued.add(new Queued(caller, read, filter));
     }
   }
 
@@ -163,7 +171,7 @@ final class VerdictReaders {
   private void readQueued() {
     while (!queued.isEmpty() && readingBytes <= maxReadingBytes) {
       Queued next = queued.removeFirst();
-      read(next.caller(), next.read());
+      read(next.caller(), next.read(), next.filter());
     }
   }
 
@@ -171,6 +179,11 @@ final class VerdictReaders {
   private void answer(Reader reader, Map<Long, byte[]> page, long next) {
     Map<Long, byte[]> batches = new LinkedHashMap<>(page);
     batches.entrySet().removeIf(batch -> !reader.lacks(batch.getKey(), batch.getValue()));
+    Filter filter = reader.filter();
+    if (filter != null && !batches.isEmpty()) {
+      filter.positions.learn(reader.offset(), next, new TreeMap<>(batches));
+      batches.keySet().removeIf(offset -> !filter.positions.mayReach(offset, filter.range));
+    }
     long ahead = Math.max(next, Objects.requireNonNullElse(reader.ahead(), 0L));
     if (reader.ahead() != null && small.reachBackTo(ahead)) {
       NavigableMap<Long, byte[]> early = small.page(ahead, reader.maxBytes() / 4);

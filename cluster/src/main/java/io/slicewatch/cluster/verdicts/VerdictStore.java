@@ -1,5 +1,9 @@
 package io.slicewatch.cluster.verdicts;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+import io.slicewatch.cluster.verdicts.VerdictMessage.ReadRange;
+import io.slicewatch.rules.program.Program;
+import io.slicewatch.engine.PositionRange;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -47,6 +51,7 @@ public final class VerdictStore implements LogOwner {
   private static final int FORMAT_WITHOUT_SIZES = 1;
   private static final byte[] BARRIER = {0};
   private static final long TICK_NS = MILLISECONDS.toNanos(500);
+  private static final long POSITIONS_KEPT_NS = SECONDS.toNanos(30);
   private static final long LONGEST_RUN_NS = HOURS.toNanos(1);
 
   /** Past this, a request is dropped, and its sender asks again. */
@@ -88,6 +93,9 @@ public final class VerdictStore implements LogOwner {
   private final Downtime downtime = new Downtime(values, runs);
 
   private final ArrayDeque<Reply> replies = new ArrayDeque<>();
+  private ClusterMap map;
+  private @Nullable BatchPositions positions;
+  private long positionsUsedNs;
   private Retention retention;
   private long trimOffset;
   private @Nullable Term term;
@@ -98,6 +106,7 @@ public final class VerdictStore implements LogOwner {
   public VerdictStore(Context context, NodeServices services, ClusterMap map) {
     this.context = context;
     this.services = services;
+    this.map = map;
     this.retention = Retention.of(map.settings());
     this.trimOffset = map.log(LogChain.VERDICTS).trimOffset();
   }
@@ -186,7 +195,9 @@ public final class VerdictStore implements LogOwner {
   public void receive(Address from, Message message) {
     switch (message) {
       case Publish publish -> term().appender().publish(from, publish);
-      case Read read -> term().readers().read(from, read);
+      case Read read -> term().readers().read(from, read, null);
+      case ReadRange read ->
+          term().readers().read(from, Read.inOrder(read.cursor(), read.maxBytes(), 0), filterFor(read));
       case FindEnd _ -> replyAfter(BARRIER, from, this::bounds);
       case FindSince find -> replyAfter(BARRIER, from, () -> span(find));
       case PeekSince peek -> context.send(from, span(new FindSince(0, peek.timeNs())));
@@ -221,6 +232,20 @@ public final class VerdictStore implements LogOwner {
     return Objects.requireNonNull(term);
   }
 
+  /** Gives null if the reader may know of a rule's version that this node does not. */
+  private VerdictReaders.@Nullable Filter filterFor(ReadRange read) {
+    if (map.change(read.change()) == null) {
+      return null;
+    }
+    Program program = services.programs().latest(map);
+    if (positions == null || !positions.isFor(program)) {
+      positions = new BatchPositions(program);
+    }
+    positionsUsedNs = context.monotonicNs();
+    return new VerdictReaders.Filter(
+        new PositionRange(read.firstPosition(), read.lastPosition()), positions);
+  }
+
   private End bounds() {
     return new End(runs.firstKept(), appliedEnd);
   }
@@ -251,7 +276,8 @@ public final class VerdictStore implements LogOwner {
     }
   }
 
-  private void follow(ClusterMap map) {
+  private void follow(ClusterMap newer) {
+    map = newer;
     retention = Retention.of(map.settings());
     trimOffset = Math.max(trimOffset, map.log(LogChain.VERDICTS).trimOffset());
     long bytesBefore = runs.bytes();
@@ -263,6 +289,7 @@ public final class VerdictStore implements LogOwner {
 
   private void tick() {
     term().appender().advance();
+    positions = context.monotonicNs() - positionsUsedNs < POSITIONS_KEPT_NS ? positions : null;
     long nowNs = services.clock().nowNs();
     byte[] mark = downtime.dueEntry(retention, nowNs);
     if (mark != null) {

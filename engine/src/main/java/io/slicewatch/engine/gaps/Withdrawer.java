@@ -59,15 +59,25 @@ public final class Withdrawer {
 
   /** Whether verdicts of this one's rule and kind need be shown at all. */
   public boolean wantsLike(Verdict verdict) {
-    return (verdict.isViolation() || verdict.suspect())
-        && parameterSetsByRule.containsKey(verdict.rule().name());
+    return reviewsLike(verdict) && parameterSetsByRule.containsKey(verdict.rule().name());
+  }
+
+  /** Whether any withdrawer wants verdicts of this one's kind. */
+  public static boolean reviewsLike(Verdict verdict) {
+    return verdict.isViolation() || verdict.suspect();
+  }
+
+  /** A withdrawer whose range lies outside these positions ignores the verdict. */
+  public static PositionRange positionsOf(Program program, Verdict verdict) {
+    RuleVersion rule = versionOf(program, verdict);
+    return rule == null ? PositionRange.ALL : Binding.of(rule, verdict.binding()).range(program, rule);
   }
 
   /** Returns nothing if a verdict stands. Otherwise, a suspect in its place and its withdrawal. */
   public List<Verdict> review(Verdict verdict) {
     List<LateNews> earlier = newsBefore(verdict);
-    RuleVersion rule = earlier.isEmpty() ? null : versionOf(verdict);
-    if (rule == null || !range.overlaps(Binding.of(rule, verdict.binding()).range(program, rule))) {
+    RuleVersion rule = earlier.isEmpty() ? null : versionOf(program, verdict);
+    if (rule == null || !range.overlaps(positionsOf(program, verdict))) {
       return List.of();
     }
     boolean mayHaveFailedBefore =
@@ -104,7 +114,7 @@ public final class Withdrawer {
     return found;
   }
 
-  private @Nullable RuleVersion versionOf(Verdict verdict) {
+  private static @Nullable RuleVersion versionOf(Program program, Verdict verdict) {
     return program.rulesNamed(verdict.rule().name()).reversed().stream()
         .filter(rule -> rule.key() == verdict.rule().version() && rule.fromNs() <= verdict.timeNs())
         .findFirst()

@@ -13,10 +13,14 @@ import javax.management.ObjectName;
  * as long as the collection. {@code AlwaysPreTouch} would hold up the node's start for as long. See
  * journal/after-a-kill.md.
  */
-final class HeapWarmUp {
+public final class HeapWarmUp {
   private static final Pattern BOUNDS = Pattern.compile("\\[0x(\\p{XDigit}+), 0x(\\p{XDigit}+)\\)");
 
   private HeapWarmUp() {}
+
+  public static void startInBackground() {
+    Threads.background("heap-warm-up").newThread(HeapWarmUp::run).start();
+  }
 
   /** Returns the size of the heap's address range, or 0 if the collector does not tell it. */
   static long run() {

@@ -1,0 +1,20 @@
+package io.slicewatch.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+class RehearsalTest {
+  @TempDir Path folder;
+
+  @Test
+  @Timeout(300)
+  void itsEventsGoAllTheWayToASubscriber() throws IOException {
+    assertThat(Rehearsal.play(folder.resolve("stage"), true, Duration.ofSeconds(12))).isPositive();
+  }
+}
