@@ -61,7 +61,7 @@ final class NodeCommand implements Callable<Integer> {
   private static final long LEAST_BYTES_TO_REHEARSE = 3L << 29;
 
   /** A node that joins waits a minute for the first, which may still be rehearsing. */
-  private static final Duration LONGEST_REHEARSAL = Duration.ofSeconds(35);
+  private static final Duration LONGEST_REHEARSAL = Duration.ofSeconds(45);
 
   @Option(names = "--data", paramLabel = "DIR", description = "The node's folder.")
   @Nullable Path data;
@@ -152,7 +152,7 @@ final class NodeCommand implements Callable<Integer> {
       names = "--rehearse",
       negatable = true,
       description =
-          "Play load through a private cluster first, for up to 35 s, so that real load finds compiled code. Default: at the first start of a node that has a machine to itself, or --memory of 8g or more.")
+          "Play load through a private cluster first, for up to 45 s, so that real load finds compiled code. Default: at the first start of a node that has a machine to itself, or --memory of 8g or more.")
   @Nullable Boolean rehearse;
 
   @Mixin FoundingOptions foundingOptions;

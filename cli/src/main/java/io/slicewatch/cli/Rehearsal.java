@@ -86,7 +86,6 @@ final class Rehearsal {
           long beforeMs = compilingMs();
           violations += playASecond(traffic, cluster);
           isCompiled = second >= LEAST_SECONDS && compilingMs() - beforeMs < QUIET_MS;
-          if (Boolean.getBoolean("trace")) System.out.println(second + " " + (compilingMs() - beforeMs) + " " + violations + " " + io.slicewatch.server.process.Machine.processCpuSeconds());
         }
         cluster.loseANode();
         for (int second = 0; second < SECONDS_AFTER_LOSS; second++) {

@@ -68,12 +68,12 @@ final class RehearsalTraffic implements AutoCloseable {
   private static final EventType BLOCK = EventType.named("block").key("owner");
   private static final EventType UNBLOCK = EventType.named("unblock").key("owner");
 
-  private static final int SOURCES = 96;
+  private static final int SOURCES = 32;
   private static final int BUSY_SOURCES = 8;
   private static final int BUFFER_BYTES = 1 << 20;
-  private static final int JOBS_A_TICK = 150;
+  private static final int JOBS_A_TICK = 60;
   private static final long JOB_NS = TimeUnit.SECONDS.toNanos(1);
-  private static final int JOBS_A_MISTAKE = 500;
+  private static final int JOBS_A_MISTAKE = 300;
 
   private record Job(String owner, UUID id, long size, long tag, long dueNs) {}
 
@@ -115,7 +115,7 @@ final class RehearsalTraffic implements AutoCloseable {
     }
     if (ticks % 4 == 0) {
       // Owners of their own, so that few jobs are caught.
-      long owner = -ticks;
+      long owner = -1000 - ticks;
       begin(owner);
       var _ = source(0).event(BLOCK).set("owner", nameOf(owner + 40)).emit();
       var _ = source(0).event(UNBLOCK).set("owner", nameOf(owner + 400)).emit();
