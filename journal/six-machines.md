@@ -50,3 +50,7 @@ These were other machines than above, so the gains cannot be told from the hosts
 
 **So ten minutes at full state hold with 10,000 sources, and 40,000 do not fit on these machines.** With 40,000, about half of each machine goes to the tunnel and to steal. Handshakes went on throughout,
 at 0.2 of a core, so sources were reconnecting, and we did not trace why. Fewer packets for each source is the next thing to try.
+
+## Again: what do 40,000 sources' packets cost, and would half as many fit?
+
+Loopback cannot tell, since a packet there costs a tenth of what it does in a tunnel. The same six machines are the smallest cluster that can. Nodes now [rehearse](rehearsal.md) first.

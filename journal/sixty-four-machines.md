@@ -49,3 +49,8 @@ Commit 7d39550d, on the same kind of servers. The sixteen load machines now had 
 
 The first load machine was not slow to connect, as we had thought. It was idle, most likely in `rules apply`, which it alone calls before it connects, while the others' sources were connecting.
 Apply the rules before the load connects. The three nodes that every source called first had no idle CPU in the cold start, so give sources a name that has many nodes' addresses.
+
+## Again: a cold start, and failovers within 3 s
+
+Nodes now [rehearse](rehearsal.md), keep a failover's [links warm](warm-links.md), and voters do no other work. Does a cold start at 1.28M events/s keep within 2 s, and does the loss of a lane's primary delay no alert by 3 s?
+One machine cannot tell: 64 nodes on 32 cores starve each other, and only real links go cold.
