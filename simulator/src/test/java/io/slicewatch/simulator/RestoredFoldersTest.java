@@ -3,7 +3,6 @@ package io.slicewatch.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.OperatorRequest;
-import io.slicewatch.cluster.log.RestoredMarks;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
@@ -13,7 +12,6 @@ import io.slicewatch.simulator.world.Host;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -102,17 +100,7 @@ class RestoredFoldersTest extends ClusterScenario {
   }
 
   private void putBack(List<FakeDisk.Image> copies) {
-    cluster.hosts().forEach(Host::losePower);
-    for (Host host : cluster.hosts()) {
-      Map<String, byte[]> files = new TreeMap<>(copies.get(host.id()).files());
-      List.copyOf(files.keySet()).stream()
-          .map(path -> path.replaceFirst("/[^/]+$", ""))
-          .filter(RestoredMarks::isSegment)
-          .forEach(segment -> files.put(segment + "/" + RestoredMarks.NAME, new byte[1]));
-      host.disk().restore(new FakeDisk.Image(files));
-      cluster.boot(host);
-    }
-    cluster.believeOlderMaps();
+    cluster.restore(copies);
     run(20_000);
   }
 

@@ -8,6 +8,7 @@ import io.slicewatch.reference.RandomRules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.regex.MatchResult;
@@ -118,6 +119,10 @@ public final class TenantRules {
   private final boolean lengthens;
   private int limit = 8;
   private int named;
+  private int fileRenames;
+
+  /** The start of the rule that says {@code prompt}, or of none. */
+  private String promptRule = "rule  {";
 
   TenantRules(String tenant, RandomGenerator random, boolean mayBeRandom, Language language) {
     this.tenant = tenant;
@@ -170,7 +175,15 @@ public final class TenantRules {
             + "rule %s per %s { state start { on %s if %s fail \"seen\" } }\n"
                 .formatted(witness(), SERIAL, types, SENT))
         .replaceAll("\\be(\\d)\\b", "@_e$1")
-        .replace("@", tenant);
+        .replace("@", tenant)
+        .replace(promptRule, promptRule + " prompt");
+  }
+
+  /** Makes all of the tenant's event types prompt, or one, or none. */
+  public void drawPromptRule() {
+    List<String> starts =
+        List.of(witness() + " per " + SERIAL + " {", tenant + "_counts per account {", promptRule);
+    promptRule = starts.get(random.nextInt(starts.size()));
   }
 
   private String events() {
@@ -212,6 +225,25 @@ public final class TenantRules {
     } else {
       write(name);
     }
+  }
+
+  /** Gives one rule a name that none has had, if there is any. */
+  public void renameRule() {
+    if (!rules.isEmpty()) {
+      earlier.add(new Edition(Map.copyOf(rules), limit));
+      String old = List.copyOf(rules.keySet()).get(random.nextInt(rules.size()));
+      String name = newName();
+      rules.put(name, Objects.requireNonNull(rules.remove(old)).replace(old, name));
+    }
+  }
+
+  /** The file's name, which starts with the tenant's. */
+  public String fileName() {
+    return fileRenames == 0 ? tenant : tenant + "-" + fileRenames;
+  }
+
+  public void renameFile() {
+    fileRenames++;
   }
 
   /** Goes back to the rules as they were before one of the edits, if there was any. */
