@@ -232,7 +232,7 @@ final class NodeCommand implements Callable<Integer> {
             && Objects.requireNonNullElse(settings.cores(), Integer.MAX_VALUE) >= Machine.cores()
             && Objects.requireNonNullElse(memory, Machine.memoryBytes()) >= LEAST_BYTES_TO_REHEARSE;
     if (rehearse != null ? rehearse : isNew && (isLarge || hasAMachine)) {
-      Rehearsal.runIn(folder.path().resolve("rehearsal"), key != null, LONGEST_REHEARSAL);
+      NodeRehearsal.runIn(folder.path().resolve("rehearsal"), key != null, LONGEST_REHEARSAL);
     }
   }
 

@@ -31,7 +31,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Three nodes inside this process, for a {@link Rehearsal}. They have real sockets and files, but
+ * Three nodes inside this process, for a {@link NodeRehearsal}. They have real sockets and files, but
  * their own cluster ID and key, ports that the system chooses on loopback, and no HTTP.
  */
 final class RehearsalCluster implements AutoCloseable {

@@ -19,7 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
- * Made-up jobs for a {@link Rehearsal}. They have a little of everything, since compiled code is
+ * Made-up jobs for a {@link NodeRehearsal}. They have a little of everything, since compiled code is
  * thrown away when it meets a branch that was never taken.
  */
 final class RehearsalTraffic implements AutoCloseable {

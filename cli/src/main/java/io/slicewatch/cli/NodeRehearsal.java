@@ -22,8 +22,8 @@ import org.slf4j.LoggerFactory;
  * Plays load through a private cluster, so that the JVM has compiled the whole way of an event, and
  * loaded that of a failover, before the node takes any work. See journal/rehearsal.md.
  */
-final class Rehearsal {
-  private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
+final class NodeRehearsal {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeRehearsal.class);
   private static final long TICK_NS = 10_000_000;
   private static final int TICKS_A_SECOND = 100;
   private static final Duration PATIENCE = Duration.ofSeconds(20);
@@ -36,7 +36,7 @@ final class Rehearsal {
   /** The compilers count as done once they work for less of a second than this. */
   private static final long QUIET_MS = 150;
 
-  private Rehearsal() {}
+  private NodeRehearsal() {}
 
   /**
    * Rehearses in a folder that it removes again. The node works without, so a failure is only

@@ -9,12 +9,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-class RehearsalTest {
+class NodeRehearsalTest {
   @TempDir Path folder;
 
   @Test
   @Timeout(300)
   void itsEventsGoAllTheWayToASubscriber() throws IOException {
-    assertThat(Rehearsal.play(folder.resolve("stage"), true, Duration.ofSeconds(12))).isPositive();
+    assertThat(NodeRehearsal.play(folder.resolve("stage"), true, Duration.ofSeconds(12))).isPositive();
   }
 }
