@@ -33,6 +33,9 @@ final class PostIntake {
   /** An answer waits out the nodes' clock errors, up to this much of each. */
   private static final long MAX_AWAITED_ERROR_NS = 100_000_000;
 
+  /** A later repeat is no retry, but such as a file that is sent again. */
+  private static final long LONGEST_TIMEOUT_NS = 120_000_000_000L;
+
   private final EntryDraft draft;
   private final ClusterClock clock;
   private final SourceWatch watch;
@@ -225,6 +228,9 @@ final class PostIntake {
       return new Post.Taken(repeated, doubtful, refused, tagOf(first, nowNs), 0);
     }
     Set<String> types = newTypes(post);
+    if (known != null && repeats > 0) {
+      noteLostAnswer(post, known, types.isEmpty(), nowNs);
+    }
     long refusedFromNs = types.isEmpty() ? Long.MAX_VALUE : refusedPosts.replace(post);
     // Times of its own already say when a mended post's events happened.
     long firstTryNs = post.hasBatchedTimes() ? Long.MAX_VALUE : refusedFromNs;
@@ -241,6 +247,21 @@ final class PostIntake {
     // This post may be late by one node's error, and the next early by another's, on either clock.
     long errorNs = Math.min(watermark.greatestErrorNs(), MAX_AWAITED_ERROR_NS);
     return new Post.Taken(repeated, doubtful, refused, tag, tag.timeNs() + 1 + 4 * errorNs);
+  }
+
+  /**
+   * A numbered client that repeats a post has had no answer to it, and has kept its later events
+   * back meanwhile. If those have no times, that is as if the answer had been slow.
+   */
+  private void noteLostAnswer(Post post, Source client, boolean hasNothingNew, long nowNs) {
+    long waitedNs = nowNs - client.lastNs;
+    if (post.parts().getFirst().numbering() == Post.Numbering.CLIENT
+        && post.arrival() != null
+        && !post.hasBatchedTimes()
+        && waitedNs > Protocol.MAX_ERROR_NS
+        && waitedNs <= LONGEST_TIMEOUT_NS) {
+      trouble.keptOut(new KeptOut(client.lastNs, nowNs, hasNothingNew));
+    }
   }
 
   /** Logs a new post's refusals. That it had none is news only if earlier ones are forgotten. */
