@@ -1,5 +1,9 @@
 package io.slicewatch.cli;
 
+import org.jspecify.annotations.Nullable;
+import java.time.temporal.ChronoUnit;
+import java.time.Instant;
+import java.time.Duration;
 import static io.slicewatch.cli.Terminal.pairs;
 import static io.slicewatch.cli.Terminal.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -16,8 +20,10 @@ import tools.jackson.databind.JsonNode;
 /** Shows live instances. */
 @Command(
     name = "inspect",
-    description = "Show a live instance's state, variables, deadline, evidence and doubt.")
+    description = "Show a live instance's state, variables, deadline, evidence and doubt. With no key, list the rule's instances, the oldest first.")
 final class InspectCommand implements Callable<Integer> {
+  private static final int MAX_PAGE = 1000;
+
   @Mixin ClusterOption cluster;
 
   @Parameters(index = "0", paramLabel = "RULE", description = "The rule's name.")
@@ -36,6 +42,19 @@ final class InspectCommand implements Callable<Integer> {
       description = "Show at most this many, up to 1000. Default: 20.")
   int limit = 20;
 
+  @Option(names = "--all", description = "List them all, however many they are.")
+  boolean all;
+
+  @Option(names = "--state", paramLabel = "STATE", description = "List only those in this state.")
+  @Nullable String state;
+
+  @Option(
+      names = "--older-than",
+      paramLabel = "AGE",
+      converter = Units.Age.class,
+      description = "List only those that have been in their state this long, such as 30m or 2d.")
+  @Nullable Duration olderThan;
+
   @Option(names = "--json", description = "Print each instance as one line of JSON.")
   boolean json;
 
@@ -43,14 +62,19 @@ final class InspectCommand implements Callable<Integer> {
   public Integer call() {
     StringBuilder path =
         new StringBuilder(
-            "/v1/instances?limit=" + limit + "&rule=" + URLEncoder.encode(rule, UTF_8));
+            "/v1/instances?rule=" + URLEncoder.encode(rule, UTF_8));
     keys.forEach(key -> path.append("&key=").append(URLEncoder.encode(key, UTF_8)));
-    JsonNode result = cluster.client().call("GET", path.toString(), null);
+    path.append(state == null ? "" : "&state=" + URLEncoder.encode(state, UTF_8));
+    path.append(olderThan == null && !all ? "" : "&older_than_ms=" + (olderThan == null ? 0 : olderThan.toMillis()));
+    ClusterClient client = cluster.client();
+    JsonNode result = client.call("GET", path + "&limit=" + (all ? MAX_PAGE : limit), null);
     if (result.has("suspended") && !json) {
       System.err.println(
           "The rule is suspended, because %s. So the state of these keys is not known."
               .formatted(text(result.path("suspended"))));
       return 0;
+    } else if (!result.has("missing_keys")) {
+      return list(client, path.toString(), result);
     }
     result
         .path("instances")
@@ -87,12 +111,70 @@ final class InspectCommand implements Callable<Integer> {
     return 0;
   }
 
+  private int list(ClusterClient client, String path, JsonNode firstPage) {
+    long listed = 0;
+    boolean isInDoubt = false;
+    JsonNode page = firstPage;
+    while (true) {
+      if (page.has("suspended")) {
+        throw CommandFailure.unfinished(
+            "the rule is suspended, because " + text(page.path("suspended")));
+      }
+      print(page, listed == 0);
+      listed += page.path("instances").size();
+      isInDoubt |= page.path("in_doubt").asBoolean();
+      if (!page.has("next") || (!all && listed >= limit)) {
+        break;
+      }
+      String more = "&limit=%d&cursor=%s".formatted(all ? MAX_PAGE : limit - listed, page.path("next").asString());
+      page = client.call("GET", path + more, null);
+    }
+    System.err.println(
+        page.has("as_of")
+            ? "%d listed, as of %s.%s%s"
+                .formatted(
+                    listed,
+                    text(page.path("as_of")),
+                    page.has("next") ? " There are more: raise --limit, or give --all." : "",
+                    isInDoubt ? " Events may be missing, and so may instances: see 'slicewatch gaps'." : "")
+            : "The rule has judged nothing yet.");
+    return 0;
+  }
+
+  private void print(JsonNode page, boolean isFirst) {
+    JsonNode instances = page.path("instances");
+    if (json || instances.isEmpty()) {
+      instances.forEach(instance -> Terminal.println(instance.toString()));
+      return;
+    }
+    TextTable table = new TextTable();
+    if (isFirst) {
+      table.add("SINCE", "STATE", "DEADLINE", "KEYS AND VARIABLES");
+    }
+    for (JsonNode each : instances) {
+      table.add(
+          toSecond(each.path("since")),
+          text(each.path("state")),
+          each.has("deadline") ? toSecond(each.path("deadline")) : "none",
+          (pairs(each.path("binding")) + " " + pairs(each.path("variables"))).strip()
+              + (each.path("in_doubt").asBoolean() ? " (in doubt)" : ""));
+    }
+    Terminal.println(table.render("").stripTrailing());
+  }
+
+  private static String toSecond(JsonNode time) {
+    return Instant.parse(time.asString()).truncatedTo(ChronoUnit.SECONDS).toString();
+  }
+
   private String describe(JsonNode instance) {
     TextTable facts = new TextTable();
     facts.add(
         "state",
         text(instance.path("state"))
             + (instance.path("overflowed").asBoolean() ? ", stopped by an overflow" : ""));
+    if (instance.has("since")) {
+      facts.add("since", text(instance.path("since")));
+    }
     if (!instance.path("variables").isEmpty()) {
       facts.add("variables", pairs(instance.path("variables")));
     }

@@ -51,6 +51,11 @@ public record Instance(
     public static final int TIMER = -1;
   }
 
+  /** When it entered its state, or was opened if it has taken no arrow. */
+  public long sinceNs() {
+    return story.enteredNs != Story.NO_TIME ? story.enteredNs : story.openedNs;
+  }
+
   public String stateName() {
     return rule.stateName(state);
   }

@@ -1,5 +1,6 @@
 package io.slicewatch.engine;
 
+import java.util.stream.LongStream;
 import java.time.Duration;
 import java.util.List;
 
@@ -12,8 +13,11 @@ import java.util.List;
  * @param byState live instances in each state, exactly
  * @param byAge an estimate of the instances whose age is under each of {@link #AGES}, and not under
  *     the one before; and last, of the older ones
+ * @param opened the instances that this engine has made, or was restored with
+ * @param failed those of them that a line which fails has ended
  */
-public record RuleStats(int rule, long matches, long steps, long[] byState, long[] byAge) {
+public record RuleStats(
+    int rule, long matches, long steps, long[] byState, long[] byAge, long opened, long failed) {
   /** The upper ends of all but the last of the age classes. */
   public static final List<Duration> AGES =
       List.of(
@@ -22,4 +26,18 @@ public record RuleStats(int rule, long matches, long steps, long[] byState, long
           Duration.ofHours(1),
           Duration.ofDays(1),
           Duration.ofDays(7));
+
+  public long instances() {
+    return LongStream.of(byState).sum();
+  }
+
+  /** The instances that have ended in any other way. Many expire unread, so none is counted then. */
+  public long passed() {
+    return opened - instances() - failed;
+  }
+
+  /** The same figures, with more instances that were opened. */
+  public RuleStats withOpened(long more) {
+    return new RuleStats(rule, matches, steps, byState, byAge, opened + more, failed);
+  }
 }

@@ -1,5 +1,9 @@
 package io.slicewatch.simulator;
 
+import io.slicewatch.simulator.load.TenantRules.Language;
+import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.simulator.invariants.ListCheck;
 import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.runtime.Address;
@@ -248,6 +252,12 @@ public final class Simulation {
       backtests.judge(tenants, mayHaveHoles, verdicts, untilNs);
     }
 
+    if (SeedFeatures.of(recipe.seed()).language() == Language.MIXED) {
+      ListCheck lists = new ListCheck(cluster, operator);
+      for (Rule rule : RuleSet.compile(String.join("\n", cluster.map().inForce().ruleFiles().values())).rules()) {
+        await(Invariant.PROGRESS, () -> lists.check(rule.name(), untilNs));
+      }
+    }
     await(Invariant.SYNCED_ON_TWO_DISKS, recovery::damage);
     await(Invariant.PROGRESS, () -> recovery.unread(subscriber));
     Map<Integer, Long> trimTo = new TreeMap<>();

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.shard;
 
+import org.jspecify.annotations.Nullable;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Evidence;
@@ -44,6 +45,7 @@ public record Inspection(
    * @param asOfNs the rule's cut
    * @param deadlineNs {@code Long.MAX_VALUE} if it has none
    * @param gaps some of those that put it in doubt
+   * @param sinceNs when it entered its state. Release 0.3.0 gives null
    */
   public record Found(
       String version,
@@ -56,7 +58,8 @@ public record Inspection(
       boolean overflowed,
       long asOfNs,
       List<Step> evidence,
-      List<Verdict.Gap> gaps) {}
+      List<Verdict.Gap> gaps,
+      @Nullable Long sinceNs) {}
 
   /** One of an instance's last transitions. A deadline has "" for its event and source. */
   public record Step(long timeNs, String event, String source, String from, String to) {}
@@ -146,7 +149,7 @@ public record Inspection(
     }
   }
 
-  private static Found describe(Instance instance, Engine engine) {
+  static Found describe(Instance instance, Engine engine) {
     int rule = instance.rule().index();
     return new Found(
         instance.rule().version(),
@@ -159,7 +162,8 @@ public record Inspection(
         instance.overflowed(),
         engine.cutNs(rule),
         instance.evidence().stream().map(Inspection::describe).toList(),
-        engine.gaps().gapsDoubting(rule, instance.binding()));
+        engine.gaps().gapsDoubting(rule, instance.binding()),
+ instance.sinceNs());
   }
 
   /** An instance keeps its old deadline after an edit, and only then waits for the difference. */

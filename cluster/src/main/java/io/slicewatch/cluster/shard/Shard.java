@@ -44,7 +44,7 @@ public final class Shard implements Actor {
 
   /** The parts of a copy that has its state. */
   private record Running(
-      Checker checker, Checkpoints checkpoints, StateSender stateSender, Reports reports) {}
+      Checker checker, Checkpoints checkpoints, StateSender stateSender, Reports reports, Searches searches) {}
 
   private final ShardSite site;
   private final TwinDigests digests;
@@ -77,7 +77,7 @@ public final class Shard implements Actor {
             checker,
             new Checkpoints(site, checker, this::shedOldSources, this::guarded),
             new StateSender(site, checker),
-            new Reports(site, checker, sample));
+            new Reports(site, checker, sample), new Searches(site.context));
     recoverIfTrimmed(running);
   }
 
@@ -106,7 +106,7 @@ public final class Shard implements Actor {
       case FetchState request ->
           site.context.send(from, new StateRefused(request.transfer(), recovery.hasNoCheckpoint()));
       case ShardStatus.Query _ -> site.context.send(from, Reports.waiting(site, recovery.phase()));
-      case Inspection.Query _ -> site.context.send(from, Inspection.NOT_RUNNING);
+      case Inspection.Query _, InstanceList.Query _, OldestInstances.Query _ -> site.context.send(from, Inspection.NOT_RUNNING);
       default -> recovery.receive(message);
     }
   }
@@ -137,6 +137,16 @@ public final class Shard implements Actor {
           answer(
               from,
               () -> parts.isWhole() ? Inspection.of(parts.whole(), query) : Inspection.NOT_RUNNING,
+              Inspection.NOT_RUNNING);
+      case InstanceList.Query query ->
+          answer(
+              from,
+              () -> parts.isWhole() ? now.searches.answer(parts.whole(), query) : Inspection.NOT_RUNNING,
+              Inspection.NOT_RUNNING);
+      case OldestInstances.Query _ ->
+          answer(
+              from,
+              () -> parts.isWhole() ? now.searches.oldest(parts.whole()) : Inspection.NOT_RUNNING,
               Inspection.NOT_RUNNING);
       default -> {}
     }
@@ -238,6 +248,7 @@ public final class Shard implements Actor {
     Running now = running;
     if (now != null) {
       now.stateSender.expire();
+      now.searches.expire();
       now.checkpoints.report();
       Bugs.finishes(
           site.context,

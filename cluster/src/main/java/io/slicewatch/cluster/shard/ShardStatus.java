@@ -62,6 +62,8 @@ public record ShardStatus(
    * @param waitingType the event type that an overdue source of that lane holds back, or ""
    * @param instancesByAge counts by the upper bound of their age, such as "1m"
    * @param rememberedKeys those in its windows and look-ups. Release 0.2.0 tells of none
+   * @param passed the instances that have ended since the copy started, other than those {@code
+   *     failed} by the line that ended them. Release 0.3.0 tells of neither
    */
   public record RuleStatus(
       String rule,
@@ -76,5 +78,5 @@ public record ShardStatus(
       String waitingType,
       Map<String, Long> instancesByState,
       Map<String, Long> instancesByAge,
-      long rememberedKeys) {}
+      long rememberedKeys, long passed, long failed) {}
 }

@@ -165,6 +165,11 @@ public final class Pages implements AutoCloseable {
     return used.nextSetBit(page);
   }
 
+  /** Returns a copy of the numbers that are in use. */
+  public BitSet inUse() {
+    return (BitSet) used.clone();
+  }
+
   /** Returns the next page in memory after this number, going round. There must be one. */
   public int nextResident(int page) {
     int next = resident.nextSetBit(page + 1);

@@ -57,6 +57,15 @@ final class RingPages {
     return count == 0 ? null : byId[next >= 0 ? next : used.nextSetBit(0)];
   }
 
+  @Nullable RingPage byId(int id) {
+    return byId[id];
+  }
+
+  /** Returns a copy of the numbers that are in use. */
+  BitSet inUse() {
+    return (BitSet) used.clone();
+  }
+
   int count() {
     return count;
   }

@@ -111,6 +111,12 @@ final class RingPart {
     return page.rows == 0 || lastDeadlineNs(page) <= cutNs();
   }
 
+  /** Whether a page may have a live instance that entered its state between two times. */
+  boolean mayHaveEntered(RingPage page, long earliestNs, long latestNs) {
+    return !isSpent(page)
+        && (timed < 0 || (page.leastNs(timed) <= latestNs && page.greatestNs(timed) >= earliestNs));
+  }
+
   private long firstDeadlineNs(RingPage page) {
     return timed < 0 ? Timer.NEVER : deadlineAfter(page.leastNs(timed));
   }
@@ -207,7 +213,7 @@ final class RingPart {
     return firstRow;
   }
 
-  private boolean hasLive(long row) {
+  boolean hasLive(long row) {
     return !RowRing.hasEnded(row) && isLive(row);
   }
 

@@ -203,6 +203,11 @@ public final class RingReader {
     }
   }
 
+  /** Returns how many of a rule's instances the sieve has opened. */
+  public long opened(int rule) {
+    return store.opened(rule);
+  }
+
   /** Returns how many events have reached a rule here, and not the engine. */
   public long matches(int rule) {
     return store.matches(rule);

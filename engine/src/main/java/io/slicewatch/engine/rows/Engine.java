@@ -1,5 +1,6 @@
 package io.slicewatch.engine.rows;
 
+import io.slicewatch.engine.AgeFilter;
 import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.PositionRange;
@@ -192,6 +193,9 @@ public interface Engine extends EngineCore, AutoCloseable {
 
   /** Counts instances and matches, for each rule that has had either. It reads no row. */
   List<RuleStats> stats();
+
+  /** Starts a scan for the instances of some ages. Close it when it is no longer wanted. */
+  AgeScan scanByAge(AgeFilter filter);
 
   /** Returns the positions of about this many rows, picked evenly, in unsigned order. */
   long[] sampleRows(int count);

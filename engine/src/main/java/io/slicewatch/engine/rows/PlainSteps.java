@@ -104,6 +104,7 @@ final class PlainSteps {
     long weight = RowLayout.weightOf(hash, layout.writeNumbers(address, frame));
     table.count(state, 1, weight * Row.digestFactor(state, deadlineNs));
     table.index.add(hash, ref);
+    plan.run.opened++;
     int next = 0;
     for (PartialIndex partial = table.firstPartial;
         partial != null;

@@ -1,5 +1,8 @@
 package io.slicewatch.engine.rows;
 
+import java.util.HashMap;
+import java.util.Map;
+import io.slicewatch.engine.AgeFilter;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -56,6 +59,7 @@ public final class RowEngine implements Engine {
   private final Tidier tidier = new Tidier(store);
   private final Interruptions interruptions = new Interruptions();
   private final List<RuleRun> started = new ArrayList<>();
+  private final Map<Integer, Long> restoredByRule = new HashMap<>();
   private final RowInspector inspector;
   private final DueScan dueScan = new DueScan(store);
   private final VerdictQueue verdicts;
@@ -391,6 +395,7 @@ public final class RowEngine implements Engine {
   }
 
   void restored() {
+    stats().forEach(each -> restoredByRule.put(each.rule(), each.instances()));
     watchedRules.reset(runs.length);
   }
 
@@ -440,7 +445,15 @@ public final class RowEngine implements Engine {
 
   @Override
   public List<RuleStats> stats() {
-    return Census.stats(started, store, program, cutsNs);
+    return Census.stats(started, store, program, cutsNs).stream()
+        .map(each -> each.withOpened(restoredByRule.getOrDefault(each.rule(), 0L)))
+        .toList();
+  }
+
+  @Override
+  public AgeScan scanByAge(AgeFilter filter) {
+    requireOpen();
+    return new AgeScan(this, store, filter);
   }
 
   @Override

@@ -120,6 +120,16 @@ final class RowLayout {
     return !hasTexts && deadlineOffset == ABSENT;
   }
 
+  boolean hasFixedDeadlines() {
+    return deadlineOffset == ABSENT;
+  }
+
+  /** See {@link io.slicewatch.engine.Instance#sinceNs}. A group that has moved overrules it. */
+  static long sinceNs(long row) {
+    long enteredNs = Memory.getLong(row + ENTERED_NS);
+    return enteredNs != Row.NO_TIME ? enteredNs : openedNs(row);
+  }
+
   /** Returns the deadline of a plain row that is in this state and has not overflowed. */
   long plainDeadlineNs(long row, int state) {
     return Timer.fixedDeadlineNs(Memory.getLong(row + ENTERED_NS), durationsNs[state]);

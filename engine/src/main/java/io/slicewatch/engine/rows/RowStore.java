@@ -1,5 +1,6 @@
 package io.slicewatch.engine.rows;
 
+import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.engine.memory.Pages;
@@ -39,6 +40,9 @@ final class RowStore implements AutoCloseable {
 
   /** Open snapshots, which must copy a page before its rows change. */
   final ArrayList<SnapshotWriter> snapshots = new ArrayList<>();
+
+  /** For each open {@link AgeScan}, the pages that it has yet to read. */
+  final List<BitSet> unreadByScan = new ArrayList<>();
 
   /** Groups that have ended, and whose rows are still to be removed. */
   final List<Group> endedGroups = new ArrayList<>();
@@ -114,6 +118,13 @@ final class RowStore implements AutoCloseable {
   void beforeChange(int page) {
     if (!snapshots.isEmpty()) {
       preserve(page);
+    }
+  }
+
+  /** Call whenever a page gets a row. It may have come from one that a scan has yet to read. */
+  void gainedRow(int page) {
+    for (int scan = 0; scan < unreadByScan.size(); scan++) {
+      unreadByScan.get(scan).set(page);
     }
   }
 

@@ -20,6 +20,11 @@ final class RuleRun {
   RuleVersion rule;
   long matches;
 
+  /** How many instances steps have made here, and how many a line that fails has ended. */
+  long opened;
+
+  long failed;
+
   /** The times in {@link #rule}, kept here to save a cache miss. */
   long drainFromNs;
 

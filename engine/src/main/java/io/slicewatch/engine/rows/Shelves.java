@@ -50,6 +50,7 @@ final class Shelves {
       store.page(page).unsort();
     }
     store.beforeChange(page);
+    store.gainedRow(page);
     pages.addToCount(page, 1);
     store.liveRows++;
     store.holes--;
@@ -96,6 +97,21 @@ final class Shelves {
   /** Tells whether new rows have gone to the page's holes since its last timer. */
   boolean isRefilled(int page) {
     return (pages.label(page) & REFILLED) != 0;
+  }
+
+  static boolean hasDeadlines(RowPage page) {
+    return page.shelf != UNTIMED;
+  }
+
+  /** Returns a time before which no row of a page entered its state. It reads no row. */
+  long earliestEntryNs(RowPage page) {
+    long durationNs =
+        page.shelf < FIRST_STATE || !table.layout.hasFixedDeadlines()
+            ? Timer.NEVER
+            : table.run.rule.timer(page.shelf - FIRST_STATE).durationNs();
+    return durationNs == Timer.NEVER || page.dueNs == Timer.NEVER || page.dueNs < 0
+        ? Long.MIN_VALUE
+        : page.dueNs - durationNs;
   }
 
   boolean isOpen(RowPage page) {
@@ -160,6 +176,7 @@ final class Shelves {
     page.rowBytes = page.rows == 0 || page.rowBytes == size ? size : 0;
     page.usedBytes += size;
     page.rows++;
+    store.gainedRow(page.id);
     pages.addToCount(page.id, 1);
     store.liveRows++;
     return ref;

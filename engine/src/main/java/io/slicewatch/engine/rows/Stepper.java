@@ -185,6 +185,7 @@ final class Stepper {
     }
     untraced(table, route, state, line.target() == Line.DONE);
     if (line.target() == Line.DONE) {
+      table.run.failed += line.fails() ? 1 : 0;
       table.remove(ref, address, keys, row);
     }
   }
@@ -214,6 +215,7 @@ final class Stepper {
     row.openedNs = timeNs;
     row.openedCause = ChangeCause.in(cause, row.state);
     table.insert(eventKeys, row, frame);
+    table.run.opened++;
     return true;
   }
 

@@ -194,6 +194,8 @@ final class KeyRuns {
     } else {
       undoLog.addEnded(group);
     }
+    long opened = after.shape.members & ~group.before.shape.members;
+    undoLog.opened.add(after.shape.family, opened, group.positions, group.before.count);
     group.put(after);
   }
 }

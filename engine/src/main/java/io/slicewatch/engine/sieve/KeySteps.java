@@ -175,7 +175,9 @@ final class KeySteps {
       read(terms);
     }
     undoLog.offer(head, place, row);
-    for (long refused; (refused = play(terms, count, members & ~eventful)) != 0; ) {
+    int opened = undoLog.opened.mark();
+    for (long refused; (refused = play(head, terms, count, members & ~eventful)) != 0; ) {
+      undoLog.opened.rewind(opened);
       eventful |= refused;
       handOver(head, refused);
       read(terms);
@@ -229,7 +231,7 @@ final class KeySteps {
   }
 
   /** Steps the row for some members and returns 0, or returns members for which it cannot. */
-  private long play(FamilyTerms terms, int count, long members) {
+  private long play(int head, FamilyTerms terms, int count, long members) {
     hasStepped = false;
     long previousNs = Long.MIN_VALUE;
     long nextNs = Long.MAX_VALUE;
@@ -241,10 +243,12 @@ final class KeySteps {
         break;
       } else if (timeNs > times.cutNs()) {
         long refused = passDeadlines(terms, members, previousNs, timeNs, timeNs + times.errorNs());
+        long before = row.shape.members;
         refused = refused != 0 ? refused : step(position, members);
         if (refused != 0) {
           return refused;
         }
+        undoLog.opened.add(terms.family, row.shape.members & ~before, head);
       }
       previousNs = timeNs;
     }
@@ -333,7 +337,7 @@ final class KeySteps {
     widest = window.widest(head, pass);
     find(head, terms);
     read(terms);
-    if (play(terms, count, members) != 0) {
+    if (play(head, terms, count, members) != 0) {
       throw new IllegalStateException("a step could not be taken a second time");
     }
     put();

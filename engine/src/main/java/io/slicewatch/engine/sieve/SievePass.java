@@ -188,6 +188,7 @@ final class SievePass {
       advance(rules, taken, due, terms, groups);
     });
     sieve.undoLog.clear();
+    sieve.undoLog.opened.finish(rings);
     if (behind.isEmpty() && steps.returning.size() > 0) {
       takeBack(steps, terms);
     }

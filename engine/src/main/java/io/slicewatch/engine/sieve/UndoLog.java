@@ -10,6 +10,8 @@ import java.util.BitSet;
 
 /** The rows that a pass has changed, as they were at the cut. */
 final class UndoLog {
+  final OpenedLog opened = new OpenedLog();
+
   /** For each row its shape's ID above its key's head, its place, and then its words. */
   private long[] images = new long[256];
 
@@ -96,6 +98,7 @@ final class UndoLog {
       }
       put(rings, window, head, ended[i] >>> Integer.SIZE, row);
     }
+    opened.undo(heads);
     clear();
   }
 
@@ -108,7 +111,7 @@ final class UndoLog {
   }
 
   long bytes() {
-    return (long) Long.BYTES * (images.length + ended.length);
+    return (long) Long.BYTES * (images.length + ended.length) + opened.bytes();
   }
 
   void clear() {

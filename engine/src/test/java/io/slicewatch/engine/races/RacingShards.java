@@ -1,5 +1,6 @@
 package io.slicewatch.engine.races;
 
+import java.util.TreeMap;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.EngineDriver;
 import io.slicewatch.engine.EventBlock;
@@ -41,6 +42,9 @@ final class RacingShards {
 
   /** How many steps their sieves had taken by then. */
   long sievedSteps;
+
+  /** By rule, how many of their instances had passed and failed. */
+  final Map<Integer, List<Long>> ends = new TreeMap<>();
 
   private int dropFlags = EventBlock.LOST;
   private final Program program;
@@ -266,6 +270,10 @@ final class RacingShards {
 
   private void finish(Shard shard) {
     keptBindings += shard.engine.races().bindings();
+    shard.engine.stats().stream()
+        .filter(stats -> stats.opened() > 0)
+        .filter(stats -> shard.engine.cutNs(stats.rule()) < program.rule(stats.rule()).untilNs())
+        .forEach(stats -> ends.put(stats.rule(), List.of(stats.passed(), stats.failed())));
     Sieve sieve = shard.engine.sieve();
     for (int rule = 0; sieve != null && rule < program.rules().size(); rule++) {
       sievedSteps += sieve.taken(rule);

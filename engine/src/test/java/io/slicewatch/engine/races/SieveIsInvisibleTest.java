@@ -214,6 +214,15 @@ final class SieveIsInvisibleTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
+  void asManyInstancesEnd(int seed) {
+    Trial trial = new Trial(seed);
+    UnaryOperator<RacingShards> run = seed % 2 == 0 ? RacingShards::whole : RacingShards::interrupted;
+
+    assertThat(run.apply(trial.shards(true)).ends).isEqualTo(run.apply(trial.shards(false)).ends);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
   void soAreTheyWhileRulesLagAndShardsRestartAndSplit(int seed) {
     Trial trial = new Trial(seed);
     long stepNs = 3 * trial.trace.given.tickNs;

@@ -28,7 +28,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Looks up live instances by their keys. */
+/** Looks up live instances by their keys, or has an {@link InstancePage} list them. */
 final class InstanceRoutes {
   record Step(
       @Nullable String time,
@@ -43,6 +43,7 @@ final class InstanceRoutes {
       String version,
       @Nullable Boolean oldText,
       String state,
+      @Nullable String since,
       Map<String, String> variables,
       @Nullable String deadline,
       boolean overflowed,
@@ -57,8 +58,9 @@ final class InstanceRoutes {
   /**
    * The doubt is that of some binding with these keys, which may have no instance.
    *
-   * @param missingKeys the rule's other parameters. With any, not all doubt can be found
+   * @param missingKeys the rule's other parameters. With any, not all doubt can be found. A list has null
    * @param suspended why the rule is suspended, if it is. Nothing is then known of any key
+   * @param next in a list that has more, the cursor of its next page
    */
   record Instances(
       String rule,
@@ -67,11 +69,11 @@ final class InstanceRoutes {
       @Nullable String asOf,
       boolean inDoubt,
       List<Gap> gaps,
-      List<String> missingKeys,
-      @Nullable String suspended) {}
+      @Nullable List<String> missingKeys,
+      @Nullable String suspended,
+ @Nullable String next) {}
 
   private static final int MAX_LIMIT = 1000;
-  private static final Duration PATIENCE = Duration.ofSeconds(3);
 
   private final ClusterAccess cluster;
 
@@ -101,8 +103,13 @@ final class InstanceRoutes {
             .filter(inForce -> inForce.name().equals(rule))
             .flatMap(inForce -> inForce.parameters().stream())
             .toList();
-    if (!parameters.isEmpty()) {
-      Call.required(call.query().get("key"), "key");
+    String suspended = cluster.mapWithLogs().inForce().suspended().get(rule);
+    boolean isList = InstancePage.isAskedFor(call) || (binding.isEmpty() && !parameters.isEmpty());
+    if (isList && !binding.isEmpty()) {
+      throw HttpFailure.badRequest("give keys to look up, or a state or an age to list, not both");
+    } else if (isList) {
+      InstancePage page = new InstancePage(cluster, call, rule, limit);
+      return Answer.json(suspended != null ? whileSuspended(rule, suspended) : page.read());
     }
     Map<String, Found> found = new TreeMap<>();
     long asOfNs = Long.MAX_VALUE;
@@ -125,10 +132,8 @@ final class InstanceRoutes {
                   instance.binding().size() + " " + instance.binding() + instance.index(),
                   describe(instance)));
     }
-    String suspended = cluster.mapWithLogs().inForce().suspended().get(rule);
     if (suspended != null) {
-      return Answer.json(
-          new Instances(rule, List.of(), false, null, true, List.of(), List.of(), suspended));
+      return Answer.json(whileSuspended(rule, suspended));
     }
     return Answer.json(
         new Instances(
@@ -139,7 +144,11 @@ final class InstanceRoutes {
             !gaps.isEmpty() || wasStoppedAt(rule, asOfNs),
             describe(gaps),
             parameters.stream().filter(name -> !binding.containsKey(name)).toList(),
-            null));
+            null, null));
+  }
+
+  private static Instances whileSuspended(String rule, String why) {
+    return new Instances(rule, List.of(), false, null, true, List.of(), List.of(), why, null);
   }
 
   /** Whether a time lies after the rule was suspended or removed, and before it came back. */
@@ -151,43 +160,17 @@ final class InstanceRoutes {
     return !begun.isEmpty() && begun.getLast().untilNs() <= timeNs;
   }
 
-  /** Asks one copy of each range, and its twin where that one cannot answer. */
-  private Collection<Inspection> askEachRange(Inspection.Query query) {
-    ClusterMap map = cluster.mapWithLogs();
-    List<ShardCopy> usable = new ArrayList<>(map.shards());
-    usable.removeIf(
-        copy -> Optional.ofNullable(map.member(copy.node())).filter(Member::up).isEmpty());
-    Map<ShardCopy, CompletableFuture<Message>> asked = new HashMap<>();
-    while (true) {
-      List<ShardCopy> cover = Survey.cover(usable);
-      if (!Survey.coversAll(cover)) {
-        throw HttpFailure.unavailable(
-            "a range of keys has no copy that answers; see 'slicewatch status'");
-      }
-      cover.forEach(copy ->
-          asked.computeIfAbsent(
-              copy, _ -> cluster.ask(Address.shard(copy.node(), copy.id()), query, PATIENCE)));
-      List<Inspection> answers = new ArrayList<>();
-      for (ShardCopy copy : cover) {
-        if (ClusterAccess.await(requireNonNull(asked.get(copy))) instanceof Inspection answer
-            && answer.running()) {
-          answers.add(answer);
-        } else {
-          usable.remove(copy);
-        }
-      }
-      if (answers.size() == cover.size()) {
-        return answers;
-      }
-    }
+  private List<Inspection> askEachRange(Inspection.Query query) {
+    return new RangeQuestion(cluster, query).answers(Inspection.class);
   }
 
-  private static Found describe(Inspection.Found instance) {
+  static Found describe(Inspection.Found instance) {
     return new Found(
         instance.binding(),
         instance.version(),
         instance.oldText() ? true : null,
         instance.state(),
+        instance.sinceNs() == null ? null : AnswerText.time(instance.sinceNs()),
         instance.variables(),
         AnswerText.time(instance.deadlineNs()),
         instance.overflowed(),

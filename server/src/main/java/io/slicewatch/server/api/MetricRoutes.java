@@ -26,10 +26,12 @@ final class MetricRoutes {
 
   private final ClusterAccess cluster;
   private final VerdictCounts verdicts;
+  private final InstanceMetrics instances;
 
   MetricRoutes(ClusterAccess cluster) {
     this.cluster = cluster;
     this.verdicts = new VerdictCounts(cluster);
+    this.instances = new InstanceMetrics(cluster);
   }
 
   List<HttpRoute> routes() {
@@ -45,6 +47,7 @@ final class MetricRoutes {
     addLogs(out, survey.logs());
     addShards(out, survey.shards().values());
     addRules(out, survey);
+    instances.addTo(out, survey);
     addVerdictsAndDoubt(out, survey);
     return out.answer();
   }

@@ -41,6 +41,7 @@ public final class Console {
           "trends.js",
           "places.js",
           "lookup.js",
+          "instances.js",
           "health.js");
   private static final Map<String, String> TYPES =
       Map.of(

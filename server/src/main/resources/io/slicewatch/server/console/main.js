@@ -5,6 +5,7 @@ import { pollStatus, sleep, watchStatus } from './api.js';
 import { duration, notice } from './dom.js';
 import { showFeed } from './feed.js';
 import { showHealth } from './health.js';
+import { showInstances } from './instances.js';
 import { showLookup } from './lookup.js';
 import { changePlace } from './places.js';
 import { showRule, showRules } from './rules.js';
@@ -14,6 +15,7 @@ const PAGES = new Map([
   ['alert', showAlert],
   ['rules', showRules],
   ['rule', showRule],
+  ['instances', showInstances],
   ['lookup', showLookup],
   ['cluster', showHealth],
 ]);

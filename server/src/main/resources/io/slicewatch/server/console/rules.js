@@ -92,6 +92,7 @@ export async function showRule(page, query, signal) {
     h('div', { class: 'bar' },
       h('h1', {}, machine.name),
       h('a', { class: 'button', href: route('alerts', { rule: machine.name }) }, 'Alerts'),
+      h('a', { class: 'button', href: route('instances', { rule: machine.name }) }, 'Instances'),
       h('a', { class: 'button', href: route('lookup', { rule: machine.name }) }, 'Look up a key')),
     facts,
     muting,

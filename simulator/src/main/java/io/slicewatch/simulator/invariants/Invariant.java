@@ -38,6 +38,8 @@ public enum Invariant {
   PROGRESS,
   /** Kept events are whole unless disks failed, and a backtest satisfies the oracle too. */
   BACKTEST_AGREES,
+  /** A list of instances, in pages, has each one that a look-up finds, once and in order. */
+  LISTS_ARE_WHOLE,
   /** No actor throws. */
   NO_CRASH,
   /** No copy calls inconclusive a step that a scout has called a violation. */
