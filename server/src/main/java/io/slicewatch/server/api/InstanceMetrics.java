@@ -70,11 +70,12 @@ final class InstanceMetrics {
             Ends::plus);
       }
     }
+    Samples oldest = oldest(copies, byState);
     out.gauge("state_instances", "Live instances in this node's copies, by state.", byState);
     out.gauge(
         "state_oldest_seconds",
         "How long the oldest of them has been in its state.",
-        oldest(copies));
+        oldest);
     out.counter(
         "instances_ended",
         "Instances that have ended in this node's copies, by whether their last step failed.",
@@ -104,7 +105,8 @@ final class InstanceMetrics {
     return samples;
   }
 
-  private Samples oldest(List<ShardCopy> copies) {
+  /** Also gives the counts a 0 for each state, since a rule that no event has reached has none. */
+  private Samples oldest(List<ShardCopy> copies, Samples counts) {
     Set<Long> searching = new HashSet<>(copies.stream().map(ShardCopy::id).toList());
     oldestByCopy.keySet().retainAll(searching);
     long untilNanos = System.nanoTime() + SEARCH_TIME.toNanos();
@@ -130,7 +132,10 @@ final class InstanceMetrics {
           .agesNs()
           .forEach((rule, byState) ->
               byState.forEach(
-                  (state, ageNs) -> samples.raiseTo(ageNs / 1e9, "rule", rule, "state", state)));
+                  (state, ageNs) -> {
+                    samples.raiseTo(ageNs / 1e9, "rule", rule, "state", state);
+                    counts.add(0, "rule", rule, "state", state);
+                  }));
     }
     return samples;
   }
