@@ -1,16 +1,16 @@
 package io.slicewatch.cli;
 
-import org.jspecify.annotations.Nullable;
-import java.time.temporal.ChronoUnit;
-import java.time.Instant;
-import java.time.Duration;
 import static io.slicewatch.cli.Terminal.pairs;
 import static io.slicewatch.cli.Terminal.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URLEncoder;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -20,7 +20,8 @@ import tools.jackson.databind.JsonNode;
 /** Shows live instances. */
 @Command(
     name = "inspect",
-    description = "Show a live instance's state, variables, deadline, evidence and doubt. With no key, list the rule's instances, the oldest first.")
+    description =
+        "Show a live instance's state, variables, deadline, evidence and doubt. With no key, list the rule's instances, the oldest first.")
 final class InspectCommand implements Callable<Integer> {
   private static final int MAX_PAGE = 1000;
 
@@ -60,12 +61,13 @@ final class InspectCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    StringBuilder path =
-        new StringBuilder(
-            "/v1/instances?rule=" + URLEncoder.encode(rule, UTF_8));
+    StringBuilder path = new StringBuilder("/v1/instances?rule=" + URLEncoder.encode(rule, UTF_8));
     keys.forEach(key -> path.append("&key=").append(URLEncoder.encode(key, UTF_8)));
     path.append(state == null ? "" : "&state=" + URLEncoder.encode(state, UTF_8));
-    path.append(olderThan == null && !all ? "" : "&older_than_ms=" + (olderThan == null ? 0 : olderThan.toMillis()));
+    path.append(
+        olderThan == null && !all
+            ? ""
+            : "&older_than_ms=" + (olderThan == null ? 0 : olderThan.toMillis()));
     ClusterClient client = cluster.client();
     JsonNode result = client.call("GET", path + "&limit=" + (all ? MAX_PAGE : limit), null);
     if (result.has("suspended") && !json) {
@@ -126,7 +128,9 @@ final class InspectCommand implements Callable<Integer> {
       if (!page.has("next") || (!all && listed >= limit)) {
         break;
       }
-      String more = "&limit=%d&cursor=%s".formatted(all ? MAX_PAGE : limit - listed, page.path("next").asString());
+      String more =
+          "&limit=%d&cursor=%s"
+              .formatted(all ? MAX_PAGE : limit - listed, page.path("next").asString());
       page = client.call("GET", path + more, null);
     }
     System.err.println(
@@ -136,7 +140,9 @@ final class InspectCommand implements Callable<Integer> {
                     listed,
                     text(page.path("as_of")),
                     page.has("next") ? " There are more: raise --limit, or give --all." : "",
-                    isInDoubt ? " Events may be missing, and so may instances: see 'slicewatch gaps'." : "")
+                    isInDoubt
+                        ? " Events may be missing, and so may instances: see 'slicewatch gaps'."
+                        : "")
             : "The rule has judged nothing yet.");
     return 0;
   }

@@ -39,8 +39,10 @@ class OpenNowTest {
       eventually(() -> metric(nodes, "instances_ended_total{outcome=\"failed\""), n -> n == 2 * 5);
 
       assertThat(metric(nodes, "instances_ended_total{outcome=\"passed\"")).isEqualTo(2 * 10);
-      assertThat(metric(nodes, "state_instances{rule=\"ships\",state=\"packing\"")).isEqualTo(2 * 20);
-      assertThat(metric(nodes, "state_oldest_seconds{rule=\"ships\",state=\"waiting\"")).isPositive();
+      assertThat(metric(nodes, "state_instances{rule=\"ships\",state=\"packing\""))
+          .isEqualTo(2 * 20);
+      assertThat(metric(nodes, "state_oldest_seconds{rule=\"ships\",state=\"waiting\""))
+          .isPositive();
       assertThat(metric(nodes, "state_oldest_seconds{rule=\"ships\",state=\"start\"")).isZero();
       checkCommand(nodes.getFirst());
       checkRefusals(api);
@@ -55,13 +57,16 @@ class OpenNowTest {
         listed.addAll(page.findValuesAsString("order"));
       }
       assertThat(listed)
-          .containsExactlyInAnyOrderElementsOf(IntStream.range(35, 1500).mapToObj(n -> "o" + n).toList());
+          .containsExactlyInAnyOrderElementsOf(
+              IntStream.range(35, 1500).mapToObj(n -> "o" + n).toList());
     }
   }
 
   private static void checkCommand(String node) {
     assertThat(run(node, "inspect", "ships", "--all", "--json").lines()).hasSize(1485);
-    assertThat(run(node, "inspect", "ships").lines()).hasSize(21).noneMatch(line -> line.contains("packing"));
+    assertThat(run(node, "inspect", "ships").lines())
+        .hasSize(21)
+        .noneMatch(line -> line.contains("packing"));
     assertThat(run(node, "inspect", "ships", "--state", "packing", "--limit", "99").lines())
         .hasSize(21)
         .anyMatch(line -> line.endsWith("order=o19"));
@@ -94,7 +99,8 @@ class OpenNowTest {
       PlaywrightAssertions.assertThat(page.locator("tbody tr")).hasCount(20);
       Chromium.shoot(page, "instances");
       page.locator("tbody a").first().click();
-      PlaywrightAssertions.assertThat(page.locator(".timeline b")).hasText(new String[] {"paid", "packed"});
+      PlaywrightAssertions.assertThat(page.locator(".timeline b"))
+          .hasText(new String[] {"paid", "packed"});
     }
   }
 

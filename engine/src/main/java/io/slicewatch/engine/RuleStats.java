@@ -1,8 +1,8 @@
 package io.slicewatch.engine;
 
-import java.util.stream.LongStream;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * What one engine holds and has done for one rule version.
@@ -31,7 +31,9 @@ public record RuleStats(
     return LongStream.of(byState).sum();
   }
 
-  /** The instances that have ended in any other way. Many expire unread, so none is counted then. */
+  /**
+   * The instances that have ended in any other way. Many expire unread, so none is counted then.
+   */
   public long passed() {
     return opened - instances() - failed;
   }

@@ -1,14 +1,12 @@
 package io.slicewatch.simulator;
 
-import io.slicewatch.simulator.load.TenantRules.Language;
-import io.slicewatch.rules.ast.Rule;
-import io.slicewatch.rules.RuleSet;
-import io.slicewatch.simulator.invariants.ListCheck;
 import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
@@ -21,6 +19,7 @@ import io.slicewatch.simulator.faults.Overload;
 import io.slicewatch.simulator.invariants.DecisionsStand;
 import io.slicewatch.simulator.invariants.Excuse;
 import io.slicewatch.simulator.invariants.Invariant;
+import io.slicewatch.simulator.invariants.ListCheck;
 import io.slicewatch.simulator.invariants.RecoveryCheck;
 import io.slicewatch.simulator.invariants.SameVerdictEverywhere;
 import io.slicewatch.simulator.invariants.SyncedOnTwoDisks;
@@ -28,6 +27,7 @@ import io.slicewatch.simulator.invariants.TrimmedBelowCheckpoints;
 import io.slicewatch.simulator.invariants.TrueTime;
 import io.slicewatch.simulator.load.Client;
 import io.slicewatch.simulator.load.Tenant;
+import io.slicewatch.simulator.load.TenantRules.Language;
 import io.slicewatch.simulator.oracle.BacktestJudge;
 import io.slicewatch.simulator.oracle.ClockLimits;
 import io.slicewatch.simulator.oracle.Oracle;
@@ -254,7 +254,9 @@ public final class Simulation {
 
     if (SeedFeatures.of(recipe.seed()).language() == Language.MIXED) {
       ListCheck lists = new ListCheck(cluster, operator);
-      for (Rule rule : RuleSet.compile(String.join("\n", cluster.map().inForce().ruleFiles().values())).rules()) {
+      for (Rule rule :
+          RuleSet.compile(String.join("\n", cluster.map().inForce().ruleFiles().values()))
+              .rules()) {
         await(Invariant.PROGRESS, () -> lists.check(rule.name(), untilNs));
       }
     }

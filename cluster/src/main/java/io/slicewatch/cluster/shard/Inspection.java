@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.shard;
 
-import org.jspecify.annotations.Nullable;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Evidence;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A copy's answer to {@link Query}. One copy of each range together give every instance once.
@@ -163,7 +163,7 @@ public record Inspection(
         engine.cutNs(rule),
         instance.evidence().stream().map(Inspection::describe).toList(),
         engine.gaps().gapsDoubting(rule, instance.binding()),
- instance.sinceNs());
+        instance.sinceNs());
   }
 
   /** An instance keeps its old deadline after an edit, and only then waits for the difference. */

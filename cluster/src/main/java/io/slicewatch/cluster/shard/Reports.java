@@ -222,7 +222,9 @@ final class Reports {
         wait == null ? "" : wait.type(),
         byState,
         byAge,
-        engine.rememberedKeys(rule.index()), stats == null ? 0 : stats.passed(), stats == null ? 0 : stats.failed());
+        engine.rememberedKeys(rule.index()),
+        stats == null ? 0 : stats.passed(),
+        stats == null ? 0 : stats.failed());
   }
 
   private static String label(Duration age) {

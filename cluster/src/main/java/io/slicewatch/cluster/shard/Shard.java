@@ -44,7 +44,11 @@ public final class Shard implements Actor {
 
   /** The parts of a copy that has its state. */
   private record Running(
-      Checker checker, Checkpoints checkpoints, StateSender stateSender, Reports reports, Searches searches) {}
+      Checker checker,
+      Checkpoints checkpoints,
+      StateSender stateSender,
+      Reports reports,
+      Searches searches) {}
 
   private final ShardSite site;
   private final TwinDigests digests;
@@ -77,7 +81,8 @@ public final class Shard implements Actor {
             checker,
             new Checkpoints(site, checker, this::shedOldSources, this::guarded),
             new StateSender(site, checker),
-            new Reports(site, checker, sample), new Searches(site.context));
+            new Reports(site, checker, sample),
+            new Searches(site.context));
     recoverIfTrimmed(running);
   }
 
@@ -106,7 +111,8 @@ public final class Shard implements Actor {
       case FetchState request ->
           site.context.send(from, new StateRefused(request.transfer(), recovery.hasNoCheckpoint()));
       case ShardStatus.Query _ -> site.context.send(from, Reports.waiting(site, recovery.phase()));
-      case Inspection.Query _, InstanceList.Query _, OldestInstances.Query _ -> site.context.send(from, Inspection.NOT_RUNNING);
+      case Inspection.Query _, InstanceList.Query _, OldestInstances.Query _ ->
+          site.context.send(from, Inspection.NOT_RUNNING);
       default -> recovery.receive(message);
     }
   }
@@ -141,7 +147,10 @@ public final class Shard implements Actor {
       case InstanceList.Query query ->
           answer(
               from,
-              () -> parts.isWhole() ? now.searches.answer(parts.whole(), query) : Inspection.NOT_RUNNING,
+              () ->
+                  parts.isWhole()
+                      ? now.searches.answer(parts.whole(), query)
+                      : Inspection.NOT_RUNNING,
               Inspection.NOT_RUNNING);
       case OldestInstances.Query _ ->
           answer(

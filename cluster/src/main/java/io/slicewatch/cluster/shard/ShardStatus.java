@@ -78,5 +78,7 @@ public record ShardStatus(
       String waitingType,
       Map<String, Long> instancesByState,
       Map<String, Long> instancesByAge,
-      long rememberedKeys, long passed, long failed) {}
+      long rememberedKeys,
+      long passed,
+      long failed) {}
 }

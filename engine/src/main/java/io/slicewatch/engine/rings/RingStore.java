@@ -1,6 +1,5 @@
 package io.slicewatch.engine.rings;
 
-import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.engine.Binding;
@@ -18,6 +17,7 @@ import io.slicewatch.engine.paths.RuleFamily;
 import io.slicewatch.rules.program.Program;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -287,7 +287,9 @@ public final class RingStore {
     return RingPages.ref(page, number);
   }
 
-  /** Call this whenever a page gets rows. They may have come from one that a scan has yet to read. */
+  /**
+   * Call this whenever a page gets rows. They may have come from one that a scan has yet to read.
+   */
   void gainedRows(RingPage page) {
     for (int scan = 0; scan < unreadByScan.size(); scan++) {
       unreadByScan.get(scan).set(page.id);

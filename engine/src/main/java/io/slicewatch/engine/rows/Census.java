@@ -58,7 +58,13 @@ final class Census {
           byAge[ageClass(openedNs, nowNs)] += instances;
         });
     return new RuleStats(
-        rule.index(), matches, ofRows == null ? 0 : ofRows.steps(), byState, byAge, rings.opened(rule.index()) + (ofRows == null ? 0 : ofRows.opened()), ofRows == null ? 0 : ofRows.failed());
+        rule.index(),
+        matches,
+        ofRows == null ? 0 : ofRows.steps(),
+        byState,
+        byAge,
+        rings.opened(rule.index()) + (ofRows == null ? 0 : ofRows.opened()),
+        ofRows == null ? 0 : ofRows.failed());
   }
 
   private static void sample(RowPage page, int rule, long[][] byAge, long[] cutsNs) {
@@ -79,7 +85,13 @@ final class Census {
     }
     byAge[ageClass(oldestNs, nowNs)] += count - LongStream.of(byAge).sum();
     return new RuleStats(
-        run.index, run.matches, run.earlierSteps + run.stepsInTurn, byState, byAge, run.opened, run.failed);
+        run.index,
+        run.matches,
+        run.earlierSteps + run.stepsInTurn,
+        byState,
+        byAge,
+        run.opened,
+        run.failed);
   }
 
   /** Returns the first positions of rows at even steps through the pages, in unsigned order. */

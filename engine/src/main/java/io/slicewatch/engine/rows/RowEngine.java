@@ -1,7 +1,5 @@
 package io.slicewatch.engine.rows;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.slicewatch.engine.AgeFilter;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
@@ -35,7 +33,9 @@ import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;

@@ -1,6 +1,5 @@
 package io.slicewatch.engine.rows;
 
-import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.engine.memory.Pages;
@@ -10,6 +9,7 @@ import io.slicewatch.engine.sieve.Sieve;
 import io.slicewatch.rules.program.Frame;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;

@@ -1,15 +1,16 @@
 package io.slicewatch.engine.sieve;
 
-import java.util.Objects;
 import io.slicewatch.engine.paths.RuleFamily;
 import io.slicewatch.engine.rings.RingStore;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The instances that a pass has opened, which are counted only when it ends, since steps may be
- * taken back. A <em>run</em> is some keys, by their heads, that each opened one for the same members.
+ * taken back. A <em>run</em> is some keys, by their heads, that each opened one for the same
+ * members.
  */
 final class OpenedLog {
   private static final int UNDONE = -1;

@@ -1,6 +1,5 @@
 package io.slicewatch.engine.races;
 
-import java.util.TreeMap;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.EngineDriver;
 import io.slicewatch.engine.EventBlock;
@@ -23,6 +22,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;

@@ -216,7 +216,8 @@ final class SieveIsInvisibleTest {
   @MethodSource("seeds")
   void asManyInstancesEnd(int seed) {
     Trial trial = new Trial(seed);
-    UnaryOperator<RacingShards> run = seed % 2 == 0 ? RacingShards::whole : RacingShards::interrupted;
+    UnaryOperator<RacingShards> run =
+        seed % 2 == 0 ? RacingShards::whole : RacingShards::interrupted;
 
     assertThat(run.apply(trial.shards(true)).ends).isEqualTo(run.apply(trial.shards(false)).ends);
   }

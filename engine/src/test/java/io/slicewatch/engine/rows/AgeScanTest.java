@@ -117,7 +117,8 @@ class AgeScanTest {
       driver.engine.forEachContaining(
           rule,
           Binding.EMPTY,
-          each -> all.add(new Seen(each.rule().index(), each.state(), each.sinceNs(), each.binding())));
+          each ->
+              all.add(new Seen(each.rule().index(), each.state(), each.sinceNs(), each.binding())));
     }
     return all;
   }

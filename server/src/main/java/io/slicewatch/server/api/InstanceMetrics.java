@@ -62,8 +62,8 @@ final class InstanceMetrics {
       ShardStatus shard = survey.shards().get(copy.id());
       for (RuleStatus rule : shard == null ? List.<RuleStatus>of() : shard.rules()) {
         rule.instancesByState()
-            .forEach((state, count) ->
-                byState.add((double) count, "rule", rule.rule(), "state", state));
+            .forEach(
+                (state, count) -> byState.add((double) count, "rule", rule.rule(), "state", state));
         ends.merge(
             new Counted(copy.id(), rule.rule(), rule.version()),
             new Ends(rule.passed(), rule.failed()),
@@ -72,10 +72,7 @@ final class InstanceMetrics {
     }
     Samples oldest = oldest(copies, byState);
     out.gauge("state_instances", "Live instances in this node's copies, by state.", byState);
-    out.gauge(
-        "state_oldest_seconds",
-        "How long the oldest of them has been in its state.",
-        oldest);
+    out.gauge("state_oldest_seconds", "How long the oldest of them has been in its state.", oldest);
     out.counter(
         "instances_ended",
         "Instances that have ended in this node's copies, by whether their last step failed.",
@@ -89,10 +86,9 @@ final class InstanceMetrics {
     // A copy that was too busy to answer, or is loading its state, has not gone.
     lastEnds
         .keySet()
-        .removeIf(
-            counted ->
-                survey.shards().containsKey(counted.copy)
-                    || survey.map().shards().stream().noneMatch(copy -> copy.id() == counted.copy));
+        .removeIf(counted ->
+            survey.shards().containsKey(counted.copy)
+                || survey.map().shards().stream().noneMatch(copy -> copy.id() == counted.copy));
     lastEnds.putAll(ends);
     Set<String> inForce = new HashSet<>();
     RulesInForce.of(survey.view()).ruleSet().rules().forEach(rule -> inForce.add(rule.name()));
@@ -131,11 +127,10 @@ final class InstanceMetrics {
       answer
           .agesNs()
           .forEach((rule, byState) ->
-              byState.forEach(
-                  (state, ageNs) -> {
-                    samples.raiseTo(ageNs / 1e9, "rule", rule, "state", state);
-                    counts.add(0, "rule", rule, "state", state);
-                  }));
+              byState.forEach((state, ageNs) -> {
+                samples.raiseTo(ageNs / 1e9, "rule", rule, "state", state);
+                counts.add(0, "rule", rule, "state", state);
+              }));
     }
     return samples;
   }

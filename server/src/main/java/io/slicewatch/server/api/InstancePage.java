@@ -65,7 +65,8 @@ final class InstancePage {
     List<RuleVersion> versions = RulesInForce.programOf(cluster.viewWithRules()).rulesNamed(rule);
     List<String> states =
         versions.stream()
-            .flatMap(version -> IntStream.range(0, version.stateCount()).mapToObj(version::stateName))
+            .flatMap(
+                version -> IntStream.range(0, version.stateCount()).mapToObj(version::stateName))
             .distinct()
             .toList();
     if (versions.stream().allMatch(version -> version.untilNs() != Long.MAX_VALUE)
@@ -95,7 +96,10 @@ final class InstancePage {
   }
 
   private Instances page(
-      List<InstanceRoutes.Found> found, @Nullable String asOf, boolean inDoubt, @Nullable String next) {
+      List<InstanceRoutes.Found> found,
+      @Nullable String asOf,
+      boolean inDoubt,
+      @Nullable String next) {
     return new Instances(
         query.rule(), found, next != null, asOf, inDoubt, List.of(), null, null, next);
   }

@@ -1,12 +1,5 @@
 package io.slicewatch.server.api;
 
-import static java.util.Objects.requireNonNull;
-
-import io.slicewatch.cluster.map.ClusterMap;
-import io.slicewatch.cluster.map.Member;
-import io.slicewatch.cluster.map.ShardCopy;
-import io.slicewatch.cluster.runtime.Address;
-import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.cluster.shard.Inspection;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.rules.program.RuleVersion;
@@ -14,18 +7,13 @@ import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.HttpFailure;
 import io.slicewatch.server.http.HttpRoute;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Looks up live instances by their keys, or has an {@link InstancePage} list them. */
@@ -58,7 +46,8 @@ final class InstanceRoutes {
   /**
    * The doubt is that of some binding with these keys, which may have no instance.
    *
-   * @param missingKeys the rule's other parameters. With any, not all doubt can be found. A list has null
+   * @param missingKeys the rule's other parameters. With any, not all doubt can be found. A list
+   *     has null
    * @param suspended why the rule is suspended, if it is. Nothing is then known of any key
    * @param next in a list that has more, the cursor of its next page
    */
@@ -71,7 +60,7 @@ final class InstanceRoutes {
       List<Gap> gaps,
       @Nullable List<String> missingKeys,
       @Nullable String suspended,
- @Nullable String next) {}
+      @Nullable String next) {}
 
   private static final int MAX_LIMIT = 1000;
 
@@ -144,7 +133,8 @@ final class InstanceRoutes {
             !gaps.isEmpty() || wasStoppedAt(rule, asOfNs),
             describe(gaps),
             parameters.stream().filter(name -> !binding.containsKey(name)).toList(),
-            null, null));
+            null,
+            null));
   }
 
   private static Instances whileSuspended(String rule, String why) {

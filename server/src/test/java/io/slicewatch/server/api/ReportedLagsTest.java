@@ -109,6 +109,7 @@ class ReportedLagsTest {
   }
 
   private static RuleStatus heldAt(long cutNs) {
-    return new RuleStatus("r", "v", cutNs, 0, 0, 0, false, false, 1, "hold", Map.of(), Map.of(), 0, 0, 0);
+    return new RuleStatus(
+        "r", "v", cutNs, 0, 0, 0, false, false, 1, "hold", Map.of(), Map.of(), 0, 0, 0);
   }
 }
