@@ -37,9 +37,4 @@ public record RuleStats(
   public long passed() {
     return opened - instances() - failed;
   }
-
-  /** The same figures, with more instances that were opened. */
-  public RuleStats withOpened(long more) {
-    return new RuleStats(rule, matches, steps, byState, byAge, opened + more, failed);
-  }
 }

@@ -21,7 +21,7 @@ public final class RingAgeScan implements AutoCloseable {
     this.store = store;
     this.filter = filter;
     this.unread = store.pages.inUse();
-    store.unreadByScan.add(unread);
+    store.pages.unreadByScan.add(unread);
   }
 
   /** Reads a page, if it is still there, and returns the cost. */
@@ -59,6 +59,6 @@ public final class RingAgeScan implements AutoCloseable {
   @Override
   @SuppressWarnings("ReferenceEquality") // Two scans may have the same pages left.
   public void close() {
-    store.unreadByScan.removeIf(pages -> pages == unread);
+    store.pages.unreadByScan.removeIf(pages -> pages == unread);
   }
 }

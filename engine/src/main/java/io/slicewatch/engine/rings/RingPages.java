@@ -1,5 +1,7 @@
 package io.slicewatch.engine.rings;
 
+import java.util.ArrayList;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.engine.ErrorGrade;
@@ -27,6 +29,9 @@ final class RingPages {
 
   /** The latest cut of any rule that is running. */
   long nowNs;
+
+  /** For each open {@link RingAgeScan}, the pages that it has yet to read. */
+  final List<BitSet> unreadByScan = new ArrayList<>();
 
   private final Slabs slabs;
   private final BitSet used = new BitSet();
@@ -94,6 +99,15 @@ final class RingPages {
     int block = slabs.allocateRun(bytes);
     page.start(block, slabs.address(block));
     return page;
+  }
+
+  /**
+   * Call this whenever a page gets rows. They may have come from one that a scan has yet to read.
+   */
+  void gainedRows(RingPage page) {
+    for (int scan = 0; scan < unreadByScan.size(); scan++) {
+      unreadByScan.get(scan).set(page.id);
+    }
   }
 
   /** Whether the pages' numbers are running out. */

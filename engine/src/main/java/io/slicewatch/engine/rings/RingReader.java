@@ -35,6 +35,7 @@ public final class RingReader {
   private final RowImage image = new RowImage();
   private long[] hashes = new long[16];
   private int[] offsets = {};
+  private long[] openedByRule = {};
 
   RingReader(RingStore store) {
     this.store = store;
@@ -203,9 +204,17 @@ public final class RingReader {
     }
   }
 
+  /** Counts instances of a rule that a step has made here, and not the engine. */
+  public void countOpened(int rule, long instances) {
+    if (rule >= openedByRule.length) {
+      openedByRule = Arrays.copyOf(openedByRule, 2 * rule + 1);
+    }
+    openedByRule[rule] += instances;
+  }
+
   /** Returns how many of a rule's instances the sieve has opened. */
   public long opened(int rule) {
-    return store.opened(rule);
+    return rule < openedByRule.length ? openedByRule[rule] : 0;
   }
 
   /** Returns how many events have reached a rule here, and not the engine. */

@@ -17,7 +17,6 @@ import io.slicewatch.engine.paths.RuleFamily;
 import io.slicewatch.rules.program.Program;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -53,9 +52,6 @@ public final class RingStore {
   final List<RowRing> rings = new ArrayList<>();
   Program program;
 
-  /** For each open {@link RingAgeScan}, the pages that it has yet to read. */
-  final List<BitSet> unreadByScan = new ArrayList<>();
-
   /** How many rows have been appended. */
   long appended;
 
@@ -75,7 +71,6 @@ public final class RingStore {
   private final long[] story = new long[6];
   private @Nullable RowRing[] ringsByShape = {};
   private long[] matchesByRule = {};
-  private long[] openedByRule = {};
   private int rowsLeft;
 
   /** The row that was found last and its slot in the index, or 0 once the index has changed. */
@@ -279,21 +274,12 @@ public final class RingStore {
     pages.write(page, row, words);
     Memory.write(row + ring.keyAt, key, at, length);
     page.admit(row, words, hashes);
-    gainedRows(page);
+    pages.gainedRows(page);
     if (ring.parentMasks.length > 0) {
       addParents(page, key, at);
     }
     appended++;
     return RingPages.ref(page, number);
-  }
-
-  /**
-   * Call this whenever a page gets rows. They may have come from one that a scan has yet to read.
-   */
-  void gainedRows(RingPage page) {
-    for (int scan = 0; scan < unreadByScan.size(); scan++) {
-      unreadByScan.get(scan).set(page.id);
-    }
   }
 
   private void addParents(RingPage page, byte[] key, int at) {
@@ -588,18 +574,6 @@ public final class RingStore {
   /** It is {@code Long.MAX_VALUE} once the rule has been removed or abandoned. */
   public long cutNs(int rule) {
     return cuts.of(rule);
-  }
-
-  /** Counts instances of a rule that a step has made here, and not the engine. */
-  public void countOpened(int rule, long instances) {
-    if (rule >= openedByRule.length) {
-      openedByRule = Arrays.copyOf(openedByRule, 2 * rule + 1);
-    }
-    openedByRule[rule] += instances;
-  }
-
-  long opened(int rule) {
-    return rule < openedByRule.length ? openedByRule[rule] : 0;
   }
 
   long matches(int rule) {

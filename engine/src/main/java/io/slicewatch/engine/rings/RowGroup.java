@@ -233,7 +233,7 @@ public final class RowGroup {
         store.pages.addGrades(page, grades(after.words[2 * stamp + 1], from, to));
       }
       page.admit(after, hashes, from, to);
-      store.gainedRows(page);
+      store.pages.gainedRows(page);
     }
     target.sums.add(after, hashes, 1);
     store.appended += count;

@@ -39,7 +39,7 @@ final class Census {
     for (int rule = 0; store.rings != null && rule < byRule.length; rule++) {
       RingReader rings = store.rings.reader();
       if (cutsNs[rule] < program.rule(rule).untilNs()
-          && (rings.matches(rule) > 0 || rings.hasInstances(rule))) {
+          && (rings.matches(rule) > 0 || rings.opened(rule) > 0 || rings.hasInstances(rule))) {
         byRule[rule] = withRings(byRule[rule], rings, program.rule(rule), cutsNs[rule]);
       }
     }

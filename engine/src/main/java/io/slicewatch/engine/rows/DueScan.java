@@ -1,5 +1,6 @@
 package io.slicewatch.engine.rows;
 
+import org.jspecify.annotations.Nullable;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.DueInstance;
 import io.slicewatch.engine.ErrorGrade;
@@ -23,7 +24,10 @@ final class DueScan implements DueInstance {
   }
 
   /** Visits a rule's instances with deadlines in (afterNs, untilNs], in no fixed order. */
-  void scan(RuleRun run, long afterNs, long untilNs, Consumer<DueInstance> visitor) {
+  void scan(@Nullable RuleRun run, long afterNs, long untilNs, Consumer<DueInstance> visitor) {
+    if (run == null) {
+      return;
+    }
     run.timers.forEachDue(
         untilNs,
         due -> {

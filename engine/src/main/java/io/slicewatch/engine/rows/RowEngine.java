@@ -33,9 +33,7 @@ import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
@@ -59,7 +57,6 @@ public final class RowEngine implements Engine {
   private final Tidier tidier = new Tidier(store);
   private final Interruptions interruptions = new Interruptions();
   private final List<RuleRun> started = new ArrayList<>();
-  private final Map<Integer, Long> restoredByRule = new HashMap<>();
   private final RowInspector inspector;
   private final DueScan dueScan = new DueScan(store);
   private final VerdictQueue verdicts;
@@ -128,16 +125,14 @@ public final class RowEngine implements Engine {
       store.blocks++;
       loop.apply(block, 0, rules);
       if (!interruptions.isEmpty()) {
-        interruptions.rules().stream().filter(rules::get).forEach(rule -> postpone(block, rule));
+        for (int rule : interruptions.rules().stream().filter(rules::get).toArray()) {
+          interruptions.postpone(rule, new RestOfBlock(run(rule), block, store, loop, interruptions));
+        }
       }
       lookups.apply(block, rules);
     } finally {
       Reference.reachabilityFence(this);
     }
-  }
-
-  private void postpone(EventBlock block, int rule) {
-    interruptions.postpone(rule, new RestOfBlock(run(rule), block, store, loop, interruptions));
   }
 
   @Override
@@ -395,7 +390,6 @@ public final class RowEngine implements Engine {
   }
 
   void restored() {
-    stats().forEach(each -> restoredByRule.put(each.rule(), each.instances()));
     watchedRules.reset(runs.length);
   }
 
@@ -445,14 +439,11 @@ public final class RowEngine implements Engine {
 
   @Override
   public List<RuleStats> stats() {
-    return Census.stats(started, store, program, cutsNs).stream()
-        .map(each -> each.withOpened(restoredByRule.getOrDefault(each.rule(), 0L)))
-        .toList();
+    return Census.stats(started, store, program, cutsNs);
   }
 
   @Override
   public AgeScan scanByAge(AgeFilter filter) {
-    requireOpen();
     return new AgeScan(this, store, filter);
   }
 
@@ -499,10 +490,7 @@ public final class RowEngine implements Engine {
   @Override
   public void scanDue(int rule, long afterNs, long untilNs, Consumer<DueInstance> visitor) {
     requireOpen();
-    RuleRun run = runs[rule];
-    if (run != null) {
-      dueScan.scan(run, afterNs, untilNs, visitor);
-    }
+    dueScan.scan(runs[rule], afterNs, untilNs, visitor);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.slicewatch.engine.rows;
 
+import io.slicewatch.engine.RuleStats;
+import java.util.Objects;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.PositionRange;
@@ -119,6 +121,7 @@ final class SnapshotReader implements Restore {
     long next = wanted.first();
     for (PositionRange range : ranges) {
       if (range.contains(next) && range.contains(wanted.last())) {
+        engine.stats().forEach(this::countAsOpened);
         engine.restored();
         return;
       }
@@ -193,5 +196,15 @@ final class SnapshotReader implements Restore {
     }
     pending = 0;
     spiller.relieveInRestore();
+  }
+
+  /** So that ends, which are counted by difference, start at 0. */
+  private void countAsOpened(RuleStats restored) {
+    RuleRun run = engine.runIfStarted(restored.rule());
+    if (run != null) {
+      run.opened += restored.instances();
+    } else {
+      Objects.requireNonNull(engine.rings()).reader().countOpened(restored.rule(), restored.instances());
+    }
   }
 }

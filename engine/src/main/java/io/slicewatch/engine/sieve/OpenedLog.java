@@ -85,7 +85,7 @@ final class OpenedLog {
       }
       RuleFamily family = Objects.requireNonNull(families[run]);
       for (long rest = members[run]; rest != 0; rest &= rest - 1) {
-        rings.countOpened(family.rule(Long.numberOfTrailingZeros(rest)).index(), count);
+        rings.reader().countOpened(family.rule(Long.numberOfTrailingZeros(rest)).index(), count);
       }
     }
     undone = 0;
