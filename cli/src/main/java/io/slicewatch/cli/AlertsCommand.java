@@ -26,7 +26,8 @@ import picocli.CommandLine.Option;
     description = {
       "Print every stored verdict once.",
       "The list is complete, or the exit status is not 0."
-    })
+    },
+    subcommands = AcknowledgeCommand.class)
 final class AlertsCommand implements Callable<Integer> {
   /** Java copies what it writes, and a copy of this size stays in the cache. */
   private static final int WRITE_BYTES = 64 << 10;
@@ -78,6 +79,16 @@ final class AlertsCommand implements Callable<Integer> {
       description = "Print only verdicts of this time or earlier.")
   @Nullable Instant until;
 
+  @Option(
+      names = "--open",
+      description = "Print only the violations that are not resolved, acknowledged or withdrawn.")
+  boolean open;
+
+  // Shows how violations end. It is off because a script that was written for an earlier release
+  // knows no such lines. See journal/alerts-that-end.md.
+  @Option(names = "--endings", description = "Also print resolutions and acknowledgements.")
+  boolean endings;
+
   private final OutputStream out =
       new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), WRITE_BYTES);
 
@@ -91,12 +102,19 @@ final class AlertsCommand implements Callable<Integer> {
     if (!from.matches("end|[0-9]{1,18}")) {
       throw CommandFailure.badInput("--from takes a cursor, which is a whole number, or 'end'");
     }
+    if (open && (follow || endings)) {
+      throw CommandFailure.badInput(
+          "--open lists what is open now. To hear of violations as they come and end, give --follow --endings instead");
+    }
     long cursor = from.equals("end") ? ClusterClient.END : Long.parseLong(from);
     Map<String, String> filter = new TreeMap<>();
     Optional.ofNullable(rule).ifPresent(name -> filter.put("rule", name));
     Optional.ofNullable(team).ifPresent(name -> filter.put("team", name));
     Optional.ofNullable(since).ifPresent(time -> filter.put("since", time.toString()));
     Optional.ofNullable(until).ifPresent(time -> filter.put("until", time.toString()));
+    if (open || endings) {
+      filter.put(open ? "open" : "endings", "true");
+    }
     VerdictFeed feed = new VerdictFeed(cluster.client(), cursor, filter, !follow || showCursor);
     if (follow) {
       Thread.startVirtualThread(this::noteUnknownRule);

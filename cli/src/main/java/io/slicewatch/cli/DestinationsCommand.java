@@ -39,7 +39,7 @@ final class DestinationsCommand {
       table.add(
           row.path("name").asString(),
           row.path("kind").asString(),
-          row.path("topic").asString() + (row.path("violations_only").asBoolean() ? " only" : ""),
+          row.path("topic").asString() + (row.path("violations_only").asBoolean() ? " only" : "") + (row.has("endings") ? ", endings" : ""),
           joined(row.path("hosts")),
           joined(row.path("owners")),
           joined(row.path("severities")),
@@ -97,6 +97,13 @@ final class DestinationsCommand {
         description = "Do not tell it of suspects and mass loss beside the violations.")
     boolean violationsOnly;
 
+    // Lets a receiver close what it opened. It is off because a receiver that was written for an
+    // earlier release knows no such topic. Use it if yours does. See journal/alerts-that-end.md.
+    @Option(
+        names = "--endings",
+        description = "Also tell it when a violation is resolved or acknowledged.")
+    boolean endings;
+
     @Option(
         names = "--owner",
         paramLabel = "OWNER",
@@ -135,6 +142,9 @@ final class DestinationsCommand {
           new HashMap<>(
               Map.of("name", name, "topic", topic, "owners", owners, "severities", severities));
       body.put("violations_only", violationsOnly);
+      if (endings) {
+        body.put("endings", true);
+      }
       if (authorizationFile != null) {
         body.put("authorization", read(authorizationFile));
       }

@@ -1,5 +1,6 @@
 package io.slicewatch.cli;
 
+import java.util.Locale;
 import static io.slicewatch.cli.Terminal.pairs;
 import static io.slicewatch.cli.Terminal.styled;
 import static io.slicewatch.cli.Terminal.text;
@@ -19,15 +20,21 @@ final class VerdictText {
   /** Takes a verdict's JSON, and gives several lines, the last of them blank. */
   static String render(String json) {
     JsonNode verdict = JsonMapper.shared().readTree(json);
-    boolean violation = verdict.path("verdict").asString().equals("violation");
+    String kind = text(verdict.path("verdict"));
     StringBuilder out = new StringBuilder();
-    out.append(violation ? styled("bold,red", "VIOLATION") : styled("bold,yellow", "INCONCLUSIVE"));
+    String colour =
+        switch (kind) {
+          case "violation" -> "red";
+          case "inconclusive" -> "yellow";
+          default -> "green";
+        };
+    out.append(styled("bold," + colour, kind.toUpperCase(Locale.ROOT)));
     out.append(' ').append(styled("bold", text(verdict.path("rule"))));
     if (!verdict.path("binding").isEmpty()) {
       out.append(' ').append(pairs(verdict.path("binding")));
     }
     out.append(remarks(verdict)).append('\n');
-    for (String member : List.of("message", "reason")) {
+    for (String member : List.of("message", "reason", "note")) {
       if (!verdict.path(member).asString("").isEmpty()) {
         out.append(INDENT).append(text(verdict.path(member))).append('\n');
       }
@@ -50,6 +57,11 @@ final class VerdictText {
     }
     if (verdict.has("withdraws")) {
       out.append(" (withdraws ").append(text(verdict.path("withdraws"))).append(')');
+    }
+    if (verdict.has("acknowledges")) {
+      out.append(" (of ").append(text(verdict.path("acknowledges")));
+      out.append(verdict.has("by") ? ", by " + text(verdict.path("by")) : "");
+      out.append(", at ").append(text(verdict.path("acknowledged_at"))).append(')');
     }
     if (verdict.has("lost_events")) {
       out.append(" (mass loss of ").append(text(verdict.path("lost_events"))).append(" events)");

@@ -14,7 +14,7 @@ import java.util.stream.LongStream;
  * @param byAge an estimate of the instances whose age is under each of {@link #AGES}, and not under
  *     the one before; and last, of the older ones
  * @param opened the instances that this engine has made, or was restored with
- * @param failed those of them that a line which fails has ended
+ * @param failed those of them that a line has ended which fails, resolves, or gives up waiting to
  */
 public record RuleStats(
     int rule, long matches, long steps, long[] byState, long[] byAge, long opened, long failed) {

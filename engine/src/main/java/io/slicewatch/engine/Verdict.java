@@ -1,5 +1,6 @@
 package io.slicewatch.engine;
 
+import java.util.Locale;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param suspect whether the slice would have failed with {@code message}, but for a gap or a race
  * @param withdraws the violation that this verdict takes back, if any
  * @param lostEvents the size of the mass loss that this verdict stands for, or 0
+ * @param acknowledgement null unless that is its kind
  */
 public record Verdict(
     VerdictId id,
@@ -31,7 +33,28 @@ public record Verdict(
     List<Gap> gaps,
     boolean suspect,
     @Nullable VerdictId withdraws,
-    long lostEvents) {
+    long lostEvents,
+    @Nullable Acknowledgement acknowledgement) {
+
+  /** Makes one that is no acknowledgement. */
+  public Verdict(
+      VerdictId id,
+      Kind kind,
+      Rule rule,
+      Map<String, String> binding,
+      long timeNs,
+      long decidedNs,
+      String message,
+      List<Evidence> evidence,
+      String reason,
+      List<Gap> gaps,
+      boolean suspect,
+      @Nullable VerdictId withdraws,
+      long lostEvents) {
+    this(
+        id, kind, rule, binding, timeNs, decidedNs, message, evidence, reason, gaps, suspect,
+        withdraws, lostEvents, null);
+  }
 
   /** Makes a verdict that is no suspect, withdrawal or report of mass loss. */
   public Verdict(
@@ -50,11 +73,27 @@ public record Verdict(
         0);
   }
 
-  /** Whether the rule is known to be broken. */
+  /**
+   * Whether the rule is known to be broken. The last two are <em>endings</em>. They judge nothing,
+   * and reach only the readers that ask for them.
+   */
   public enum Kind {
     VIOLATION,
-    INCONCLUSIVE
+    INCONCLUSIVE,
+    /** A line has said {@code resolve}. That ends its rule's earlier violations of that binding. */
+    RESOLUTION,
+    /** It has its violation's time. */
+    ACKNOWLEDGEMENT;
+
+    private final String word = name().toLowerCase(Locale.ROOT);
+
+    public String word() {
+      return word;
+    }
   }
+
+  /** A person's word that a violation needs no more attention. {@code by} may be empty. */
+  public record Acknowledgement(VerdictId violation, long atNs, String by, String note) {}
 
   /**
    * The version of the rule that judged. Texts that the rule does not give are empty.
@@ -87,6 +126,26 @@ public record Verdict(
   public record Gap(String id, String source, long fromNs, long untilNs, String cause) {
     /** The end of a gap that has none yet. */
     public static final long OPEN = Long.MAX_VALUE;
+  }
+
+  public boolean isEnding() {
+    return kind == Kind.RESOLUTION || kind == Kind.ACKNOWLEDGEMENT;
+  }
+
+  /** Whether this is an ending of a violation. */
+  public boolean ends(Verdict violation) {
+    return acknowledgement != null
+        ? acknowledgement.violation.equals(violation.id)
+        : kind == Kind.RESOLUTION
+            && violation.timeNs < timeNs
+            && rule.name.equals(violation.rule.name)
+            && binding.equals(violation.binding);
+  }
+
+  public Verdict withoutEvidence() {
+    return new Verdict(
+        id, kind, rule, binding, timeNs, decidedNs, message, List.of(), reason, gaps, suspect,
+        withdraws, lostEvents, acknowledgement);
   }
 
   public boolean isViolation() {

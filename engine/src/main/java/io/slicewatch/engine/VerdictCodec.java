@@ -18,6 +18,10 @@ public final class VerdictCodec {
   private static final int OLD_TEXT = 4;
   private static final int WITHDRAWS = 8;
   private static final int MASS_LOSS = 16;
+
+  // These occur only in batches of endings, which no release before 0.4.0 reads.
+  private static final int RESOLUTION = 32;
+  private static final int ACKNOWLEDGEMENT = 64;
   private static final int EVENT = 0;
   private static final int DEADLINE = 1;
   private static final int HAS_VARIABLES = 2;
@@ -34,7 +38,7 @@ public final class VerdictCodec {
     Verdict.Rule rule = verdict.rule();
     VerdictId withdraws = verdict.withdraws();
     out.writeByte(
-        (verdict.isViolation() ? 0 : INCONCLUSIVE)
+        flagOf(verdict.kind())
             | (verdict.suspect() ? SUSPECT : 0)
             | (rule.oldText() ? OLD_TEXT : 0)
             | (withdraws != null ? WITHDRAWS : 0)
@@ -65,7 +69,37 @@ public final class VerdictCodec {
     if (verdict.lostEvents() > 0) {
       out.writeVarint(verdict.lostEvents());
     }
+    if (verdict.acknowledgement() instanceof Verdict.Acknowledgement given) {
+      out.writeLong(given.violation().high());
+      out.writeLong(given.violation().low());
+      out.writeLong(given.atNs());
+      out.writeString(given.by());
+      out.writeString(given.note());
+    }
     return out.toArray();
+  }
+
+  private static int flagOf(Verdict.Kind kind) {
+    return switch (kind) {
+      case VIOLATION -> 0;
+      case INCONCLUSIVE -> INCONCLUSIVE;
+      case RESOLUTION -> RESOLUTION;
+      case ACKNOWLEDGEMENT -> ACKNOWLEDGEMENT;
+    };
+  }
+
+  private static Verdict.Kind kindIn(int flags) {
+    return switch (flags & (INCONCLUSIVE | RESOLUTION | ACKNOWLEDGEMENT)) {
+      case 0 -> Verdict.Kind.VIOLATION;
+      case RESOLUTION -> Verdict.Kind.RESOLUTION;
+      case ACKNOWLEDGEMENT -> Verdict.Kind.ACKNOWLEDGEMENT;
+      default -> Verdict.Kind.INCONCLUSIVE;
+    };
+  }
+
+  private static Verdict.Acknowledgement readAcknowledgement(ByteReader in) {
+    VerdictId violation = new VerdictId(in.readLong(), in.readLong());
+    return new Verdict.Acknowledgement(violation, in.readLong(), in.readString(), in.readString());
   }
 
   /**
@@ -82,8 +116,7 @@ public final class VerdictCodec {
     long decidedNs = in.readLong();
     long timeNs = decidedNs - in.readSigned();
     int flags = in.readByte();
-    Verdict.Kind kind =
-        (flags & INCONCLUSIVE) == 0 ? Verdict.Kind.VIOLATION : Verdict.Kind.INCONCLUSIVE;
+    Verdict.Kind kind = kindIn(flags);
     Verdict.Rule rule =
         new Verdict.Rule(
             in.readString(),
@@ -122,7 +155,8 @@ public final class VerdictCodec {
         gaps,
         (flags & SUSPECT) != 0,
         withdraws,
-        lostEvents);
+        lostEvents,
+        kind == Verdict.Kind.ACKNOWLEDGEMENT ? readAcknowledgement(in) : null);
   }
 
   private static void writeEvidence(ByteWriter out, Evidence entry, long verdictNs) {

@@ -50,7 +50,7 @@ public final class VerdictJson {
   static void write(JsonGenerator json, Verdict verdict, Blanks blanks) {
     json.writeStartObject();
     json.writeStringProperty("id", verdict.id().toString());
-    json.writeStringProperty("verdict", verdict.isViolation() ? "violation" : "inconclusive");
+    json.writeStringProperty("verdict", verdict.kind().word());
     Verdict.Rule rule = verdict.rule();
     json.writeStringProperty("rule", rule.name());
     writeMap(json, "binding", verdict.binding(), blanks);
@@ -64,6 +64,12 @@ public final class VerdictJson {
     }
     if (verdict.lostEvents() > 0) {
       json.writeNumberProperty("lost_events", verdict.lostEvents());
+    }
+    if (verdict.acknowledgement() instanceof Verdict.Acknowledgement given) {
+      json.writeStringProperty("acknowledges", given.violation().toString());
+      json.writeStringProperty("acknowledged_at", time(given.atNs()));
+      writeIfAny(json, "by", given.by());
+      writeIfAny(json, "note", given.note());
     }
     writeIfAny(json, "reason", verdict.reason());
     writeGaps(json, verdict.gaps());

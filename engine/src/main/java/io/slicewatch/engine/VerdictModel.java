@@ -47,6 +47,7 @@ public final class VerdictModel {
         || verdict.suspect() != model.suspect()
         || !Objects.equals(verdict.withdraws(), model.withdraws())
         || verdict.lostEvents() != model.lostEvents()
+        || verdict.acknowledgement() != null
         || !writeValues(verdict.binding(), model.binding(), out)) {
       return false;
     }

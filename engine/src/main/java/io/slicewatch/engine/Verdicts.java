@@ -41,6 +41,7 @@ public final class Verdicts {
 
   private static final int SUSPECT_OF = 1;
   private static final int WITHDRAWAL_OF = 2;
+  private static final int RESOLUTION_AT = 3;
 
   private Verdicts() {}
 
@@ -94,6 +95,38 @@ public final class Verdicts {
   /** Returns the ID that a violation's withdrawal has, or would have. */
   public static VerdictId withdrawalId(VerdictId violation) {
     return derivedId(violation, WITHDRAWAL_OF);
+  }
+
+  /** Returns the ID of a resolution, given that of its step. */
+  public static VerdictId resolutionId(VerdictId step) {
+    return derivedId(step, RESOLUTION_AT);
+  }
+
+  /** Makes an acknowledgement. A retry gets the same ID, and another note gets another. */
+  public static Verdict acknowledgement(Verdict violation, long atNs, String by, String note) {
+    VerdictId id =
+        finish(
+            Hashing.murmur3_128()
+                .hashStream()
+                .putLong(violation.id().high())
+                .putLong(violation.id().low())
+                .putString(by)
+                .putString(note));
+    return new Verdict(
+        id,
+        Verdict.Kind.ACKNOWLEDGEMENT,
+        violation.rule(),
+        violation.binding(),
+        violation.timeNs(),
+        violation.decidedNs(),
+        violation.message(),
+        List.of(),
+        "",
+        List.of(),
+        false,
+        null,
+        0,
+        new Verdict.Acknowledgement(violation.id(), atNs, by, note));
   }
 
   /** Returns the ID of a verdict that an event causes. */

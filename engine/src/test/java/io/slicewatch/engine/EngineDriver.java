@@ -1,5 +1,6 @@
 package io.slicewatch.engine;
 
+import java.util.function.Consumer;
 import io.slicewatch.engine.memory.HeapColdStore;
 import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.engine.rings.TierShuffler;
@@ -63,6 +64,21 @@ public final class EngineDriver implements AutoCloseable {
     this.block = new EventBlock(blockEvents);
     this.engine =
         new RowEngine(program, range, sources, sink == null ? new ListSink() : sink, familySize);
+  }
+
+  /** A sink that takes resolutions too. */
+  public static VerdictSink sinkOf(Consumer<Verdict> verdicts, Consumer<Verdict> resolutions) {
+    return new VerdictSink() {
+      @Override
+      public void accept(Verdict verdict) {
+        verdicts.accept(verdict);
+      }
+
+      @Override
+      public void resolved(Verdict resolution) {
+        resolutions.accept(resolution);
+      }
+    };
   }
 
   private final class ListSink implements VerdictSink {

@@ -1,5 +1,6 @@
 package io.slicewatch.reference;
 
+import java.util.regex.Pattern;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.syntax.RuleException;
@@ -166,6 +167,13 @@ public final class RandomRules {
       text.append(rule("r" + i));
     }
     return text.toString();
+  }
+
+  /** Has about a third of a file's lines that do not fail say {@code resolve}. It draws nothing. */
+  public static String resolving(String file) {
+    return Pattern.compile("(?m)^( +(?:on|after) (?!.* fail ).*?)( -> \\w+)?$")
+        .matcher(file)
+        .replaceAll(line -> line.group(1).length() % 3 == 0 && !line.group().contains("}") ? "$1 resolve$2" : "$0");
   }
 
   /** The event declarations, with which any of this generator's rules compile. */

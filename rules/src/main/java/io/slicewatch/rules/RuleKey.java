@@ -131,6 +131,9 @@ public final class RuleKey {
     hash.putString("line").putInt(line.target());
     line.triggers().forEach(trigger -> add(rule, trigger));
     hash.putBoolean(line.guard() != null).putBoolean(line.failure() != null);
+    if (line.resolves()) {
+      hash.putString("resolve");
+    }
     for (Transition.Assignment assignment : line.assignments()) {
       hash.putString("set").putInt(assignment.variable().index());
     }

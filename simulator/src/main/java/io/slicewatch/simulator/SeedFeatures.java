@@ -52,6 +52,11 @@ record SeedFeatures(
         random.nextInt(4) == 0);
   }
 
+  /** Whether some lines of its rules say {@code resolve}, which needs the highest level. */
+  boolean resolves() {
+    return language == Language.MIXED && !isUpgraded && hasZones;
+  }
+
   /** Those of some faults that this seed may draw. */
   Set<Fault> among(Set<Fault> faults) {
     return faults.stream()

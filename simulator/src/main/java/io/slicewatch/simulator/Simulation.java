@@ -113,6 +113,9 @@ public final class Simulation {
         Stream.of(Tenant.Fate.values())
             .map(fate -> new Tenant(fate, world.newRandom(), !overloads, features.language()))
             .toList();
+    if (features.resolves()) {
+      tenants.forEach(tenant -> tenant.rules().addResolvingLines());
+    }
     Shape shape =
         Shape.random(random, recipe.nodes()).crowdedIf(recipe.isCrowded() || features.isCrowded());
     int zones = features.hasZones() && shape.machines() == shape.nodes() ? 3 : 0;
@@ -240,6 +243,7 @@ public final class Simulation {
     history.accept("all is judged up to " + untilNs);
     List<Verdict> verdicts = subscriber.verdicts();
     sameVerdicts.checkStoredOnce(verdicts);
+    sameVerdicts.checkEndings(subscriber.endings(), untilNs);
     TrueTime.check(cluster, verdicts);
     for (Tenant tenant : tenants) {
       tally = tally.plus(Oracle.judge(tenant, cluster, limits, verdicts, untilNs));

@@ -26,6 +26,10 @@ public final class Release {
   /** The level that release 0.4.0 added. Its changelog lists what waits for it. */
   public static final int THIRD_LEVEL = 3;
 
+  /** Ends the refusal of something that waits for it. */
+  public static final String NEEDS_THIRD_LEVEL =
+      "needs level 3. Once every node runs this release, run 'slicewatch upgrade finalize'";
+
   private static final int LOWEST_LEVEL = FIRST_LEVEL;
   private static final int HIGHEST_LEVEL = THIRD_LEVEL;
 

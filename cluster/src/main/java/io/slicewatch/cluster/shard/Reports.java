@@ -148,7 +148,7 @@ final class Reports {
         parts.bytes(),
         inbox.memoryBytes(),
         inbox.spilledBytes(),
-        site.publisher.unpublished().stream().mapToLong(Reports::countVerdicts).sum(),
+        site.publisher.unpublished().stream().mapToLong(VerdictBatch::count).sum(),
         checkpoints.ageNs(),
         checkpoints.sizeBytes(),
         digests.compared(),
@@ -168,14 +168,6 @@ final class Reports {
             "not checking rule %s, which met an error in Slicewatch: remove or change the rule"
                 .formatted(rule.name()))
         .orElse(checker.parts().isWhole() ? "running" : "merging");
-  }
-
-  private static long countVerdicts(byte[] batch) {
-    long count = 0;
-    for (VerdictBatch verdicts = new VerdictBatch(batch); verdicts.next(); ) {
-      count++;
-    }
-    return count;
   }
 
   private List<RuleStatus> rules(Engine engine, Frontiers frontiers) {

@@ -152,6 +152,12 @@ final class ShardSite implements VerdictSink {
     accept(verdict, twinMayDoubt && verdict.isViolation() ? gapSuspectOf(verdict) : null);
   }
 
+  @Override
+  public void resolved(Verdict resolution) {
+    storms.raised(resolution.rule().name());
+    publisher.publish(resolution);
+  }
+
   /** Returns the ID that a violation's step has while gaps leave it in doubt. */
   @Nullable VerdictId gapSuspectOf(Verdict violation) {
     for (RuleVersion rule : program.rulesNamed(violation.rule().name()).reversed()) {

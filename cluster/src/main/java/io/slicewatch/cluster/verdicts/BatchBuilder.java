@@ -7,7 +7,7 @@ import io.slicewatch.engine.VerdictModel;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Collects one rule's verdicts into a {@link VerdictBatch}. */
+/** Collects one rule's verdicts, or else its endings, into a {@link VerdictBatch}. */
 public final class BatchBuilder {
   /** A larger verdict is no model. This bounds how much a page grows when it is read. */
   private static final int MAX_MODEL_BYTES = 1024;
@@ -27,7 +27,7 @@ public final class BatchBuilder {
   /** Adds a verdict, which may claim another ID besides its own. */
   void add(Verdict verdict, @Nullable VerdictId claimed) {
     if (isEmpty()) {
-      batch.writeByte(VerdictBatch.FORMAT);
+      batch.writeByte(verdict.isEnding() ? VerdictBatch.FORMAT_OF_ENDINGS : VerdictBatch.FORMAT);
     }
     VerdictId id = verdict.id();
     long timeNs = verdict.timeNs();

@@ -111,7 +111,7 @@ final class IdIndex {
   /** Adds a batch's verdicts. Of two that are alike, the one that was added later is the repeat. */
   Lookup add(byte[] batch) {
     Lookup lookup = new Lookup();
-    for (VerdictBatch verdict = new VerdictBatch(batch); verdict.next(); ) {
+    for (VerdictBatch verdict = VerdictBatch.withEndings(batch); verdict.next(); ) {
       add(lookup, lookup.verdicts++, IdKey.of(verdict));
       VerdictId claimed = verdict.claimed();
       if (claimed != null) {

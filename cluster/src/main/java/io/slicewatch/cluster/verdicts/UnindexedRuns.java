@@ -61,7 +61,7 @@ final class UnindexedRuns {
 
   private static long[] sortedTimes(byte[] batch) {
     LongStream.Builder times = LongStream.builder();
-    for (VerdictBatch verdict = new VerdictBatch(batch); verdict.next(); ) {
+    for (VerdictBatch verdict = VerdictBatch.withEndings(batch); verdict.next(); ) {
       times.add(verdict.timeNs());
     }
     return times.build().sorted().toArray();

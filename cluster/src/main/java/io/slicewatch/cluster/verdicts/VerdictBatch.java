@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.verdicts;
 
+import java.util.function.Predicate;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.Verdict;
@@ -22,9 +23,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A record with no body is a <em>claim</em> of the verdict after it. It takes an ID, so that the
  * log treats a verdict with that ID as a repeat. Every reader of this format passes over it.
+ *
+ * <p>{@linkplain Verdict#isEnding Endings} have batches of their own, which differ only in their
+ * format byte. Such a batch seems empty, unless it is read {@link #withEndings}.
  */
 public final class VerdictBatch {
   static final byte FORMAT = 3;
+  static final byte FORMAT_OF_ENDINGS = 5;
   static final int PLACES = 8;
   static final int HEADER_BYTES = 28;
 
@@ -49,22 +54,35 @@ public final class VerdictBatch {
   private final int[] modelStarts = new int[PLACES];
   private final @Nullable VerdictModel[] models = new VerdictModel[PLACES];
   private int start;
-  private int end = 1;
+  private int end;
   private int word;
 
   /** Where the present verdict's claim starts, or 0. */
   private int claim;
 
   public VerdictBatch(byte[] bytes) {
+    this(bytes, false);
+  }
+
+  public static VerdictBatch withEndings(byte[] bytes) {
+    return new VerdictBatch(bytes, true);
+  }
+
+  private VerdictBatch(byte[] bytes, boolean showsEndings) {
     if (!isBatch(bytes)) {
       throw new IllegalArgumentException("unknown format of a verdict batch: " + bytes[0]);
     }
     this.bytes = bytes;
+    this.end = showsEndings || !hasEndings(bytes) ? 1 : bytes.length;
+  }
+
+  public static boolean hasEndings(byte[] batch) {
+    return batch[0] == FORMAT_OF_ENDINGS;
   }
 
   /** Tells a batch from the other entries of the verdict log. */
   static boolean isBatch(byte[] entry) {
-    return entry[0] == FORMAT || entry[0] == FORMAT_WITHOUT_MODELS;
+    return entry[0] == FORMAT || hasEndings(entry) || entry[0] == FORMAT_WITHOUT_MODELS;
   }
 
   /** Such a batch is no part of a storm. It passes those that wait, and has room apart. */
@@ -75,7 +93,7 @@ public final class VerdictBatch {
   /** The number of verdicts in a batch. */
   public static int count(byte[] batch) {
     int count = 0;
-    for (VerdictBatch verdict = new VerdictBatch(batch); verdict.next(); ) {
+    for (VerdictBatch verdict = withEndings(batch); verdict.next(); ) {
       count++;
     }
     return count;
@@ -84,7 +102,7 @@ public final class VerdictBatch {
   /** About the size that a batch would have if each of its verdicts were stored whole. */
   public static long wholeBytes(byte[] batch) {
     long bytes = batch.length;
-    for (VerdictBatch verdict = new VerdictBatch(batch); verdict.next(); ) {
+    for (VerdictBatch verdict = withEndings(batch); verdict.next(); ) {
       if (!verdict.isWhole()) {
         bytes += lengthIn(verdict.wordAt(verdict.modelStarts[verdict.place()]));
       }
@@ -94,13 +112,13 @@ public final class VerdictBatch {
 
   /** The name of the rule that a batch's verdicts are of. */
   public static String ruleOf(byte[] batch) {
-    VerdictBatch first = new VerdictBatch(batch);
+    VerdictBatch first = withEndings(batch);
     return first.next() ? first.model().rule().name() : "";
   }
 
   /** Writes a line of JSON for each verdict of a batch. */
   public static void writeJson(byte[] batch, ByteWriter out) {
-    for (VerdictBatch verdict = new VerdictBatch(batch); verdict.next(); ) {
+    for (VerdictBatch verdict = withEndings(batch); verdict.next(); ) {
       verdict.writeJson(out);
     }
   }
@@ -154,22 +172,22 @@ public final class VerdictBatch {
     return decodedModel().verdict();
   }
 
-  /** Returns a batch with only the verdicts from one time up to and including another. */
-  public static byte[] between(byte[] batch, long sinceNs, long untilNs) {
-    BitSet outside = new BitSet();
-    VerdictBatch verdict = new VerdictBatch(batch);
+  /** Returns a batch with only the verdicts that pass a test. */
+  public static byte[] keeping(byte[] batch, Predicate<VerdictBatch> test) {
+    BitSet others = new BitSet();
+    VerdictBatch verdict = withEndings(batch);
     for (int i = 0; verdict.next(); i++) {
-      outside.set(i, verdict.timeNs() < sinceNs || verdict.timeNs() > untilNs);
+      others.set(i, !test.test(verdict));
     }
-    return outside.isEmpty() ? batch : without(batch, outside);
+    return others.isEmpty() ? batch : without(batch, others);
   }
 
   /** Returns a batch less some of its verdicts, which are given by their numbers. */
   static byte[] without(byte[] batch, BitSet repeats) {
     ByteWriter kept = new ByteWriter(batch.length);
-    kept.writeByte(FORMAT);
+    kept.writeByte(hasEndings(batch) ? FORMAT_OF_ENDINGS : FORMAT);
     int[] copiedModels = new int[PLACES];
-    VerdictBatch verdict = new VerdictBatch(batch);
+    VerdictBatch verdict = withEndings(batch);
     for (int i = 0; verdict.next(); i++) {
       if (!repeats.get(i)) {
         int model = verdict.modelStarts[verdict.place()];

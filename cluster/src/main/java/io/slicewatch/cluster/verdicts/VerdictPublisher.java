@@ -28,8 +28,11 @@ public final class VerdictPublisher {
   /** With this many unconfirmed the log is down, and only full batches are handed over. */
   private static final int MANY_BATCHES = 1024;
 
+  /** What the verdicts of one batch share. */
+  private record Group(String rule, boolean areEndings) {}
+
   private final Context context;
-  private final LinkedHashMap<String, BatchBuilder> openByRule = new LinkedHashMap<>();
+  private final LinkedHashMap<Group, BatchBuilder> openByRule = new LinkedHashMap<>();
   private final Map<Long, byte[]> unconfirmed = new LinkedHashMap<>();
   private long nextNumber;
   private long unconfirmedBytes;
@@ -52,13 +55,14 @@ public final class VerdictPublisher {
 
   /** Does the same, and has the log take a later verdict with another ID for a repeat of it. */
   public void publish(Verdict verdict, @Nullable VerdictId claimed) {
-    BatchBuilder open = openByRule.computeIfAbsent(verdict.rule().name(), _ -> new BatchBuilder());
+    Group group = new Group(verdict.rule().name(), verdict.isEnding());
+    BatchBuilder open = openByRule.computeIfAbsent(group, _ -> new BatchBuilder());
     openBytes -= open.sizeBytes();
     open.add(verdict, claimed);
     openBytes += open.sizeBytes();
     if (open.sizeBytes() >= BATCH_BYTES || open.wholeBytes() >= BATCH_WHOLE_BYTES) {
-      openByRule.remove(verdict.rule().name());
-      close(verdict.rule().name(), open);
+      openByRule.remove(group);
+      close(group, open);
       flush();
     }
   }
@@ -66,7 +70,7 @@ public final class VerdictPublisher {
   /** Hands over the batches that are not full. Any that it leaves follow by themselves. */
   public void flush() {
     while (!openByRule.isEmpty() && unconfirmed.size() < MANY_BATCHES) {
-      Map.Entry<String, BatchBuilder> open = openByRule.pollFirstEntry();
+      Map.Entry<Group, BatchBuilder> open = openByRule.pollFirstEntry();
       close(open.getKey(), open.getValue());
     }
   }
@@ -112,9 +116,9 @@ public final class VerdictPublisher {
     handOver(VerdictBatch.ruleOf(batch), batch);
   }
 
-  private void close(String rule, BatchBuilder open) {
+  private void close(Group group, BatchBuilder open) {
     openBytes -= open.sizeBytes();
-    handOver(rule, open.take());
+    handOver(group.rule, open.take());
   }
 
   private void handOver(String rule, byte[] batch) {

@@ -35,7 +35,7 @@ public record VerdictRun(
     long count = 0;
     long minNs = Long.MAX_VALUE;
     long maxNs = Long.MIN_VALUE;
-    for (VerdictBatch verdict = new VerdictBatch(batch); verdict.next(); count++) {
+    for (VerdictBatch verdict = VerdictBatch.withEndings(batch); verdict.next(); count++) {
       minNs = Math.min(minNs, verdict.timeNs());
       maxNs = Math.max(maxNs, verdict.timeNs());
     }

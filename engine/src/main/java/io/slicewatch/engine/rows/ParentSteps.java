@@ -147,7 +147,7 @@ final class ParentSteps {
     long dueNs = group.dueNs;
     Line[] lines = partial.table.run.rule.timer(group.slot).lines();
     Line line = treatAllAlike(lines) && !watched ? frame.step(lines) : null;
-    if (line != null && !line.fails()) {
+    if (line != null && !line.isReported()) {
       partial.groups.withdraw(group);
       partial.groups.move(group, line.target(), frame.deadlineNs(), dueNs, timerCause);
     } else {
@@ -250,7 +250,7 @@ final class ParentSteps {
   private void takeTogether(Group first, Line line) {
     PartialIndex partial = first.family.partial;
     boolean moves = line.target() != Line.STAY;
-    if (line.fails() || (moves && !isWorthMoving(first, partial.leastMovedRows()))) {
+    if (line.isReported() || (moves && !isWorthMoving(first, partial.leastMovedRows()))) {
       listSlotLater(first);
     } else if (moves) {
       moving.add(partial.groups.gather(first));

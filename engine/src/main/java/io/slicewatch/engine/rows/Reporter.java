@@ -13,7 +13,6 @@ import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Turns failed steps into verdicts, and hands them to the sink or to the reasoning about gaps. */
@@ -28,7 +27,10 @@ final class Reporter {
   private final RowInspector inspector;
   private final WatchedRules watchedRules;
   private final VerdictSink sink;
-  private final BooleanSupplier isOverflowing;
+
+  /** The engine's own sink, which lies behind the reasoning about races. */
+  private final VerdictSink outlet;
+
   private @Nullable LastVerdict last;
   private EventBlock block = new EventBlock(0);
   private int event;
@@ -38,12 +40,12 @@ final class Reporter {
       RowInspector inspector,
       WatchedRules watchedRules,
       VerdictSink sink,
-      BooleanSupplier isOverflowing) {
+      VerdictSink outlet) {
     this.engine = engine;
     this.inspector = inspector;
     this.watchedRules = watchedRules;
     this.sink = sink;
-    this.isOverflowing = isOverflowing;
+    this.outlet = outlet;
   }
 
   /** Names the event of the steps that follow. */
@@ -87,6 +89,16 @@ final class Reporter {
         new Outcome(Verdict.Kind.VIOLATION, line.target(), frame.message(), shown));
   }
 
+  /** Reports a {@code resolve}, in the same way. */
+  void resolution(
+      Table table, BoundKeys keys, Row row, @Nullable Route route, long timeNs, Line line) {
+    if (isOwned(table, keys, route)) {
+      String message = "resolved by " + (route == null ? "a deadline" : route.type().name());
+      Outcome outcome = new Outcome(Verdict.Kind.RESOLUTION, line.target(), message, Map.of());
+      outlet.resolved(verdict(table, keys.toBinding(table.mask), row, route, timeNs, outcome));
+    }
+  }
+
   void overflow(Table table, BoundKeys keys, Row row, @Nullable Route route, long timeNs) {
     Outcome outcome = new Outcome(Verdict.Kind.INCONCLUSIVE, Line.STAY, OVERFLOW_MESSAGE, Map.of());
     report(table, keys, row, route, timeNs, outcome);
@@ -110,8 +122,7 @@ final class Reporter {
   private void report(
       Table table, BoundKeys keys, Row row, @Nullable Route route, long timeNs, Outcome outcome) {
     RuleVersion rule = table.run.rule;
-    boolean owned =
-        (route != null && route.isReader()) || engine.range().contains(table.firstPosition(keys));
+    boolean owned = isOwned(table, keys, route);
     boolean watched = !watchedRules.interest(rule.index()).isIdle();
     if (!owned && !watched) {
       return;
@@ -119,9 +130,26 @@ final class Reporter {
     if (route == null) {
       watchedRules.hooks.mayBeLater(rule, timeNs, RowInspector.worstErrorNs(row));
     }
-    table.run.stepsInTurn += Interruptions.STEPS_PER_VERDICT;
-    table.run.hasMetOverflow = isOverflowing.getAsBoolean();
     Binding binding = keys.toBinding(table.mask);
+    Verdict verdict = verdict(table, binding, row, route, timeNs, outcome);
+    if (watched) {
+      watchedRules.tell(
+          rule.index(),
+          hooks -> hooks.raised(rule.index(), binding, verdict, owned, route, block, event));
+    } else {
+      sink.accept(verdict);
+    }
+  }
+
+  private boolean isOwned(Table table, BoundKeys keys, @Nullable Route route) {
+    return (route != null && route.isReader()) || engine.range().contains(table.firstPosition(keys));
+  }
+
+  private Verdict verdict(
+      Table table, Binding binding, Row row, @Nullable Route route, long timeNs, Outcome outcome) {
+    RuleVersion rule = table.run.rule;
+    table.run.stepsInTurn += Interruptions.STEPS_PER_VERDICT;
+    table.run.hasMetOverflow = outlet.isOverflowing();
     List<Evidence> evidence = inspector.evidence(table, row);
     if (last == null || !last.rule.equals(rule)) {
       last = new LastVerdict(engine, rule);
@@ -132,9 +160,7 @@ final class Reporter {
         route == null
             ? Verdicts.id(outcome.kind(), binding, rule, timeNs)
             : Verdicts.id(outcome.kind(), binding, route, engine.sources(), block, event);
-    Verdict verdict =
-        new Verdict(
-            id,
+    return new Verdict(outcome.kind() == Verdict.Kind.RESOLUTION ? Verdicts.resolutionId(id) : id,
             outcome.kind(),
             step.rule(),
             last.keysOf(binding),
@@ -142,14 +168,7 @@ final class Reporter {
             timeNs,
             outcome.message(),
             List.copyOf(evidence),
-            outcome.kind() == Verdict.Kind.VIOLATION ? "" : OVERFLOW_REASON,
+            outcome.kind() == Verdict.Kind.INCONCLUSIVE ? OVERFLOW_REASON : "",
             List.of());
-    if (watched) {
-      watchedRules.tell(
-          rule.index(),
-          hooks -> hooks.raised(rule.index(), binding, verdict, owned, route, block, event));
-    } else {
-      sink.accept(verdict);
-    }
   }
 }

@@ -98,7 +98,7 @@ public final class RowEngine implements Engine {
     Stepper stepper =
         new Stepper(
             store,
-            new Reporter(this, inspector, watchedRules, races, sink::isOverflowing),
+            new Reporter(this, inspector, watchedRules, races, sink),
             spiller,
             interruptions);
     this.timers = new Timers(store, stepper, spiller, interruptions, watchedRules);

@@ -20,7 +20,7 @@ final class RuleRun {
   RuleVersion rule;
   long matches;
 
-  /** How many instances steps have made here, and how many a line that fails has ended. */
+  /** How many instances steps have made here, and how many a reported line has ended. */
   long opened;
 
   long failed;

@@ -165,7 +165,7 @@ final class Stepper {
     int state = row.state;
     table.layout.readVariables(address, frame);
     Line line = run(table, keys, route, first);
-    if (line == null ? frame.overflowed() : line.fails()) {
+    if (line == null ? frame.overflowed() : line.isReported()) {
       table.layout.readRest(address, row);
     }
     if (line == null) {
@@ -185,7 +185,7 @@ final class Stepper {
     }
     untraced(table, route, state, line.target() == Line.DONE);
     if (line.target() == Line.DONE) {
-      table.run.failed += line.fails() ? 1 : 0;
+      table.run.failed += line.isReported() ? 1 : 0;
       table.remove(ref, address, keys, row);
     }
   }
@@ -266,6 +266,9 @@ final class Stepper {
     if (line.fails()) {
       reporter.setEvent(block, event);
       reporter.violation(table, keys, row, route, timeNs, line, frame);
+    } else if (line.resolves()) {
+      reporter.setEvent(block, event);
+      reporter.resolution(table, keys, row, route, timeNs, line);
     }
     if (line.target() >= 0) {
       row.enter(line.target(), frame.deadlineNs(), timeNs, cause);

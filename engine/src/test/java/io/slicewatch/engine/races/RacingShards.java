@@ -1,5 +1,7 @@
 package io.slicewatch.engine.races;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.EngineDriver;
 import io.slicewatch.engine.EventBlock;
@@ -35,6 +37,7 @@ final class RacingShards {
   private record Entry(List<Integer> events, long frontierNs) {}
 
   final List<Verdict> verdicts = new ArrayList<>();
+  final Set<String> resolutions = new HashSet<>();
   private final List<LateNews> lateNews = new ArrayList<>();
 
   /** How many bindings the engines still kept something about at the end. */
@@ -290,7 +293,7 @@ final class RacingShards {
 
     Shard(PositionRange range, int firstEntry) {
       this.range = range;
-      this.driver = new EngineDriver(program, range, verdicts::add);
+      this.driver = new EngineDriver(program, range, EngineDriver.sinkOf(verdicts::add, each -> resolutions.add(each.toJson())));
       this.engine = driver.engine;
       engine.gaps().onLateNews(lateNews::add);
       if (budget != null) {

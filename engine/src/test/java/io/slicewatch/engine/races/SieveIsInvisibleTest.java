@@ -1,5 +1,6 @@
 package io.slicewatch.engine.races;
 
+import io.slicewatch.reference.RandomRules;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.Binding;
@@ -61,13 +62,17 @@ final class SieveIsInvisibleTest {
     private final boolean hasOwnKeyEvents;
 
     Trial(int seed) {
+      this(seed, UnaryOperator.identity());
+    }
+
+    Trial(int seed, UnaryOperator<String> rewrite) {
       SplittableRandom random = new SplittableRandom(~seed);
       hasOwnKeyEvents = seed >= OWN_KEY_SEEDS;
       trace =
           new RacedTrace(
               seed,
               EVENTS,
-              start -> hasOwnKeyEvents ? ownKeyRules(start) : rules(start, seed % 3 != 0));
+              start -> rewrite.apply(hasOwnKeyEvents ? ownKeyRules(start) : rules(start, seed % 3 != 0)));
       hasOneParent = seed % 5 > 1;
       int eventsPerKey = 1 << random.nextInt(2, 9);
       int errorShift = random.nextInt(3) == 0 ? 0 : random.nextInt(4) == 0 ? 31 : random.nextInt(9);
@@ -210,6 +215,16 @@ final class SieveIsInvisibleTest {
   void verdictsAreTheSame(int seed) {
     new Trial(seed)
         .assertSameVerdicts(seed % 2 == 0 ? RacingShards::whole : RacingShards::interrupted);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void soAreResolutions(int seed) {
+    Trial trial = new Trial(3 * (seed % OWN_KEY_SEEDS / 3 + seed % 3 * 100), RandomRules::resolving);
+    RacingShards sieved =
+        trial.shards(true).shaken(new SplittableRandom(seed), 3 * trial.trace.given.tickNs);
+
+    assertThat(sieved.resolutions).isEqualTo(trial.shards(false).whole().resolutions);
   }
 
   @ParameterizedTest

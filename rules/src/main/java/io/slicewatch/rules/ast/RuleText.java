@@ -99,7 +99,7 @@ public final class RuleText {
     if (line.failure() != null) {
       out.append(" fail ").append(message(line.failure()));
     }
-    return out.toString();
+    return out.append(line.resolves() ? " resolve" : "").toString();
   }
 
   private static boolean isShownField(Rule rule, Variable variable) {

@@ -26,6 +26,11 @@ public record State(
     return new State(name, newOn, deadline, newAfter, place);
   }
 
+  /** Whether some line resolves, so that an instance here stands for an open violation. */
+  public boolean resolves() {
+    return transitions().stream().anyMatch(Transition::resolves);
+  }
+
   /** The {@code on} lines and then the {@code after} lines. */
   public List<Transition> transitions() {
     return after.isEmpty() ? on : Stream.concat(on.stream(), after.stream()).toList();

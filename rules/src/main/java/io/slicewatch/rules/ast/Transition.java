@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param assignments the {@code set}, applied all at once from the old values
  * @param failure the {@code fail}: literals, fields and variables whose values from before the
  *     {@code set} are printed one after another; null if the line does not fail
+ * @param resolves whether it says {@code resolve}, which ends its binding's earlier violations. That
+ *     bears on no verdict, so an analysis may leave it out
  * @param target the index of the state that the arrow enters, {@link #STAY} or {@link #DONE}
  */
 public record Transition(
@@ -20,6 +22,7 @@ public record Transition(
     @Nullable Expr guard,
     List<Assignment> assignments,
     @Nullable List<Expr> failure,
+    boolean resolves,
     int target,
     Place place) {
   /** The target of a line with no arrow. */
@@ -31,9 +34,20 @@ public record Transition(
   /** One part of a {@code set}. An int that is given to a decimal widens, and may overflow. */
   public record Assignment(Expr.VariableRef variable, Expr value) {}
 
+  /** A line that resolves nothing. */
+  public Transition(
+      List<Trigger> triggers,
+      @Nullable Expr guard,
+      List<Assignment> assignments,
+      @Nullable List<Expr> failure,
+      int target,
+      Place place) {
+    this(triggers, guard, assignments, failure, false, target, place);
+  }
+
   /** The same line for other triggers. */
   public Transition withTriggers(List<Trigger> others) {
-    return new Transition(others, guard, assignments, failure, target, place);
+    return new Transition(others, guard, assignments, failure, resolves, target, place);
   }
 
   /** Visits every expression that the line evaluates, and every one inside those. */
@@ -57,6 +71,6 @@ public record Transition(
   }
 
   public Transition withTarget(int other) {
-    return new Transition(triggers, guard, assignments, failure, other, place);
+    return new Transition(triggers, guard, assignments, failure, resolves, other, place);
   }
 }

@@ -46,6 +46,7 @@ public final class Line {
   private final int number;
   private final int target;
   private final boolean fails;
+  private final boolean givesUp;
   private final boolean sets;
   private final @Nullable String fixedMessage;
   private boolean readsVariables;
@@ -75,8 +76,9 @@ public final class Line {
     List<Expr> parts = source.failure() == null ? List.of() : source.failure();
     this.fails = source.failure() != null;
     this.durationNs = enteredTimer == null ? 0 : enteredTimer.durationNs();
+    this.givesUp = isTimer && target == DONE && !source.resolves() && timers[state].awaitsResolution;
     this.isSimple =
-        !fails
+        !isReported()
             && Arrays.stream(assignedValues).noneMatch(value -> value.isText)
             && (enteredTimer == null || !enteredTimer.isComputed());
     this.isBare = isSimple && guard == null && !sets;
@@ -137,12 +139,26 @@ public final class Line {
     return fails;
   }
 
+  public boolean resolves() {
+    return source.resolves();
+  }
+
+  /** Whether it is the timer that stops waiting for a violation to be resolved. */
+  public boolean givesUp() {
+    return givesUp;
+  }
+
+  /** Whether each instance that takes it is reported or counted, and so must take it by itself. */
+  public boolean isReported() {
+    return fails || resolves() || givesUp;
+  }
+
   /** Whether a copy that takes this line becomes an instance. */
   public boolean keepsCopy() {
     return target >= 0 || (target == STAY && sets());
   }
 
-  /** Whether the line does not fail, sets no text, and computes no deadline. */
+  /** Whether the line is not reported, sets no text, and computes no deadline. */
   public boolean isSimple() {
     return isSimple;
   }

@@ -63,6 +63,7 @@ final class Splicer {
               line.failure() == null
                   ? null
                   : message(periods(texts, rule -> same.apply(rule).failure())),
+line.resolves(),
               line.target(),
               line.place()));
     }
@@ -176,6 +177,7 @@ final class Splicer {
         rest == null ? isFrom(fromNs) : and(isFrom(fromNs), rest),
         line.assignments(),
         line.failure(),
+line.resolves(),
         line.target(),
         line.place());
   }

@@ -20,6 +20,9 @@ public final class Timer {
   private final Line[] lines;
   private final long lengthenedNs;
 
+  /** See {@link State#resolves}. */
+  final boolean awaitsResolution;
+
   private Timer(State state, long lengthenedNs) {
     this.lengthenedNs = lengthenedNs;
     this.durationNs = state.deadline() instanceof Deadline.After after ? after.durationNs() : 0;
@@ -28,6 +31,7 @@ public final class Timer {
             ? ExprNode.compile(at.timeNs(), NO_FIELDS)
             : null;
     this.lines = new Line[state.after().size()];
+    this.awaitsResolution = state.resolves();
   }
 
   /** Compiles each state's, given the time of the edit that lengthens it, or {@link #NEVER}. */

@@ -10,9 +10,13 @@ import org.jspecify.annotations.Nullable;
  * A one-line form, as written after {@code expect}.
  *
  * @param origin the word {@code expect}, at which errors in the machine point
+ * @param open what follows {@code open until}
  * @param message what follows {@code else fail}
  */
-record Form(Token origin, Sentence sentence, @Nullable List<Term> message) {
+record Form(Token origin, Sentence sentence, @Nullable Open open, @Nullable List<Term> message) {
+  /** {@code , open until C [for M]}: what resolves a missed deadline. Without an M, it is 0. */
+  record Open(Events until, long forNs) {}
+
   /** Events with an optional {@code if}. */
   record Events(List<EventRef> refs, @Nullable Term guard) {
     /** Stands for a clause that is left out. */

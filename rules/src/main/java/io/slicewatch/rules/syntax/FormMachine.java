@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FormMachine {
   private static final String DONE = "done";
+  static final String OVERDUE = "overdue";
 
   private final Form form;
 
@@ -58,6 +59,28 @@ final class FormMachine {
       case Form.Distinct sentence -> distinct(sentence);
       case Form.AtMost sentence -> atMost(sentence);
     }
+    if (form.open() != null) {
+      overdue(form.open());
+    }
+  }
+
+  /** The state after a missed deadline. It acts as the first state does, and also resolves. */
+  private void overdue(Form.Open open) {
+    List<LineDecl> starting = machine.states().getFirst().on();
+    state(OVERDUE);
+    for (LineDecl start : starting) {
+      Events both = both(open.until(), new Events(start.events(), start.guard()));
+      resolveOn(both, Objects.requireNonNull(start.target()).text());
+    }
+    resolveOn(open.until(), DONE);
+    for (LineDecl start : starting) {
+      on(new Events(start.events(), start.guard()), null, Objects.requireNonNull(start.target()).text());
+    }
+    timeOut(open.forNs(), null);
+  }
+
+  private void resolveOn(Events events, String target) {
+    addLine(events, null, List.of(), null, true, target);
   }
 
   /** The outline, given the types of the fields that it keeps, as far as they are known. */
@@ -405,12 +428,22 @@ final class FormMachine {
     on(events, null, List.of(), failure, target);
   }
 
-  /** Adds a line to the last state, for those of the events that can get as far as it. */
   private void on(
       Events events,
       @Nullable Term also,
       List<Assign> assignments,
       @Nullable String failure,
+      @Nullable String target) {
+    addLine(events, also, assignments, failure, false, target);
+  }
+
+  /** Adds a line to the last state, for those of the events that can get as far as it. */
+  private void addLine(
+      Events events,
+      @Nullable Term also,
+      List<Assign> assignments,
+      @Nullable String failure,
+      boolean resolves,
       @Nullable String target) {
     List<LineDecl> lines = machine.states().getLast().on();
     List<EventRef> taken =
@@ -424,7 +457,7 @@ final class FormMachine {
       Term guard = and(events.guard(), also);
       Token arrow = target == null ? null : name(target);
       lines.add(
-          new LineDecl(form.origin(), refs, null, guard, assignments, message(failure), arrow));
+          new LineDecl(form.origin(), refs, null, guard, assignments, message(failure), resolves, arrow));
     }
   }
 
@@ -436,13 +469,14 @@ final class FormMachine {
     }
   }
 
-  /** Ends the instance after a duration in the last state, unless the duration is 0. */
+  /** Leaves the last state after a duration, unless that is 0. */
   private void timeOut(long durationNs, @Nullable String failure) {
     if (durationNs != 0) {
       Syntax.Wait waits = new Syntax.Fixed(durationNs, null);
+      String target = failure != null && form.open() != null ? OVERDUE : DONE;
       LineDecl line =
           new LineDecl(
-              form.origin(), List.of(), waits, null, List.of(), message(failure), name(DONE));
+              form.origin(), List.of(), waits, null, List.of(), message(failure), false, name(target));
       machine.states().getLast().after().add(line);
     }
   }

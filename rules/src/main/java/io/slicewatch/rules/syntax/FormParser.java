@@ -1,5 +1,6 @@
 package io.slicewatch.rules.syntax;
 
+import org.jspecify.annotations.Nullable;
 import io.slicewatch.rules.syntax.Form.Events;
 import io.slicewatch.rules.syntax.Form.Sentence;
 import io.slicewatch.rules.syntax.Syntax.EventRef;
@@ -35,11 +36,29 @@ final class FormParser {
   Form parse() {
     Token origin = tokens.take();
     Sentence sentence = sentence();
+    Form.Open open = open(sentence);
     if (!tokens.accept("else")) {
-      return new Form(origin, sentence, null);
+      return new Form(origin, sentence, open, null);
     }
     tokens.expect("fail", "write else fail \"what went wrong\"");
-    return new Form(origin, sentence, terms.message());
+    return new Form(origin, sentence, open, terms.message());
+  }
+
+  private Form.@Nullable Open open(Sentence sentence) {
+    String fix = "write ', open until EVENT for 30d'";
+    if (!tokens.at("open") && !(tokens.at(",") && tokens.peek(1).is("open"))) {
+      return null;
+    }
+    tokens.expect(",", fix);
+    Token word = tokens.take();
+    if (!(sentence instanceof Form.FollowedBy || sentence instanceof Form.Every)) {
+      throw tokens.abandon(
+          word,
+          "'open until' goes only with 'followed by' and 'every'",
+          "take the machine that 'rules explain' prints, and add a line 'on EVENT resolve'");
+    }
+    tokens.expect("until", fix);
+    return new Form.Open(events(), durationAfter("for"));
   }
 
   private Sentence sentence() {
@@ -80,7 +99,7 @@ final class FormParser {
     Events next = events();
     words("within");
     long withinNs = terms.timerDurationNs();
-    if (!tokens.accept(",")) {
+    if (tokens.peek(1).is("open") || !tokens.accept(",")) {
       return new Form.FollowedBy(first, next, withinNs, false, 0);
     }
     words("never", "both");

@@ -356,7 +356,7 @@ final class Parser {
     } else {
       throw tokens.expected(
           "'on', 'after' or '}'",
-          List.of("on", "after", "if", "set", "fail"),
+          List.of("on", "after", "if", "set", "fail", "resolve"),
           "a line is: on EVENT if TEST set NAME = VALUE fail \"MESSAGE\" -> STATE, in this order");
     }
   }
@@ -399,11 +399,15 @@ final class Parser {
       } while (tokens.accept(","));
     }
     List<Term> failure = tokens.accept("fail") ? terms.message() : null;
+    boolean resolves = tokens.accept("resolve");
+    if (resolves && (failure != null || tokens.at("fail"))) {
+      throw tokens.abandon(tokens.previous(), "a line cannot both fail and resolve", "keep one");
+    }
     Token target = null;
     if (tokens.accept("->")) {
       target = tokens.at("done") ? tokens.take() : tokens.name("a state or 'done'");
     }
-    return new LineDecl(start, named, waits, guard, assignments, failure, target);
+    return new LineDecl(start, named, waits, guard, assignments, failure, resolves, target);
   }
 
   private void recover(Set<String> words) {

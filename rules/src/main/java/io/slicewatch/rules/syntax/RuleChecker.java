@@ -100,6 +100,11 @@ final class RuleChecker {
           "a rule has at most %d variables and names at most %d events"
               .formatted(Rule.MAX_VARIABLES, Rule.MAX_TRIGGERS),
           "split it");
+    } else if (declared.form() != null && declared.form().open() != null && rule.levels().length > 1) {
+      errors.add(
+          declared.name(),
+          "'open until' needs each event that starts the wait to have all the rule's keys",
+          "write the rule for those keys alone");
     } else {
       new SlicingChecker(declared, rule, triggers, errors).check(arrowsResolved);
     }
@@ -373,7 +378,7 @@ final class RuleChecker {
     conditions.put(event.name(), condition);
     Expr guard = Expr.both(condition, line.guard());
     return new Transition(
-        line.triggers(), guard, line.assignments(), line.failure(), line.target(), line.place());
+        line.triggers(), guard, line.assignments(), line.failure(), line.resolves(), line.target(), line.place());
   }
 
   private Transition transition(LineDecl line, List<Trigger> named, TermChecker terms) {
@@ -397,6 +402,7 @@ final class RuleChecker {
         guard,
         List.copyOf(assignments),
         line.failure() == null ? null : message(line.failure(), terms),
+line.resolves(),
         target,
         line.start().place());
   }

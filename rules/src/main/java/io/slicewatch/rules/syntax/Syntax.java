@@ -92,6 +92,7 @@ final class Syntax {
       @Nullable Term guard,
       List<Assign> assignments,
       @Nullable List<Term> failure,
+      boolean resolves,
       @Nullable Token target) {}
 
   record EventRef(Token name, List<Rename> renames) {}

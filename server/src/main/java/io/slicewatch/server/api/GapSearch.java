@@ -12,11 +12,6 @@ import java.time.Duration;
  * only in shards. But an operator can have had an ID only from a source or from a verdict.
  */
 final class GapSearch {
-  private static final int PAGE_BYTES = 4 << 20;
-
-  /** How many entries of the log are searched first. Each further stretch is twice as long. */
-  private static final long FIRST_STRETCH = 64;
-
   private GapSearch() {}
 
   static boolean isOfSource(ClusterAccess cluster, long gapId) {
@@ -25,24 +20,9 @@ final class GapSearch {
         .anyMatch(source -> source.gapId() == gapId);
   }
 
-  /** Searches the newest verdicts first, so that an ID which was just read is soon found. */
   static boolean isInVerdict(VerdictLog log, long gapId, Duration patience) {
     String id = Gap.formatId(gapId);
-    long startNs = System.nanoTime();
-    for (long end = log.end(), stretch = FIRST_STRETCH; end > 0; stretch *= 2) {
-      long from = Math.max(0, end - stretch);
-      for (long cursor = from; cursor < end; ) {
-        VerdictMessage.Page page = log.read(VerdictMessage.Read.inOrder(cursor, PAGE_BYTES, 0));
-        if (page.batches().stream().anyMatch(batch -> names(batch, id))) {
-          return true;
-        } else if (page.from() >= end || System.nanoTime() - startNs > patience.toNanos()) {
-          return false;
-        }
-        cursor = Math.max(cursor, page.next());
-      }
-      end = from;
-    }
-    return false;
+    return NewestFirst.search(log, patience, batch -> names(batch, id));
   }
 
   private static boolean names(byte[] batch, String id) {

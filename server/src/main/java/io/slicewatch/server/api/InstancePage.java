@@ -45,7 +45,7 @@ final class InstancePage {
     requireState(rule, state);
     if (cluster.mapWithLogs().level() < Release.THIRD_LEVEL) {
       throw HttpFailure.badRequest(
-          "give a key. Lists of instances need level 3: run 'slicewatch upgrade finalize' once every node has this release");
+          "give a key, since a list " + Release.NEEDS_THIRD_LEVEL);
     }
     long nowNs = requireNonNull(cluster.viewWithRules().services()).clock().nowNs();
     long ageNs = TimeUnit.MILLISECONDS.toNanos(call.number("older_than_ms", 0, MAX_AGE_MS));

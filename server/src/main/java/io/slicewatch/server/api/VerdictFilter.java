@@ -1,5 +1,6 @@
 package io.slicewatch.server.api;
 
+import java.util.function.Predicate;
 import io.slicewatch.cluster.verdicts.VerdictBatch;
 import io.slicewatch.rules.syntax.TeamNames;
 import io.slicewatch.server.http.Call;
@@ -44,17 +45,19 @@ record VerdictFilter(@Nullable String rule, String team, long sinceNs, long unti
     return sinceNs == Long.MIN_VALUE ? 0 : log.firstSince(sinceNs);
   }
 
-  /** What it takes of some batches. */
-  List<byte[]> applyTo(List<byte[]> batches) {
+  /** What it takes of some batches, of the verdicts that pass another test if one is given. */
+  List<byte[]> applyTo(List<byte[]> batches, @Nullable Predicate<VerdictBatch> test) {
     Stream<byte[]> taken = batches.stream();
     if (rule != null || !team.isEmpty()) {
       taken = taken.filter(batch -> takesRule(VerdictBatch.ruleOf(batch)));
     }
-    if (sinceNs != Long.MIN_VALUE || untilNs != Long.MAX_VALUE) {
+    if (sinceNs != Long.MIN_VALUE || untilNs != Long.MAX_VALUE || test != null) {
+      Predicate<VerdictBatch> takes =
+          each -> takesTime(each.timeNs()) && (test == null || test.test(each));
       taken =
           taken
-              .map(batch -> VerdictBatch.between(batch, sinceNs, untilNs))
-              .filter(batch -> new VerdictBatch(batch).next());
+              .map(batch -> VerdictBatch.keeping(batch, takes))
+              .filter(batch -> VerdictBatch.withEndings(batch).next());
     }
     return taken.toList();
   }

@@ -43,6 +43,7 @@ final class VerdictRoutes {
 
   private final ClusterAccess cluster;
   private final VerdictLog log;
+  private final OpenViolations open;
 
   // Where and when a reader last caught up.
   private volatile long endSeen;
@@ -51,6 +52,7 @@ final class VerdictRoutes {
   VerdictRoutes(ClusterAccess cluster) {
     this.cluster = cluster;
     this.log = VerdictLog.of(cluster);
+    this.open = new OpenViolations(log, Runtime.getRuntime().maxMemory() / 8);
   }
 
   List<HttpRoute> routes() {
@@ -59,8 +61,9 @@ final class VerdictRoutes {
         HttpRoute.read("/v1/verdicts", call -> cluster.withNodes(page(call)))
             .reservingItself()
             .refusingWith(cluster::withNodes),
-        HttpRoute.read("/v1/verdicts/search", call -> new VerdictSearch(log, call).run())
-            .reservingItself());
+        HttpRoute.read("/v1/verdicts/search", call -> new VerdictSearch(log, open, call).run())
+            .reservingItself(),
+        HttpRoute.team("/v1/verdicts/acknowledge", new Acknowledger(cluster, log)::acknowledge));
   }
 
   private Answer page(Call call) {
@@ -85,6 +88,11 @@ final class VerdictRoutes {
     }
     boolean compact = CompactPage.MEDIA_TYPE.equals(call.headers().get("Accept"));
     VerdictFilter filter = VerdictFilter.of(call);
+    boolean onlyOpen = call.flag("open");
+    boolean withEndings = call.flag("endings");
+    if (onlyOpen && withEndings) {
+      throw HttpFailure.badRequest("open violations have no endings, so give only one of the two");
+    }
     String rule = filter.rule();
     boolean hasCursor = from > 0;
     from = hasCursor ? from : filter.firstCursor(log);
@@ -115,7 +123,14 @@ final class VerdictRoutes {
       endSeen = page.next();
       endSeenNs = System.nanoTime();
     }
-    CompactPage verdicts = new CompactPage(filter.applyTo(page.batches()));
+    if (onlyOpen && !page.batches().isEmpty()) {
+      open.catchUp();
+    }
+    List<byte[]> batches =
+        page.batches().stream()
+            .filter(batch -> withEndings || !VerdictBatch.hasEndings(batch))
+            .toList();
+    CompactPage verdicts = new CompactPage(filter.applyTo(batches, onlyOpen ? open::test : null));
     Answer answer =
         compact
             ? Answer.ok(CompactPage.MEDIA_TYPE, verdicts.toBytes())

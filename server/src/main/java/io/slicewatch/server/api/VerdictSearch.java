@@ -31,6 +31,10 @@ final class VerdictSearch {
   private static final Duration PATIENCE = Duration.ofMillis(300);
   private static final List<String> KINDS =
       List.of("violation", "inconclusive", "suspect", "withdrawal");
+
+  /** These are found only if they are asked for. */
+  private static final List<String> OTHER_KINDS = List.of("open", "resolution", "acknowledgement");
+
   private static final int MAX_LIMIT = 500;
   private static final int PAGE_BYTES = 512 << 10;
   private static final int WINDOW_BYTES = 1 << 20;
@@ -51,6 +55,7 @@ final class VerdictSearch {
   private record Match(int number, Verdict verdict) {}
 
   private final VerdictLog log;
+  private final OpenViolations open;
   private final Call call;
   private final VerdictFilter filter;
   private final List<String> kinds;
@@ -69,7 +74,8 @@ final class VerdictSearch {
   private long before = Long.MAX_VALUE;
   private int verdictsOfLast = Integer.MAX_VALUE;
 
-  VerdictSearch(VerdictLog log, Call call) {
+  VerdictSearch(VerdictLog log, OpenViolations open, Call call) {
+    this.open = open;
     this.log = log;
     this.call = call;
     this.filter = VerdictFilter.of(call);
@@ -81,9 +87,9 @@ final class VerdictSearch {
     this.laterThanNs = AnswerText.timeOf(call, "later_than");
     this.limit = (int) Math.max(1, call.number("limit", 100, MAX_LIMIT));
     this.after = call.number("after", 0, Long.MAX_VALUE);
-    if (!KINDS.containsAll(kinds)) {
+    if (!kinds.stream().allMatch(each -> KINDS.contains(each) || OTHER_KINDS.contains(each))) {
       throw HttpFailure.badRequest(
-          "verdict must be violation, inconclusive, suspect or withdrawal");
+          "verdict must be violation, inconclusive, suspect, withdrawal, open, resolution or acknowledgement");
     }
     String position = call.parameter("before");
     if (position != null) {
@@ -98,6 +104,9 @@ final class VerdictSearch {
 
   Answer run() {
     long end = log.read(Read.peek(Long.MAX_VALUE, 0)).end();
+    if (kinds.contains("open")) {
+      open.catchUp();
+    }
     before = Math.min(before, end);
     after = laterThanNs == null ? after : Math.max(after, log.firstSince(laterThanNs + 1));
     after = Math.max(after, filter.firstCursor(log));
@@ -162,11 +171,11 @@ final class VerdictSearch {
 
   private ArrayDeque<Match> lastMatches(byte[] bytes, int verdicts) {
     ArrayDeque<Match> matches = new ArrayDeque<>();
-    VerdictBatch batch = new VerdictBatch(bytes);
+    VerdictBatch batch = VerdictBatch.withEndings(bytes);
     for (int number = 0; number < verdicts && batch.next(); number++) {
       if ((laterThanNs == null || batch.timeNs() > laterThanNs)
           && filter.takesTime(batch.timeNs())
-          && isWanted(batch.model())) {
+          && isWanted(batch)) {
         Verdict verdict = batch.verdict();
         if (text.isEmpty() || hasKeys(verdict) || hasText(verdict)) {
           matches.add(new Match(number, verdict));
@@ -179,9 +188,11 @@ final class VerdictSearch {
     return matches;
   }
 
-  private boolean isWanted(Verdict verdict) {
+  private boolean isWanted(VerdictBatch batch) {
+    Verdict verdict = batch.model();
     return filter.takesRule(verdict.rule().name())
-        && (kinds.contains(verdict.isViolation() ? "violation" : "inconclusive")
+        && (kinds.contains(verdict.kind().word())
+            || (kinds.contains("open") && open.test(batch))
             || (verdict.suspect() && kinds.contains("suspect"))
             || (verdict.withdraws() != null && kinds.contains("withdrawal")));
   }
@@ -201,6 +212,9 @@ final class VerdictSearch {
             Stream.of(
                 verdict.id().toString(),
                 Objects.toString(verdict.withdraws(), ""),
+                verdict.acknowledgement() instanceof Verdict.Acknowledgement given
+                    ? given.violation() + " " + given.by() + " " + given.note()
+                    : "",
                 verdict.message(),
                 verdict.reason(),
                 broken.name(),

@@ -71,6 +71,9 @@ final class Alertmanager implements Receiver {
 
     long verdicts;
 
+    /** For the alert of one violation. */
+    @Nullable Verdict violation;
+
     /** For how many reminders it keeps the next of its group back. */
     int pause = 1;
 
@@ -146,13 +149,19 @@ final class Alertmanager implements Receiver {
             .filter(verdict -> verdict.withdraws() != null)
             .toList();
     withdrawals.forEach(withdrawal -> endIfFiring(String.valueOf(withdrawal.withdraws())));
+    List<Verdict> endings =
+        notification.groups().stream()
+            .flatMap(group -> group.verdicts().stream())
+            .filter(Verdict::isEnding)
+            .toList();
+    endings.forEach(this::endAlertsOf);
     List<Alert> due = alerts.stream().filter(alert -> !mustWait(alert)).toList();
     willFire(due);
     if (!withdrawals.isEmpty()) {
       endWithdrawnGroups();
     }
     // The rest end with the next reminder, so that halving a notification makes it smaller.
-    List<Alert> resolved = ending.subList(0, Math.min(withdrawals.size(), ending.size()));
+    List<Alert> resolved = ending.subList(0, Math.min(withdrawals.size() + endings.size(), ending.size()));
     post(due, resolved);
     resolved.clear();
     alerts.stream().filter(this::mustWait).forEach(alert -> savedUp.put(alert.group, alert));
@@ -174,6 +183,14 @@ final class Alertmanager implements Receiver {
       alert.annotations.put("summary", "Withdrawn: " + withdrawal.message());
       ending.add(alert);
     }
+  }
+
+  private void endAlertsOf(Verdict news) {
+    firing.values().stream()
+        .filter(alert -> alert.violation != null && news.ends(alert.violation))
+        .map(Alert::key)
+        .toList()
+        .forEach(this::endIfFiring);
   }
 
   private void willFire(List<Alert> alerts) {
@@ -350,8 +367,14 @@ final class Alertmanager implements Receiver {
     for (Verdict verdict : group.verdicts().subList(0, singles)) {
       Alert alert = alertFor(subject, verdict.id().toString(), verdict, notification.from());
       String summary = verdict.message().isEmpty() ? verdict.reason() : verdict.message();
+      if (verdict.acknowledgement() instanceof Verdict.Acknowledgement given) {
+        summary = "Acknowledged: " + summary;
+        alert.annotations.putAll(
+            Map.of("acknowledges", given.violation().toString(), "by", given.by(), "note", given.note()));
+      }
       alert.annotations.put(
           "summary", verdict.withdraws() == null ? summary : "Withdrawn: " + summary);
+      alert.violation = verdict.isViolation() ? verdict.withoutEvidence() : null;
       describe(verdict, alert);
       alert.page = "alert?from=" + notification.from() + "&id=" + verdict.id();
       alerts.add(alert);
@@ -391,6 +414,7 @@ final class Alertmanager implements Receiver {
       case SUSPECTS -> "suspects";
       case MASS_LOSS -> "reports of mass loss";
       case WITHDRAWALS -> "more withdrawals";
+      case ENDINGS -> "more endings";
       case VIOLATIONS, INCONCLUSIVE, UNDELIVERED -> "more verdicts";
     };
   }
@@ -409,12 +433,13 @@ final class Alertmanager implements Receiver {
           case SUSPECTS -> "SlicewatchSuspects";
           case MASS_LOSS -> "SlicewatchMassLoss";
           case WITHDRAWALS -> "SlicewatchWithdrawal";
+          case ENDINGS -> "SlicewatchEnding";
           case VIOLATIONS, INCONCLUSIVE, UNDELIVERED -> rule.name();
         };
     Alert alert = newAlert(name, id, from);
     alert.rule = rule.name();
     alert.labels.put("rule", name.equals(rule.name()) ? "" : rule.name());
-    alert.labels.put("verdict", verdict.isViolation() ? "violation" : "inconclusive");
+    alert.labels.put("verdict", verdict.kind().word());
     alert.labels.put("owner", rule.owner());
     alert.labels.put("team", TeamNames.teamOf(rule.name()));
     alert.labels.put("severity", rule.severity());

@@ -251,17 +251,19 @@ final class Courier implements Runnable {
       byte[] bytes, VerdictMessage.Page page, DeliveryBacklog backlog, Receiver receiver) {
     boolean any = false;
     try {
-      for (VerdictBatch batch = new VerdictBatch(bytes); batch.next(); ) {
+      for (VerdictBatch batch = VerdictBatch.withEndings(bytes); batch.next(); ) {
         Verdict model = batch.model();
         Subject subject = destination.subjectOf(model);
-        if (subject != null && subject != Subject.WITHDRAWALS && isMuted.test(batch)) {
+        if (subject != null && !subject.followsViolation() && isMuted.test(batch)) {
           continue;
         }
         any |= subject != null;
         if (subject == Subject.WITHDRAWALS) {
           Verdict withdrawal = batch.verdict();
           receiver.withdrawn(withdrawal, page.from());
-          backlog.addWithdrawal(withdrawal);
+          backlog.addAfterViolation(subject, withdrawal);
+        } else if (subject == Subject.ENDINGS) {
+          backlog.addAfterViolation(subject, batch.verdict());
         } else if (subject != null) {
           backlog.add(subject, model.rule().name(), batch::verdict);
         }

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * <p>No verdict is given up while the log has it. If the receiver keeps blaming one alone, and has
  * taken another since it first did, it is told so, since a person may have to act.
  *
- * <p>A withdrawal waits for its violation, if that is still to be spelt out.
+ * <p>A withdrawal or an ending waits for its violation, if that is still to be spelt out.
  */
 final class DeliveryBacklog {
   private static final int LISTED_FOR_A_RULE = 100;
@@ -52,6 +52,7 @@ final class DeliveryBacklog {
   /** Others' turns are 15 s apart in an outage, so a service gets minutes to start again. */
   private static final int TURNS_AFTER_CRASH = 40;
 
+  private static final int MOST_FOLLOWERS = 4;
   private static final long BETWEEN_DOUBTS_NS = Duration.ofSeconds(5).toNanos();
 
   /** A verdict that will be spelt out, and stands for {@code count} of its rule. */
@@ -66,10 +67,14 @@ final class DeliveryBacklog {
     /** Those since {@link #othersPassed}. */
     int refusals;
 
-    @Nullable Entry withdrawal;
+    /** The withdrawal and the endings that wait for it. */
+    final List<Entry> followers = new ArrayList<>(0);
+
+    final List<Object> slice;
 
     Entry(Verdict verdict, long cursor) {
       this.id = verdict.id();
+      this.slice = sliceOf(verdict);
       this.cursor = cursor;
       this.verdict = verdict.toBytes();
     }
@@ -123,7 +128,9 @@ final class DeliveryBacklog {
   private final LinkedHashMap<Queue, Map<String, Pile>> queues = new LinkedHashMap<>();
 
   private final Map<Subject, Long> lastSentNanos = new EnumMap<>(Subject.class);
-  private final Map<VerdictId, Entry> waitingViolations = new HashMap<>();
+
+  /** By their IDs, and the last of each rule and binding by those too. */
+  private final Map<Object, Entry> waitingViolations = new HashMap<>();
   private final LossNotices losses = new LossNotices();
   private @Nullable Queue sending;
   private long cursor;
@@ -182,26 +189,33 @@ final class DeliveryBacklog {
     return true;
   }
 
-  /** Adds a withdrawal, which is spelt out after its violation if that is still to be sent. */
-  void addWithdrawal(Verdict withdrawal) {
-    if (!waitsForViolation(withdrawal, cursor)) {
-      add(Subject.WITHDRAWALS, withdrawal.rule().name(), () -> withdrawal);
+  /** Adds what is to be spelt out after its violation, if that is still to be sent. */
+  void addAfterViolation(Subject subject, Verdict follower) {
+    if (!waitsForViolation(follower, cursor)) {
+      add(subject, follower.rule().name(), () -> follower);
     }
   }
 
-  private boolean waitsForViolation(Verdict withdrawal, long itsCursor) {
-    Entry violation = waitingViolations.get(withdrawal.withdraws());
-    if (violation == null) {
+  private boolean waitsForViolation(Verdict follower, long itsCursor) {
+    Object key =
+        follower.acknowledgement() instanceof Verdict.Acknowledgement given
+            ? given.violation()
+            : requireNonNullElse(follower.withdraws(), sliceOf(follower));
+    Entry violation = waitingViolations.get(key);
+    if (violation == null || violation.followers.size() == MOST_FOLLOWERS) {
       return false;
     }
-    Entry entry = new Entry(withdrawal, itsCursor);
-    violation.withdrawal = requireNonNullElse(violation.withdrawal, entry);
-    return violation.withdrawal.id.equals(entry.id);
+    return violation.followers.stream().anyMatch(known -> known.id.equals(follower.id()))
+        || violation.followers.add(new Entry(follower, itsCursor));
+  }
+
+  private static List<Object> sliceOf(Verdict verdict) {
+    return List.of(verdict.rule().name(), verdict.binding());
   }
 
   /** Takes over a verdict from an earlier courier's {@link #waitingBefore}, in that order. */
   void addRefused(Subject subject, Verdict verdict, RefusedVerdicts.Place place) {
-    if (subject != Subject.WITHDRAWALS || !waitsForViolation(verdict, place.cursor())) {
+    if (!subject.followsViolation() || !waitsForViolation(verdict, place.cursor())) {
       Entry entry = new Entry(verdict, place.cursor());
       entry.count = place.count();
       Pile pile = pile(new Queue(subject, REJOINED), verdict.rule().name(), place.from());
@@ -216,6 +230,7 @@ final class DeliveryBacklog {
     bytes += entry.verdict.length;
     if (subject == Subject.VIOLATIONS) {
       waitingViolations.put(entry.id, entry);
+      waitingViolations.put(entry.slice, entry);
     }
   }
 
@@ -261,9 +276,7 @@ final class DeliveryBacklog {
     for (Pile pile : pilesOf(_ -> true).filter(each -> each.from < end).toList()) {
       for (Entry entry : pile.entries) {
         places.add(placeOf(entry, pile));
-        if (entry.withdrawal != null) {
-          places.add(placeOf(entry.withdrawal, pile));
-        }
+        entry.followers.forEach(follower -> places.add(placeOf(follower, pile)));
       }
     }
     // It reads again those from the cursor on, but not the earlier ones that they count.
@@ -439,7 +452,7 @@ final class DeliveryBacklog {
     pile.entries.addLast(entry);
     if (blamesContent && entry.verdict.length > LARGE_VERDICT_BYTES) {
       bytes -= entry.verdict.length;
-      entry.verdict = withoutEvidence(Verdict.fromBytes(entry.verdict)).toBytes();
+      entry.verdict = Verdict.fromBytes(entry.verdict).withoutEvidence().toBytes();
       bytes += entry.verdict.length;
     }
     if (blamesContent && entry.othersPassed && ++entry.refusals == REFUSALS_BEFORE_NOTICE) {
@@ -519,12 +532,14 @@ final class DeliveryBacklog {
     listed--;
     bytes -= entry.verdict.length;
     waitingViolations.remove(entry.id, entry);
+    waitingViolations.remove(entry.slice, entry);
     losses.remove(entry.id);
     queueLosses();
-    if (entry.withdrawal != null) {
-      Queue withdrawals = new Queue(Subject.WITHDRAWALS, null);
-      String rule = Verdict.fromBytes(entry.withdrawal.verdict).rule().name();
-      list(Subject.WITHDRAWALS, entry.withdrawal, pile(withdrawals, rule, pile.from).entries);
+    for (Entry follower : entry.followers) {
+      Verdict verdict = Verdict.fromBytes(follower.verdict);
+      Subject subject = verdict.isEnding() ? Subject.ENDINGS : Subject.WITHDRAWALS;
+      Pile own = pile(new Queue(subject, null), verdict.rule().name(), pile.from);
+      list(subject, follower, own.entries);
     }
   }
 
@@ -543,22 +558,5 @@ final class DeliveryBacklog {
     Long sentNanos = lastSentNanos.get(queue.subject);
     boolean isDoubt = queue.subject == Subject.SUSPECTS || queue.subject == Subject.MASS_LOSS;
     return !isDoubt || sentNanos == null || nowNanos - sentNanos >= BETWEEN_DOUBTS_NS;
-  }
-
-  private static Verdict withoutEvidence(Verdict verdict) {
-    return new Verdict(
-        verdict.id(),
-        verdict.kind(),
-        verdict.rule(),
-        verdict.binding(),
-        verdict.timeNs(),
-        verdict.decidedNs(),
-        verdict.message(),
-        List.of(),
-        verdict.reason(),
-        verdict.gaps(),
-        verdict.suspect(),
-        verdict.withdraws(),
-        verdict.lostEvents());
   }
 }

@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param revision how often it has been replaced
  * @param confined true if a team has chosen its URLs, which then may not reach {@link
  *     LocalAddresses}
+ * @param endings true if it has asked for resolutions and acknowledgements, and otherwise null
  */
 public record Destination(
     String name,
@@ -46,7 +47,8 @@ public record Destination(
     long from,
     boolean violationsOnly,
     int revision,
-    @Nullable Boolean confined) {
+    @Nullable Boolean confined,
+ @Nullable Boolean endings) {
   private static final String PREFIX = DeliveryProgress.KEY_PREFIX;
 
   /** What is at the other end. */
@@ -104,7 +106,7 @@ public record Destination(
               0,
               one.violationsOnly,
               one.revision,
-              one.confined);
+              one.confined, one.endings);
       values.put(key(one.name), Answer.JSON.writeValueAsString(reset));
     }
     return settings.withValues(values);
@@ -151,6 +153,8 @@ public record Destination(
         || (!owners.isEmpty() && !owners.contains(rule.owner()))
         || (!severities.isEmpty() && !severities.contains(rule.severity()))) {
       return null;
+    } else if (verdict.isEnding()) {
+      return Boolean.TRUE.equals(endings) ? Subject.ENDINGS : null;
     } else if (topic == Topic.INCONCLUSIVE) {
       return verdict.isViolation() ? null : Subject.INCONCLUSIVE;
     } else if (verdict.isViolation()) {

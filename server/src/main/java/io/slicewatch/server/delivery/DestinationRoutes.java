@@ -37,7 +37,8 @@ public final class DestinationRoutes {
       @Nullable List<String> severities,
       @Nullable String secret,
       @Nullable String authorization,
-      boolean violationsOnly) {}
+      boolean violationsOnly,
+ @Nullable Boolean endings) {}
 
   record Remove(@Nullable String name) {}
 
@@ -49,6 +50,7 @@ public final class DestinationRoutes {
       List<String> owners,
       List<String> severities,
       boolean violationsOnly,
+      @Nullable Boolean endings,
       long cursor,
       @Nullable String problem,
       @Nullable String undelivered) {}
@@ -91,7 +93,7 @@ public final class DestinationRoutes {
               hosts,
               to.owners(),
               to.severities(),
-              to.violationsOnly(),
+              to.violationsOnly(), to.endings(),
               progress.cursor(),
               progress.problem(),
               progress.undelivered()));
@@ -135,6 +137,13 @@ public final class DestinationRoutes {
     require(
         !add.violationsOnly() || topic == Destination.Topic.VIOLATIONS,
         "only a destination for violations can opt out of suspects and mass loss");
+    boolean wantsEndings = Boolean.TRUE.equals(add.endings());
+    require(
+        !wantsEndings || topic == Destination.Topic.VIOLATIONS,
+        "only a destination for violations can hear of their endings");
+    require(
+        !wantsEndings || cluster.map().level() >= Release.THIRD_LEVEL,
+        "a destination for endings " + Release.NEEDS_THIRD_LEVEL);
     Destination destination =
         new Destination(
             name,
@@ -148,7 +157,8 @@ public final class DestinationRoutes {
             from,
             add.violationsOnly(),
             old.map(replaced -> replaced.revision() + 1).orElse(0),
-            (isConfined && cluster.map().level() >= Release.SECOND_LEVEL) ? Boolean.TRUE : null);
+            (isConfined && cluster.map().level() >= Release.SECOND_LEVEL) ? Boolean.TRUE : null,
+ wantsEndings ? Boolean.TRUE : null);
     String stored = Answer.JSON.writeValueAsString(destination);
     cluster.changeValue(map -> {
       checkRoom(map.settings(), scope, name, stored);

@@ -65,7 +65,7 @@ final class RefusedVerdicts {
       lastPage = log.read(VerdictMessage.Read.inOrder(place.cursor, 1, 0));
     }
     for (byte[] bytes : lastPage.batches()) {
-      for (VerdictBatch batch = new VerdictBatch(bytes); batch.next(); ) {
+      for (VerdictBatch batch = VerdictBatch.withEndings(bytes); batch.next(); ) {
         if (batch.idLow() == place.idLow) {
           return batch.verdict();
         }

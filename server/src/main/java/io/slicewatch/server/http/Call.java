@@ -125,6 +125,15 @@ public final class Call {
     return values == null ? null : values.getLast();
   }
 
+  /** A parameter that is true or false, and false if it is left out. */
+  public boolean flag(String name) {
+    String text = parameter(name);
+    if (text != null && !text.matches("true|false")) {
+      throw HttpFailure.badRequest(name + " must be true or false");
+    }
+    return "true".equals(text);
+  }
+
   /** A parameter that is a whole number from 0 to {@code max}. */
   public long number(String name, long ifAbsent, long max) {
     String text = parameter(name);

@@ -5,7 +5,7 @@ import { diagram } from './diagram.js';
 import { card, chips, count, h, notice, pill, route, table, update, verdictPill } from './dom.js';
 import { gapColumns } from './gaps.js';
 import { covers, watchMutes } from './mutes.js';
-import { isSettled, supersedes } from './settled.js';
+import { ends, isEnding, isSettled, supersedes } from './settled.js';
 import { timeline } from './timeline.js';
 
 const KEPT_STEPS = 'An instance keeps its first step, its last arrow and its last change of a variable. '
@@ -13,7 +13,7 @@ const KEPT_STEPS = 'An instance keeps its first step, its last arrow and its las
 
 async function find(from, id, signal) {
   for (let cursor = from; !signal.aborted;) {
-    const page = await verdicts({ from: cursor });
+    const page = await verdicts({ from: cursor, endings: true });
     const verdict = page.found.find((each) => each.id === id);
     if (verdict) return verdict;
     if (page.next >= page.end) break;
@@ -26,11 +26,11 @@ async function find(from, id, signal) {
 async function findSuccessor(verdict, after, signal) {
   const filter = verdict.suspect
     ? { verdict: 'violation', text: Object.values(verdict.binding)[0] ?? '' }
-    : { verdict: 'withdrawal', text: verdict.id };
+    : { verdict: 'withdrawal,resolution,acknowledgement', text: Object.values(verdict.binding)[0] ?? '' };
   let before, end, successor;
   do {
     const step = await get('/v1/verdicts/search', { ...filter, rule: verdict.rule, after, ...(before && { before }) });
-    successor = step.found.find((row) => supersedes(row.verdict, verdict));
+    successor = step.found.find((row) => supersedes(row.verdict, verdict) || (!verdict.suspect && ends(row.verdict, verdict)));
     before = step.before;
     end ??= step.end;
   } while (before && !successor && !signal.aborted);
@@ -49,8 +49,13 @@ const canBeSuperseded = (verdict) => verdict.suspect || verdict.verdict === 'vio
 function standing(verdict, status, successor, isSearched) {
   const settled = status && isSettled(verdict, status);
   const next = (text) => h('a', { href: route('alert', { from: successor.cursor, id: successor.verdict.id }) }, text);
+  const ending = isEnding(verdict) ? verdict : successor && isEnding(successor.verdict) && successor.verdict;
   return [
-    successor && (verdict.suspect
+    ending?.acknowledges && notice([`Acknowledged${ending.by ? ` by ${ending.by}` : ''} at ${ending.acknowledged_at}. `, h('bdi', {}, ending.note)], 'info'),
+    ending && !ending.acknowledges && successor && notice([`This violation was ${ending.message} at ${ending.time}. `, next('See the resolution')], 'info'),
+    isSearched && !successor && verdict.verdict === 'violation'
+      && notice(['This violation is open. To end it: ', h('code', {}, `slicewatch alerts ack ${verdict.id} --note "…"`)]),
+    successor && !ending && (verdict.suspect
       ? notice(['This suspect has been confirmed. ', next('See the violation')], 'bad')
       : notice(['This violation has been withdrawn: a late event could have averted it. ', next('See the withdrawal')], 'info')),
     !isSearched && canBeSuperseded(verdict)

@@ -100,6 +100,7 @@ export const route = (page, query = {}) => `#/${page}?${new URLSearchParams(quer
 export function verdictPill(verdict, isWithdrawn = false) {
   if (isWithdrawn) return pill('withdrawn violation');
   if (verdict.withdraws) return pill('withdrawal', 'info');
+  if (verdict.verdict === 'resolution' || verdict.acknowledges) return pill(verdict.verdict, 'info');
   if (verdict.lost_events) return pill('mass loss', 'warn');
   return pill(verdict.suspect ? 'suspect' : verdict.verdict, verdict.verdict === 'violation' ? 'bad' : 'warn');
 }

@@ -3,11 +3,12 @@
 import { get, sleep, watchStatus } from './api.js';
 import { card, chips, count, dateAndClock, h, notice, offer, pill, route, table, update, verdictPill } from './dom.js';
 import { Passers } from './passers.js';
-import { isSettled } from './settled.js';
+import { ends, isSettled } from './settled.js';
 
 const SHOWN = 200;
 const POLL_MS = 700;
 const TYPING_MS = 250;
+const NO_END = '2200-01-01T00:00:00Z';
 
 /** It outlasts the page, so that coming back from an alert does not set the list moving. */
 let isLive = true;
@@ -30,7 +31,7 @@ const columns = (withdrawn, status) => [
     verdict.shadow && pill('shadow')]],
   ['Rule', (row) => h('a', { href: link(row) }, row.verdict.rule)],
   ['Keys', ({ verdict }) => chips(verdict.binding)],
-  ['Message', ({ verdict }) => h('bdi', {}, verdict.message || verdict.reason)],
+  ['Message', ({ verdict }) => h('bdi', {}, verdict.note || verdict.message || verdict.reason)],
 ];
 
 /** One filter's matches in an unbroken stretch of the log, which reaches from `before` to `end`. */
@@ -77,6 +78,8 @@ class Matches {
   /** Adds what has been stored since, and tells whether there was any. A storm replaces the rows. */
   async addNewer(signal) {
     const first = await this.search({ after: this.end });
+    const hasEnded = this.filter.verdict === 'open' && await this.dropEnded();
+    if (this.end === undefined) return true;
     let { found, before } = first;
     while (before && found.length < this.wanted && !signal.aborted) {
       const step = await this.search({ after: this.end, before });
@@ -87,6 +90,14 @@ class Matches {
     this.rows = before ? found : [...found, ...this.rows];
     this.before = before ?? this.before;
     this.dropBeyondWanted();
+    return found.length > 0 || hasEnded;
+  }
+
+  /** Drops the rows that have ended since, and tells whether any may have. After many it starts afresh. */
+  async dropEnded() {
+    const { found, before } = await this.search({ after: this.end, verdict: 'withdrawal,resolution,acknowledgement', text: '', until: NO_END });
+    this.rows = before ? [] : this.rows.filter((row) => !found.some((later) => ends(later.verdict, row.verdict)));
+    if (before) [this.before, this.end] = [];
     return found.length > 0;
   }
 
@@ -167,8 +178,10 @@ export function showFeed(page, query, signal) {
   };
   const text = h('input', { type: 'search', 'aria-label': 'Filter', placeholder: 'Text, or name=value name=value', input: typed });
   const kind = h('select', { 'aria-label': 'Verdict', change: search },
-    new Option('All verdicts', ''), new Option('Violations', 'violation'), new Option('Suspects', 'suspect'),
-    new Option('Withdrawals', 'withdrawal'), new Option('Inconclusive', 'inconclusive'));
+    new Option('All verdicts', ''), new Option('Violations', 'violation'), new Option('Open violations', 'open'),
+    new Option('Suspects', 'suspect'),
+    new Option('Withdrawals', 'withdrawal'), new Option('Inconclusive', 'inconclusive'),
+    new Option('Endings', 'resolution,acknowledgement'));
   const rules = h('select', { 'aria-label': 'Rule', change: search });
   const teams = h('select', { 'aria-label': 'Team', change: chooseTeam });
   const [since, until] = [0, 1].map(() => h('input', { type: 'datetime-local', change: typed }));

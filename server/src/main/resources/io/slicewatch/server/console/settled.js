@@ -16,6 +16,18 @@ export function isSettled(verdict, status) {
   return open.length > 0 && open.every((gap) => hasEnded(gap, status));
 }
 
+export const isEnding = (verdict) => verdict.verdict === 'resolution' || verdict.verdict === 'acknowledgement';
+
+/** Pads a time to nine places, so that two compare as texts. */
+const exact = (time) => time.replace(/(?:\.(\d+))?Z$/, (_, places = '') => `.${places.padEnd(9, '0')}`);
+
+/** Whether a verdict takes a violation off the list of open ones. */
+export function ends(later, violation) {
+  return later.withdraws === violation.id || later.acknowledges === violation.id
+    || (later.verdict === 'resolution' && later.rule === violation.rule && exact(violation.time) < exact(later.time)
+      && JSON.stringify(later.binding) === JSON.stringify(violation.binding));
+}
+
 /** Whether the later verdict withdraws this violation, or is the violation that a gap had held back as this suspect. */
 export function supersedes(later, verdict) {
   return later.withdraws === verdict.id

@@ -248,6 +248,23 @@ class AlertmanagerTest {
     assertThat(resolved).containsExactly(trouble.id());
   }
 
+  @Test
+  void anEndingResolvesItsViolationsAlertAndNoOther() throws PostFailure, InterruptedException {
+    storeAndSend(0, 3);
+    List<Verdict> endings =
+        List.of(
+            Verdicts.acknowledgement(CourierTest.violation(2), 9, "ann", "seen"),
+            CourierTest.resolutionOf(CourierTest.violation(0)));
+
+    receiver.send(
+        new Notification(Subject.ENDINGS, 3, 4, List.of(new Notification.Group(2, endings)), List.of()));
+
+    assertThat(resolved)
+        .containsExactlyInAnyOrder(
+            CourierTest.violation(0).id().toString(), CourierTest.violation(2).id().toString());
+    assertThat(counts("SlicewatchEnding")).hasSize(2);
+  }
+
   private static Verdict withdrawalOf(int number) {
     return Verdicts.withdrawal(CourierTest.violation(number), "a late event", List.of());
   }

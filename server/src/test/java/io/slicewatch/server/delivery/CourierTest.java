@@ -353,4 +353,10 @@ class CourierTest {
     }
     return topics;
   }
+
+  static Verdict resolutionOf(Verdict violation) {
+    long timeNs = violation.timeNs() + 1;
+    VerdictId id = Verdicts.resolutionId(violation.id());
+    return new Verdict(id, Verdict.Kind.RESOLUTION, violation.rule(), violation.binding(), timeNs, timeNs, "resolved", List.of(), "", List.of());
+  }
 }

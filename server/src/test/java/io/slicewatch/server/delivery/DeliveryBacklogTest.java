@@ -171,12 +171,28 @@ class DeliveryBacklogTest {
     add(1, 2);
     offer(1, _ -> false);
     backlog.restUntil(1);
-    backlog.addWithdrawal(Verdicts.withdrawal(CourierTest.violation(1), "late", List.of()));
+    backlog.addAfterViolation(Subject.WITHDRAWALS, Verdicts.withdrawal(CourierTest.violation(1), "late", List.of()));
     assertThat(backlog.next(0)).isNull();
 
     assertThat(backlog.next(1)).extracting(Notification::subject).isEqualTo(Subject.VIOLATIONS);
     backlog.accepted();
     assertThat(backlog.next(1)).extracting(Notification::subject).isEqualTo(Subject.WITHDRAWALS);
+  }
+
+  @Test
+  void norDoesAnEnding() {
+    add(0, 1);
+    offer(1, _ -> true);
+    add(1, 2);
+    Verdict violation = CourierTest.violation(1);
+    backlog.addAfterViolation(Subject.ENDINGS, Verdicts.acknowledgement(violation, 9, "", "seen"));
+    backlog.addAfterViolation(Subject.ENDINGS, CourierTest.resolutionOf(violation));
+
+    assertThat(backlog.next(0)).extracting(Notification::subject).isEqualTo(Subject.VIOLATIONS);
+    backlog.accepted();
+    assertThat(Objects.requireNonNull(backlog.next(0)).groups().getFirst().verdicts())
+        .extracting(Verdict::kind)
+        .containsExactly(Verdict.Kind.ACKNOWLEDGEMENT, Verdict.Kind.RESOLUTION);
   }
 
   @Test

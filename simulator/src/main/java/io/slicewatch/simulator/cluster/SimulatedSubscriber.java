@@ -27,6 +27,7 @@ public final class SimulatedSubscriber {
   private final SimulatedCluster cluster;
   private final Context context;
   private final List<Delivery> deliveries = new ArrayList<>();
+  private final List<Verdict> endings = new ArrayList<>();
   private long cursor;
   private long epoch;
   private Context.Timer retry;
@@ -51,6 +52,11 @@ public final class SimulatedSubscriber {
     return deliveries.stream().map(Delivery::verdict).toList();
   }
 
+  /** These are among no other list's. */
+  public List<Verdict> endings() {
+    return endings;
+  }
+
   public List<Verdict> violations() {
     return verdicts().stream().filter(Verdict::isViolation).toList();
   }
@@ -58,7 +64,7 @@ public final class SimulatedSubscriber {
   /** Decodes a batch as shards publish it. */
   public static List<Verdict> decode(byte[] batch) {
     List<Verdict> verdicts = new ArrayList<>();
-    for (VerdictBatch verdict = new VerdictBatch(batch); verdict.next(); ) {
+    for (VerdictBatch verdict = VerdictBatch.withEndings(batch); verdict.next(); ) {
       verdicts.add(verdict.verdict());
     }
     return verdicts;
@@ -90,7 +96,13 @@ public final class SimulatedSubscriber {
       long nowNs = cluster.world().trueTimeNs();
       page.batches().stream()
           .flatMap(batch -> decode(batch).stream())
-          .forEach(verdict -> deliveries.add(new Delivery(verdict, nowNs)));
+          .forEach(verdict -> {
+            if (verdict.isEnding()) {
+              endings.add(verdict);
+            } else {
+              deliveries.add(new Delivery(verdict, nowNs));
+            }
+          });
       cursor = page.next();
       readAfter(page.next() < page.end() ? 0 : MILLISECONDS.toNanos(20));
     }

@@ -1,5 +1,6 @@
 package io.slicewatch.simulator.invariants;
 
+import java.util.stream.Collectors;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.cluster.services.Programs;
@@ -94,6 +95,17 @@ public final class SameVerdictEverywhere implements Network.Observer {
     for (Verdict verdict : stored) {
       Invariant.SAME_VERDICT_EVERYWHERE.require(
           ids.add(verdict.id()), () -> "stored twice: " + verdict.toJson());
+    }
+  }
+
+  /** Each ending that any copy has published, up to a time, must be stored, and only once. */
+  public void checkEndings(List<Verdict> stored, long untilNs) {
+    checkStoredOnce(stored);
+    Set<VerdictId> ids = stored.stream().map(Verdict::id).collect(Collectors.toSet());
+    for (Verdict verdict : published.values()) {
+      Invariant.SAME_VERDICT_EVERYWHERE.require(
+          !verdict.isEnding() || verdict.timeNs() > untilNs || ids.contains(verdict.id()),
+          () -> "published, and not stored: " + verdict.toJson());
     }
   }
 

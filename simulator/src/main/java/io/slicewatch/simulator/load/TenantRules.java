@@ -118,6 +118,7 @@ public final class TenantRules {
   private final boolean lengthens;
   private int limit = 8;
   private int named;
+  private boolean resolves;
 
   TenantRules(String tenant, RandomGenerator random, boolean mayBeRandom, Language language) {
     this.tenant = tenant;
@@ -157,12 +158,18 @@ public final class TenantRules {
     }
   }
 
+  /** From now on, some lines that do not fail say {@code resolve}. */
+  public void addResolvingLines() {
+    resolves = true;
+  }
+
   public String text() {
+    String written = String.join("", rules.values());
     String text =
         COUNTING
             + SUMMING.replace("~", Integer.toString(limit))
             + events()
-            + String.join("", rules.values());
+            + (resolves ? RandomRules.resolving(written) : written);
     String types =
         DECLARATION.matcher(text).results().map(found -> found.group(1)).collect(joining(" or "));
     String extra = "event $1($2, %s: key, %s: bool)".formatted(SERIAL, SENT);

@@ -1,0 +1,137 @@
+package io.slicewatch.server.api;
+
+import java.util.stream.Gatherers;
+import java.util.stream.Collectors;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.map.Release;
+import io.slicewatch.cluster.verdicts.BatchBuilder;
+import io.slicewatch.cluster.verdicts.VerdictBatch;
+import io.slicewatch.cluster.verdicts.VerdictMessage;
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.VerdictId;
+import io.slicewatch.engine.Verdicts;
+import io.slicewatch.rules.syntax.TeamNames;
+import io.slicewatch.server.http.Answer;
+import io.slicewatch.server.http.Call;
+import io.slicewatch.server.http.HttpFailure;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/** Stores a person's acknowledgements of violations in the verdict log. A retry adds nothing. */
+final class Acknowledger {
+  /**
+   * @param by counts only on a node without credentials. Otherwise it is the token's holder
+   */
+  record Request(@Nullable List<String> ids, @Nullable String note, @Nullable String by) {}
+
+  private static final int MAX_IDS = 1000;
+  private static final int MAX_NOTE_CHARS = 1000;
+  private static final int MAX_NAME_CHARS = 100;
+  private static final int BATCH_VERDICTS = 50;
+  private static final Duration PATIENCE = Duration.ofSeconds(15);
+
+  private final ClusterAccess cluster;
+  private final VerdictLog log;
+
+  Acknowledger(ClusterAccess cluster, VerdictLog log) {
+    this.cluster = cluster;
+    this.log = log;
+  }
+
+  Answer acknowledge(Call call) {
+    Request request = call.json(Request.class);
+    TeamScope scope = TeamScope.toChange(call, cluster);
+    Set<VerdictId> ids = parse(Call.required(request.ids(), "ids"));
+    String note = requireNonNullElse(request.note(), "");
+    String by = call.token() != null ? scope.holder() : requireNonNullElse(request.by(), "");
+    if (note.length() > MAX_NOTE_CHARS || (call.token() == null && by.length() > MAX_NAME_CHARS)) {
+      throw HttpFailure.badRequest(
+          "a note has up to %d characters, and a name %d".formatted(MAX_NOTE_CHARS, MAX_NAME_CHARS));
+    } else if (cluster.mapWithLogs().level() < Release.THIRD_LEVEL) {
+      throw HttpFailure.badRequest("an acknowledgement " + Release.NEEDS_THIRD_LEVEL);
+    }
+    List<Verdict> violations = find(ids);
+    for (Verdict verdict : violations) {
+      if (!scope.includes(verdict.rule().name())) {
+        throw new HttpFailure(403, verdict.rule().name() + " does not belong to team " + scope.team());
+      } else if (!verdict.isViolation()) {
+        throw HttpFailure.badRequest(
+            "nothing was acknowledged: %s is no violation, and so is not open".formatted(verdict.id()));
+      }
+    }
+    store(violations, by, note);
+    int count = violations.size();
+    return Answer.json(
+        Map.of("message", "Acknowledged %d violation%s.".formatted(count, count == 1 ? "" : "s")));
+  }
+
+  private static Set<VerdictId> parse(List<String> given) {
+    if (given.isEmpty() || given.size() > MAX_IDS) {
+      throw HttpFailure.badRequest("give 1 to " + MAX_IDS + " IDs");
+    }
+    Set<VerdictId> ids = new HashSet<>();
+    for (String id : given) {
+      try {
+        ids.add(VerdictId.parse(Call.required(id, "ids")));
+      } catch (IllegalArgumentException _) {
+        throw HttpFailure.badRequest("an ID is 32 hexadecimal digits, as 'alerts' prints it");
+      }
+    }
+    return ids;
+  }
+
+  private List<Verdict> find(Set<VerdictId> ids) {
+    Set<VerdictId> missing = new HashSet<>(ids);
+    List<Verdict> found = new ArrayList<>();
+    long startNanos = System.nanoTime();
+    boolean hasAll =
+        NewestFirst.search(
+            log,
+            PATIENCE,
+            bytes -> {
+              for (VerdictBatch batch = VerdictBatch.withEndings(bytes); batch.next(); ) {
+                if (missing.remove(new VerdictId(batch.idHigh(), batch.idLow()))) {
+                  found.add(batch.verdict().withoutEvidence());
+                }
+              }
+              return missing.isEmpty();
+            });
+    if (!hasAll) {
+      boolean isWhole = System.nanoTime() - startNanos < PATIENCE.toNanos();
+      throw new HttpFailure(
+          404,
+          "nothing was acknowledged: %s is not among the %s"
+              .formatted(
+                  missing.iterator().next(),
+                  isWhole ? "stored verdicts" : "newest verdicts, and the search took too long"));
+    }
+    return found;
+  }
+
+  private void store(List<Verdict> violations, String by, String note) {
+    long nowNs = requireNonNull(cluster.viewWithRules().services()).clock().nowNs();
+    for (List<Verdict> ofRule :
+        violations.stream().collect(Collectors.groupingBy(each -> each.rule().name())).values()) {
+      for (List<Verdict> some : ofRule.stream().gather(Gatherers.windowFixed(BATCH_VERDICTS)).toList()) {
+        BatchBuilder batch = new BatchBuilder();
+        some.forEach(each -> batch.add(Verdicts.acknowledgement(each, nowNs, by, note)));
+        long number = ThreadLocalRandom.current().nextLong() >>> 1;
+        cluster.askPrimary(
+            LogChain.VERDICTS,
+            new VerdictMessage.Publish(number, batch.take()),
+            0,
+            VerdictMessage.Published.class);
+      }
+    }
+  }
+}
