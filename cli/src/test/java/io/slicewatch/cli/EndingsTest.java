@@ -48,6 +48,7 @@ class EndingsTest {
       api.post("/v1/events", event("shipped", "o1"));
       assertThat(run("alerts", "ack", acknowledged, "0".repeat(32)).err()).contains("nothing was");
       assertThat(run("alerts", "ack", acknowledged, "--note", NOTE).outIfOk()).contains("1 violation");
+      PlaywrightAssertions.assertThat(page.locator("tbody tr")).hasCount(1);
       PlaywrightAssertions.assertThat(page.locator("tbody .chip")).hasText("ordero3");
       page.navigate("http://" + nodes.getFirst() + "/#/alert?id=" + acknowledged);
       PlaywrightAssertions.assertThat(page.getByText(NOTE)).isVisible();
