@@ -39,7 +39,9 @@ final class DestinationsCommand {
       table.add(
           row.path("name").asString(),
           row.path("kind").asString(),
-          row.path("topic").asString() + (row.path("violations_only").asBoolean() ? " only" : "") + (row.has("endings") ? ", endings" : ""),
+          row.path("topic").asString()
+              + (row.path("violations_only").asBoolean() ? " only" : "")
+              + (row.has("endings") ? ", endings" : ""),
           joined(row.path("hosts")),
           joined(row.path("owners")),
           joined(row.path("severities")),

@@ -1,11 +1,11 @@
 package io.slicewatch.cli;
 
-import java.util.Locale;
 import static io.slicewatch.cli.Terminal.pairs;
 import static io.slicewatch.cli.Terminal.styled;
 import static io.slicewatch.cli.Terminal.text;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;

@@ -39,7 +39,9 @@ class EndingsTest {
       Map<String, String> ids =
           eventually(() -> alerts("--open"), open -> open.size() == 3).stream()
               .collect(
-                  Collectors.toMap(each -> each.at("/binding/order").asString(), each -> each.path("id").asString()));
+                  Collectors.toMap(
+                      each -> each.at("/binding/order").asString(),
+                      each -> each.path("id").asString()));
       String acknowledged = String.valueOf(ids.get("o2"));
       Page page = chromium.newPage(1280, 860);
       page.navigate("http://" + nodes.getFirst() + "/#/alerts?verdict=open");
@@ -47,7 +49,8 @@ class EndingsTest {
 
       api.post("/v1/events", event("shipped", "o1"));
       assertThat(run("alerts", "ack", acknowledged, "0".repeat(32)).err()).contains("nothing was");
-      assertThat(run("alerts", "ack", acknowledged, "--note", NOTE).outIfOk()).contains("1 violation");
+      assertThat(run("alerts", "ack", acknowledged, "--note", NOTE).outIfOk())
+          .contains("1 violation");
       PlaywrightAssertions.assertThat(page.locator("tbody tr")).hasCount(1);
       PlaywrightAssertions.assertThat(page.locator("tbody .chip")).hasText("ordero3");
       page.navigate("http://" + nodes.getFirst() + "/#/alert?id=" + acknowledged);
@@ -57,9 +60,13 @@ class EndingsTest {
       assertThat(other.count("endings")).isZero();
 
       scratch.cluster().processes().getFirst().destroyForcibly().waitFor();
-      eventually(() -> run("alerts", "ack", acknowledged, "--note", NOTE).status(), status -> status == 0);
-      assertThat(alerts("--open")).extracting(each -> each.path("id").asString()).containsExactly(ids.get("o3"));
-      assertThat(alerts()).noneMatch(each -> each.has("acknowledges") || each.toString().contains("resol"));
+      eventually(
+          () -> run("alerts", "ack", acknowledged, "--note", NOTE).status(), status -> status == 0);
+      assertThat(alerts("--open"))
+          .extracting(each -> each.path("id").asString())
+          .containsExactly(ids.get("o3"));
+      assertThat(alerts())
+          .noneMatch(each -> each.has("acknowledges") || each.toString().contains("resol"));
       assertThat(alerts("--endings"))
           .extracting(each -> each.path("verdict").asString())
           .containsOnlyOnce("resolution", "acknowledgement");
@@ -73,7 +80,8 @@ class EndingsTest {
   }
 
   private List<JsonNode> alerts(String... options) {
-    return run(Stream.concat(Stream.of("alerts", "--json"), Stream.of(options)).toArray(String[]::new))
+    return run(Stream.concat(Stream.of("alerts", "--json"), Stream.of(options))
+            .toArray(String[]::new))
         .outIfOk()
         .lines()
         .map(JsonMapper.shared()::readTree)

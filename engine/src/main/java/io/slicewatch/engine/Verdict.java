@@ -1,7 +1,7 @@
 package io.slicewatch.engine;
 
-import java.util.Locale;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -52,8 +52,20 @@ public record Verdict(
       @Nullable VerdictId withdraws,
       long lostEvents) {
     this(
-        id, kind, rule, binding, timeNs, decidedNs, message, evidence, reason, gaps, suspect,
-        withdraws, lostEvents, null);
+        id,
+        kind,
+        rule,
+        binding,
+        timeNs,
+        decidedNs,
+        message,
+        evidence,
+        reason,
+        gaps,
+        suspect,
+        withdraws,
+        lostEvents,
+        null);
   }
 
   /** Makes a verdict that is no suspect, withdrawal or report of mass loss. */
@@ -144,8 +156,20 @@ public record Verdict(
 
   public Verdict withoutEvidence() {
     return new Verdict(
-        id, kind, rule, binding, timeNs, decidedNs, message, List.of(), reason, gaps, suspect,
-        withdraws, lostEvents, acknowledgement);
+        id,
+        kind,
+        rule,
+        binding,
+        timeNs,
+        decidedNs,
+        message,
+        List.of(),
+        reason,
+        gaps,
+        suspect,
+        withdraws,
+        lostEvents,
+        acknowledgement);
   }
 
   public boolean isViolation() {

@@ -250,7 +250,13 @@ public final class Fleet {
   private EngineDriver driver(PositionRange range) {
     int familySize = random == null ? RowEngine.FAMILY_SIZE : random.nextInt(1, 4);
     EngineDriver driver =
-        new EngineDriver(program, range, familySize, sources, blockEvents, EngineDriver.sinkOf(this::take, this::take));
+        new EngineDriver(
+            program,
+            range,
+            familySize,
+            sources,
+            blockEvents,
+            EngineDriver.sinkOf(this::take, this::take));
     driver.limitMemory(budget).engine.gaps().onLateNews(lateNews::add);
     return driver;
   }

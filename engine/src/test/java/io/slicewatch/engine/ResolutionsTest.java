@@ -1,11 +1,11 @@
 package io.slicewatch.engine;
 
-import io.slicewatch.reference.RandomRules;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.slicewatch.reference.Finding;
 import io.slicewatch.reference.Interpreter;
+import io.slicewatch.reference.RandomRules;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.RuleText;
 import io.slicewatch.rules.program.Program;
@@ -29,7 +29,8 @@ class ResolutionsTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void eachResolvingStepIsReportedOnceAndChangesNoVerdict(int seed) {
-    RandomCase given = new RandomCase(seed, 200, each -> RandomRules.resolving(each.writer.file(4)));
+    RandomCase given =
+        new RandomCase(seed, 200, each -> RandomRules.resolving(each.writer.file(4)));
     RuleSet failing = RuleSet.compile(given.text.replace(" resolve", " fail \"resolved\""));
     List<Input> inputs = new ArrayList<>();
     given.trace.forEach(event -> inputs.add(Input.Event.accepted(event, inputs.size())));
@@ -51,7 +52,16 @@ class ResolutionsTest {
   void aLateEventResolvesAMissedDeadlineAndNoOther() {
     String rule =
         "rule r per order { show n expect paid followed by shipped within 10s, open until shipped for 1m }";
-    assertThat(play(rule, "1 paid a", "2 paid b", "3 paid c", "5 shipped a", "20 shipped b", "21 shipped b", "99 shipped c"))
+    assertThat(
+            play(
+                rule,
+                "1 paid a",
+                "2 paid b",
+                "3 paid c",
+                "5 shipped a",
+                "20 shipped b",
+                "21 shipped b",
+                "99 shipped c"))
         .containsExactly("violation b 12 {n=2}", "violation c 13 {n=3}", "resolution b 20 {}");
     assertThat(play(rule, "1 paid a", "20 paid a", "40 shipped a"))
         .containsExactly("violation a 11 {n=1}", "violation a 30 {n=20}", "resolution a 40 {}");
@@ -59,7 +69,11 @@ class ResolutionsTest {
 
   @Test
   void aBeatThatResolvesAlsoStartsTheNextWait() {
-    assertThat(play("rule r per order { expect paid every 10s, open until paid for 1m }", "1 paid a", "15 paid a"))
+    assertThat(
+            play(
+                "rule r per order { expect paid every 10s, open until paid for 1m }",
+                "1 paid a",
+                "15 paid a"))
         .containsExactly("violation a 11 {}", "resolution a 15 {}", "violation a 25 {}");
   }
 
@@ -82,7 +96,8 @@ class ResolutionsTest {
   void theExplainedMachineResolvesAlike() {
     RuleSet form =
         RuleSet.compile(
-            EVENTS + "rule r per order { expect paid followed by shipped within 10s, open until shipped }");
+            EVENTS
+                + "rule r per order { expect paid followed by shipped within 10s, open until shipped }");
 
     assertThat(play(RuleText.rule(form.rules().getFirst()), "1 paid a", "20 shipped a"))
         .containsExactly("violation a 11 {}", "resolution a 20 {}");
@@ -97,11 +112,13 @@ class ResolutionsTest {
       for (String event : events) {
         String[] words = event.split(" ", -1);
         long second = Long.parseLong(words[0]);
-        driver.emit(second * EngineDriver.SECOND, words[1], "order", words[2], "shop", "s", "n", second);
+        driver.emit(
+            second * EngineDriver.SECOND, words[1], "order", words[2], "shop", "s", "n", second);
       }
       driver.advance(1000 * EngineDriver.SECOND);
     }
-    assertThat(found).allMatch(each -> Verdict.fromBytes(each.toBytes()).toJson().equals(each.toJson()));
+    assertThat(found)
+        .allMatch(each -> Verdict.fromBytes(each.toBytes()).toJson().equals(each.toJson()));
     return found.stream()
         .map(each ->
             "%s %s %d %s"

@@ -1,6 +1,5 @@
 package io.slicewatch.reference;
 
-import java.util.regex.Pattern;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.syntax.RuleException;
@@ -18,6 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -173,7 +173,8 @@ public final class RandomRules {
   public static String resolving(String file) {
     return Pattern.compile("(?m)^( +(?:on|after) (?!.* fail ).*?)( -> \\w+)?$")
         .matcher(file)
-        .replaceAll(line -> line.group(1).length() % 3 == 0 && !line.group().contains("}") ? "$1 resolve$2" : "$0");
+        .replaceAll(line ->
+            line.group(1).length() % 3 == 0 && !line.group().contains("}") ? "$1 resolve$2" : "$0");
   }
 
   /** The event declarations, with which any of this generator's rules compile. */

@@ -182,12 +182,24 @@ public final class HandoverSteps {
   private static Transition ending(Transition line, boolean isSilent) {
     List<Expr> failure = isSilent ? null : line.failure();
     return new Transition(
-        line.triggers(), line.guard(), List.of(), failure, line.resolves(), Transition.DONE, line.place());
+        line.triggers(),
+        line.guard(),
+        List.of(),
+        failure,
+        line.resolves(),
+        Transition.DONE,
+        line.place());
   }
 
   private static Transition leading(Transition line, List<Assignment> assignments, int target) {
     return new Transition(
-        line.triggers(), line.guard(), assignments, line.failure(), line.resolves(), target, line.place());
+        line.triggers(),
+        line.guard(),
+        assignments,
+        line.failure(),
+        line.resolves(),
+        target,
+        line.place());
   }
 
   /** Whether a step reaches the outermost instance, in every engine that holds it. */

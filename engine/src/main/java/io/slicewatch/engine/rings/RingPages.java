@@ -1,14 +1,14 @@
 package io.slicewatch.engine.rings;
 
-import java.util.ArrayList;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.memory.Slabs;
 import io.slicewatch.engine.memory.TableFullException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,12 +1,12 @@
 package io.slicewatch.engine.rows;
 
-import org.jspecify.annotations.Nullable;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.DueInstance;
 import io.slicewatch.engine.ErrorGrade;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Shows the instances with deadlines in a stretch of time, with no allocation for each. */
 final class DueScan implements DueInstance {

@@ -142,7 +142,8 @@ final class Reporter {
   }
 
   private boolean isOwned(Table table, BoundKeys keys, @Nullable Route route) {
-    return (route != null && route.isReader()) || engine.range().contains(table.firstPosition(keys));
+    return (route != null && route.isReader())
+        || engine.range().contains(table.firstPosition(keys));
   }
 
   private Verdict verdict(
@@ -160,15 +161,16 @@ final class Reporter {
         route == null
             ? Verdicts.id(outcome.kind(), binding, rule, timeNs)
             : Verdicts.id(outcome.kind(), binding, route, engine.sources(), block, event);
-    return new Verdict(outcome.kind() == Verdict.Kind.RESOLUTION ? Verdicts.resolutionId(id) : id,
-            outcome.kind(),
-            step.rule(),
-            last.keysOf(binding),
-            timeNs,
-            timeNs,
-            outcome.message(),
-            List.copyOf(evidence),
-            outcome.kind() == Verdict.Kind.INCONCLUSIVE ? OVERFLOW_REASON : "",
-            List.of());
+    return new Verdict(
+        outcome.kind() == Verdict.Kind.RESOLUTION ? Verdicts.resolutionId(id) : id,
+        outcome.kind(),
+        step.rule(),
+        last.keysOf(binding),
+        timeNs,
+        timeNs,
+        outcome.message(),
+        List.copyOf(evidence),
+        outcome.kind() == Verdict.Kind.INCONCLUSIVE ? OVERFLOW_REASON : "",
+        List.of());
   }
 }

@@ -126,7 +126,8 @@ public final class RowEngine implements Engine {
       loop.apply(block, 0, rules);
       if (!interruptions.isEmpty()) {
         for (int rule : interruptions.rules().stream().filter(rules::get).toArray()) {
-          interruptions.postpone(rule, new RestOfBlock(run(rule), block, store, loop, interruptions));
+          interruptions.postpone(
+              rule, new RestOfBlock(run(rule), block, store, loop, interruptions));
         }
       }
       lookups.apply(block, rules);

@@ -1,11 +1,10 @@
 package io.slicewatch.engine.rows;
 
-import io.slicewatch.engine.RuleStats;
-import java.util.Objects;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Restore;
+import io.slicewatch.engine.RuleStats;
 import io.slicewatch.engine.rings.RingRestore;
 import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.Program;
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -204,7 +204,9 @@ final class SnapshotReader implements Restore {
     if (run != null) {
       run.opened += restored.instances();
     } else {
-      Objects.requireNonNull(engine.rings()).reader().countOpened(restored.rule(), restored.instances());
+      Objects.requireNonNull(engine.rings())
+          .reader()
+          .countOpened(restored.rule(), restored.instances());
     }
   }
 }

@@ -1,7 +1,5 @@
 package io.slicewatch.engine.races;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.EngineDriver;
 import io.slicewatch.engine.EventBlock;
@@ -22,8 +20,10 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -293,7 +293,11 @@ final class RacingShards {
 
     Shard(PositionRange range, int firstEntry) {
       this.range = range;
-      this.driver = new EngineDriver(program, range, EngineDriver.sinkOf(verdicts::add, each -> resolutions.add(each.toJson())));
+      this.driver =
+          new EngineDriver(
+              program,
+              range,
+              EngineDriver.sinkOf(verdicts::add, each -> resolutions.add(each.toJson())));
       this.engine = driver.engine;
       engine.gaps().onLateNews(lateNews::add);
       if (budget != null) {

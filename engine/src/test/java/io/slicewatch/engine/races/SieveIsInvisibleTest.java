@@ -1,6 +1,5 @@
 package io.slicewatch.engine.races;
 
-import io.slicewatch.reference.RandomRules;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.Binding;
@@ -13,6 +12,7 @@ import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.engine.races.GapsInRacesPropertyTest.Damaged;
 import io.slicewatch.engine.rings.TierShuffler;
 import io.slicewatch.engine.rows.Engine;
+import io.slicewatch.reference.RandomRules;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;
@@ -72,7 +72,9 @@ final class SieveIsInvisibleTest {
           new RacedTrace(
               seed,
               EVENTS,
-              start -> rewrite.apply(hasOwnKeyEvents ? ownKeyRules(start) : rules(start, seed % 3 != 0)));
+              start ->
+                  rewrite.apply(
+                      hasOwnKeyEvents ? ownKeyRules(start) : rules(start, seed % 3 != 0)));
       hasOneParent = seed % 5 > 1;
       int eventsPerKey = 1 << random.nextInt(2, 9);
       int errorShift = random.nextInt(3) == 0 ? 0 : random.nextInt(4) == 0 ? 31 : random.nextInt(9);
@@ -220,7 +222,8 @@ final class SieveIsInvisibleTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void soAreResolutions(int seed) {
-    Trial trial = new Trial(3 * (seed % OWN_KEY_SEEDS / 3 + seed % 3 * 100), RandomRules::resolving);
+    Trial trial =
+        new Trial(3 * (seed % OWN_KEY_SEEDS / 3 + seed % 3 * 100), RandomRules::resolving);
     RacingShards sieved =
         trial.shards(true).shaken(new SplittableRandom(seed), 3 * trial.trace.given.tickNs);
 

@@ -76,7 +76,8 @@ public final class Line {
     List<Expr> parts = source.failure() == null ? List.of() : source.failure();
     this.fails = source.failure() != null;
     this.durationNs = enteredTimer == null ? 0 : enteredTimer.durationNs();
-    this.givesUp = isTimer && target == DONE && !source.resolves() && timers[state].awaitsResolution;
+    this.givesUp =
+        isTimer && target == DONE && !source.resolves() && timers[state].awaitsResolution;
     this.isSimple =
         !isReported()
             && Arrays.stream(assignedValues).noneMatch(value -> value.isText)

@@ -98,7 +98,9 @@ public final class RuleWarnings {
       checkLines(state);
       checkTimerLoop(index);
       BitSet onward = Reach.from(rule, index, _ -> true);
-      if (canFail && !any(onward, line -> line.failure() != null || line.resolves()) && !freshInstanceCanFail()) {
+      if (canFail
+          && !any(onward, line -> line.failure() != null || line.resolves())
+          && !freshInstanceCanFail()) {
         warn(state, "cannot fail from here on: '-> done' in its place would free the memory");
       }
       if (index > 0 || holdsInstancesInFirstState(reachable)) {

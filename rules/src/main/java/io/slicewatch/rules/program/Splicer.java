@@ -63,7 +63,7 @@ final class Splicer {
               line.failure() == null
                   ? null
                   : message(periods(texts, rule -> same.apply(rule).failure())),
-line.resolves(),
+              line.resolves(),
               line.target(),
               line.place()));
     }
@@ -177,7 +177,7 @@ line.resolves(),
         rest == null ? isFrom(fromNs) : and(isFrom(fromNs), rest),
         line.assignments(),
         line.failure(),
-line.resolves(),
+        line.resolves(),
         line.target(),
         line.place());
   }

@@ -74,7 +74,10 @@ final class FormMachine {
     }
     resolveOn(open.until(), DONE);
     for (LineDecl start : starting) {
-      on(new Events(start.events(), start.guard()), null, Objects.requireNonNull(start.target()).text());
+      on(
+          new Events(start.events(), start.guard()),
+          null,
+          Objects.requireNonNull(start.target()).text());
     }
     timeOut(open.forNs(), null);
   }
@@ -457,7 +460,8 @@ final class FormMachine {
       Term guard = and(events.guard(), also);
       Token arrow = target == null ? null : name(target);
       lines.add(
-          new LineDecl(form.origin(), refs, null, guard, assignments, message(failure), resolves, arrow));
+          new LineDecl(
+              form.origin(), refs, null, guard, assignments, message(failure), resolves, arrow));
     }
   }
 
@@ -476,7 +480,14 @@ final class FormMachine {
       String target = failure != null && form.open() != null ? OVERDUE : DONE;
       LineDecl line =
           new LineDecl(
-              form.origin(), List.of(), waits, null, List.of(), message(failure), false, name(target));
+              form.origin(),
+              List.of(),
+              waits,
+              null,
+              List.of(),
+              message(failure),
+              false,
+              name(target));
       machine.states().getLast().after().add(line);
     }
   }

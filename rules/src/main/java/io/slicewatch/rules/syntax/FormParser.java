@@ -1,6 +1,5 @@
 package io.slicewatch.rules.syntax;
 
-import org.jspecify.annotations.Nullable;
 import io.slicewatch.rules.syntax.Form.Events;
 import io.slicewatch.rules.syntax.Form.Sentence;
 import io.slicewatch.rules.syntax.Syntax.EventRef;
@@ -8,6 +7,7 @@ import io.slicewatch.rules.syntax.Token.Kind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Parses the one-line forms that follow {@code expect}. */
 final class FormParser {

@@ -100,7 +100,9 @@ final class RuleChecker {
           "a rule has at most %d variables and names at most %d events"
               .formatted(Rule.MAX_VARIABLES, Rule.MAX_TRIGGERS),
           "split it");
-    } else if (declared.form() != null && declared.form().open() != null && rule.levels().length > 1) {
+    } else if (declared.form() != null
+        && declared.form().open() != null
+        && rule.levels().length > 1) {
       errors.add(
           declared.name(),
           "'open until' needs each event that starts the wait to have all the rule's keys",
@@ -378,7 +380,13 @@ final class RuleChecker {
     conditions.put(event.name(), condition);
     Expr guard = Expr.both(condition, line.guard());
     return new Transition(
-        line.triggers(), guard, line.assignments(), line.failure(), line.resolves(), line.target(), line.place());
+        line.triggers(),
+        guard,
+        line.assignments(),
+        line.failure(),
+        line.resolves(),
+        line.target(),
+        line.place());
   }
 
   private Transition transition(LineDecl line, List<Trigger> named, TermChecker terms) {
@@ -402,7 +410,7 @@ final class RuleChecker {
         guard,
         List.copyOf(assignments),
         line.failure() == null ? null : message(line.failure(), terms),
-line.resolves(),
+        line.resolves(),
         target,
         line.start().place());
   }

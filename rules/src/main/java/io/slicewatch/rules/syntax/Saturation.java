@@ -70,7 +70,7 @@ final class Saturation {
             .map(set -> new Assignment(set.variable(), mark(set.value(), false)))
             .toList(),
         line.failure(),
-line.resolves(),
+        line.resolves(),
         line.target(),
         line.place());
   }

@@ -67,7 +67,9 @@ final class Shown {
 
   private List<LineDecl> openingLines() {
     return declared.machine().states().stream()
-        .filter(state -> state.equals(declared.machine().states().getFirst()) || (declared.form() != null && state.name().is(FormMachine.OVERDUE)))
+        .filter(state ->
+            state.equals(declared.machine().states().getFirst())
+                || (declared.form() != null && state.name().is(FormMachine.OVERDUE)))
         .flatMap(state -> state.on().stream())
         .filter(line -> line.target() != null && !line.target().is("done"))
         .toList();

@@ -1,7 +1,5 @@
 package io.slicewatch.server.api;
 
-import java.util.stream.Gatherers;
-import java.util.stream.Collectors;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -13,18 +11,18 @@ import io.slicewatch.cluster.verdicts.VerdictMessage;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.Verdicts;
-import io.slicewatch.rules.syntax.TeamNames;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.HttpFailure;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /** Stores a person's acknowledgements of violations in the verdict log. A retry adds nothing. */
@@ -56,17 +54,20 @@ final class Acknowledger {
     String by = call.token() != null ? scope.holder() : requireNonNullElse(request.by(), "");
     if (note.length() > MAX_NOTE_CHARS || (call.token() == null && by.length() > MAX_NAME_CHARS)) {
       throw HttpFailure.badRequest(
-          "a note has up to %d characters, and a name %d".formatted(MAX_NOTE_CHARS, MAX_NAME_CHARS));
+          "a note has up to %d characters, and a name %d"
+              .formatted(MAX_NOTE_CHARS, MAX_NAME_CHARS));
     } else if (cluster.mapWithLogs().level() < Release.THIRD_LEVEL) {
       throw HttpFailure.badRequest("an acknowledgement " + Release.NEEDS_THIRD_LEVEL);
     }
     List<Verdict> violations = find(ids);
     for (Verdict verdict : violations) {
       if (!scope.includes(verdict.rule().name())) {
-        throw new HttpFailure(403, verdict.rule().name() + " does not belong to team " + scope.team());
+        throw new HttpFailure(
+            403, verdict.rule().name() + " does not belong to team " + scope.team());
       } else if (!verdict.isViolation()) {
         throw HttpFailure.badRequest(
-            "nothing was acknowledged: %s is no violation, and so is not open".formatted(verdict.id()));
+            "nothing was acknowledged: %s is no violation, and so is not open"
+                .formatted(verdict.id()));
       }
     }
     store(violations, by, note);
@@ -122,7 +123,8 @@ final class Acknowledger {
     long nowNs = requireNonNull(cluster.viewWithRules().services()).clock().nowNs();
     for (List<Verdict> ofRule :
         violations.stream().collect(Collectors.groupingBy(each -> each.rule().name())).values()) {
-      for (List<Verdict> some : ofRule.stream().gather(Gatherers.windowFixed(BATCH_VERDICTS)).toList()) {
+      for (List<Verdict> some :
+          ofRule.stream().gather(Gatherers.windowFixed(BATCH_VERDICTS)).toList()) {
         BatchBuilder batch = new BatchBuilder();
         some.forEach(each -> batch.add(Verdicts.acknowledgement(each, nowNs, by, note)));
         long number = ThreadLocalRandom.current().nextLong() >>> 1;

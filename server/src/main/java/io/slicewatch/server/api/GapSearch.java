@@ -3,7 +3,6 @@ package io.slicewatch.server.api;
 import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.lane.LaneStatus;
 import io.slicewatch.cluster.verdicts.VerdictBatch;
-import io.slicewatch.cluster.verdicts.VerdictMessage;
 import io.slicewatch.engine.gaps.Gap;
 import java.time.Duration;
 

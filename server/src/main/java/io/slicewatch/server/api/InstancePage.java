@@ -44,8 +44,7 @@ final class InstancePage {
     String state = call.parameter("state");
     requireState(rule, state);
     if (cluster.mapWithLogs().level() < Release.THIRD_LEVEL) {
-      throw HttpFailure.badRequest(
-          "give a key, since a list " + Release.NEEDS_THIRD_LEVEL);
+      throw HttpFailure.badRequest("give a key, since a list " + Release.NEEDS_THIRD_LEVEL);
     }
     long nowNs = requireNonNull(cluster.viewWithRules().services()).clock().nowNs();
     long ageNs = TimeUnit.MILLISECONDS.toNanos(call.number("older_than_ms", 0, MAX_AGE_MS));

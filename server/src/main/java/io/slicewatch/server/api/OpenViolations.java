@@ -1,7 +1,5 @@
 package io.slicewatch.server.api;
 
-import java.util.HashMap;
-import java.util.Map;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.cluster.verdicts.VerdictBatch;
@@ -11,7 +9,9 @@ import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictId;
 import io.slicewatch.server.http.HttpFailure;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -30,7 +30,9 @@ final class OpenViolations {
   private final VerdictLog log;
   private final long mostEntries;
 
-  /** By the hash of a violation's ID, or of a rule and a binding: the time before which they end. */
+  /**
+   * By the hash of a violation's ID, or of a rule and a binding: the time before which they end.
+   */
   private Map<Long, Long> endedBeforeNs = new HashMap<>();
 
   /** The other rules' violations need not be decoded. */

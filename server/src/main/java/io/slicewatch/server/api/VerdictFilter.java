@@ -1,12 +1,12 @@
 package io.slicewatch.server.api;
 
-import java.util.function.Predicate;
 import io.slicewatch.cluster.verdicts.VerdictBatch;
 import io.slicewatch.rules.syntax.TeamNames;
 import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.HttpFailure;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -161,7 +161,8 @@ final class Alertmanager implements Receiver {
       endWithdrawnGroups();
     }
     // The rest end with the next reminder, so that halving a notification makes it smaller.
-    List<Alert> resolved = ending.subList(0, Math.min(withdrawals.size() + endings.size(), ending.size()));
+    List<Alert> resolved =
+        ending.subList(0, Math.min(withdrawals.size() + endings.size(), ending.size()));
     post(due, resolved);
     resolved.clear();
     alerts.stream().filter(this::mustWait).forEach(alert -> savedUp.put(alert.group, alert));
@@ -370,7 +371,13 @@ final class Alertmanager implements Receiver {
       if (verdict.acknowledgement() instanceof Verdict.Acknowledgement given) {
         summary = "Acknowledged: " + summary;
         alert.annotations.putAll(
-            Map.of("acknowledges", given.violation().toString(), "by", given.by(), "note", given.note()));
+            Map.of(
+                "acknowledges",
+                given.violation().toString(),
+                "by",
+                given.by(),
+                "note",
+                given.note()));
       }
       alert.annotations.put(
           "summary", verdict.withdraws() == null ? summary : "Withdrawn: " + summary);

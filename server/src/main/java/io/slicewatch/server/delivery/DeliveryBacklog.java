@@ -131,6 +131,7 @@ final class DeliveryBacklog {
 
   /** By their IDs, and the last of each rule and binding by those too. */
   private final Map<Object, Entry> waitingViolations = new HashMap<>();
+
   private final LossNotices losses = new LossNotices();
   private @Nullable Queue sending;
   private long cursor;

@@ -48,7 +48,7 @@ public record Destination(
     boolean violationsOnly,
     int revision,
     @Nullable Boolean confined,
- @Nullable Boolean endings) {
+    @Nullable Boolean endings) {
   private static final String PREFIX = DeliveryProgress.KEY_PREFIX;
 
   /** What is at the other end. */
@@ -106,7 +106,8 @@ public record Destination(
               0,
               one.violationsOnly,
               one.revision,
-              one.confined, one.endings);
+              one.confined,
+              one.endings);
       values.put(key(one.name), Answer.JSON.writeValueAsString(reset));
     }
     return settings.withValues(values);

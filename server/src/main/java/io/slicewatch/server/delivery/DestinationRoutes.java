@@ -38,7 +38,7 @@ public final class DestinationRoutes {
       @Nullable String secret,
       @Nullable String authorization,
       boolean violationsOnly,
- @Nullable Boolean endings) {}
+      @Nullable Boolean endings) {}
 
   record Remove(@Nullable String name) {}
 
@@ -93,7 +93,8 @@ public final class DestinationRoutes {
               hosts,
               to.owners(),
               to.severities(),
-              to.violationsOnly(), to.endings(),
+              to.violationsOnly(),
+              to.endings(),
               progress.cursor(),
               progress.problem(),
               progress.undelivered()));
@@ -158,7 +159,7 @@ public final class DestinationRoutes {
             add.violationsOnly(),
             old.map(replaced -> replaced.revision() + 1).orElse(0),
             (isConfined && cluster.map().level() >= Release.SECOND_LEVEL) ? Boolean.TRUE : null,
- wantsEndings ? Boolean.TRUE : null);
+            wantsEndings ? Boolean.TRUE : null);
     String stored = Answer.JSON.writeValueAsString(destination);
     cluster.changeValue(map -> {
       checkRoom(map.settings(), scope, name, stored);

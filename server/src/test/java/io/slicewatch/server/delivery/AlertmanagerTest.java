@@ -257,7 +257,8 @@ class AlertmanagerTest {
             CourierTest.resolutionOf(CourierTest.violation(0)));
 
     receiver.send(
-        new Notification(Subject.ENDINGS, 3, 4, List.of(new Notification.Group(2, endings)), List.of()));
+        new Notification(
+            Subject.ENDINGS, 3, 4, List.of(new Notification.Group(2, endings)), List.of()));
 
     assertThat(resolved)
         .containsExactlyInAnyOrder(

@@ -357,6 +357,16 @@ class CourierTest {
   static Verdict resolutionOf(Verdict violation) {
     long timeNs = violation.timeNs() + 1;
     VerdictId id = Verdicts.resolutionId(violation.id());
-    return new Verdict(id, Verdict.Kind.RESOLUTION, violation.rule(), violation.binding(), timeNs, timeNs, "resolved", List.of(), "", List.of());
+    return new Verdict(
+        id,
+        Verdict.Kind.RESOLUTION,
+        violation.rule(),
+        violation.binding(),
+        timeNs,
+        timeNs,
+        "resolved",
+        List.of(),
+        "",
+        List.of());
   }
 }

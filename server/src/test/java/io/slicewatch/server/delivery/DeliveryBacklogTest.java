@@ -171,7 +171,8 @@ class DeliveryBacklogTest {
     add(1, 2);
     offer(1, _ -> false);
     backlog.restUntil(1);
-    backlog.addAfterViolation(Subject.WITHDRAWALS, Verdicts.withdrawal(CourierTest.violation(1), "late", List.of()));
+    backlog.addAfterViolation(
+        Subject.WITHDRAWALS, Verdicts.withdrawal(CourierTest.violation(1), "late", List.of()));
     assertThat(backlog.next(0)).isNull();
 
     assertThat(backlog.next(1)).extracting(Notification::subject).isEqualTo(Subject.VIOLATIONS);
