@@ -1,5 +1,9 @@
 package io.slicewatch.cli;
 
+import java.util.function.BiConsumer;
+import java.util.concurrent.ExecutionException;
+import io.slicewatch.feeds.logs.TailSettings;
+import io.slicewatch.feeds.logs.LogRelay;
 import io.slicewatch.emitter.SpoolAgent;
 import io.slicewatch.feeds.clients.ClientAgent;
 import java.io.IOException;
@@ -16,9 +20,10 @@ import picocli.CommandLine.Option;
 /** Relays the spools that this host's emitters cannot send themselves. */
 @Command(
     name = "agent",
+    sortOptions = false,
     description = {
       "Send the events of this host's Python, Node and Go emitters, and the last events of Java"
-          + " processes that die here.",
+          + " processes that die here. With --tail, also send the lines of its log files.",
       "Run one on each host, as the applications' user. It runs until it is stopped, and then waits"
           + " for the emitters to end, sends the rest of their events and closes their sources."
     })
@@ -52,10 +57,13 @@ final class AgentCommand implements Callable<Integer> {
           "How long it goes on after SIGTERM or SIGINT while emitters are left. Default: 25s.")
   Duration drain = Duration.ofSeconds(25);
 
+  @Mixin TailOptions tail;
+
   private volatile boolean hasFailed;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    TailSettings logFiles = tail.settings();
     CompletableFuture<Runnable> onStop = new CompletableFuture<>();
     // A signal may come while the agent starts, and the hook then waits for that to end.
     Runtime.getRuntime().addShutdownHook(new Thread(() -> onStop.join().run()));
@@ -79,12 +87,50 @@ final class AgentCommand implements Callable<Integer> {
           Runtime.getRuntime().halt(drain(clients, spools));
         }
       });
-      clients.run();
+      if (logFiles == null) {
+        clients.run();
+      } else {
+        runBoth(clients, logFiles);
+      }
     } finally {
       hasFailed = true;
       onStop.complete(() -> {});
     }
     return 0;
+  }
+
+  /** Runs until one of the two fails. */
+  private void runBoth(ClientAgent clients, TailSettings logFiles) throws IOException, InterruptedException {
+    CompletableFuture<Void> failure = new CompletableFuture<>();
+    BiConsumer<String, Callable<?>> start =
+        (name, work) ->
+            Thread.ofPlatform().daemon().name(name).start(() -> {
+              try {
+                work.call();
+              } catch (Throwable e) {
+                failure.completeExceptionally(e);
+              }
+            });
+    start.accept("clients", () -> {
+      clients.run();
+      return 0;
+    });
+    start.accept("log-files", () -> {
+      try (LogRelay logs = new LogRelay(logFiles, RelayCalls.of(cluster))) {
+        logs.run(Terminal::println);
+      }
+      return 0;
+    });
+    try {
+      failure.get();
+    } catch (ExecutionException e) {
+      switch (e.getCause()) {
+        case IllegalArgumentException wrong -> throw CommandFailure.badInput(String.valueOf(wrong.getMessage()));
+        case RuntimeException other -> throw other;
+        case IOException other -> throw other;
+        case null, default -> throw new IllegalStateException(e);
+      }
+    }
   }
 
   /**

@@ -73,6 +73,12 @@ public final class Relay {
     return time.timeNs() + time.errorNs();
   }
 
+  /** Asks a node for a time that is earlier than all that has yet to happen. */
+  public long earliestNs() {
+    RelayBatch.Time time = insist("this command", nodes::time);
+    return time.timeNs() - time.errorNs();
+  }
+
   /** The loss of records up to the present, whose times have an error. */
   public RelayBatch.Loss lossUntilNow(long fromNs, long errorNs) {
     return new RelayBatch.Loss(RelayBatch.Cause.LATE, fromNs, latestNs() + errorNs);

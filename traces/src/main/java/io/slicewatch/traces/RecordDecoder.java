@@ -28,6 +28,11 @@ public final class RecordDecoder {
   private boolean scanned;
   private boolean isDoubted;
 
+  /** For a reader that keeps none of the events. */
+  public RecordDecoder(Declarations declarations) {
+    this(declarations, new Sources());
+  }
+
   public RecordDecoder(Declarations declared, Sources sources) {
     this.declared = declared;
     this.decoder = new EventDecoder(declared, sources, new Ignored(false), false);
@@ -109,6 +114,16 @@ public final class RecordDecoder {
   /** Whether the last record was one valid JSON object, whatever else was wrong with it. */
   public boolean lastWasObject() {
     return scanned;
+  }
+
+  /** Whether the last record was an object that surely has no text where its type would be. */
+  public boolean lastLacksType() {
+    try {
+      int name = scanned ? decoder.line.find(declared.event) : Members.ABSENT;
+      return scanned && (name == Members.ABSENT || decoder.line.kind(name) != Members.Kind.STRING);
+    } catch (TraceException givenTwice) {
+      return false;
+    }
   }
 
   /** The last record's own time, or {@link Events#ABSENT} if it has none that can be read. */

@@ -1,0 +1,97 @@
+package io.slicewatch.feeds.logs;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.slicewatch.feeds.logs.FollowedFiles.Marks;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * The marks that the files had, or will have, at some positions of the source.
+ *
+ * <p>Marks are saved before their batch is sent, under a number that the cluster keeps with the
+ * batch. So the cluster says which of them count. Nothing is synced: a host that crashes loses the
+ * ends of its logs too, so marks from another boot never count.
+ */
+final class TailState implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(TailState.class);
+  private static final int FORMAT = 1;
+
+  /** The marks after the batch that ends at a position, and has a number for its bookmark. */
+  record Saved(long position, long number, Marks marks) {}
+
+  /** Marks count only for the same boot and patterns. */
+  private record Stored(int format, String boot, List<String> patterns, List<Saved> saved) {}
+
+  private final Path file;
+  private final String boot;
+  private final List<String> patterns;
+  private final FileChannel lock;
+  private final List<Saved> saved = new ArrayList<>();
+
+  /** Waits until no other agent has the same state. */
+  TailState(Path folder, String boot, List<String> patterns) throws IOException {
+    // It has the first bytes of the logs.
+    Files.createDirectories(
+        folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    this.file = folder.resolve("marks.json");
+    this.boot = boot;
+    this.patterns = patterns;
+    this.lock = FileChannel.open(folder.resolve("lock"), CREATE, WRITE);
+    if (lock.tryLock() == null) {
+      LOG.info("waiting for the agent that has {} to end", folder);
+      var _ = lock.lock();
+    }
+    try {
+      Stored stored = JsonMapper.shared().readValue(Files.readAllBytes(file), Stored.class);
+      if (stored.format == FORMAT && boot.equals(stored.boot) && patterns.equals(stored.patterns)) {
+        saved.addAll(stored.saved);
+      }
+    } catch (NoSuchFileException | JacksonException _) {
+      // The cluster's position then has no marks, which is a gap.
+    }
+  }
+
+  @Nullable Saved find(long position, @Nullable Long number) {
+    return saved.stream()
+        .filter(each -> each.position == position && number != null && each.number == number)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /**
+   * Adds the marks of a batch that is about to be sent. Those of earlier tries from the same position
+   * stay, since such a batch may still be on its way.
+   */
+  void save(long from, Saved next) throws IOException {
+    saved.removeIf(each -> each.position < from);
+    saved.add(next);
+    Path draft = file.resolveSibling("marks.json.new");
+    Files.write(draft, JsonMapper.shared().writeValueAsBytes(new Stored(FORMAT, boot, patterns, saved)));
+    Files.move(draft, file, ATOMIC_MOVE);
+  }
+
+  /** Forgets all other marks, once the cluster has taken a batch. */
+  void taken(Saved batch) {
+    saved.clear();
+    saved.add(batch);
+  }
+
+  @Override
+  public void close() throws IOException {
+    lock.close();
+  }
+}
