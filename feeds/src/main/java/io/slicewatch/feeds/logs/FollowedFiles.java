@@ -292,7 +292,7 @@ final class FollowedFiles implements AutoCloseable {
       long before = file.offset();
       try {
         if (readChunk(file, lines, (int) Math.min(left, CHUNK_BYTES), nowNs)) {
-          behind.add(file);
+          behind.add(files.getOrDefault(file.id, file));
         }
       } catch (IOException e) {
         unreadable.warn("rules wait, since " + file.path() + " cannot be read: " + e);
@@ -307,7 +307,11 @@ final class FollowedFiles implements AutoCloseable {
     ByteBuffer read = file.readOn(buffer, most);
     if (read == null) {
       dropEmptied(file);
-      return false;
+      return FoundFile.at(file.path(), true) instanceof FoundFile now
+          && now.id().equals(file.id)
+          && now.size() > 0
+          && adopt(now)
+          && files.containsKey(file.id);
     }
     long nowNanos = nanoTime.getAsLong();
     long seenEnd = file.offset() + read.remaining();
@@ -340,7 +344,7 @@ final class FollowedFiles implements AutoCloseable {
   private void dropEmptied(LogFile file) throws IOException {
     losses.add(file.path() + " has been truncated or rewritten");
     former.add(file.mark(false));
-    // What it has now may be a copy too, so the next look takes it as a new file.
+    // What it has now may be a copy too, so it is taken as a new file.
     listedNs = Math.min(listedNs, file.completeNs);
     files.remove(file.id);
     file.close();

@@ -28,6 +28,12 @@ class LogFaultsPropertyTest {
   private final List<String> rotated = new ArrayList<>();
   private int names;
 
+  /** The first key in each file that has any, and the files that were read before a truncation. */
+  private final Map<String, String> firstKeys = new HashMap<>();
+
+  private final Set<String> knownToBeEmptied = new HashSet<>();
+  private final Set<String> untraceable = new HashSet<>();
+
   static IntStream seeds() {
     return IntStream.range(0, Integer.getInteger("seeds", 200));
   }
@@ -56,6 +62,7 @@ class LogFaultsPropertyTest {
       assertThat(rig.arrivals).allMatch(each -> each.timeNs() > each.promisedNs());
       assertThat(destroys || rig.gaps.isEmpty()).isTrue();
       Set<String> arrived = new HashSet<>(rig.keys());
+      writtenNs.keySet().removeAll(untraceable);
       writtenNs.forEach((key, timeNs) ->
           assertThat(arrived.contains(key) || rig.gaps.stream().anyMatch(gap -> gap.fromNs() < timeNs && timeNs <= gap.untilNs()))
               .as("line %s came, or is in a gap", key)
@@ -73,6 +80,8 @@ class LogFaultsPropertyTest {
       case 1, 2 -> {
         rotated.add(file + "." + ++names);
         rig.move(file, rotated.getLast());
+        firstKeys.remove(file);
+        knownToBeEmptied.remove(file);
         write(rig, file, random);
       }
       case 3 -> write(rig, rotated.isEmpty() || destroys ? file : rotated.getLast(), random);
@@ -81,7 +90,16 @@ class LogFaultsPropertyTest {
         Files.copy(rig.logs.resolve(file), rig.logs.resolve(rotated.getLast()));
         if (random.nextBoolean()) {
           rig.run();
+          boolean wasNeverRead = !firstKeys.containsKey(file) && !knownToBeEmptied.contains(file);
+          int before = names;
           write(rig, file, random);
+          // To the agent this file has always been empty, and it is so again before the next look.
+          if (wasNeverRead && !rig.keys().contains(firstKeys.get(file))) {
+            IntStream.rangeClosed(before + 1, names).forEach(each -> untraceable.add("k" + each));
+          }
+        }
+        if (rig.keys().contains(firstKeys.remove(file))) {
+          knownToBeEmptied.add(file);
         }
         Files.write(rig.logs.resolve(file), new byte[0]);
       }
@@ -101,6 +119,7 @@ class LogFaultsPropertyTest {
       String key = "k" + ++names;
       String line = rig.event(key);
       writtenNs.put(key, rig.nowNs);
+      firstKeys.putIfAbsent(file, key);
       int cut = random.nextInt(line.length());
       rig.write(file, line.substring(0, cut));
       if (random.nextInt(20) == 0 && writtenNs.size() > 8) {
