@@ -7,7 +7,7 @@ A default is the choice that cannot give a wrong verdict, lose data or hide a fa
 
 | The user says | Switch | If that is untrue |
 |---|---|---|
-| No earlier event matters | `rules apply --fresh`, `rules backtest --fresh`, `new key` | False violations |
+| No earlier event matters | `rules apply --fresh`, `rules backtest --fresh`, `agent --fresh`, `new key` | False violations |
 | No event came before this cluster | `--no-past`, `SLICEWATCH_NO_PAST=1` | False violations |
 | Only Java emitters send this type | `rules backtest --emitted` | False violations, for want of what was posted |
 | These are all the cluster's files | `rules apply --prune` | The rules in the team's other files go, with their instances |
@@ -16,6 +16,8 @@ A default is the choice that cannot give a wrong verdict, lose data or hide a fa
 | These are all the producers, and each sends heartbeats | `kafka --heartbeats` | Rules stand still for one that sends none, and nothing waits for one that is left out |
 | Every sender numbers its records | `otlp --numbered` | A record that is dropped before it has a number gives a false violation |
 | One producer writes each partition | `kafka --one-producer` | Two producers gave 81 false violations in 200 cases |
+| One thread writes each log file | `agent --one-producer` | False violations, from lines that are taken to be in order |
+| A deleted row has all its columns, or no text is a number | `--assume full-identity`, `no-numeric-text` | False violations |
 | The disk may be an old copy | `node vouch --restored` | A needless gap |
 | Times are in this zone | `--zone` | They shift by hours |
 | Nobody need hear of this rule yet | `shadow` | Its violations reach nobody |

@@ -22,7 +22,8 @@ ORDERS_A_SECOND = 20
 class JsonLines(logging.Formatter):
     def format(self, record):
         when = datetime.fromtimestamp(record.created, timezone.utc).isoformat()
-        line = json.dumps({"time": when, "level": record.levelname, "msg": record.msg, **record.fields})
+        head = {"time": when, "level": record.levelname, "msg": record.msg}
+        line = json.dumps({**head, **record.fields})
         return line + ("\n" + self.formatException(record.exc_info) if record.exc_info else "")
 
 

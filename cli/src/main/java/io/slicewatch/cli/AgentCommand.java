@@ -1,17 +1,17 @@
 package io.slicewatch.cli;
 
-import java.util.function.BiConsumer;
-import java.util.concurrent.ExecutionException;
-import io.slicewatch.feeds.logs.TailSettings;
-import io.slicewatch.feeds.logs.LogRelay;
 import io.slicewatch.emitter.SpoolAgent;
 import io.slicewatch.feeds.clients.ClientAgent;
+import io.slicewatch.feeds.logs.LogRelay;
+import io.slicewatch.feeds.logs.TailSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -100,32 +100,41 @@ final class AgentCommand implements Callable<Integer> {
   }
 
   /** Runs until one of the two fails. */
-  private void runBoth(ClientAgent clients, TailSettings logFiles) throws IOException, InterruptedException {
+  private void runBoth(ClientAgent clients, TailSettings logFiles)
+      throws IOException, InterruptedException {
     CompletableFuture<Void> failure = new CompletableFuture<>();
     BiConsumer<String, Callable<?>> start =
         (name, work) ->
-            Thread.ofPlatform().daemon().name(name).start(() -> {
-              try {
-                work.call();
-              } catch (Throwable e) {
-                failure.completeExceptionally(e);
-              }
-            });
-    start.accept("clients", () -> {
-      clients.run();
-      return 0;
-    });
-    start.accept("log-files", () -> {
-      try (LogRelay logs = new LogRelay(logFiles, RelayCalls.of(cluster))) {
-        logs.run(Terminal::println);
-      }
-      return 0;
-    });
+            Thread.ofPlatform()
+                .daemon()
+                .name(name)
+                .start(() -> {
+                  try {
+                    work.call();
+                  } catch (Throwable e) {
+                    failure.completeExceptionally(e);
+                  }
+                });
+    start.accept(
+        "clients",
+        () -> {
+          clients.run();
+          return 0;
+        });
+    start.accept(
+        "log-files",
+        () -> {
+          try (LogRelay logs = new LogRelay(logFiles, RelayCalls.of(cluster))) {
+            logs.run(Terminal::println);
+          }
+          return 0;
+        });
     try {
       failure.get();
     } catch (ExecutionException e) {
       switch (e.getCause()) {
-        case IllegalArgumentException wrong -> throw CommandFailure.badInput(String.valueOf(wrong.getMessage()));
+        case IllegalArgumentException wrong ->
+            throw CommandFailure.badInput(String.valueOf(wrong.getMessage()));
         case RuntimeException other -> throw other;
         case IOException other -> throw other;
         case null, default -> throw new IllegalStateException(e);

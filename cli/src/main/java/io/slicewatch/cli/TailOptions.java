@@ -20,14 +20,16 @@ final class TailOptions {
   @Option(
       names = "--tail",
       paramLabel = "PATTERN",
-      description = "Also follow the JSON log files that this names, such as '/var/log/shop/*.log'. Quote it.")
+      description =
+          "Also follow the JSON log files that this names, such as '/var/log/shop/*.log'. Quote it.")
   List<String> patterns = List.of();
 
   @Option(
       names = "--max-delay",
       paramLabel = "DURATION",
       converter = Units.Time.class,
-      description = "The longest that a line may take from its time to its file. Alerts wait as long. Required with --tail.")
+      description =
+          "The longest that a line may take from its time to its file. Alerts wait as long. Required with --tail.")
   @Nullable Duration maxDelay;
 
   @Option(
@@ -39,7 +41,8 @@ final class TailOptions {
   @Option(
       names = "--time-column",
       paramLabel = "NAME",
-      description = "The member with its time. Default: time, or else the time that a container's runtime gave it.")
+      description =
+          "The member with its time. Default: time, or else the time that a container's runtime gave it.")
   String timeColumn = TraceOptions.DEFAULT.timeColumn();
 
   @Option(
@@ -79,7 +82,8 @@ final class TailOptions {
       description = "Say that the lines of each file happened in its order.")
   boolean oneProducer;
 
-  // Makes rules exact from the first start. It is off because an earlier line that does matter would
+  // Makes rules exact from the first start. It is off because an earlier line that does matter
+  // would
   // then give a false violation. Use it if their keys are finished. See journal/log-files.md.
   @Option(
       names = "--fresh",
@@ -89,13 +93,15 @@ final class TailOptions {
   @Option(
       names = "--name",
       paramLabel = "NAME",
-      description = "The source that stands for the files. Each agent needs its own. Default: logs@HOST.")
+      description =
+          "The source that stands for the files. Each agent needs its own. Default: logs@HOST.")
   @Nullable String name;
 
   @Option(
       names = "--state-dir",
       paramLabel = "DIR",
-      description = "Where offsets are kept. Default: slicewatch in $XDG_STATE_HOME, or in ~/.local/state.")
+      description =
+          "Where offsets are kept. Default: slicewatch in $XDG_STATE_HOME, or in ~/.local/state.")
   @Nullable Path stateFolder;
 
   /** Null if no file is to be followed. */
@@ -110,11 +116,17 @@ final class TailOptions {
           "say with --max-delay how long a line may take from its time to its file, since a later"
               + " one can cause a false alert. Alerts wait as long. 1s suits a logger that writes each line at once");
     }
-    String source = name != null ? name : "logs@" + SourceHost.OF_PROCESS.replaceFirst("/(pod|boot)/.*", "");
-    String home = System.getenv().getOrDefault("XDG_STATE_HOME", System.getProperty("user.home") + "/.local/state");
+    String source =
+        name != null ? name : "logs@" + SourceHost.OF_PROCESS.replaceFirst("/(pod|boot)/.*", "");
+    String home =
+        System.getenv()
+            .getOrDefault("XDG_STATE_HOME", System.getProperty("user.home") + "/.local/state");
     return new TailSettings(
         source,
-        patterns.stream().map(each -> Path.of(each).toAbsolutePath().normalize().toString()).sorted().toList(),
+        patterns.stream()
+            .map(each -> Path.of(each).toAbsolutePath().normalize().toString())
+            .sorted()
+            .toList(),
         (stateFolder != null ? stateFolder : Path.of(home, "slicewatch"))
             .resolve("tail-" + URLEncoder.encode(source, UTF_8)),
         new TraceOptions(

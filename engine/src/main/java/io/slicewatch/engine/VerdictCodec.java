@@ -69,7 +69,8 @@ public final class VerdictCodec {
     if (verdict.lostEvents() > 0) {
       out.writeVarint(verdict.lostEvents());
     }
-    if (verdict.acknowledgement() instanceof Verdict.Acknowledgement given) {
+    Verdict.Acknowledgement given = verdict.acknowledgement();
+    if (given != null) {
       out.writeLong(given.violation().high());
       out.writeLong(given.violation().low());
       out.writeLong(given.atNs());

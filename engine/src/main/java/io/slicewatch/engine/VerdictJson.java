@@ -65,7 +65,8 @@ public final class VerdictJson {
     if (verdict.lostEvents() > 0) {
       json.writeNumberProperty("lost_events", verdict.lostEvents());
     }
-    if (verdict.acknowledgement() instanceof Verdict.Acknowledgement given) {
+    Verdict.Acknowledgement given = verdict.acknowledgement();
+    if (given != null) {
       json.writeStringProperty("acknowledges", given.violation().toString());
       json.writeStringProperty("acknowledged_at", time(given.atNs()));
       writeIfAny(json, "by", given.by());

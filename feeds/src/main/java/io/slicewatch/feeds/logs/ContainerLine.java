@@ -24,7 +24,8 @@ import tools.jackson.databind.JsonNode;
  */
 record ContainerLine(long timeNs, String stream, boolean isWhole, byte[] content) {
   private static final byte[] DOCKER = "{\"log\":\"".getBytes(UTF_8);
-  private static final Pattern CRI = Pattern.compile("(\\d{4}-\\S+) (stdout|stderr) ([FP])\\S*(?: |$)");
+  private static final Pattern CRI =
+      Pattern.compile("(\\d{4}-\\S+) (stdout|stderr) ([FP])\\S*(?: |$)");
   private static final int LONGEST_PREFIX = 64;
 
   /** Null if the line is in neither format. */
@@ -42,7 +43,8 @@ record ContainerLine(long timeNs, String stream, boolean isWhole, byte[] content
   /** Whether a line may be a piece that is not the last. It is quicker than {@link #parse}. */
   static boolean mayBeUnfinished(byte[] bytes, int from, int to) {
     if (to > from && bytes[from] == '2') {
-      return new String(bytes, from, Math.min(to - from, LONGEST_PREFIX), ISO_8859_1).contains(" P");
+      return new String(bytes, from, Math.min(to - from, LONGEST_PREFIX), ISO_8859_1)
+          .contains(" P");
     }
     return isOfDocker(bytes, from, to)
         && !new String(bytes, from, to - from, ISO_8859_1).contains("\\n\",\"stream\"");

@@ -26,7 +26,8 @@ final class FilePatterns {
   private static final Pattern ROTATION =
       Pattern.compile("[._-]\\d[-\\d._T:]*$|(?:[._-]20\\d\\d[-\\d._T:]*|\\.\\d+)(?=\\.[A-Za-z]+$)");
 
-  private static final Pattern COMPRESSED = Pattern.compile(".*\\.(gz|zip|zst|xz|bz2|lz4)(\\.tmp)?");
+  private static final Pattern COMPRESSED =
+      Pattern.compile(".*\\.(gz|zip|zst|xz|bz2|lz4)(\\.tmp)?");
   private static final Pattern GLOB = Pattern.compile("[*?\\[{\\\\]");
 
   /** One name of a pattern. */
@@ -51,7 +52,8 @@ final class FilePatterns {
       Path.of(text).forEach(name -> steps.add(Step.of(name)));
       if (text.contains("**") || steps.isEmpty() || Files.isDirectory(Path.of(text))) {
         throw new IllegalArgumentException(
-            text + " must name files, with one * for each level of folders, as in /var/log/*/*.log");
+            text
+                + " must name files, with one * for each level of folders, as in /var/log/*/*.log");
       }
       patterns.add(steps);
     }

@@ -1,19 +1,19 @@
 package io.slicewatch.feeds.logs;
 
-import java.util.HashMap;
-import java.util.Arrays;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.slicewatch.feeds.RareWarning;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -110,14 +110,18 @@ final class FollowedFiles implements AutoCloseable {
 
   /** Finds a file in a listing, or else under any name in the folder where it was. */
   private @Nullable FoundFile locate(
-      String id, Path path, Map<String, FoundFile> listed, boolean wasUnwatched) throws IOException {
+      String id, Path path, Map<String, FoundFile> listed, boolean wasUnwatched)
+      throws IOException {
     if (listed.containsKey(id)) {
       return listed.get(id);
-    } else if (FoundFile.at(path, false) instanceof FoundFile same && same.id().equals(id)) {
+    }
+    FoundFile same = FoundFile.withId(path, id);
+    if (same != null) {
       return same;
     }
-    for (Path entry : FilePatterns.entriesOf(path.getParent())) {
-      if (FoundFile.at(entry, false) instanceof FoundFile renamed && renamed.id().equals(id)) {
+    for (Path entry : FilePatterns.entriesOf(Objects.requireNonNull(path.getParent()))) {
+      FoundFile renamed = FoundFile.withId(entry, id);
+      if (renamed != null) {
         if (wasUnwatched) {
           losses.add(
               "%s is now %s, which no pattern names, so other files may have been missed"
@@ -166,7 +170,10 @@ final class FollowedFiles implements AutoCloseable {
       throws IOException {
     boolean wasFinished = isFinished(file);
     file.seen(locate(file.id, file.path(), listed, wasUnwatched));
-    if (file.found == null && wasUnwatched && !wasFinished && FoundFile.at(file.path(), false) != null) {
+    if (file.found == null
+        && wasUnwatched
+        && !wasFinished
+        && FoundFile.at(file.path(), false) != null) {
       losses.add(file.path() + " was rotated and deleted unwatched, and others may have been too");
     }
   }
@@ -178,7 +185,8 @@ final class FollowedFiles implements AutoCloseable {
     }
     Map<String, Long> nowQuiet = new HashMap<>();
     for (String id : former.stream().map(FileMark::id).distinct().toList()) {
-      if (!files.containsKey(id) && listed.get(id) instanceof FoundFile found) {
+      FoundFile found = listed.get(id);
+      if (found != null && !files.containsKey(id)) {
         if (found.size() > 0 || !Long.valueOf(found.modifiedMs()).equals(quietSinceMs.get(id))) {
           losses.add(found.path() + " was empty, and may have been truncated again");
         }
@@ -304,25 +312,25 @@ final class FollowedFiles implements AutoCloseable {
 
   /** Returns whether the file has more. */
   private boolean readChunk(LogFile file, LogLines lines, int most, long nowNs) throws IOException {
-    ByteBuffer read = file.readOn(buffer, most);
+    LogFile.Chunk read = file.readOn(buffer, most);
     if (read == null) {
       dropEmptied(file);
-      return FoundFile.at(file.path(), true) instanceof FoundFile now
-          && now.id().equals(file.id)
+      FoundFile now = FoundFile.withId(file.path(), file.id);
+      return now != null
           && now.size() > 0
           && adopt(now)
           && files.containsKey(file.id);
     }
     long nowNanos = nanoTime.getAsLong();
-    long seenEnd = file.offset() + read.remaining();
-    boolean isAtEnd = read.remaining() < most;
-    if (read.hasRemaining() && seenEnd != file.unfinishedEnd) {
+    long seenEnd = file.offset() + read.length();
+    boolean isAtEnd = read.length() < most;
+    if (read.length() > 0 && seenEnd != file.unfinishedEnd) {
       file.activeNanos = nowNanos;
     }
     // Its writer has died in the middle of a line, or does not end its last one.
     boolean isAbandoned = isAtEnd && nowNanos - file.activeNanos > unfinishedNs;
     int end = lines.take(file, read, isAbandoned);
-    if (end == read.position() && !isAtEnd) {
+    if (end == read.start() && !isAtEnd) {
       if (most < LogLines.MAX_LINE_BYTES) {
         return readChunk(file, lines, Math.min(2 * most, LogLines.MAX_LINE_BYTES), nowNs);
       }
@@ -330,7 +338,7 @@ final class FollowedFiles implements AutoCloseable {
     }
     file.pass(read, end);
     file.unfinishedEnd = seenEnd;
-    boolean isWhole = isAtEnd && end == read.limit();
+    boolean isWhole = isAtEnd && end == read.end();
     file.completeNs =
         Math.max(file.completeNs, isWhole ? nowNs : Math.min(nowNs, lines.reachedNs() - errorNs));
     if (isWhole && file.found == null && nowNanos - file.activeNanos > STRAGGLING_NS) {
@@ -340,7 +348,9 @@ final class FollowedFiles implements AutoCloseable {
     return !isAtEnd;
   }
 
-  /** Whatever was written between the last reading and the truncation is in no file, or in a copy. */
+  /**
+   * Whatever was written between the last reading and the truncation is in no file, or in a copy.
+   */
   private void dropEmptied(LogFile file) throws IOException {
     losses.add(file.path() + " has been truncated or rewritten");
     former.add(file.mark(false));

@@ -30,4 +30,10 @@ record FoundFile(String id, Path path, long size, long modifiedMs, boolean isMat
       return null;
     }
   }
+
+  /** Null unless that very file is there. */
+  static @Nullable FoundFile withId(Path path, String id) throws IOException {
+    FoundFile found = at(path, false);
+    return found != null && found.id.equals(id) ? found : null;
+  }
 }

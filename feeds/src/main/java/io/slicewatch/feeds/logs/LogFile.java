@@ -15,6 +15,13 @@ import org.jspecify.annotations.Nullable;
 final class LogFile implements AutoCloseable {
   private static final int LONGEST_SOURCE_CHARS = 100;
 
+  /** The part of a buffer that has what follows the offset. */
+  record Chunk(byte[] bytes, int start, int end) {
+    int length() {
+      return end - start;
+    }
+  }
+
   /** Where it was last seen, or null once it has been deleted or moved to another folder. */
   @Nullable FoundFile found;
 
@@ -52,8 +59,7 @@ final class LogFile implements AutoCloseable {
       return null;
     }
     try {
-      FoundFile again = FoundFile.at(found.path(), false);
-      if (again != null && again.id().equals(found.id())) {
+      if (FoundFile.withId(found.path(), found.id()) != null) {
         file.restart();
         return file;
       }
@@ -102,7 +108,10 @@ final class LogFile implements AutoCloseable {
   void restart() throws IOException {
     String name = lastPath.toString();
     int generation = (id + System.nanoTime()).hashCode() & 0xFFFFFF;
-    source = "%s#%06x".formatted(name.substring(Math.max(0, name.length() - LONGEST_SOURCE_CHARS)), generation);
+    source =
+        "%s#%06x"
+            .formatted(
+                name.substring(Math.max(0, name.length() - LONGEST_SOURCE_CHARS)), generation);
     moveTo(0);
   }
 
@@ -148,23 +157,23 @@ final class LogFile implements AutoCloseable {
    *
    * @return where they lie in the buffer, or null if the file no longer has what was read before
    */
-  @Nullable ByteBuffer readOn(byte[] buffer, int most) throws IOException {
+  @Nullable Chunk readOn(byte[] buffer, int most) throws IOException {
     int before = (int) Math.min(offset, FileMark.TAIL_BYTES);
     int end = read(offset - before, buffer, before + most);
     return end >= before && hash(buffer, 0, before) == tailHash
-        ? ByteBuffer.wrap(buffer, before, end - before)
+        ? new Chunk(buffer, before, end)
         : null;
   }
 
   /** Moves the offset past some bytes from {@link #readOn}, up to a place in that buffer. */
-  void pass(ByteBuffer read, int end) {
-    int count = end - read.position();
+  void pass(Chunk read, int end) {
+    int count = end - read.start();
     if (offset < FileMark.HEAD_BYTES) {
-      head = Arrays.copyOf(read.array(), Math.min(end, FileMark.HEAD_BYTES));
+      head = Arrays.copyOf(read.bytes(), Math.min(end, FileMark.HEAD_BYTES));
     }
     offset += count;
     int before = Math.min(end, FileMark.TAIL_BYTES);
-    tailHash = hash(read.array(), end - before, before);
+    tailHash = hash(read.bytes(), end - before, before);
   }
 
   private int read(long place, byte[] buffer, int length) throws IOException {

@@ -11,7 +11,6 @@ import io.slicewatch.traces.TraceException;
 import io.slicewatch.traces.TraceOptions;
 import io.slicewatch.traces.relay.RelayBatch;
 import java.io.ByteArrayOutputStream;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -78,20 +77,20 @@ final class LogLines {
   }
 
   /**
-   * Takes the whole lines among some bytes that follow a file's offset, and returns their end in the
-   * buffer. A container's line is whole once all its pieces are.
+   * Takes the whole lines among some bytes that follow a file's offset, and returns their end in
+   * the buffer. A container's line is whole once all its pieces are.
    *
    * @param takesAll whether to take what is unfinished too
    */
-  int take(LogFile file, ByteBuffer read, boolean takesAll) {
-    byte[] buffer = read.array();
-    int end = takesAll ? read.limit() : endOfWholeLines(buffer, read.position(), read.limit());
+  int take(LogFile file, LogFile.Chunk read, boolean takesAll) {
+    byte[] buffer = read.bytes();
+    int end = takesAll ? read.end() : endOfWholeLines(buffer, read.start(), read.end());
     Map<String, ByteArrayOutputStream> unfinished = new LinkedHashMap<>();
     Place place = new Place(file.path(), file.offset());
     timed = 0;
-    for (int from = read.position(), to; from < end; from = to + 1) {
+    for (int from = read.start(), to; from < end; from = to + 1) {
       to = endOfLine(buffer, from, end);
-      place = new Place(file.path(), file.offset() + from - read.position());
+      place = new Place(file.path(), file.offset() + from - read.start());
       ContainerLine wrapped = ContainerLine.parse(buffer, from, to);
       if (wrapped == null) {
         add(file, place, buffer, from, to, Events.ABSENT);
@@ -183,7 +182,9 @@ final class LogLines {
   private static int skipBlanks(byte[] buffer, int from, int to) {
     int marked = Math.min(to, from + BYTE_ORDER_MARK.length);
     int at =
-        Arrays.equals(buffer, from, marked, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length) ? marked : from;
+        Arrays.equals(buffer, from, marked, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length)
+            ? marked
+            : from;
     while (at < to && buffer[at] >= 0 && buffer[at] <= ' ') {
       at++;
     }
@@ -199,11 +200,15 @@ final class LogLines {
     }
   }
 
-  /** Whether a line that is no JSON object starts as one does, or names the member with the type. */
+  /**
+   * Whether a line that is no JSON object starts as one does, or names the member with the type.
+   */
   private boolean mayBeBrokenEvent(byte[] line) {
     // Text in UTF-16 has a zero beside each of these characters, and Docker escapes its quotes.
     String text = new String(line, ISO_8859_1).replace("\0", "").replace("\\", "");
-    return text.replace(" ", "").startsWith("{\"") || text.contains(quotedType + ":") || text.contains(quotedType + " :");
+    return text.replace(" ", "").startsWith("{\"")
+        || text.contains(quotedType + ":")
+        || text.contains(quotedType + " :");
   }
 
   private static byte[] withMember(String name, String value, byte[] object) {

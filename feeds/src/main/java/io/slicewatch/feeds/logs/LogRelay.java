@@ -1,7 +1,5 @@
 package io.slicewatch.feeds.logs;
 
-import static java.util.Objects.requireNonNull;
-
 import io.slicewatch.emitter.host.SourceHost;
 import io.slicewatch.feeds.Nodes;
 import io.slicewatch.feeds.RareWarning;
@@ -28,9 +26,9 @@ import org.slf4j.LoggerFactory;
  * Relays a host's log files as one source, whose position stands for an offset in each of them.
  *
  * <p>The cluster takes a batch only if it starts at the position where the last one ended, and the
- * {@link TailState} has the offsets for that position. So no line counts twice, and none is left out,
- * wherever the agent is killed. Where there are no offsets for the cluster's position, it goes on
- * from the files' ends, after a gap.
+ * {@link TailState} has the offsets for that position. So no line counts twice, and none is left
+ * out, wherever the agent is killed. Where there are no offsets for the cluster's position, it goes
+ * on from the files' ends, after a gap.
  */
 public final class LogRelay implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LogRelay.class);
@@ -77,7 +75,11 @@ public final class LogRelay implements AutoCloseable {
    * @throws IllegalArgumentException if a pattern is malformed
    */
   public LogRelay(TailSettings settings, Nodes nodes) throws IOException {
-    this(settings, nodes, Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip(), System::nanoTime);
+    this(
+        settings,
+        nodes,
+        Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip(),
+        System::nanoTime);
   }
 
   LogRelay(TailSettings settings, Nodes nodes, String boot, LongSupplier nanoTime)
@@ -103,7 +105,9 @@ public final class LogRelay implements AutoCloseable {
             null);
   }
 
-  /** Runs until it is interrupted, and says once when the rules have begun to wait for the files. */
+  /**
+   * Runs until it is interrupted, and says once when the rules have begun to wait for the files.
+   */
   public void run(Consumer<String> out) throws InterruptedException {
     for (boolean isReady = false; ; ) {
       long startNanos = System.nanoTime();
@@ -187,7 +191,9 @@ public final class LogRelay implements AutoCloseable {
     followed.look(nowNs);
     LogLines lines =
         new LogLines(
-            noTypes, nowNs, batchBytes == LEAST_BATCH_BYTES ? LEAST_BATCH_BYTES : Integer.MAX_VALUE);
+            noTypes,
+            nowNs,
+            batchBytes == LEAST_BATCH_BYTES ? LEAST_BATCH_BYTES : Integer.MAX_VALUE);
     followed.read(lines, batchBytes, nowNs);
     List<RelayBatch.Loss> losses = losses(followed);
     Marks marks = followed.marks();
@@ -200,8 +206,11 @@ public final class LogRelay implements AutoCloseable {
     RelayBatch.Receipt receipt =
         relay.receiptOf(
             new RelayBatch(header(followed, next, losses), lines.records),
-            index -> "at byte %d of %s".formatted(lines.places.get(index).offset(), lines.places.get(index).path()));
-    // A receipt has a bookmark only if the cluster was elsewhere, perhaps by an earlier try of this.
+            index ->
+                "at byte %d of %s"
+                    .formatted(lines.places.get(index).offset(), lines.places.get(index).path()));
+    // A receipt has a bookmark only if the cluster was elsewhere, perhaps by an earlier try of
+    // this.
     if (receipt.position() != next.position()
         || (receipt.bookmark() != null && receipt.bookmark() != next.number())) {
       return false;
@@ -222,12 +231,14 @@ public final class LogRelay implements AutoCloseable {
     List<String> reasons = followed.takeLoss();
     reasons.forEach(why -> LOG.warn("there is a gap, since {}", why));
     if (lossFromNs != null || !reasons.isEmpty()) {
-      losses.add(relay.lossUntilNow(lossFromNs == null ? 0 : lossFromNs, settings.timeError().toNanos()));
+      losses.add(
+          relay.lossUntilNow(lossFromNs == null ? 0 : lossFromNs, settings.timeError().toNanos()));
     }
     return losses;
   }
 
-  private RelayBatch.Header header(FollowedFiles followed, Saved next, List<RelayBatch.Loss> losses) {
+  private RelayBatch.Header header(
+      FollowedFiles followed, Saved next, List<RelayBatch.Loss> losses) {
     return new RelayBatch.Header(
             log,
             position,
@@ -251,9 +262,14 @@ public final class LogRelay implements AutoCloseable {
           "no line so far has its type in the member '%s', so none is an event. Is --event-column right?"
               .formatted(settings.layout().eventColumn()));
     }
-    if (lines.ignored > 0 && (ignoredLines == lines.ignored || nanoTime.getAsLong() - countedNanos >= COUNT_EVERY.toNanos())) {
+    if (lines.ignored > 0
+        && (ignoredLines == lines.ignored
+            || nanoTime.getAsLong() - countedNanos >= COUNT_EVERY.toNanos())) {
       countedNanos = nanoTime.getAsLong();
-      LOG.info("since the start, {} lines were relayed, and {} were ignored as no events", relayedLines, ignoredLines);
+      LOG.info(
+          "since the start, {} lines were relayed, and {} were ignored as no events",
+          relayedLines,
+          ignoredLines);
     }
   }
 

@@ -73,14 +73,15 @@ final class TailState implements AutoCloseable {
   }
 
   /**
-   * Adds the marks of a batch that is about to be sent. Those of earlier tries from the same position
-   * stay, since such a batch may still be on its way.
+   * Adds the marks of a batch that is about to be sent. Those of earlier tries from the same
+   * position stay, since such a batch may still be on its way.
    */
   void save(long from, Saved next) throws IOException {
     saved.removeIf(each -> each.position < from);
     saved.add(next);
     Path draft = file.resolveSibling("marks.json.new");
-    Files.write(draft, JsonMapper.shared().writeValueAsBytes(new Stored(FORMAT, boot, patterns, saved)));
+    Files.write(
+        draft, JsonMapper.shared().writeValueAsBytes(new Stored(FORMAT, boot, patterns, saved)));
     Files.move(draft, file, ATOMIC_MOVE);
   }
 

@@ -19,8 +19,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Random writers, rotations and kills on real files. No line may come twice or after its promise, and
- * each that does not come must lie in a gap. Half of the seeds destroy nothing, and may have no gap.
+ * Random writers, rotations and kills on real files. No line may come twice or after its promise,
+ * and each that does not come must lie in a gap. Half of the seeds destroy nothing, and may have no
+ * gap.
  */
 class LogFaultsPropertyTest {
   private final Map<String, Long> writtenNs = new HashMap<>();
@@ -64,7 +65,10 @@ class LogFaultsPropertyTest {
       Set<String> arrived = new HashSet<>(rig.keys());
       writtenNs.keySet().removeAll(untraceable);
       writtenNs.forEach((key, timeNs) ->
-          assertThat(arrived.contains(key) || rig.gaps.stream().anyMatch(gap -> gap.fromNs() < timeNs && timeNs <= gap.untilNs()))
+          assertThat(
+                  arrived.contains(key)
+                      || rig.gaps.stream()
+                          .anyMatch(gap -> gap.fromNs() < timeNs && timeNs <= gap.untilNs()))
               .as("line %s came, or is in a gap", key)
               .isTrue());
     }

@@ -34,7 +34,8 @@ class LogRelayTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void whatCameBeforeTheFirstStartIsAGapUnlessItIsSaidNotToMatter(boolean isFresh) throws IOException {
+  void whatCameBeforeTheFirstStartIsAGapUnlessItIsSaidNotToMatter(boolean isFresh)
+      throws IOException {
     rig.isFresh = isFresh;
     rig.write("a.log", rig.event("old") + rig.event("half").substring(0, 9));
     rig.write("a.log.1", rig.event("older"));
@@ -50,14 +51,27 @@ class LogRelayTest {
   @Test
   void linesThatAreNoEventsAreCountedAndWhatMayBeLeftOfOneIsRelayed() throws IOException {
     rig.run();
-    List<String> foreign = List.of("Starting shop", "\tat Shop.pay(Shop.java:3)", "{'python': 1}", "{\"level\":1}", "[1]");
-    List<String> broken = List.of("{\"ti{\"event\":\"e\"}", "INFO {\"event\": \"e\"}", "{\"time\":17", "{\"event\":\"a\",\"event\":\"b\"}");
-    rig.write("a.log", "\uFEFF" + rig.event(1).replace("\n", "\r\n") + "\n" + String.join("\n", foreign) + "\n");
+    List<String> foreign =
+        List.of(
+            "Starting shop", "\tat Shop.pay(Shop.java:3)", "{'python': 1}", "{\"level\":1}", "[1]");
+    List<String> broken =
+        List.of(
+            "{\"ti{\"event\":\"e\"}",
+            "INFO {\"event\": \"e\"}",
+            "{\"time\":17",
+            "{\"event\":\"a\",\"event\":\"b\"}");
+    rig.write(
+        "a.log",
+        "\uFEFF" + rig.event(1).replace("\n", "\r\n") + "\n" + String.join("\n", foreign) + "\n");
     rig.write("a.log", String.join("\n", broken) + "\n{\"event\":\"untimed\"}\n");
     rig.run();
 
     assertThat(rig.ignoredLines()).isEqualTo(foreign.size());
-    assertThat(rig.keys()).startsWith("1").containsSubsequence(broken).endsWith("{\"time\":\"missing\",\"event\":\"untimed\"}").hasSize(6);
+    assertThat(rig.keys())
+        .startsWith("1")
+        .containsSubsequence(broken)
+        .endsWith("{\"time\":\"missing\",\"event\":\"untimed\"}")
+        .hasSize(6);
   }
 
   @Test
@@ -95,7 +109,16 @@ class LogRelayTest {
   void containersLinesAreUnwrappedAndJoined() throws IOException {
     rig.run();
     String untimed = "{\"event\":\"e\",\"k\":\"";
-    rig.write("cri.log", WRITTEN + " stdout P " + untimed + "jo\n" + WRITTEN + " stderr F " + untimed + "between\"}\n");
+    rig.write(
+        "cri.log",
+        WRITTEN
+            + " stdout P "
+            + untimed
+            + "jo\n"
+            + WRITTEN
+            + " stderr F "
+            + untimed
+            + "between\"}\n");
     rig.write("docker.log", docker(untimed + "dock") + docker("er\"}\n") + docker("plain text\n"));
     rig.step();
     rig.close();
@@ -107,7 +130,8 @@ class LogRelayTest {
   }
 
   private static String docker(String text) {
-    return "{\"log\":%s,\"stream\":\"stdout\",\"time\":\"%s\"}\n".formatted(ExactJson.MAPPER.writeValueAsString(text), WRITTEN);
+    return "{\"log\":%s,\"stream\":\"stdout\",\"time\":\"%s\"}\n"
+        .formatted(ExactJson.MAPPER.writeValueAsString(text), WRITTEN);
   }
 
   @ParameterizedTest
@@ -208,7 +232,9 @@ class LogRelayTest {
     rig.run();
 
     assertThat(rig.keys()).containsExactly("1", "3");
-    assertThat(rig.gaps).singleElement().matches(gap -> gap.fromNs() < lostNs && lostNs < gap.untilNs());
+    assertThat(rig.gaps)
+        .singleElement()
+        .matches(gap -> gap.fromNs() < lostNs && lostNs < gap.untilNs());
   }
 
   @Test
@@ -221,14 +247,19 @@ class LogRelayTest {
       rig.pass(Duration.ofSeconds(1));
       for (String file : List.of("a.log", "b.log")) {
         String prefix = file + second + "-";
-        rig.write(file, IntStream.range(0, 2000).mapToObj(n -> rig.event(prefix + n)).collect(Collectors.joining()));
+        rig.write(
+            file,
+            IntStream.range(0, 2000)
+                .mapToObj(n -> rig.event(prefix + n))
+                .collect(Collectors.joining()));
       }
     }
     rig.run();
 
     assertThat(rig.keys()).hasSize(80_000).doesNotHaveDuplicates();
     assertThat(rig.arrivals).allMatch(each -> each.timeNs() > each.promisedNs());
-    assertThat(rig.arrivals.get(60_000).promisedNs()).isGreaterThan(downNs + Duration.ofSeconds(10).toNanos());
+    assertThat(rig.arrivals.get(60_000).promisedNs())
+        .isGreaterThan(downNs + Duration.ofSeconds(10).toNanos());
   }
 
   @ParameterizedTest
@@ -254,7 +285,10 @@ class LogRelayTest {
     rig.write("a.log", rig.event(3));
     rig.run();
 
-    assertThat(rig.arrivals.stream().map(each -> ExactJson.MAPPER.readTree(each.text()).path("@file").asString()).distinct())
+    assertThat(
+            rig.arrivals.stream()
+                .map(each -> ExactJson.MAPPER.readTree(each.text()).path("@file").asString())
+                .distinct())
         .hasSize(2)
         .allMatch(source -> source.contains("a.log#"));
   }

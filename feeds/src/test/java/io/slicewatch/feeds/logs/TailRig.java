@@ -15,7 +15,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A relay of the files in one folder, on a clock that the test moves, and a stand-in for a lane. */
+/**
+ * A relay of the files in one folder, on a clock that the test moves, and a stand-in for a lane.
+ */
 final class TailRig implements Nodes, AutoCloseable {
   static final Duration DELAY = Duration.ofSeconds(1);
 
@@ -81,9 +83,19 @@ final class TailRig implements Nodes, AutoCloseable {
   boolean step() throws IOException {
     pass(Duration.ofMillis(100));
     if (relay == null) {
-      TraceOptions layout = new TraceOptions("event", "time", sourceColumn, "none", "none", null, null, false, null);
+      TraceOptions layout =
+          new TraceOptions("event", "time", sourceColumn, "none", "none", null, null, false, null);
       TailSettings settings =
-          new TailSettings("logs", List.of(logs + "/" + pattern), state, layout, null, DELAY, Duration.ZERO, false, isFresh);
+          new TailSettings(
+              "logs",
+              List.of(logs + "/" + pattern),
+              state,
+              layout,
+              null,
+              DELAY,
+              Duration.ZERO,
+              false,
+              isFresh);
       relay = new LogRelay(settings, this, boot, () -> nowNs);
     }
     try {
@@ -107,7 +119,9 @@ final class TailRig implements Nodes, AutoCloseable {
 
   /** Each record's key, or else all of it. */
   List<String> keys() {
-    return arrivals.stream().map(each -> each.text.replaceFirst("(?s)^\\{.*\"k\":\"(.*)\"}\\s*$", "$1")).toList();
+    return arrivals.stream()
+        .map(each -> each.text.replaceFirst("(?s)^\\{.*\"k\":\"(.*)\"}\\s*$", "$1"))
+        .toList();
   }
 
   /** Ends the relay, which does nothing more at its end than a killed one. */
@@ -157,8 +171,14 @@ final class TailRig implements Nodes, AutoCloseable {
     if (header.from() < 0 || (position >= 0 && header.from() != position)) {
       return new RelayBatch.Receipt(position, 0, 0, 0, 0, null, bookmark);
     }
-    batch.records().forEach(each -> arrivals.add(new Arrival(new String(each.value(), UTF_8), each.timeNs(), promisedNs)));
-    header.losses().forEach(loss -> gaps.add(new Gap(loss.fromNs() > 0 ? loss.fromNs() : promisedNs, loss.untilNs())));
+    batch
+        .records()
+        .forEach(each ->
+            arrivals.add(new Arrival(new String(each.value(), UTF_8), each.timeNs(), promisedNs)));
+    header
+        .losses()
+        .forEach(loss ->
+            gaps.add(new Gap(loss.fromNs() > 0 ? loss.fromNs() : promisedNs, loss.untilNs())));
     promisedNs = Math.max(promisedNs, header.promiseNs());
     position = header.next();
     bookmark = header.bookmark();

@@ -6,7 +6,6 @@ import io.slicewatch.cluster.verdicts.VerdictBatch;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Page;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Read;
 import io.slicewatch.engine.Verdict;
-import io.slicewatch.engine.VerdictId;
 import io.slicewatch.server.http.HttpFailure;
 import java.time.Duration;
 import java.util.HashMap;
@@ -83,10 +82,10 @@ final class OpenViolations {
   private void note(byte[] bytes) {
     for (VerdictBatch batch = VerdictBatch.withEndings(bytes); batch.next(); ) {
       Verdict model = batch.model();
-      if (model.withdraws() instanceof VerdictId violation) {
-        endedBeforeNs.put(violation.low(), Long.MAX_VALUE);
-      } else if (model.acknowledgement() instanceof Verdict.Acknowledgement given) {
-        endedBeforeNs.put(given.violation().low(), Long.MAX_VALUE);
+      if (model.withdraws() != null) {
+        endedBeforeNs.put(model.withdraws().low(), Long.MAX_VALUE);
+      } else if (model.acknowledgement() != null) {
+        endedBeforeNs.put(model.acknowledgement().violation().low(), Long.MAX_VALUE);
       } else if (model.kind() == Verdict.Kind.RESOLUTION) {
         endedBeforeNs.merge(sliceOf(batch.verdict()), batch.timeNs(), Math::max);
         resolvedRules.add(model.rule().name());

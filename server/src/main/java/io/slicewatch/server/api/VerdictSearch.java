@@ -207,12 +207,13 @@ final class VerdictSearch {
 
   private boolean hasText(Verdict verdict) {
     Verdict.Rule broken = verdict.rule();
+    Verdict.Acknowledgement given = verdict.acknowledgement();
     return Stream.concat(
             verdict.binding().values().stream(),
             Stream.of(
                 verdict.id().toString(),
                 Objects.toString(verdict.withdraws(), ""),
-                verdict.acknowledgement() instanceof Verdict.Acknowledgement given
+                given != null
                     ? given.violation() + " " + given.by() + " " + given.note()
                     : "",
                 verdict.message(),

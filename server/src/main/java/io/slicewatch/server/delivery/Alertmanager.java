@@ -368,7 +368,8 @@ final class Alertmanager implements Receiver {
     for (Verdict verdict : group.verdicts().subList(0, singles)) {
       Alert alert = alertFor(subject, verdict.id().toString(), verdict, notification.from());
       String summary = verdict.message().isEmpty() ? verdict.reason() : verdict.message();
-      if (verdict.acknowledgement() instanceof Verdict.Acknowledgement given) {
+      Verdict.Acknowledgement given = verdict.acknowledgement();
+      if (given != null) {
         summary = "Acknowledged: " + summary;
         alert.annotations.putAll(
             Map.of(

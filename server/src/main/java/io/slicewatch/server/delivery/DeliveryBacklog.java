@@ -199,8 +199,8 @@ final class DeliveryBacklog {
 
   private boolean waitsForViolation(Verdict follower, long itsCursor) {
     Object key =
-        follower.acknowledgement() instanceof Verdict.Acknowledgement given
-            ? given.violation()
+        follower.acknowledgement() != null
+            ? follower.acknowledgement().violation()
             : requireNonNullElse(follower.withdraws(), sliceOf(follower));
     Entry violation = waitingViolations.get(key);
     if (violation == null || violation.followers.size() == MOST_FOLLOWERS) {
