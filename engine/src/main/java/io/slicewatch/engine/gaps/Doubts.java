@@ -226,13 +226,22 @@ public final class Doubts implements GapHooks {
   }
 
   @Override
-  public void mayBeLater(RuleVersion rule, long fromNs, long untilNs, long byNs) {
-    newsMaker.lateBounds.add(rule.name(), fromNs, untilNs, byNs);
+  public void mayBeLater(RuleVersion rule, long timeNs, long latestNs) {
+    newsMaker.lateBounds.add(rule.name(), timeNs, latestNs, latestNs - timeNs);
   }
 
   @Override
   public void mayDiffer(RuleVersion rule, long untilNs) {
     newsMaker.pastDoubts(rule).raced(untilNs);
+  }
+
+  /** Does all that is due before a gap's place, as {@link #notice} does first. */
+  public void reachGap(int index, long atNs) {
+    RuleVersion rule = engine.program().rule(index);
+    if (atNs >= rule.fromNs() && atNs < rule.untilNs()) {
+      reach(rule, atNs);
+      Optional.ofNullable(find(index)).ifPresent(tracker -> tracker.reach(atNs));
+    }
   }
 
   /** A notice has reached its place. Earlier timers have fired. */
@@ -352,9 +361,8 @@ public final class Doubts implements GapHooks {
     boolean isNearGap =
         ledger.startsAnyAfter(verdict.timeNs())
             && !ledger.starting(version, verdict.timeNs(), latestNs).isEmpty();
-    if (isNearGap) {
-      reach(version, verdict.timeNs());
-    }
+    // An idle tracker has seen no step since the last edit, and may still have the old text.
+    reach(version, verdict.timeNs());
     Tracker tracker = isNearGap || version.hasWindowsOrLookups() ? tracker(version) : find(rule);
     if (tracker != null && verdict.isViolation()) {
       tracker.raised(
@@ -466,7 +474,9 @@ public final class Doubts implements GapHooks {
       tracker.cases.lossTally.write(out);
     }
     newsMaker.write(out);
+    // Release 0.3.0 stops reading here.
     givenUp.write(out);
+    newsMaker.lateBounds.writeShort(out);
     return out.toArray();
   }
 
@@ -521,10 +531,14 @@ public final class Doubts implements GapHooks {
     }
     if (format > FORMAT_WITHOUT_OVERHANGS) {
       newsMaker.read(in);
-      givenUp.read(in);
     } else {
       engine.program().rules().forEach(rule -> newsMaker.forget(rule, find(rule.index()) != null));
     }
+    boolean hasRest = format > FORMAT_WITHOUT_OVERHANGS && in.hasMore();
+    if (hasRest) {
+      givenUp.read(in);
+    }
+    newsMaker.readShortBounds(hasRest ? in : null);
   }
 
   private Tracker savedTracker(int rule) {
@@ -564,10 +578,8 @@ public final class Doubts implements GapHooks {
 
   /** Returns the gaps with unknown keys that a rule's doubt may rest on. */
   public List<Gap> gapsThatCount(int rule) {
-    Tracker tracker = find(rule);
-    return tracker == null || holdsNothing(rule)
-        ? List.of()
-        : gapsOf(tracker).stream().map(Stretch::gap).toList();
+    Tracker tracker = holdsNothing(rule) ? null : find(rule);
+    return tracker == null ? List.of() : gapsOf(tracker).stream().map(Stretch::gap).toList();
   }
 
   private static List<Stretch> gapsOf(Tracker tracker) {

@@ -290,8 +290,12 @@ final class MatchDoubts {
   }
 
   boolean mayHaveHiddenMatch(JoinedEvent event) {
-    return event.needsMatch()
-        && lastGapNs(event.sinceNs, event.time.latestNs(), event.placeNs) != NO_TIME;
+    return event.needsMatch() && meetsGap(event);
+  }
+
+  /** Whether a gap may have held a match of an event, also one that only other events use. */
+  boolean meetsGap(JoinedEvent event) {
+    return lastGapNs(event.sinceNs, event.time.latestNs(), event.placeNs) != NO_TIME;
   }
 
   /**
@@ -464,7 +468,11 @@ final class MatchDoubts {
   /** Takes a notice at its place, and has the reasoning about gaps take it too. */
   void notice(GapNotice notice, Runnable tellGaps) {
     long atNs = notice.atNs();
-    if (!coming.isEmpty() && coming.getFirst().placeNs < atNs) {
+    if (notice.precedesEvents()) {
+      // A gap that is told late must not renew a mark that has ended, but is still stored.
+      gapDoubts.reachGap(rule, atNs);
+      advance(atNs - 1);
+    } else if (!coming.isEmpty() && coming.getFirst().placeNs < atNs) {
       // Earlier events are weighed against the gaps as they were.
       gaps = gaps();
     }
