@@ -129,11 +129,8 @@ final class Reporter {
     if (!owned && !watched) {
       return;
     }
-<<<<<<< HEAD
-    if (route == null) {
-      watchedRules.hooks.mayBeLater(rule, timeNs, RowInspector.worstErrorNs(row));
-    }
     Binding binding = keys.toBinding(table.mask);
+    watchedRules.hooks.mayBeLater(rule, timeNs, latestNs(rule, binding, row, route, timeNs));
     Verdict verdict = verdict(table, binding, row, route, timeNs, outcome);
     if (watched) {
       watchedRules.tell(
@@ -154,12 +151,6 @@ final class Reporter {
     RuleVersion rule = table.run.rule;
     table.run.stepsInTurn += Interruptions.STEPS_PER_VERDICT;
     table.run.hasMetOverflow = outlet.isOverflowing();
-=======
-    table.run.stepsInTurn += Interruptions.STEPS_PER_VERDICT;
-    table.run.hasMetOverflow = isOverflowing.getAsBoolean();
-    Binding binding = keys.toBinding(table.mask);
-    watchedRules.hooks.mayBeLater(rule, timeNs, latestNs(rule, binding, row, route, timeNs));
->>>>>>> work
     List<Evidence> evidence = inspector.evidence(table, row);
     if (last == null || !last.rule.equals(rule)) {
       last = new LastVerdict(engine, rule);

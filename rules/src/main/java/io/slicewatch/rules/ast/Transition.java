@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param assignments the {@code set}, applied all at once from the old values
  * @param failure the {@code fail}: literals, fields and variables whose values from before the
  *     {@code set} are printed one after another; null if the line does not fail
- * @param resolves whether it ends its binding's earlier violations.
- *     That bears on no verdict, so an analysis may leave it out
+ * @param resolves whether it ends its binding's earlier violations. That bears on no verdict, so an
+ *     analysis may leave it out
  * @param target the index of the state that the arrow enters, {@link #STAY} or {@link #DONE}
  */
 public record Transition(
