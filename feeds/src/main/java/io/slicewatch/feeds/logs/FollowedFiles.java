@@ -316,10 +316,7 @@ final class FollowedFiles implements AutoCloseable {
     if (read == null) {
       dropEmptied(file);
       FoundFile now = FoundFile.withId(file.path(), file.id);
-      return now != null
-          && now.size() > 0
-          && adopt(now)
-          && files.containsKey(file.id);
+      return now != null && now.size() > 0 && adopt(now) && files.containsKey(file.id);
     }
     long nowNanos = nanoTime.getAsLong();
     long seenEnd = file.offset() + read.length();

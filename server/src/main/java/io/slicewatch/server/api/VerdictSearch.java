@@ -213,9 +213,7 @@ final class VerdictSearch {
             Stream.of(
                 verdict.id().toString(),
                 Objects.toString(verdict.withdraws(), ""),
-                given != null
-                    ? given.violation() + " " + given.by() + " " + given.note()
-                    : "",
+                given != null ? given.violation() + " " + given.by() + " " + given.note() : "",
                 verdict.message(),
                 verdict.reason(),
                 broken.name(),
