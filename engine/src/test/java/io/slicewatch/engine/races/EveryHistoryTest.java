@@ -206,7 +206,7 @@ final class EveryHistoryTest {
         .collect(Collectors.toSet());
   }
 
-  private static UncertainSlice draw(Rules kind, Mishap mishap, int seed) {
+  static UncertainSlice draw(Rules kind, Mishap mishap, int seed) {
     RandomSlices slices = new RandomSlices(new SplittableRandom(seed));
     Function<RuleSet, UncertainSlice> of = rules -> slices.slice(rules, mishap, MOST_EVENTS);
     return switch (kind) {
