@@ -24,6 +24,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -128,7 +129,7 @@ final class JudgedSlice {
     return trace.rule().triggers().get(trigger).fieldByParameter().entrySet().stream()
         .allMatch(bound ->
             values.get(bound.getValue()) == NoValue.UNKNOWN
-                || binding.get(bound.getKey()).equals(values.get(bound.getValue())));
+                || Objects.equals(binding.get(bound.getKey()), values.get(bound.getValue())));
   }
 
   private static @Nullable Object valueOf(Field field, Map<String, Object> values) {
