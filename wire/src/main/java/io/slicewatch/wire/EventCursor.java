@@ -183,7 +183,7 @@ public final class EventCursor {
   private long varint(long max) {
     int length = Varints.validate(bytes, offset, limit);
     require(length > 0);
-    long value = Varints.read(bytes, offset);
+    long value = Varints.read(bytes, offset, length);
     require(value >= 0 && value <= max);
     offset += length;
     return value;

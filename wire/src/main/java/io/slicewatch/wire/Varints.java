@@ -49,8 +49,12 @@ public final class Varints {
 
   /** Reads an unsigned value. */
   public static long read(byte[] bytes, int offset) {
-    int length = shortLength(bytes, offset);
-    if (length > Long.BYTES) {
+    return read(bytes, offset, shortLength(bytes, offset));
+  }
+
+  /** Reads an unsigned value whose length is known. */
+  static long read(byte[] bytes, int offset, int length) {
+    if (length > Long.BYTES || offset > bytes.length - Long.BYTES) {
       return readByBytes(bytes, offset);
     }
     long bits = word(bytes, offset) & (~TOP_BITS >>> (Long.SIZE - Byte.SIZE * length));

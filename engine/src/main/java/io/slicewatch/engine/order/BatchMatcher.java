@@ -131,7 +131,7 @@ public final class BatchMatcher {
         keys.find(plan.firstField, matches.bytes, heads, from, count);
         areFound = true;
       }
-      boolean isAtEdge = way.leading != pickedBy && pick(way.leading, from, count) && splitsAKey;
+      boolean isAtEdge = way.leading != pickedBy && pick(way.leading, from, count);
       matches.reserve(pickCount, way.entrance.family.parentMasks().length);
       Arrays.fill(matches.flags, matches.size, matches.size + pickCount, (byte) 0);
       if (isAtEdge) {
@@ -144,33 +144,38 @@ public final class BatchMatcher {
     }
   }
 
-  /** Picks the events whose leading key is in the range. Tells whether any is at an end of it. */
+  /** Picks the events whose leading key is in the range. Tells whether it may split one. */
   private boolean pick(int leading, int from, int count) {
-    boolean isAtEdge = true;
     if (leading == 0) {
       for (pickCount = 0; pickCount < count; pickCount++) {
         picks[pickCount] = pickCount;
       }
     } else {
-      isAtEdge = pickByHash(keys.hashes(leading), count);
+      pickByHash(keys.hashes(leading), count);
     }
-    for (int i = 0; i < pickCount; i++) {
-      picked[i] = heads.parted[from + picks[i]];
+    int[] parted = heads.parted;
+    for (int i = 0, end = pickCount; i < end; i++) {
+      picked[i] = parted[from + picks[i]];
     }
-    return isAtEdge;
+    return splitsAKey && (leading == 0 || isAnyAtAnEnd(keys.hashes(leading), count));
   }
 
-  private boolean pickByHash(long[] hashes, int count) {
+  private void pickByHash(long[] hashes, int count) {
     int kept = 0;
-    long edges = 0;
     for (int i = 0; i < count; i++) {
-      long top = top(hashes[i]);
       picks[kept] = i;
-      kept += (int) (~(topSpan - top) >>> 63);
-      edges |= (top - 1) | ((top ^ topSpan) - 1);
+      kept += (int) (~(topSpan - top(hashes[i])) >>> 63);
     }
     pickCount = kept;
-    return edges < 0;
+  }
+
+  private boolean isAnyAtAnEnd(long[] hashes, int count) {
+    long ends = 0;
+    for (int i = 0; i < count; i++) {
+      long top = top(hashes[i]);
+      ends |= (top - 1) | ((top ^ topSpan) - 1);
+    }
+    return ends < 0;
   }
 
   private long top(long hash) {

@@ -79,8 +79,11 @@ final class KeyColumns {
 
   private void measure(KeyColumn key) {
     key.isHashed = false;
-    for (int i = 0; i < count; i++) {
-      key.ends[i] = key.starts[i] + Keys.length(bytes, key.starts[i]);
+    byte[] rows = bytes;
+    int[] starts = key.starts;
+    int[] ends = key.ends;
+    for (int i = 0, events = count; i < events; i++) {
+      ends[i] = starts[i] + Keys.length(rows, starts[i]);
     }
   }
 

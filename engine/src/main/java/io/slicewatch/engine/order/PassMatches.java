@@ -93,22 +93,20 @@ public final class PassMatches extends MatchColumns {
   }
 
   /**
-   * If a run starts a chunk, reads all of that into the cache. Reading in order costs a tenth of
-   * the misses that its keys would have. Call it for each run in turn.
+   * Reads a run into the cache, and if it starts a chunk, all of that chunk's bytes. Reading in
+   * order costs a tenth of the misses that its keys would have. Call it for runs in rising order.
    */
   public void fetch(int run) {
-    if (run < fetched.endRun) {
-      return;
-    }
     int firstByte = fetched.endByte;
     while (run >= fetched.endRun) {
+      firstByte = fetched.endByte;
       fetched = chunks.removeFirst();
     }
     long sum = 0;
     for (int at = firstByte; at < fetched.endByte; at += LINE_BYTES) {
       sum += bytes[at];
     }
-    touched = sum + touch(runStarts[run], runStarts[fetched.endRun]);
+    touched = sum + touch(runStarts[run], runStarts[run + 1]);
   }
 
   /** Overlaps the cache misses of reading the keys of the first so many of some positions. */
@@ -131,9 +129,8 @@ public final class PassMatches extends MatchColumns {
         + touch(fieldsAt, from, to)
         + touch(keysAt, from, to)
         + touch(keyLengths, from, to)
-        + touch(wideKeysAt, from, to)
         + touch(wideKeyLengths, from, to)
-        + touch(wideHashes, from, to);
+        + (wideKeyLengths[from] == 0 ? 0 : touch(wideKeysAt, from, to) + touch(wideHashes, from, to));
   }
 
   private static long touch(long[] column, int from, int to) {

@@ -54,13 +54,15 @@ final class SourceRefs {
   /** Replaces the input's numbers by this process's, in some {@linkplain EventHead senders}. */
   void translate(long[] senders, int from, int to, long[] passing) {
     int[] known = numbers;
+    int all = 0;
     for (int i = from; i < to; i++) {
       int ref = EventHead.source(senders[i]);
       int source = ref < SourceNames.FIRST_PASSING ? known[ref] - 1 : numberOf(ref, passing);
-      if (source < 0) {
-        throw new IllegalStateException("a batch uses source " + ref + ", which is unnamed");
-      }
+      all |= source;
       senders[i] = EventHead.withSource(senders[i], source);
+    }
+    if (all < 0) {
+      throw new IllegalStateException("a batch uses a source that is unnamed");
     }
   }
 

@@ -150,8 +150,10 @@ public final class RowGroup {
     if (old != null && borrowsKeys) {
       lendWideKeys(old);
     }
+    boolean isWide = hasWideKeys();
     for (int i = 0; i < count; i++) {
-      hashes[i] = RowSums.hashes(matches.hashes[positions[i]], matches.wideHashes[positions[i]]);
+      int wideHash = isWide ? matches.wideHashes[positions[i]] : 0;
+      hashes[i] = RowSums.hashes(matches.hashes[positions[i]], wideHash);
     }
     if (old != null && overwrites(after)) {
       overwrite(old, after);

@@ -75,29 +75,29 @@ final class IdleMatches {
     }
   }
 
-  /** Lists those of a run's positions that are not idle from an index on, and returns the end. */
-  int listOthers(PassTerms pass, int from, int to, int[] into, int start) {
-    FamilyTerms terms = pass.families[matches.entrances[from]];
-    HashBits keys = busyKeys[terms.family.id];
-    if (keys == null) {
-      count(from, to, into, start);
-      return start + to - from;
-    }
-    count(from, to, positions, 0);
-    Arrays.fill(marks, 0, to - from, 0);
-    terms.markHeld(terms.active, matches, positions, to - from, marks);
-    int end = start;
-    for (int position = from; position < to; position++) {
-      if (marks[position - from] != 0 || keys.mayHave((int) matches.hashes[position])) {
-        into[end++] = position;
-      }
-    }
-    return end;
+  /** Whether most of a family's matches are likely to be idle. */
+  boolean thinsOut(FamilyTerms terms) {
+    return busyKeys[terms.family.id] != null;
   }
 
-  private static void count(int from, int to, int[] into, int start) {
+  /** Lists those of a run's positions that are not idle, to be grouped. */
+  void listOthers(PassTerms pass, int from, int to) {
+    FamilyTerms terms = pass.families[matches.entrances[from]];
+    int summary = pass.summaries[matches.entrances[from]];
+    HashBits keys = busyKeys[terms.family.id];
+    if (keys == null) {
+      window.groups.list(from, to, summary);
+      return;
+    }
     for (int i = 0; i < to - from; i++) {
-      into[start + i] = from + i;
+      positions[i] = from + i;
+    }
+    Arrays.fill(marks, 0, to - from, 0);
+    terms.markHeld(terms.active, matches, positions, to - from, marks);
+    for (int position = from; position < to; position++) {
+      if (marks[position - from] != 0 || keys.mayHave((int) matches.hashes[position])) {
+        window.groups.list(position, position + 1, summary);
+      }
     }
   }
 }

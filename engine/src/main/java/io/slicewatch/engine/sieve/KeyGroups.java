@@ -45,6 +45,11 @@ final class KeyGroups {
   /** By head of a group with several positions, where it ends in {@link #grouped}. */
   int[] ends = {};
 
+  /** The start and the end of each stretch of positions that is listed. */
+  private final IntList stretches = new IntList();
+
+  private int listed;
+
   /** Each word has 32 slots. Its low half says which were hit, and its high half which again. */
   private long[] filter = {};
 
@@ -53,60 +58,70 @@ final class KeyGroups {
 
   private long[] groups = {};
 
-  /** Returns the array in which to list the positions that are to be grouped, in rising order. */
-  int[] start(long[] hashes) {
-    if (sizes.length < hashes.length) {
-      sizes = new int[hashes.length];
-      ends = new int[hashes.length];
-      grouped = new int[hashes.length];
-      numbers = new int[hashes.length];
-      candidates = new int[hashes.length];
-      summaries = new int[hashes.length];
+  /** Starts a pass, in which no position is listed yet. */
+  void start(MatchColumns matches) {
+    int capacity = matches.hashes.length;
+    if (sizes.length < capacity) {
+      sizes = new int[capacity];
+      ends = new int[capacity];
+      grouped = new int[capacity];
+      numbers = new int[capacity];
+      candidates = new int[capacity];
+      summaries = new int[capacity];
     }
-    return candidates;
+    Arrays.fill(sizes, 0, matches.size, 0);
+    stretches.clear();
+    listed = 0;
   }
 
-  /** Groups so many positions that have been listed. Any other has a size of 0. */
-  void group(MatchColumns matches, int listed, int[] summaryByEntrance) {
-    Arrays.fill(sizes, 0, matches.size, 0);
+  /** Lists some positions, which follow all so far, with the bits that their entrance has. */
+  void list(int from, int to, int summary) {
+    Arrays.fill(summaries, from, to, summary);
+    stretches.add(from);
+    stretches.add(to);
+    listed += to - from;
+  }
+
+  /** Groups the positions that have been listed. Any other has a size of 0. */
+  void group(long[] hashes) {
     int words = 2 * Integer.highestOneBit(1 + listed / Integer.SIZE * SLOTS_PER_POSITION);
     filter = filter.length >= words ? filter : new long[words];
     Arrays.fill(filter, 0, words, 0);
-    int shift = Long.numberOfLeadingZeros(words - 1L);
-    fillFilter(matches.hashes, listed, shift);
-    keepCandidates(matches, listed, shift, summaryByEntrance);
+    for (int i = 0; i < stretches.size(); i += 2) {
+      fillFilter(hashes, stretches.get(i), stretches.get(i + 1), words - 1);
+    }
+    candidateCount = 0;
+    for (int i = 0; i < stretches.size(); i += 2) {
+      keepCandidates(hashes, stretches.get(i), stretches.get(i + 1), words - 1);
+    }
     // Nearly every slot that was hit again has one group or two.
     int slots = Integer.highestOneBit(1 + slotsHitAgain(words)) << 3;
-    while (!number(matches.hashes, slots)) {
+    while (!number(hashes, slots)) {
       slots *= 2;
     }
     describeHeads();
     place();
   }
 
-  private void fillFilter(long[] hashes, int listed, int shift) {
-    for (int i = 0; i < listed; i++) {
-      long hash = hashes[candidates[i]];
-      int at = (int) ((hash * MIXER) >>> shift);
+  /** A range's hashes may share their top bits, so the filter goes by the lowest. */
+  private void fillFilter(long[] hashes, int from, int to, int mask) {
+    long[] words = filter;
+    for (int position = from; position < to; position++) {
+      int hash = (int) hashes[position];
+      int at = hash >>> 5 & mask;
       long bit = 1L << (hash & (Integer.SIZE - 1));
-      long word = filter[at];
-      filter[at] = word | bit | (word & bit) << Integer.SIZE;
+      words[at] |= bit | (words[at] & bit) << Integer.SIZE;
     }
   }
 
-  /** Takes each listed position for a group of its own, unless it is a candidate. */
-  private void keepCandidates(
-      MatchColumns matches, int listed, int shift, int[] summaryByEntrance) {
-    long[] hashes = matches.hashes;
-    int[] entrances = matches.entrances;
-    int count = 0;
-    for (int i = 0; i < listed; i++) {
-      int position = candidates[i];
-      long hash = hashes[position];
-      int isCandidate =
-          (int) (filter[(int) ((hash * MIXER) >>> shift)] >>> (hash | Integer.SIZE)) & 1;
+  /** Takes each position for a group of its own, unless it is a candidate. */
+  private void keepCandidates(long[] hashes, int from, int to, int mask) {
+    long[] words = filter;
+    int count = candidateCount;
+    for (int position = from; position < to; position++) {
+      int hash = (int) hashes[position];
+      int isCandidate = (int) (words[hash >>> 5 & mask] >>> (hash | Integer.SIZE)) & 1;
       sizes[position] = 1 - isCandidate;
-      summaries[position] = summaryByEntrance[entrances[position]];
       candidates[count] = position;
       count += isCandidate;
     }

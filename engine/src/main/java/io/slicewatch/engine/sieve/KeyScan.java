@@ -39,8 +39,10 @@ final class KeyScan {
     for (int run = 0; run < matches.runCount; run++) {
       int from = matches.runStarts[run];
       int entrance = matches.entrances[from];
-      matches.fetch(run);
       if (!pass.isParent[entrance] && pass.applying[entrance] != 0) {
+        if (!idle.thinsOut(pass.families[entrance])) {
+          matches.fetch(run);
+        }
         sums.tally(from, matches.runStarts[run + 1], pass, times);
         loneKeys.take(from, matches.runStarts[run + 1], pass, times, steps);
       }

@@ -186,7 +186,7 @@ final class KeySums {
       positions[count] = position;
       fieldsAt[count] = matches.fieldsAt[position];
       timesNs[count] = timeNs;
-      count += times.isDue(timeNs) ? 1 : 0;
+      count += times.oneIfDue(timeNs);
     }
     return count;
   }

@@ -64,7 +64,7 @@ final class LoneKeys {
         runs.left.add(position);
         continue;
       }
-      int isDue = times.isDue(matches.timesNs[position]) ? 1 : 0;
+      int isDue = times.oneIfDue(matches.timesNs[position]);
       due[dueEnd] = position;
       others[otherEnd] = position;
       dueEnd += isLone & isDue;

@@ -76,16 +76,15 @@ final class MatchWindow {
 
   /** Groups the other matches by key, but for those that are idle. */
   void group(PassTerms pass, IdleMatches idle) {
-    int[] listed = groups.start(matches.hashes);
-    int count = 0;
+    groups.start(matches);
     idle.start(pass);
     for (int run = 0; run < matches.runCount; run++) {
       int from = matches.runStarts[run];
       if (!pass.isParent[matches.entrances[from]]) {
-        count = idle.listOthers(pass, from, matches.runStarts[run + 1], listed, count);
+        idle.listOthers(pass, from, matches.runStarts[run + 1]);
       }
     }
-    groups.group(matches, count, pass.summaries);
+    groups.group(matches.hashes);
     summaries = groups.summaries;
     order = sort.start(matches.size);
     for (int position = 0; isAnyOdd() && position < matches.size; position++) {
@@ -207,7 +206,7 @@ final class MatchWindow {
   private int countDue(PassTimes times, int from, int to) {
     int count = 0;
     for (int position = from; position < to; position++) {
-      count += times.isDue(matches.timesNs[position]) ? 1 : 0;
+      count += times.oneIfDue(matches.timesNs[position]);
     }
     boolean isAnyElsewhere = (matches.allFlags & MatchColumns.ELSEWHERE) != 0;
     for (int position = isAnyElsewhere ? from : to; position < to; position++) {

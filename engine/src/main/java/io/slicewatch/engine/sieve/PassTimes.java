@@ -78,6 +78,11 @@ record PassTimes(long cutNs, long untilNs, int errorNs, long settledNs) {
     return timeNs > cutNs && timeNs <= untilNs;
   }
 
+  /** The same as 1 or 0, with no branch. A pass's events are in no order of time. */
+  int oneIfDue(long timeNs) {
+    return (timeNs > cutNs ? 1 : 0) & (timeNs <= untilNs ? 1 : 0);
+  }
+
   PassTimes endingAt(long earlierNs) {
     return new PassTimes(cutNs, earlierNs, errorNs, settledNs);
   }
