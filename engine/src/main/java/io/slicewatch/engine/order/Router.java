@@ -57,7 +57,7 @@ public final class Router {
 
   // The sources of all that has been routed. An inbox that knows them all needs no names.
   private final BitSet sources = new BitSet();
-  private final BitSet unknown = new BitSet();
+  private final BitSet knownToAll = new BitSet();
   private boolean hasPassing;
   private int lastSource = -1;
 
@@ -240,24 +240,25 @@ public final class Router {
     newNames.clear();
     passing.clear();
     writer.pick(selection.events, selection.size);
-    told.forEach(known -> nameSources(selection.size, known, told));
+    nameSources(selection.size, told);
     passing.stream().forEach(index -> names.write(SourceNames.FIRST_PASSING + index, newNames));
     return writer.build(notices, newNames);
   }
 
-  private void nameSources(int events, BitSet known, List<BitSet> told) {
-    unknown.clear();
-    unknown.or(sources);
-    unknown.andNot(known);
-    if (unknown.isEmpty() && !hasPassing) {
+  private void nameSources(int events, List<BitSet> told) {
+    knownToAll.clear();
+    knownToAll.or(sources);
+    told.forEach(knownToAll::and);
+    if (knownToAll.equals(sources) && !hasPassing) {
       return;
     }
     for (int i = 0; i < events; i++) {
       int source = writer.pickedSource(i);
       if (source >= SourceNames.FIRST_PASSING) {
         passing.set(source - SourceNames.FIRST_PASSING);
-      } else if (!known.get(source)) {
+      } else if (!knownToAll.get(source)) {
         names.write(source, newNames);
+        knownToAll.set(source);
         told.forEach(each -> each.set(source));
       }
     }

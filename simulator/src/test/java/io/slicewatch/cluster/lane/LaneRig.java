@@ -324,6 +324,8 @@ final class LaneRig implements Log {
     private final SourceKind kind;
     private FakeConnection connection;
     long errorNs;
+
+    DataFrame.Asks asks = DataFrame.Asks.URGENTLY;
     private long acknowledged;
     private boolean v2;
 
@@ -373,7 +375,7 @@ final class LaneRig implements Log {
       connection.send(
           Arrays.copyOf(
               bytes,
-              frame.finish(end, keysAndTimes.length / 2, promiseNs, DataFrame.Asks.URGENTLY)));
+              frame.finish(end, keysAndTimes.length / 2, promiseNs, asks)));
     }
 
     /** Sends a stretch of drops of which nothing is known. */

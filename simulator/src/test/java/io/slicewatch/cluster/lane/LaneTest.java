@@ -9,6 +9,7 @@ import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.wire.DropReason;
 import io.slicewatch.wire.EventSchema;
+import io.slicewatch.wire.DataFrame;
 import io.slicewatch.wire.Reply;
 import io.slicewatch.wire.Request;
 import java.util.ArrayList;
@@ -31,6 +32,27 @@ class LaneTest {
     rig.stalled = false;
     rig.run(500);
     assertThat(payments.got(Reply.Ack.class).getLast().nextSequence()).isEqualTo(1);
+  }
+
+  /** A source with no standby connection learns of a failover only from an answer that is late. */
+  @Test
+  void earlierFramesAreAcknowledgedAtOnceUnlessTheLaneHasStoppedCommitting() {
+    payments.asks = DataFrame.Asks.NOTHING;
+    payments.send(0, "a", rig.nowNs());
+    rig.run(300);
+    rig.stalled = true;
+    payments.asks = DataFrame.Asks.FOR_EARLIER_FRAMES;
+    payments.send(1, "b", rig.nowNs());
+    rig.run(50);
+    assertThat(payments.got(Reply.Ack.class)).map(Reply.Ack::nextSequence).containsExactly(1L);
+
+    rig.stalled = false;
+    rig.run(300);
+    rig.stalled = true;
+    rig.sender("accounts", "close").keepUp(0, 500);
+    payments.send(2, "c", rig.nowNs());
+    rig.run(500);
+    assertThat(payments.got(Reply.Ack.class)).hasSize(1);
   }
 
   @Test
