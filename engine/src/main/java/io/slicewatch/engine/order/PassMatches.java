@@ -130,7 +130,9 @@ public final class PassMatches extends MatchColumns {
         + touch(keysAt, from, to)
         + touch(keyLengths, from, to)
         + touch(wideKeyLengths, from, to)
-        + (wideKeyLengths[from] == 0 ? 0 : touch(wideKeysAt, from, to) + touch(wideHashes, from, to));
+        + (wideKeyLengths[from] == 0
+            ? 0
+            : touch(wideKeysAt, from, to) + touch(wideHashes, from, to));
   }
 
   private static long touch(long[] column, int from, int to) {

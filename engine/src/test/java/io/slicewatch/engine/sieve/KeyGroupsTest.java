@@ -51,7 +51,8 @@ class KeyGroupsTest {
     int head = positions.getLast();
     assertThat(groups.sizes[head]).isEqualTo(positions.size());
     assertThat(groups.summaries[head])
-        .isEqualTo(positions.stream().mapToInt(KeyGroupsTest::summaryOf).reduce(0, (a, b) -> a | b));
+        .isEqualTo(
+            positions.stream().mapToInt(KeyGroupsTest::summaryOf).reduce(0, (a, b) -> a | b));
     if (positions.size() > 1) {
       int end = groups.ends[head];
       assertThat(Arrays.stream(groups.grouped, end - positions.size(), end))

@@ -373,9 +373,7 @@ final class LaneRig implements Log {
         end = Keys.pack((String) keysAndTimes[i], bytes, block.event(bytes, end, 0, promiseNs));
       }
       connection.send(
-          Arrays.copyOf(
-              bytes,
-              frame.finish(end, keysAndTimes.length / 2, promiseNs, asks)));
+          Arrays.copyOf(bytes, frame.finish(end, keysAndTimes.length / 2, promiseNs, asks)));
     }
 
     /** Sends a stretch of drops of which nothing is known. */
