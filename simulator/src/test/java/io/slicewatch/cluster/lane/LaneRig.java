@@ -324,6 +324,8 @@ final class LaneRig implements Log {
     private final SourceKind kind;
     private FakeConnection connection;
     long errorNs;
+
+    DataFrame.Asks asks = DataFrame.Asks.URGENTLY;
     private long acknowledged;
     private boolean v2;
 
@@ -371,9 +373,7 @@ final class LaneRig implements Log {
         end = Keys.pack((String) keysAndTimes[i], bytes, block.event(bytes, end, 0, promiseNs));
       }
       connection.send(
-          Arrays.copyOf(
-              bytes,
-              frame.finish(end, keysAndTimes.length / 2, promiseNs, DataFrame.Asks.URGENTLY)));
+          Arrays.copyOf(bytes, frame.finish(end, keysAndTimes.length / 2, promiseNs, asks)));
     }
 
     /** Sends a stretch of drops of which nothing is known. */
