@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -166,6 +167,14 @@ public final class RandomRules {
       text.append(rule("r" + i));
     }
     return text.toString();
+  }
+
+  /** Has about a third of a file's lines that do not fail say {@code resolve}. It draws nothing. */
+  public static String resolving(String file) {
+    return Pattern.compile("(?m)^( +(?:on|after) (?!.* fail ).*?)( -> \\w+)?$")
+        .matcher(file)
+        .replaceAll(line ->
+            line.group(1).length() % 3 == 0 && !line.group().contains("}") ? "$1 resolve$2" : "$0");
   }
 
   /** The event declarations, with which any of this generator's rules compile. */

@@ -7,6 +7,8 @@ import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.cluster.verdicts.Retention;
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
@@ -19,6 +21,7 @@ import io.slicewatch.simulator.faults.Overload;
 import io.slicewatch.simulator.invariants.DecisionsStand;
 import io.slicewatch.simulator.invariants.Excuse;
 import io.slicewatch.simulator.invariants.Invariant;
+import io.slicewatch.simulator.invariants.ListCheck;
 import io.slicewatch.simulator.invariants.RecoveryCheck;
 import io.slicewatch.simulator.invariants.SameVerdictEverywhere;
 import io.slicewatch.simulator.invariants.SyncedOnTwoDisks;
@@ -26,6 +29,7 @@ import io.slicewatch.simulator.invariants.TrimmedBelowCheckpoints;
 import io.slicewatch.simulator.invariants.TrueTime;
 import io.slicewatch.simulator.load.Client;
 import io.slicewatch.simulator.load.Tenant;
+import io.slicewatch.simulator.load.TenantRules.Language;
 import io.slicewatch.simulator.oracle.BacktestJudge;
 import io.slicewatch.simulator.oracle.ClockLimits;
 import io.slicewatch.simulator.oracle.Oracle;
@@ -125,6 +129,9 @@ public final class Simulation {
         Stream.of(Tenant.Fate.values())
             .map(fate -> new Tenant(fate, world.newRandom(), !overloads, features.language()))
             .toList();
+    if (features.resolves()) {
+      tenants.forEach(tenant -> tenant.rules().addResolvingLines());
+    }
     if (features.hasPromptRules(recipe.seed())) {
       tenants.forEach(tenant -> tenant.rules().drawPromptRule());
     }
@@ -288,6 +295,7 @@ public final class Simulation {
         !subscriber.hasMissedVerdicts(), () -> "verdicts expired before they could be read");
     List<Verdict> verdicts = subscriber.verdicts();
     sameVerdicts.checkStoredOnce(verdicts);
+    sameVerdicts.checkEndings(subscriber.endings(), untilNs);
     TrueTime.check(cluster, verdicts);
     for (Tenant tenant : tenants) {
       tally = tally.plus(Oracle.judge(tenant, cluster, limits, verdicts, untilNs));
@@ -303,6 +311,14 @@ public final class Simulation {
       backtests.judge(tenants, mayHaveHoles, verdicts, untilNs);
     }
 
+    if (SeedFeatures.of(recipe.seed()).language() == Language.MIXED) {
+      ListCheck lists = new ListCheck(cluster, operator);
+      for (Rule rule :
+          RuleSet.compile(String.join("\n", cluster.map().inForce().ruleFiles().values()))
+              .rules()) {
+        await(Invariant.PROGRESS, () -> lists.check(rule.name(), untilNs));
+      }
+    }
     await(Invariant.SYNCED_ON_TWO_DISKS, recovery::damage);
     await(Invariant.PROGRESS, () -> recovery.unread(subscriber));
     Map<Integer, Long> trimTo = new TreeMap<>();

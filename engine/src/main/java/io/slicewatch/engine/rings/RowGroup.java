@@ -150,8 +150,10 @@ public final class RowGroup {
     if (old != null && borrowsKeys) {
       lendWideKeys(old);
     }
+    boolean isWide = hasWideKeys();
     for (int i = 0; i < count; i++) {
-      hashes[i] = RowSums.hashes(matches.hashes[positions[i]], matches.wideHashes[positions[i]]);
+      int wideHash = isWide ? matches.wideHashes[positions[i]] : 0;
+      hashes[i] = RowSums.hashes(matches.hashes[positions[i]], wideHash);
     }
     if (old != null && overwrites(after)) {
       overwrite(old, after);
@@ -233,6 +235,7 @@ public final class RowGroup {
         store.pages.addGrades(page, grades(after.words[2 * stamp + 1], from, to));
       }
       page.admit(after, hashes, from, to);
+      store.pages.gainedRows(page);
     }
     target.sums.add(after, hashes, 1);
     store.appended += count;

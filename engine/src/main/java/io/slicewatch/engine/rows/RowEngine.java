@@ -1,5 +1,6 @@
 package io.slicewatch.engine.rows;
 
+import io.slicewatch.engine.AgeFilter;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -53,6 +54,7 @@ public final class RowEngine implements Engine {
   private final SpillSpace spillSpace = new SpillSpace(store.slabs, store.pages);
   private final Spiller spiller = new Spiller(store);
   private final RingBridge bridge = new RingBridge(this, store, spiller);
+  private final RuleCuts cuts = new RuleCuts(this, store);
   private final Tidier tidier = new Tidier(store);
   private final Interruptions interruptions = new Interruptions();
   private final List<RuleRun> started = new ArrayList<>();
@@ -68,11 +70,9 @@ public final class RowEngine implements Engine {
   private final MatchLoop loop;
   private Program program;
   private @Nullable RuleRun[] runs = {};
-  private long[] cutsNs = {};
   private final Caveats caveats;
   private final EarlyStops earlyStops;
   private final StepDigests stepDigests;
-  private long firstReleaseCutNs = BEGINNING;
   private boolean open = true;
 
   /** Use {@link Engine#create}. Tests lower {@code familySize} to reach groups with few rows. */
@@ -97,7 +97,7 @@ public final class RowEngine implements Engine {
     Stepper stepper =
         new Stepper(
             store,
-            new Reporter(this, inspector, watchedRules, races, sink::isOverflowing),
+            new Reporter(this, inspector, watchedRules, races, sink),
             spiller,
             interruptions);
     this.timers = new Timers(store, stepper, spiller, interruptions, watchedRules);
@@ -124,16 +124,15 @@ public final class RowEngine implements Engine {
       store.blocks++;
       loop.apply(block, 0, rules);
       if (!interruptions.isEmpty()) {
-        interruptions.rules().stream().filter(rules::get).forEach(rule -> postpone(block, rule));
+        for (int rule : interruptions.rules().stream().filter(rules::get).toArray()) {
+          interruptions.postpone(
+              rule, new RestOfBlock(run(rule), block, store, loop, interruptions));
+        }
       }
       lookups.apply(block, rules);
     } finally {
       Reference.reachabilityFence(this);
     }
-  }
-
-  private void postpone(EventBlock block, int rule) {
-    interruptions.postpone(rule, new RestOfBlock(run(rule), block, store, loop, interruptions));
   }
 
   @Override
@@ -225,7 +224,7 @@ public final class RowEngine implements Engine {
   }
 
   private boolean reach(int rule, long timeNs) {
-    if (timeNs <= cutsNs[rule]) {
+    if (timeNs <= cuts.get(rule)) {
       return true;
     } else if (!fireTimers(rule, timeNs)) {
       return false;
@@ -240,10 +239,10 @@ public final class RowEngine implements Engine {
       return false;
     }
     long untilNs = program.rule(rule).untilNs();
-    if (cutsNs[rule] < untilNs && untilNs <= timeNs && !races.isIdle()) {
+    if (cuts.get(rule) < untilNs && untilNs <= timeNs && !races.isIdle()) {
       races.forget(rule);
     }
-    cutsNs[rule] = timeNs;
+    cuts.advance(rule, timeNs);
     windows.advanced(rule, timeNs);
     return true;
   }
@@ -284,7 +283,7 @@ public final class RowEngine implements Engine {
     } else if (run != null) {
       forgetRows(run);
     }
-    setCut(rule, ABANDONED);
+    cuts.set(rule, ABANDONED);
     windows.advanced(rule, ABANDONED);
     lookups.advance(rule, ABANDONED);
     races.forget(rule);
@@ -294,7 +293,7 @@ public final class RowEngine implements Engine {
 
   @Override
   public long cutNs(int rule) {
-    return rule < cutsNs.length ? cutsNs[rule] : BEGINNING;
+    return cuts.get(rule);
   }
 
   @Override
@@ -310,7 +309,7 @@ public final class RowEngine implements Engine {
     program = next;
     started.forEach(run -> run.setProgram(next));
     runs = Arrays.copyOf(runs, rules);
-    growCuts(rules);
+    cuts.grow(rules);
     watchedRules.reset(rules);
     loop.forgetPlans();
     if (store.rings != null) {
@@ -328,40 +327,16 @@ public final class RowEngine implements Engine {
     } else if (hasQueuedVerdicts()) {
       throw new IllegalStateException("verdicts are queued");
     }
-    ByteWriter head = new ByteWriter(256);
-    head.writeVarint(cutsNs.length);
-    for (int rule = 0; rule < cutsNs.length; rule++) {
-      head.writeSigned(cutsNs[rule] - (rule == 0 ? 0 : cutsNs[rule - 1]));
-    }
-    if (firstReleaseCutNs != BEGINNING) {
-      head.writeSigned(firstReleaseCutNs);
-    }
-    return new SnapshotWriter(this, store, started, part, head.toArray());
+    return new SnapshotWriter(this, store, started, part, cuts.save());
   }
 
-  /** Reads what {@link #snapshot} put in the head. */
-  void readHead(ByteReader in, boolean isFirst, int version) {
-    int rules = in.readCount();
-    growCuts(rules);
-    long cutNs = 0;
-    for (int rule = 0; rule < rules; rule++) {
-      cutNs += in.readSigned();
-      if (!isFirst && cutNs != cutsNs[rule]) {
-        throw new IllegalArgumentException("snapshots with different cuts cannot be merged");
-      }
-      setCut(rule, cutNs);
-      if (version == Chunks.WITHOUT_RACES) {
-        firstReleaseCutNs = Math.max(firstReleaseCutNs, cutNs);
-      }
-    }
-    if (in.hasMore()) {
-      firstReleaseCutNs = Math.max(firstReleaseCutNs, in.readSigned());
-    }
+  RuleCuts cuts() {
+    return cuts;
   }
 
   @Override
   public long firstReleaseCutNs() {
-    return firstReleaseCutNs;
+    return cuts.firstReleaseNs();
   }
 
   @Override
@@ -377,20 +352,10 @@ public final class RowEngine implements Engine {
     return new SnapshotReader(this, spiller, bridge, digestByRule);
   }
 
-  /** Returns what such a tally must come to, for a snapshot of all that is here now. */
-  long[] instanceDigests() {
-    long[] digests = new long[runs.length];
-    Arrays.setAll(digests, rule -> store.rings == null ? 0 : store.rings.reader().digest(rule));
-    for (RuleRun run : started) {
-      digests[run.index] += Arrays.stream(run.tables).mapToLong(table -> table.digest).sum();
-    }
-    return digests;
-  }
-
   @Override
   public SnapshotCheck newCheck() {
     requireOpen();
-    return new SnapshotCheck(program, range, sources, instanceDigests());
+    return new SnapshotCheck(this, store, started);
   }
 
   /** Returns what a snapshot must carry of the reasoning about gaps and races. */
@@ -461,7 +426,12 @@ public final class RowEngine implements Engine {
 
   @Override
   public List<RuleStats> stats() {
-    return Census.stats(started, store, program, cutsNs);
+    return Census.stats(started, store, program, cuts.copy());
+  }
+
+  @Override
+  public AgeScan scanByAge(AgeFilter filter) {
+    return new AgeScan(this, store, filter);
   }
 
   @Override
@@ -507,10 +477,7 @@ public final class RowEngine implements Engine {
   @Override
   public void scanDue(int rule, long afterNs, long untilNs, Consumer<DueInstance> visitor) {
     requireOpen();
-    RuleRun run = runs[rule];
-    if (run != null) {
-      dueScan.scan(run, afterNs, untilNs, visitor);
-    }
+    dueScan.scan(runs[rule], afterNs, untilNs, visitor);
   }
 
   @Override
@@ -599,21 +566,5 @@ public final class RowEngine implements Engine {
 
   @Nullable RuleRun runIfStarted(int rule) {
     return runs[rule];
-  }
-
-  /** Sets a cut that the rings have too, with no sieve to tell them. */
-  private void setCut(int rule, long cutNs) {
-    cutsNs[rule] = cutNs;
-    if (store.rings != null && rule < runs.length) {
-      store.rings.advanced(rule, cutNs, 0);
-    }
-  }
-
-  private void growCuts(int rules) {
-    int known = cutsNs.length;
-    if (rules > known) {
-      cutsNs = Arrays.copyOf(cutsNs, rules);
-      Arrays.fill(cutsNs, known, rules, BEGINNING);
-    }
   }
 }

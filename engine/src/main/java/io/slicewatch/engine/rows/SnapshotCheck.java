@@ -2,9 +2,9 @@ package io.slicewatch.engine.rows;
 
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Restore;
-import io.slicewatch.engine.Sources;
 import io.slicewatch.rules.program.Program;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Reads a snapshot as a restore would, and compares its instances with those that the engine had.
@@ -22,11 +22,16 @@ public final class SnapshotCheck implements AutoCloseable {
 
   private final Restore restore;
 
-  SnapshotCheck(Program program, PositionRange range, Sources sources, long[] digestByRule) {
-    PositionRange point = new PositionRange(range.first(), range.first());
-    this.expected = digestByRule;
-    this.found = new long[digestByRule.length];
-    this.engine = new RowEngine(program, point, sources, _ -> {}, RowEngine.FAMILY_SIZE);
+  SnapshotCheck(RowEngine of, RowStore store, List<RuleRun> started) {
+    Program program = of.program();
+    PositionRange point = new PositionRange(of.range().first(), of.range().first());
+    this.expected = new long[program.rules().size()];
+    Arrays.setAll(expected, rule -> store.rings == null ? 0 : store.rings.reader().digest(rule));
+    for (RuleRun run : started) {
+      expected[run.index] += Arrays.stream(run.tables).mapToLong(table -> table.digest).sum();
+    }
+    this.found = new long[expected.length];
+    this.engine = new RowEngine(program, point, of.sources(), _ -> {}, RowEngine.FAMILY_SIZE);
     this.restore = engine.tally(found);
   }
 

@@ -5,6 +5,7 @@ import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Restore;
 import io.slicewatch.engine.rings.RingPieces;
+import io.slicewatch.engine.RuleStats;
 import io.slicewatch.engine.rings.RingRestore;
 import io.slicewatch.engine.rings.RingTally;
 import io.slicewatch.rules.program.Frame;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,6 +126,7 @@ final class SnapshotReader implements Restore {
     long next = wanted.first();
     for (PositionRange range : ranges) {
       if (range.contains(next) && range.contains(wanted.last())) {
+        engine.stats().forEach(this::countAsOpened);
         engine.restored();
         return;
       }
@@ -144,7 +147,7 @@ final class SnapshotReader implements Restore {
     PositionRange range = new PositionRange(in.readLong(), in.readLong());
     overlapping = ranges.stream().anyMatch(range::overlaps);
     ranges.add(range);
-    engine.readHead(in, ranges.size() == 1, version);
+    engine.cuts().restore(in, ranges.size() == 1, version);
     codec = new RowCodec(engine.sources(), version);
     rings =
         tally != null
@@ -203,5 +206,17 @@ final class SnapshotReader implements Restore {
     }
     pending = 0;
     spiller.relieveInRestore();
+  }
+
+  /** So that ends, which are counted by difference, start at 0. */
+  private void countAsOpened(RuleStats restored) {
+    RuleRun run = engine.runIfStarted(restored.rule());
+    if (run != null) {
+      run.opened += restored.instances();
+    } else {
+      Objects.requireNonNull(engine.rings())
+          .reader()
+          .countOpened(restored.rule(), restored.instances());
+    }
   }
 }

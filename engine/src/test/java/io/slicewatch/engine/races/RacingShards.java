@@ -20,8 +20,11 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
@@ -34,6 +37,7 @@ final class RacingShards {
   private record Entry(List<Integer> events, long frontierNs) {}
 
   final List<Verdict> verdicts = new ArrayList<>();
+  final Set<String> resolutions = new HashSet<>();
   private final List<LateNews> lateNews = new ArrayList<>();
 
   /** How many bindings the engines still kept something about at the end. */
@@ -41,6 +45,9 @@ final class RacingShards {
 
   /** How many steps their sieves had taken by then. */
   long sievedSteps;
+
+  /** By rule, how many of their instances had passed and failed. */
+  final Map<Integer, List<Long>> ends = new TreeMap<>();
 
   private int dropFlags = EventBlock.LOST;
   private final Program program;
@@ -266,6 +273,10 @@ final class RacingShards {
 
   private void finish(Shard shard) {
     keptBindings += shard.engine.races().bindings();
+    shard.engine.stats().stream()
+        .filter(stats -> stats.opened() > 0)
+        .filter(stats -> shard.engine.cutNs(stats.rule()) < program.rule(stats.rule()).untilNs())
+        .forEach(stats -> ends.put(stats.rule(), List.of(stats.passed(), stats.failed())));
     Sieve sieve = shard.engine.sieve();
     for (int rule = 0; sieve != null && rule < program.rules().size(); rule++) {
       sievedSteps += sieve.taken(rule);
@@ -282,7 +293,11 @@ final class RacingShards {
 
     Shard(PositionRange range, int firstEntry) {
       this.range = range;
-      this.driver = new EngineDriver(program, range, verdicts::add);
+      this.driver =
+          new EngineDriver(
+              program,
+              range,
+              EngineDriver.sinkOf(verdicts::add, each -> resolutions.add(each.toJson())));
       this.engine = driver.engine;
       engine.gaps().onLateNews(lateNews::add);
       if (budget != null) {

@@ -12,6 +12,7 @@ import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.engine.races.GapsInRacesPropertyTest.Damaged;
 import io.slicewatch.engine.rings.TierShuffler;
 import io.slicewatch.engine.rows.Engine;
+import io.slicewatch.reference.RandomRules;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;
@@ -61,13 +62,19 @@ final class SieveIsInvisibleTest {
     private final boolean hasOwnKeyEvents;
 
     Trial(int seed) {
+      this(seed, UnaryOperator.identity());
+    }
+
+    Trial(int seed, UnaryOperator<String> rewrite) {
       SplittableRandom random = new SplittableRandom(~seed);
       hasOwnKeyEvents = seed >= OWN_KEY_SEEDS;
       trace =
           new RacedTrace(
               seed,
               EVENTS,
-              start -> hasOwnKeyEvents ? ownKeyRules(start) : rules(start, seed % 3 != 0));
+              start ->
+                  rewrite.apply(
+                      hasOwnKeyEvents ? ownKeyRules(start) : rules(start, seed % 3 != 0)));
       hasOneParent = seed % 5 > 1;
       int eventsPerKey = 1 << random.nextInt(2, 9);
       int errorShift = random.nextInt(3) == 0 ? 0 : random.nextInt(4) == 0 ? 31 : random.nextInt(9);
@@ -210,6 +217,27 @@ final class SieveIsInvisibleTest {
   void verdictsAreTheSame(int seed) {
     new Trial(seed)
         .assertSameVerdicts(seed % 2 == 0 ? RacingShards::whole : RacingShards::interrupted);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void soAreResolutions(int seed) {
+    Trial trial =
+        new Trial(3 * (seed % OWN_KEY_SEEDS / 3 + seed % 3 * 100), RandomRules::resolving);
+    RacingShards sieved =
+        trial.shards(true).shaken(new SplittableRandom(seed), 3 * trial.trace.given.tickNs);
+
+    assertThat(sieved.resolutions).isEqualTo(trial.shards(false).whole().resolutions);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void asManyInstancesEnd(int seed) {
+    Trial trial = new Trial(seed);
+    UnaryOperator<RacingShards> run =
+        seed % 2 == 0 ? RacingShards::whole : RacingShards::interrupted;
+
+    assertThat(run.apply(trial.shards(true)).ends).isEqualTo(run.apply(trial.shards(false)).ends);
   }
 
   @ParameterizedTest

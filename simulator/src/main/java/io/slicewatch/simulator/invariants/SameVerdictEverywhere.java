@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Compares what every copy publishes under an ID with what the first did. */
 public final class SameVerdictEverywhere implements Network.Observer {
@@ -94,6 +95,17 @@ public final class SameVerdictEverywhere implements Network.Observer {
     for (Verdict verdict : stored) {
       Invariant.SAME_VERDICT_EVERYWHERE.require(
           ids.add(verdict.id()), () -> "stored twice: " + verdict.toJson());
+    }
+  }
+
+  /** Each ending that any copy has published, up to a time, must be stored, and only once. */
+  public void checkEndings(List<Verdict> stored, long untilNs) {
+    checkStoredOnce(stored);
+    Set<VerdictId> ids = stored.stream().map(Verdict::id).collect(Collectors.toSet());
+    for (Verdict verdict : published.values()) {
+      Invariant.SAME_VERDICT_EVERYWHERE.require(
+          !verdict.isEnding() || verdict.timeNs() > untilNs || ids.contains(verdict.id()),
+          () -> "published, and not stored: " + verdict.toJson());
     }
   }
 
