@@ -33,7 +33,7 @@ final class Slots {
   private static final int LINK_BYTES = 12;
 
   /** A filter has four bytes for each hash up to this many words, and never less than one. */
-  private static final int ROOMY_FILTER_WORDS = 4096;
+  private static final int ROOMY_FILTER_WORDS = 1024;
 
   private static final int WARMED_BYTES = 6 * Memory.LINE_BYTES;
 
