@@ -1,6 +1,6 @@
 # N6055: a client whose answer was lost is blamed for the events that waited behind it
 
-State: open
+State: fixed
 
 **Found by** a tester, which is a model, with a checker that is not in this repository, [under faults](../promises-checked-for-0.4.0.md). A script then showed it alone, and its control passed.
 
@@ -10,4 +10,10 @@ Those were dated 2 s late. Seven false violations stood, a true one was missed, 
 **Cause,** by reading. `SilentClients` tells of a connection only after 2.2 s, and forgets one that closes sooner. [N5001](N5001-poster-cut-off-from-every-node.md) calls such a short cut a true limit.
 Here it is not: the lane sees a repeat come 2 s after its original.
 
-**Test.** None in the suite.
+**Fix.** `PostIntake.noteLostAnswer` takes such a repeat as a slow answer, from the client's last new event until now. So it is a gap if the client has more to send, and otherwise leaves no trace.
+A repeat after more than two minutes is taken for a file that is sent again.
+
+**What it cannot do.** A deadline that passes before the retry is reported, since nothing has told of trouble yet. The gap then withdraws it. The first version of the test expected no violation at all, and failed for that reason.
+A client without numbers or a key cannot be seen to repeat, and has to say `waited_ms`.
+
+**Test.** `SlowAnswersTest.noViolationStandsOnEventsBehindALostAnswer`.

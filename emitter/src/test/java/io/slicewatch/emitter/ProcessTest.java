@@ -242,7 +242,8 @@ class ProcessTest {
     node.lane.clusterId = "another";
     Path folder;
     try (Stream<Path> folders = Files.list(spools)) {
-      folder = folders.findFirst().orElseThrow();
+      folder =
+          folders.filter(each -> Files.exists(each.resolve("0.spool"))).findAny().orElseThrow();
     }
     // Released adopters leave this mark. The wall clock has stepped a year ahead since.
     Files.writeString(folder.resolve("found-dead"), "");
