@@ -18,7 +18,7 @@ Every figure for it is from a model, in which the reference interpreter stands f
 | No failure without a verdict | Each failing step gets one. Reports of drops and late events are not built | The same |
 | No floor of `EveryHistoryTest` lowered | All 42 hold | All 42 hold, with the lemma for counts |
 | A hot key under a gap keeps up | 0.5 to 0.9 µs an event, where the engine takes 13 to 20. **But its failures are then suspects, also with no gap** | Needs the engine's lemma for sums |
-| An instance takes at most 72 bytes | Unchanged with no doubt. **Under a gap, 3 to 800 more, and a key and an index entry.** Ordinary traffic then costs up to 12 times as much | Unchanged for most keys. It needs the engine's marks to know which |
+| An instance takes at most 72 bytes | Unchanged with no doubt. **Under a gap, 3 to 800 more, and a key and an index entry.** Ordinary traffic then costs up to 13 times as much | Unchanged for most keys. It needs the engine's marks to know which |
 
 So the simple design fails the gate, and the design that may pass keeps most of today's code:
 
@@ -81,10 +81,12 @@ The judge's figure is for folding alone, without rows, maps or encoding, in code
 | A saga of five steps | 0.5, 1.3, 0.9 | 0.6, 2.1, 11.8 | 75 |
 | Heartbeats | 0.2, 0.4, 0.4 | 0.7, 0.9, 2.4 | 3 |
 | Untagged hand-offs, of which 30% race | 1.2, 6.7, 7.3 | 0.9, 1.6, 6.0 | 5 |
+| Wallets with Zipf keys | 1.7, 5.8, 8.5 | 2.7, 3.5, 11.2 | 30 |
 | One wallet with 100,000 events a second | 4.2, 13.5, 20.2 | 1.1, 0.9, 0.5 | 73 |
-| `at most 100 times in any 10s` | 3.6, 3.2, not timed | 2.5, 9.9, stopped after 100 s | 700 |
+| `at most 100 times in any 10s` | 3.6, 3.2, not timed | 2.5, 9.9, stopped unfinished | 700 |
 
-A new rule's past is a gap by default, and a mass loss puts every key in doubt. So folding every step would slow a shard just when it is behind. Where races meet a gap, the judge is already the cheaper.
+A new rule's past is a gap by default, and a mass loss puts every key in doubt. So folding every step would slow a shard just when it is behind. Where races meet a gap, folding is already the cheaper.
+The engine has a cliff there, which a rule's default past is enough to reach. In its profile of the wallets, following cases took 59% and replays 17%, each spread over many small parts.
 
 ## Races only after a failure
 
@@ -113,7 +115,7 @@ That is hard with today's analyses. Gaps must hear of each moment at which a key
 | Rows alone, without the lemma for counts | One-line forms under closed gaps fell to 96.4%, below their floor of 98.5 |
 | A crowd of sums as unknown events | The total may then have overflowed, so a plain overdraft ten seconds later is a suspect. `butAPlainOverdraftOfItIsOnlyASuspect` shows it |
 
-**A wrong guess:** that windows, look-ups and tags would sink it. They needed 170 lines in the judge, and gained the most.
+**A wrong guess:** that windows, look-ups and tags would sink it. They needed under 200 lines in the judge, and windows gained the most.
 
 ## What a switch would take
 

@@ -11,3 +11,5 @@ State: fixed
 **Fix.** Marks that have ended are removed before any gap is taken in. That is safe, because a late gap leaves every binding in any state by itself.
 
 **Test.** Those two seeds of `lateEventsWithdrawEveryFalseViolationHoweverTheLogIsCut`, which failed without the fix.
+
+**Left.** Windows have the same fault, which is [N5902](N5902-late-gap-renews-a-windows-doubt.md).

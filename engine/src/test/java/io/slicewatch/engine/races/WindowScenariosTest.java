@@ -8,7 +8,9 @@ import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
+import io.slicewatch.testing.KnownBug;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -107,6 +109,31 @@ class WindowScenariosTest extends StampedScenarios {
           .extracting(Verdict::message)
           .containsExactly("new ?");
     }
+  }
+
+  /** The doubt from the second amount has ended when a gap is told that reaches back into it. */
+  @Test
+  @KnownBug("N5902")
+  void aLateGapGivesTheSameVerdictHoweverTheLogIsCut() {
+    emit(1000, 2, "x", "a", 150);
+    emit(2000, 2, "y", "a", 51);
+    for (int ms : new int[] {9500, 9900}) {
+      emit(ms, 2, "x", "a", Map.of("k", "other", "j", "other", "n", 1L));
+    }
+    Gap gap = new Gap(1, "gone", List.of("b"), at(7000), Gap.Reason.DIED);
+    notice(new GapNotice.Stretch(at(10_000), gap, at(7100)));
+    emit(11_000, 2, "x", "b");
+    String rule =
+        """
+        rule r per k {
+          window w = sum(a.n) in any 1s
+          state start  { on a if w > 200 -> warned  on b -> alive }
+          state warned { on b -> alive  after 1s -> done }
+          state alive  { on b -> alive  after 2s fail "silent" -> done }
+        }
+        """;
+
+    assertThat(failures(EVENTS + rule, 100)).isEqualTo(failures(EVENTS + rule, 1));
   }
 
   @Test
