@@ -14,6 +14,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +64,21 @@ public final class EngineDriver implements AutoCloseable {
     this.block = new EventBlock(blockEvents);
     this.engine =
         new RowEngine(program, range, sources, sink == null ? new ListSink() : sink, familySize);
+  }
+
+  /** A sink that takes resolutions too. */
+  public static VerdictSink sinkOf(Consumer<Verdict> verdicts, Consumer<Verdict> resolutions) {
+    return new VerdictSink() {
+      @Override
+      public void accept(Verdict verdict) {
+        verdicts.accept(verdict);
+      }
+
+      @Override
+      public void resolved(Verdict resolution) {
+        resolutions.accept(resolution);
+      }
+    };
   }
 
   private final class ListSink implements VerdictSink {

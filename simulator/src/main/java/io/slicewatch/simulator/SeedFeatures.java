@@ -69,6 +69,11 @@ record SeedFeatures(
     return seed / RANGE >= 11 && !isUpgraded;
   }
 
+  /** Whether some lines of its rules say {@code resolve}, which needs the highest level. */
+  boolean resolves() {
+    return language == Language.MIXED && !isUpgraded && hasZones;
+  }
+
   /** Those of some faults that this seed may draw. */
   Set<Fault> among(Set<Fault> faults) {
     return faults.stream()

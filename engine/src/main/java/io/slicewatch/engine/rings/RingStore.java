@@ -274,6 +274,7 @@ public final class RingStore {
     pages.write(page, row, words);
     Memory.write(row + ring.keyAt, key, at, length);
     page.admit(row, words, hashes);
+    pages.gainedRows(page);
     if (ring.parentMasks.length > 0) {
       addParents(page, key, at);
     }
