@@ -31,8 +31,8 @@ The emitter's change was not run without the rounding.
 
 ## What was chosen
 
-- **`lane.LoggedOverflows`** keeps, for each type, the stretch that the lane has logged as overflowing. A piece that starts inside it is logged from the roundest time in it, up to 8 s past the frontier. All lanes pick the same times.
-  A run of drops inside it keeps no keys, since every slice of that type is in doubt already. No format changed, and no notice is put off.
+- **`lane.LoggedOverflows`** keeps, for each type, the stretches that the lane has logged as overflowing. A piece that starts inside one is logged from the roundest time in it, up to 8 s past the frontier. All lanes pick the same times.
+  A run of drops inside one keeps no keys, since every slice of that type is in doubt already. No format changed, and no notice is put off.
 - **`knownDrops` is 1,000 by default.** The rest of an overflow is one record with its whole size, which the lane logs at its start. Suspects are then sampled from the first second.
 
 | Not built | Why not |
@@ -49,6 +49,9 @@ Drops 1,001 to 100,000 of a run used to name their event type. They are now a ga
 
 The first version joined two overflows that were under a second apart without logging the time between. A later piece that fell into that hole had its start moved past it, so its drops lay in no gap.
 One run of `bench/overload` had a false violation with that version. The run kept no verdicts, so the hole is only its likely cause. It was found by reading, `LoggedOverflowsTest` fails with it, and it was never released.
+
+It then kept only the latest stretch. That does where lanes push back, since all sources are held at one time. But in a run on 12 cores the load's own sender was the limit, so its sources were behind by anything up to 40 s,
+and overflowed again and again. Their pieces came in any order, and 20% to 85% of matches left the sieve. It now keeps 16 stretches. That load has not been run again.
 
 ## The disk of 300 MB
 

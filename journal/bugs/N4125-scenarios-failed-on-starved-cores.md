@@ -3,7 +3,7 @@
 State: partly fixed
 
 **Found by** a tester, which is a model, with a checker that is not in this repository, and seed 41207. Four cores were shared with other clusters and with CI, at a load
-of about 50 to 250 on 32. Nothing here is traced or has a control, and none was run on idle cores.
+of about 50 to 250 on 32. None was run on idle cores.
 
 | Scenario | Commit | What the checker reported |
 |---|---|---|
@@ -28,8 +28,18 @@ All but `new-zones` had not caught up 90 s after the last fault, like H10. Both 
 Of 22,108 true violations the checker found none undelivered, though some were left in doubt, and no false one of a new source stood. **One false violation stood**, of `untimed_orders`:
 an order that was settled after 1.5 s, by a post without a time, before any fault. A later run that kept its records had two of that very shape, which were [N5000](N5000-events-behind-a-slow-answer.md). That this one was too is a guess.
 
-**Left.** A lost alert is neither shown nor ruled out. Nobody knows whether the 21 and the 505 violations would have come, or whether
-each of the 94 was withdrawn. Starved cores and open gaps are guesses. The needless suspects and `late` verdicts, the backtests' differences and the story's missing events
-are not traced. To settle it, keep the records, and list the verdicts again once the cluster has caught up.
+## With a checker that waits
 
-**Test.** None.
+The checker now lists the verdicts only once every rule has caught up. With seed 41207, on one or two cores at 0.3.0, and on four crowded ones with [the log as the queue](../log-as-queue.md), both scenarios had **no undelivered violation, and no false one that stood.**
+So the earlier alerts were very likely late and not lost. That cannot be proved for those runs, whose records are gone.
+
+`overload-kill`, seed 730916, had overflowed an emitter whose events the disks had room for. That was a needless loss, in reported gaps, and the log as the queue is its cure. With it the scenario passed, in one run on four crowded cores: 8.4 million events, and 2,059 drops, in a scenario with a source that is built to overflow.
+
+**Left.** Both scenarios still fail on starved cores, for doubt that the checker calls needless. None of it is traced.
+
+| Scenario | What the checker reported |
+|---|---|
+| `born-in-outage` | Two sources that started in the outage had bounds of over 1 s. Their `clock` gaps withdrew 27 true violations, and made 371 verdicts inconclusive |
+| `new-silence` | 79 true violations withdrawn, in a run with 1,509 late events. Eight suspects that no gap seems to touch, and 22 `unsure`. It was 4.6 s behind 90 s after the faults |
+
+**Test.** `BacklogTest`, for the overflow.

@@ -1,12 +1,16 @@
 package io.slicewatch.cluster.lane;
 
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
- * For each event type, the latest stretch that a lane has logged as a mass loss by overflow.
+ * For each event type, the latest stretches that a lane has logged as mass losses by overflow.
  *
  * <p>What such a loss costs the shards is its starts. At each, every key with an event nearby
  * leaves the sieve, and that is most of the traffic where some keys are busy. Under backpressure
@@ -20,32 +24,28 @@ final class LoggedOverflows {
   /** Suspects are sampled by a loss's size, so news of that is put off by no more than this. */
   private static final long MOST_AHEAD_NS = TimeUnit.SECONDS.toNanos(8);
 
-  /** Notices cover all of it, with no hole. */
-  private record Overflow(long fromNs, long untilNs) {
-    boolean reaches(long timeNs) {
-      return fromNs <= timeNs && timeNs <= untilNs + JOINED_WITHIN_NS;
-    }
+  private static final int MOST_STRETCHES = 16;
 
-    /** Returns the two as one if the other starts inside this, and otherwise the later. */
-    Overflow followedBy(Overflow other) {
-      if (fromNs <= other.fromNs && other.fromNs <= untilNs) {
-        return new Overflow(fromNs, Math.max(untilNs, other.untilNs));
-      }
-      return other.untilNs > untilNs ? other : this;
-    }
-  }
-
-  private final Map<String, Overflow> byType = new HashMap<>();
+  /**
+   * The end of each stretch, by its start. Notices cover each with no hole, and no two overlap.
+   * Sources are behind by different amounts, so pieces come in any order.
+   */
+  private final Map<String, NavigableMap<Long, Long>> stretchesByType = new HashMap<>();
 
   /** Whether all of some types are overflowing at a time. */
   boolean reach(Collection<String> types, long timeNs) {
     for (String type : types) {
-      Overflow overflow = byType.get(type);
-      if (overflow == null || !overflow.reaches(timeNs)) {
+      if (stretchAt(type, timeNs) == null) {
         return false;
       }
     }
     return true;
+  }
+
+  private Map.@Nullable Entry<Long, Long> stretchAt(String type, long timeNs) {
+    Map.Entry<Long, Long> stretch =
+        stretchesByType.getOrDefault(type, Collections.emptyNavigableMap()).floorEntry(timeNs);
+    return stretch != null && timeNs <= stretch.getValue() + JOINED_WITHIN_NS ? stretch : null;
   }
 
   /**
@@ -53,20 +53,39 @@ final class LoggedOverflows {
    * cover whatever a later start leaves out.
    */
   long add(Collection<String> types, long fromNs, long untilNs, long frontierNs) {
-    long startNs = fromNs;
-    if (fromNs > frontierNs && reach(types, fromNs)) {
-      long afterNs = frontierNs;
-      long lastNs = frontierNs + MOST_AHEAD_NS;
-      for (String type : types) {
-        Overflow overflow = byType.getOrDefault(type, new Overflow(fromNs, fromNs));
-        afterNs = Math.max(afterNs, overflow.fromNs - 1);
-        lastNs = Math.min(lastNs, overflow.untilNs);
+    long startNs = fromNs > frontierNs ? startOf(types, fromNs, frontierNs) : fromNs;
+    for (String type : types) {
+      NavigableMap<Long, Long> stretches =
+          stretchesByType.computeIfAbsent(type, _ -> new TreeMap<>());
+      join(stretches, Math.min(fromNs, startNs), untilNs);
+      if (stretches.size() > MOST_STRETCHES) {
+        stretches.pollFirstEntry();
       }
-      startNs = roundest(afterNs, Math.max(fromNs, lastNs));
     }
-    Overflow piece = new Overflow(Math.min(fromNs, startNs), untilNs);
-    types.forEach(type -> byType.merge(type, piece, Overflow::followedBy));
     return startNs;
+  }
+
+  private long startOf(Collection<String> types, long fromNs, long frontierNs) {
+    long afterNs = frontierNs;
+    long lastNs = frontierNs + MOST_AHEAD_NS;
+    for (String type : types) {
+      Map.Entry<Long, Long> stretch = stretchAt(type, fromNs);
+      if (stretch == null) {
+        return fromNs;
+      }
+      afterNs = Math.max(afterNs, stretch.getKey() - 1);
+      lastNs = Math.min(lastNs, stretch.getValue());
+    }
+    return roundest(afterNs, Math.max(fromNs, lastNs));
+  }
+
+  private static void join(NavigableMap<Long, Long> stretches, long fromNs, long untilNs) {
+    Map.Entry<Long, Long> before = stretches.floorEntry(fromNs);
+    long startNs = before != null && before.getValue() >= fromNs ? before.getKey() : fromNs;
+    Map<Long, Long> met = stretches.subMap(startNs, true, untilNs, true);
+    long endNs = met.values().stream().reduce(untilNs, Math::max);
+    met.clear();
+    stretches.put(startNs, endNs);
   }
 
   /** The number in (after, last] that the highest power of two divides. */
@@ -76,6 +95,6 @@ final class LoggedOverflows {
 
   /** A gap that has been dismissed stands for no loss that is logged later. */
   void forget() {
-    byType.clear();
+    stretchesByType.clear();
   }
 }

@@ -52,6 +52,16 @@ class LoggedOverflowsTest {
   }
 
   @Test
+  void soDoThoseOfSourcesThatAreFurtherBehind() {
+    var _ = overflows.add(HOLD, 50_001 * MS, 60_000 * MS, 0);
+    Set<Long> startsNs = new HashSet<>();
+    for (long fromMs = 10_000; fromMs < 20_000; fromMs += 10) {
+      startsNs.add(overflows.add(HOLD, fromMs * MS, (fromMs + 20_000) * MS, 0));
+    }
+    assertThat(startsNs).hasSizeLessThan(15);
+  }
+
+  @Test
   void anotherTypeALaterLossAndOneAfterADismissalKeepTheirOwnStarts() {
     var _ = overflows.add(HOLD, 1001 * MS, 9000 * MS, 0);
     assertThat(overflows.add(List.of("capture"), 2001 * MS, 9000 * MS, 0)).isEqualTo(2001 * MS);
