@@ -6,6 +6,7 @@ import io.slicewatch.engine.ErrorGrade;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Shows the instances with deadlines in a stretch of time, with no allocation for each. */
 final class DueScan implements DueInstance {
@@ -23,7 +24,10 @@ final class DueScan implements DueInstance {
   }
 
   /** Visits a rule's instances with deadlines in (afterNs, untilNs], in no fixed order. */
-  void scan(RuleRun run, long afterNs, long untilNs, Consumer<DueInstance> visitor) {
+  void scan(@Nullable RuleRun run, long afterNs, long untilNs, Consumer<DueInstance> visitor) {
+    if (run == null) {
+      return;
+    }
     run.timers.forEachDue(
         untilNs,
         due -> {
