@@ -1,6 +1,5 @@
 package io.slicewatch.cli;
 
-import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.cluster.map.Member;
@@ -14,7 +13,6 @@ import io.slicewatch.server.StoredState;
 import io.slicewatch.server.disk.DataFolder;
 import io.slicewatch.server.process.HeapWarmUp;
 import io.slicewatch.server.process.Machine;
-import java.time.Duration;
 import io.slicewatch.server.security.ClusterKey;
 import io.slicewatch.server.security.Role;
 import java.io.IOException;
@@ -22,10 +20,12 @@ import java.io.OutputStream;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
@@ -219,7 +219,8 @@ final class NodeCommand implements Callable<Integer> {
   }
 
   /** A node that restarts is needed at once, and warms up on the backlog that it finds. */
-  private void warmUp(DataFolder folder, NodeSettings settings, @Nullable ClusterKey key, boolean isNew)
+  private void warmUp(
+      DataFolder folder, NodeSettings settings, @Nullable ClusterKey key, boolean isNew)
       throws IOException {
     Long memory = settings.memoryBytes();
     boolean isLarge = local == null && memory != null && memory >= LARGE_BYTES;

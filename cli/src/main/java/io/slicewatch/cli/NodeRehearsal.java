@@ -57,7 +57,8 @@ final class NodeRehearsal {
           violations);
     } catch (IOException | CompletionException failed) {
       System.setErr(errors);
-      LOG.warn("Going on without the rehearsal, which failed:\n{}", heldBack.toString(UTF_8), failed);
+      LOG.warn(
+          "Going on without the rehearsal, which failed:\n{}", heldBack.toString(UTF_8), failed);
     } finally {
       System.setErr(errors);
       ScratchCluster.remove(folder);

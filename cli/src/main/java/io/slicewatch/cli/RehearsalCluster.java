@@ -31,8 +31,8 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Three nodes inside this process, for a {@link NodeRehearsal}. They have real sockets and files, but
- * their own cluster ID and key, ports that the system chooses on loopback, and no HTTP.
+ * Three nodes inside this process, for a {@link NodeRehearsal}. They have real sockets and files,
+ * but their own cluster ID and key, ports that the system chooses on loopback, and no HTTP.
  */
 final class RehearsalCluster implements AutoCloseable {
   private static final int NODES = 3;
@@ -76,7 +76,13 @@ final class RehearsalCluster implements AutoCloseable {
       NodeConfig config = new NodeConfig(clusterId, member, endpoints, founding);
       runtime.spawn(Address.agent(member.id()), context -> new NodeAgent(context, config));
       port.serve(
-          new Port.Services(runtime.peers(), runtime.listeners(), http -> { var _ = http.close(); }, guard));
+          new Port.Services(
+              runtime.peers(),
+              runtime.listeners(),
+              http -> {
+                var _ = http.close();
+              },
+              guard));
     }
   }
 
@@ -117,8 +123,7 @@ final class RehearsalCluster implements AutoCloseable {
     return violations;
   }
 
-  private static @Nullable Object ask(
-      NodeRuntime from, Address to, Message question) {
+  private static @Nullable Object ask(NodeRuntime from, Address to, Message question) {
     return from.ask(to, question, PATIENCE).handle((answer, _) -> answer).join();
   }
 

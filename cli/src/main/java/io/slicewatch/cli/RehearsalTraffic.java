@@ -1,8 +1,5 @@
 package io.slicewatch.cli;
 
-import java.util.Comparator;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import io.slicewatch.emitter.Emitter;
 import io.slicewatch.emitter.Event;
 import io.slicewatch.emitter.EventType;
@@ -11,7 +8,10 @@ import io.slicewatch.emitter.host.HostSenders;
 import io.slicewatch.emitter.sender.Platform;
 import io.slicewatch.emitter.sender.Sender;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -19,8 +19,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
- * Made-up jobs for a {@link NodeRehearsal}. They have a little of everything, since compiled code is
- * thrown away when it meets a branch that was never taken.
+ * Made-up jobs for a {@link NodeRehearsal}. They have a little of everything, since compiled code
+ * is thrown away when it meets a branch that was never taken.
  */
 final class RehearsalTraffic implements AutoCloseable {
   /** Has each kind of step that the sieve takes: timers, variables, a parent, a sum, a reader. */
@@ -94,7 +94,10 @@ final class RehearsalTraffic implements AutoCloseable {
     while (sources.size() < SOURCES) {
       sources.add(
           Emitter.builder("source-" + sources.size())
-              .declare(sources.size() % 2 == 0 ? List.of(BEGIN, BLOCK, UNBLOCK) : List.of(FINISH, CANCEL))
+              .declare(
+                  sources.size() % 2 == 0
+                      ? List.of(BEGIN, BLOCK, UNBLOCK)
+                      : List.of(FINISH, CANCEL))
               .bufferBytes(BUFFER_BYTES)
               .start(new Sender(platforms.get(), cluster.seeds())));
     }

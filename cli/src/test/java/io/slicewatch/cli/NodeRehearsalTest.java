@@ -15,6 +15,7 @@ class NodeRehearsalTest {
   @Test
   @Timeout(300)
   void itsEventsGoAllTheWayToASubscriber() throws IOException {
-    assertThat(NodeRehearsal.play(folder.resolve("stage"), true, Duration.ofSeconds(12))).isPositive();
+    assertThat(NodeRehearsal.play(folder.resolve("stage"), true, Duration.ofSeconds(12)))
+        .isPositive();
   }
 }

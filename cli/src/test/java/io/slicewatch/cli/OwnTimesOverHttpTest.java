@@ -121,7 +121,8 @@ class OwnTimesOverHttpTest {
               all.stream()
                   .filter(one -> one.path("verdict").asString().equals("violation"))
                   .allMatch(blame ->
-                      all.stream().anyMatch(one -> one.path("withdraws").equals(blame.path("id")))));
+                      all.stream()
+                          .anyMatch(one -> one.path("withdraws").equals(blame.path("id")))));
     }
   }
 

@@ -105,7 +105,8 @@ public record NodeSettings(
   /** Whether its address is meant for other machines. */
   public boolean isReachable() {
     return isMachineName(host)
-        || (!LOOPBACK_NAME.matcher(host).matches() && !InetAddress.ofLiteral(host).isLoopbackAddress());
+        || (!LOOPBACK_NAME.matcher(host).matches()
+            && !InetAddress.ofLiteral(host).isLoopbackAddress());
   }
 
   private static boolean isMachineName(String host) {

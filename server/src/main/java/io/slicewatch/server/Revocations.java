@@ -46,7 +46,10 @@ final class Revocations {
   /** If most voters have not answered by now, any node's answer must do. */
   private static final long VOTERS_PATIENCE_MS = 500;
 
-  /** Nodes that are asked if most voters do not answer. Asked always, they would link every pair of nodes. */
+  /**
+   * Nodes that are asked if most voters do not answer. Asked always, they would link every pair of
+   * nodes.
+   */
   private static final int OTHERS_ASKED = 3;
 
   /** These say what is wrong with a node that hears nobody. */

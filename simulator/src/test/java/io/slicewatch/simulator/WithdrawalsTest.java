@@ -1,14 +1,9 @@
 package io.slicewatch.simulator;
 
-import io.slicewatch.cluster.runtime.Address;
-import java.util.stream.IntStream;
-import java.util.Objects;
-import java.util.TreeSet;
-import java.util.TreeMap;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.verdicts.VerdictMessage;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.rules.RuleSet;
@@ -21,7 +16,12 @@ import io.slicewatch.simulator.world.SimulatedWorld;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -88,17 +88,20 @@ class WithdrawalsTest {
     }
     run(2);
     Map<Long, Set<Long>> sentByCopy = new TreeMap<>();
-    world.network().addObserver((_, to, message) -> {
-      if (to.kind() == Address.Kind.SHARD && message instanceof VerdictMessage.Page page) {
-        sentByCopy.computeIfAbsent(to.id(), _ -> new TreeSet<>()).addAll(page.offsets());
-      }
-    });
+    world
+        .network()
+        .addObserver((_, to, message) -> {
+          if (to.kind() == Address.Kind.SHARD && message instanceof VerdictMessage.Page page) {
+            sentByCopy.computeIfAbsent(to.id(), _ -> new TreeSet<>()).addAll(page.offsets());
+          }
+        });
 
     world.network().healAll();
     run(10);
 
     assertThat(subscriber.verdicts().stream().map(Verdict::withdraws).filter(Objects::nonNull))
-        .containsExactlyInAnyOrderElementsOf(subscriber.violations().stream().map(Verdict::id).toList())
+        .containsExactlyInAnyOrderElementsOf(
+            subscriber.violations().stream().map(Verdict::id).toList())
         .hasSize(keys.size());
     assertThat(sentByCopy).hasSize(4);
     assertThat(sentByCopy.values()).allMatch(batches -> batches.size() < keys.size() * 3 / 4);

@@ -1,16 +1,16 @@
 package io.slicewatch.cluster.control;
 
-import io.slicewatch.engine.PositionRange;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.shard.CopyCheckpointed;
+import io.slicewatch.engine.PositionRange;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.List;
-import java.util.stream.Stream;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Trims the lanes below what every shard copy has on disk. Reports are not replicated: a new leader

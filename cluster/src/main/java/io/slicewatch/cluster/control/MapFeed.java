@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.control;
 
-import java.time.Duration;
 import io.slicewatch.cluster.clock.SlewedClock;
 import io.slicewatch.cluster.control.ControlMessage.Heartbeat;
 import io.slicewatch.cluster.control.ControlMessage.Leadership;
@@ -14,6 +13,7 @@ import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.PackedMap;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,5 @@
 package io.slicewatch.cluster.control;
 
-import java.util.Comparator;
-import java.util.HashSet;
 import io.slicewatch.cluster.control.balance.BackupSpreader;
 import io.slicewatch.cluster.control.balance.Balancer;
 import io.slicewatch.cluster.control.balance.LoadHistory;
@@ -17,7 +15,9 @@ import io.slicewatch.cluster.map.VoterSeat;
 import io.slicewatch.cluster.services.DiskBudget;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -146,7 +146,8 @@ final class Upkeep {
         usable(map).stream()
             .filter(node -> present.contains(node.id()) || liveness.heardLately(node.id()))
             .toList();
-    List<VoterSeat> seats = Voters.choose(map.isLarge() ? withLogsLast(eligible, map) : eligible, present);
+    List<VoterSeat> seats =
+        Voters.choose(map.isLarge() ? withLogsLast(eligible, map) : eligible, present);
     long heard = seats.stream().filter(seat -> liveness.heardLately(seat.node())).count();
     boolean same = Set.copyOf(seats).equals(Set.copyOf(map.control().seats()));
     boolean shrinksUnheard = seats.size() < map.voters().size() && !liveness.hasListened();
@@ -159,7 +160,9 @@ final class Upkeep {
   private static List<Member> withLogsLast(List<Member> nodes, ClusterMap map) {
     Set<Integer> holders = new HashSet<>();
     map.logs().forEach(log -> holders.addAll(log.open().holders()));
-    return nodes.stream().sorted(Comparator.comparing(node -> holders.contains(node.id()))).toList();
+    return nodes.stream()
+        .sorted(Comparator.comparing(node -> holders.contains(node.id())))
+        .toList();
   }
 
   private List<Member> usable(ClusterMap map) {

@@ -1,14 +1,14 @@
 package io.slicewatch.cluster.shard;
 
-import io.slicewatch.cluster.verdicts.VerdictMessage.ReadRange;
-import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.cluster.verdicts.VerdictBatch;
 import io.slicewatch.cluster.verdicts.VerdictMessage.FindSince;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Page;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Read;
+import io.slicewatch.cluster.verdicts.VerdictMessage.ReadRange;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Span;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;

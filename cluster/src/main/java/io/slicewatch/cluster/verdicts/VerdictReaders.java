@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.verdicts;
 
-import io.slicewatch.engine.PositionRange;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.slicewatch.cluster.log.Log;
@@ -8,6 +7,7 @@ import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Page;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Read;
+import io.slicewatch.engine.PositionRange;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -36,7 +36,12 @@ final class VerdictReaders {
 
   /** It asked for {@code cursor}, and reads from {@code offset}, as nothing between is kept. */
   private record Reader(
-      Address caller, long cursor, long offset, int maxBytes, @Nullable Long ahead, @Nullable Filter filter) {
+      Address caller,
+      long cursor,
+      long offset,
+      int maxBytes,
+      @Nullable Long ahead,
+      @Nullable Filter filter) {
     boolean lacks(long batchOffset, byte[] batch) {
       return ahead == null || batchOffset >= ahead || batch.length > SMALL_BYTES;
     }

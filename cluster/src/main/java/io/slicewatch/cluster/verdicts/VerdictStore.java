@@ -1,11 +1,8 @@
 package io.slicewatch.cluster.verdicts;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-import io.slicewatch.cluster.verdicts.VerdictMessage.ReadRange;
-import io.slicewatch.rules.program.Program;
-import io.slicewatch.engine.PositionRange;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.slicewatch.cluster.log.Log;
 import io.slicewatch.cluster.log.LogOwner;
@@ -27,9 +24,12 @@ import io.slicewatch.cluster.verdicts.VerdictMessage.Publish;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Put;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Query;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Read;
+import io.slicewatch.cluster.verdicts.VerdictMessage.ReadRange;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Refused;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Span;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Summary;
+import io.slicewatch.engine.PositionRange;
+import io.slicewatch.rules.program.Program;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
@@ -197,7 +197,9 @@ public final class VerdictStore implements LogOwner {
       case Publish publish -> term().appender().publish(from, publish);
       case Read read -> term().readers().read(from, read, null);
       case ReadRange read ->
-          term().readers().read(from, Read.inOrder(read.cursor(), read.maxBytes(), 0), filterFor(read));
+          term()
+              .readers()
+              .read(from, Read.inOrder(read.cursor(), read.maxBytes(), 0), filterFor(read));
       case FindEnd _ -> replyAfter(BARRIER, from, this::bounds);
       case FindSince find -> replyAfter(BARRIER, from, () -> span(find));
       case PeekSince peek -> context.send(from, span(new FindSince(0, peek.timeNs())));

@@ -70,7 +70,9 @@ public final class Withdrawer {
   /** A withdrawer whose range lies outside these positions ignores the verdict. */
   public static PositionRange positionsOf(Program program, Verdict verdict) {
     RuleVersion rule = versionOf(program, verdict);
-    return rule == null ? PositionRange.ALL : Binding.of(rule, verdict.binding()).range(program, rule);
+    return rule == null
+        ? PositionRange.ALL
+        : Binding.of(rule, verdict.binding()).range(program, rule);
   }
 
   /** Returns nothing if a verdict stands. Otherwise, a suspect in its place and its withdrawal. */

@@ -1,8 +1,7 @@
 package io.slicewatch.server.http;
 
-import java.time.Duration;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.ByteBuf;
@@ -28,6 +27,7 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.slicewatch.server.net.HeldBytes;
 import io.slicewatch.server.net.Sockets;
 import io.slicewatch.server.security.LocalUser;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;

@@ -1,8 +1,8 @@
 package io.slicewatch.server.net;
 
-import io.slicewatch.cluster.node.WarmLinks;
 import io.slicewatch.cluster.lane.LaneReach;
 import io.slicewatch.cluster.lane.PostDesk;
+import io.slicewatch.cluster.node.WarmLinks;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.verdicts.VerdictMessage;
 

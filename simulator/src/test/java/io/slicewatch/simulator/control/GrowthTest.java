@@ -2,14 +2,14 @@ package io.slicewatch.simulator.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.cluster.node.WarmLinks;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.ShardCopy;
+import io.slicewatch.cluster.node.WarmLinks;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
-import java.util.Arrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -69,15 +69,17 @@ class GrowthTest {
     try (ControlRig rig = ControlRig.started(1, nodes, nodes)) {
       rig.await("every copy is live", 30, () -> isLive(rig.map(0)));
       List<String> cold = new ArrayList<>();
-      rig.world.network().addObserver((from, to, message) -> {
-        long nowNs = rig.world.trueTimeNs();
-        Long lastNs = spokeNs.put(List.of(from.node(), to.node()), nowNs);
-        if (from.node() != to.node()
-            && !(message instanceof WarmLinks.Greeting)
-            && (lastNs == null || nowNs - lastNs > 12_000_000_000L)) {
-          cold.add("%s from %s to %s".formatted(message.getClass().getSimpleName(), from, to));
-        }
-      });
+      rig.world
+          .network()
+          .addObserver((from, to, message) -> {
+            long nowNs = rig.world.trueTimeNs();
+            Long lastNs = spokeNs.put(List.of(from.node(), to.node()), nowNs);
+            if (from.node() != to.node()
+                && !(message instanceof WarmLinks.Greeting)
+                && (lastNs == null || nowNs - lastNs > 12_000_000_000L)) {
+              cold.add("%s from %s to %s".formatted(message.getClass().getSimpleName(), from, to));
+            }
+          });
       for (int id : List.of(rig.map(0).lanes().getLast().id(), LogChain.VERDICTS)) {
         rig.run(14);
         LogChain log = rig.map(0).log(id);

@@ -51,7 +51,10 @@ public final class MovePlan {
   public MovePlan(ClusterMap map, Loads loads) {
     this.map = map;
     this.loads = loads;
-    this.nodes = map.members().stream().filter(node -> node.available() && !map.onlyVotes(node.id())).toList();
+    this.nodes =
+        map.members().stream()
+            .filter(node -> node.available() && !map.onlyVotes(node.id()))
+            .toList();
     this.cost = new Cost(map, loads, nodes);
     this.budget = new MoveBudget(map, loads, cost, nodes);
     this.pairing = new LogPlacement(map.members().stream().filter(m -> !m.draining()).toList());

@@ -68,7 +68,8 @@ public final class Repair {
   }
 
   /**
-   * Replaces copies that are on a lost, draining or shunned node, on one that only votes, or on their twin's machine.
+   * Replaces copies that are on a lost, draining or shunned node, on one that only votes, or on
+   * their twin's machine.
    *
    * @param lost whether a node has been down for so long that it should not be waited for
    * @return whether some are left for later, because nodes are busy loading others
@@ -88,7 +89,10 @@ public final class Repair {
     List<ShardCopy> copies = range.copies();
     List<ShardCopy> bad =
         copies.stream()
-            .filter(copy -> lost.test(copy.node()) || plan.member(copy.node()).givesUpWork() || plan.map().onlyVotes(copy.node()))
+            .filter(copy ->
+                lost.test(copy.node())
+                    || plan.member(copy.node()).givesUpWork()
+                    || plan.map().onlyVotes(copy.node()))
             .toList();
     if (bad.isEmpty() && !plan.canPair(copies.get(0).node(), copies.get(1).node())) {
       bad = List.of(copies.get(0).live() ? copies.get(1) : copies.get(0));
