@@ -20,7 +20,7 @@ public record NodeServices(
     SourceTables sources,
     MemoryBudget rowBudget,
     DiskBudget diskBudget,
-    CpuPriority cpuPriority,
+    Scheduler scheduler,
     Reconnections reconnections) {
   /** What a node needs whatever its size: the JVM itself, network buffers and the cold store. */
   private static final long FIXED_BYTES = 512 << 20;
@@ -56,7 +56,7 @@ public record NodeServices(
         new SourceTables(memoryBytes, rowBudget),
         rowBudget,
         new DiskBudget(),
-        new CpuPriority(),
+        new Scheduler(),
         new Reconnections());
   }
 

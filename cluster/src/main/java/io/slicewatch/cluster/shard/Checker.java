@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * deliveries, checkpoints and the other copies on its thread are served in between.
  */
 final class Checker {
-  /** How often a copy looks whether the verdict log has made room. */
+  /** How often a copy looks whether the verdict log, or another copy's pass, has made room. */
   private static final long FULL_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /** A turn covers no more event time than this, which cuts a storm of timers into pieces. */
@@ -61,8 +61,8 @@ final class Checker {
   private final TwinDigests digests;
   private final LoadSample sample;
   private final Scouting scouting;
-  private final TurnPace pace;
-  private final StormTurns stormTurns;
+  private final TurnSchedule pace;
+  private final RuleTurns ruleTurns;
 
   private final Runnable reload;
   private final Executor guarded;
@@ -94,9 +94,9 @@ final class Checker {
     digests.setUpgrade(state.stream().mapToLong(Part::upgrade).max().orElseThrow());
     this.sample = sample;
     this.scouting = new Scouting(site);
-    this.pace = new TurnPace(site);
+    this.pace = new TurnSchedule(site);
     this.parts = new Parts(site, state.stream().map(Part::engine).toList());
-    this.stormTurns = new StormTurns(site, parts, scouting, digests);
+    this.ruleTurns = new RuleTurns(site, parts, scouting, digests);
 
     Map<Integer, Long> offsets = new TreeMap<>(state.getFirst().offsets());
     for (Part part : state) {
@@ -175,15 +175,22 @@ final class Checker {
 
   private void turnAfter(long delayNs) {
     if (turn == null && !closed) {
-      turn =
-          site.context.schedule(
-              Math.max(delayNs, pace.restNs()),
-              () -> guarded.execute(() -> site.measured(this::turn)));
+      turn = site.context.schedule(delayNs, () -> guarded.execute(this::turnUnlessResting));
+    }
+  }
+
+  private void turnUnlessResting() {
+    turn = null;
+    // A copy that has a place in the queue for memory would hold up those behind it.
+    long waitNs = intake.inbox().awaitsRoom() ? 0 : pace.waitNs();
+    if (waitNs > 0) {
+      turnAfter(waitNs);
+    } else {
+      site.measured(this::turn);
     }
   }
 
   private void turn() {
-    turn = null;
     if (putOffTurn != null) {
       putOffTurn.cancel();
       putOffTurn = null;
@@ -193,16 +200,13 @@ final class Checker {
     long[] beforeNs = new long[site.program().rules().size()];
     Arrays.setAll(beforeNs, parts::cutNs);
     boolean full = site.isBackedUp();
-    boolean merging = false;
     hasWorkLeft = false;
-    if (site.storms.startTurn(full)) {
-      if (!site.crashes.finishes(() -> work(frontiers, full, startNs))) {
-        reload.run();
-        return;
-      }
-      merging = parts.merge();
-      site.publisher.flush();
+    if (!site.crashes.finishes(() -> work(frontiers, full, startNs))) {
+      reload.run();
+      return;
     }
+    boolean merging = parts.merge();
+    site.publisher.flush();
     boolean more = merging || hasWorkLeft;
     long progressNs = Long.MAX_VALUE;
     lagNs = 0;
@@ -210,35 +214,35 @@ final class Checker {
     for (int rule = 0; rule < beforeNs.length; rule++) {
       long cutNs = Math.max(0, parts.cutNs(rule));
       lagNs = Math.max(lagNs, awaitsRacers(rule, frontiers) ? 0 : frontiers.ofRule(rule) - cutNs);
-      boolean hasInput = cutNs < limitNs(rule, frontiers) && !stormTurns.isInRaces(rule);
+      boolean hasInput = cutNs < limitNs(rule, frontiers) && !ruleTurns.isInRaces(rule);
       // A rule that did not move waits for the disk, whose reply brings another turn.
       more |= hasInput && parts.cutNs(rule) > beforeNs[rule];
       if (merging
-          || (hasInput && !stormTurns.isInStorm(rule))
-          || stormTurns.isOverwhelmed(rule, frontiers.ofRule(rule) - cutNs)) {
+          || (hasInput && !ruleTurns.isInStorm(rule))
+          || ruleTurns.isOverwhelmed(rule, frontiers.ofRule(rule) - cutNs)) {
         progressNs = Math.min(progressNs, cutNs - Math.max(0, beforeNs[rule]));
       }
     }
     scouting.turned(leastCutNs(), frontiers.commonNs(), lagNs > STEP_NS && !full);
     intake.worked(
         parts::cutNs, frontiers.commonNs(), progressNs, isOutOfMemory() && !seeksRelief());
-    pace.turned(startNs, more ? lagNs : 0, Math.max(0, frontiers.commonNs()) - lagNs);
     long commonNs = Math.max(0, frontiers.commonNs());
-    pace.sawBounds(commonNs - intake.inbox().lookBackNs(commonNs));
+    long boundsNs = commonNs - intake.inbox().lookBackNs(commonNs);
+    pace.turned(startNs, more ? lagNs : 0, commonNs - lagNs, boundsNs);
     if (more) {
       turnAfter(0);
     } else if (isOutOfMemory()) {
       // No input will bring another turn, and an engine sends rows to disk only when it is called.
       parts.engines().forEach(Engine::makeRoom);
       turnAfter(FULL_WAIT_NS);
-    } else if (full) {
+    } else if (full || intake.inbox().awaitsRoom()) {
       turnAfter(FULL_WAIT_NS);
     }
   }
 
   private void work(Frontiers frontiers, boolean full, long startNs) {
     boolean few = parts.bytes() < FEW_ROWS_BYTES && parts.rows() < FEW_ROWS;
-    stormTurns.start();
+    ruleTurns.start();
     for (Engine engine : parts.engines()) {
       for (IntToLongFunction stopsNs :
           site.crashes.passes(engine, rule -> stopNs(engine, rule, frontiers, few))) {
@@ -249,13 +253,13 @@ final class Checker {
                         new Watched(engine),
                         stopsNs,
                         frontiers::ofRule,
-                        rule -> !stormTurns.isInStorm(rule))
+                        rule -> !ruleTurns.isInStorm(rule))
                 && (parts.crowds(engine).isAnyInside() || engine.isBusy());
       }
     }
     scouting.endIfOvertaken(parts);
     hasWorkLeft |= !full && scouting.turn(parts, intake.inbox(), frontiers, lagNs > STEP_NS);
-    hasWorkLeft |= !full && stormTurns.resume(startNs);
+    hasWorkLeft |= !full && ruleTurns.resume(startNs);
   }
 
   /**
@@ -281,7 +285,7 @@ final class Checker {
 
   /** How far a rule may go for now. */
   private long limitNs(int rule, Frontiers frontiers) {
-    return scouting.defers(rule) || stormTurns.holds(rule) || awaitsRacers(rule, frontiers)
+    return scouting.defers(rule) || ruleTurns.holds(rule) || awaitsRacers(rule, frontiers)
         ? parts.cutNs(rule)
         : Math.min(frontiers.ofRule(rule), parts.limitNs(rule));
   }
@@ -294,7 +298,7 @@ final class Checker {
         return false;
       }
     }
-    return !stormTurns.holds(rule);
+    return !ruleTurns.holds(rule);
   }
 
   private boolean hasJudgedAll() {
@@ -326,7 +330,6 @@ final class Checker {
     long leftNs = limitNs - cutNs;
     long usualNs = scouting.isOut() ? SCOUTED_STEP_NS : STEP_NS;
     long stepNs = fewRows ? leftNs : Math.min(leftNs, Math.max(usualNs, leftNs / STEPS_WHEN_FAR));
-    stepNs = Math.min(stepNs, site.storms.stepNs(engine.program().rule(rule).name()));
     return leftNs > FAR_NS
         ? cutNs + stepNs
         : Math.min(cutNs + stepNs, TwinDigests.nextStopNs(cutNs));
@@ -401,9 +404,9 @@ final class Checker {
     }
   }
 
-  /** See {@link StormTurns#makeWayForSave}, which must agree before each {@link #save}. */
+  /** See {@link RuleTurns#makeWayForSave}, which must agree before each {@link #save}. */
   boolean makeWayForSave() {
-    return stormTurns.makeWayForSave();
+    return ruleTurns.makeWayForSave();
   }
 
   /**
@@ -427,29 +430,20 @@ final class Checker {
     return new StateWriter(header, verdicts, parts.whole().snapshot(range));
   }
 
-  /** See {@link StormTurns#isInStorm}. */
+  /** See {@link RuleTurns#isInStorm}. */
   boolean isInStorm(int rule) {
-    return stormTurns.isInStorm(rule);
+    return ruleTurns.isInStorm(rule);
   }
 
   RuleShares shares() {
-    return stormTurns.shares;
+    return ruleTurns.shares;
   }
 
   ShardIntake intake() {
     return intake;
   }
 
-  /** See {@link TurnPace#setGivingPiece}. A rest that is no longer of use ends at once. */
-  void setGivingPiece(boolean isGiving) {
-    if (pace.setGivingPiece(isGiving) && turn != null) {
-      turn.cancel();
-      turn = null;
-      turnAfter(0);
-    }
-  }
-
-  TurnPace pace() {
+  TurnSchedule pace() {
     return pace;
   }
 

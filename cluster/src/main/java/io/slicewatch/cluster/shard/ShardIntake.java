@@ -70,6 +70,7 @@ final class ShardIntake {
   private void limitCrowds(Inbox of) {
     long bytes = CROWD_SHARES * HeapShare.WINDOWS.bytes(site.services.memoryBytes(), 1);
     of.limitCrowds(Math.max(LEAST_CROWD_BYTES, bytes), (int) Math.max(1, site.copiesHere()));
+    of.share(site.services.scheduler().passRoom());
   }
 
   private void openLanes(Map<Integer, Long> offsets) {

@@ -60,7 +60,7 @@ public interface ShardMessage extends Message {
       implements ShardMessage {}
 
   /**
-   * How far a copy is, for the others that share its positions. See {@link Rank}.
+   * How far a copy is, for the others that share its positions. See {@link Lead}.
    *
    * @param reachedNs the lanes' frontier as it has it, less what it has left to do
    * @param asks whether it wants to hear the same from them

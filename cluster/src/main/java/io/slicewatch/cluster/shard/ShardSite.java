@@ -38,7 +38,6 @@ final class ShardSite implements VerdictSink {
   final VerdictPublisher publisher;
   final Withdrawals withdrawals = new Withdrawals(this);
   final RuleCrashes crashes = new RuleCrashes(this);
-  final Storms storms = new Storms();
   Sources sources;
 
   /**
@@ -164,7 +163,6 @@ final class ShardSite implements VerdictSink {
 
   /** Takes a verdict that may also stand for a later one, which has another ID. */
   void accept(Verdict verdict, @Nullable VerdictId claimed) {
-    storms.raised(verdict.rule().name());
     publisher.publish(CalendarSkew.judge(verdict, program, skews), claimed);
   }
 

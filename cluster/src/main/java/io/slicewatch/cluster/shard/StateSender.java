@@ -83,7 +83,7 @@ final class StateSender {
   }
 
   private void tellPace() {
-    checker.setGivingPiece(
+    checker.pace().setGivingPiece(
         byTransfer.values().stream().anyMatch(each -> each.isOpen() && each.isPiece));
   }
 

@@ -100,6 +100,19 @@ public final class Inbox {
     passes.limitCrowds(bytes, sharers);
   }
 
+  /** Sorts large windows only in memory that is borrowed from this room. */
+  public void share(SharedRoom room) {
+    passes.share(room);
+  }
+
+  /**
+   * Whether a window found that room full. The inbox then has a place in its queue, which it keeps
+   * from one {@link #release} to the next only by trying to advance in between.
+   */
+  public boolean awaitsRoom() {
+    return passes.awaitsRoom();
+  }
+
   /** Moves to the program for a longer history. What is held stays valid, as indexes only grow. */
   public void setProgram(Program program) {
     this.program = program;
@@ -163,7 +176,7 @@ public final class Inbox {
    * @param stopNs for each rule, how far to go
    * @param frontierNs for each rule, a time by which no input that has yet to be added happened
    * @return whether another call would get further. It is false while a read from the {@link Spill}
-   *     is all that is missing
+   *     is all that is missing, or it {@link #awaitsRoom}
    */
   public boolean advance(TraceSink sink, IntToLongFunction stopNs, IntToLongFunction frontierNs) {
     return advance(sink, stopNs, frontierNs, _ -> false);
@@ -288,6 +301,7 @@ public final class Inbox {
   /** Forgets all input, and frees what was spilled. */
   public void clear() {
     release(Long.MAX_VALUE);
+    passes.leaveQueue();
   }
 
   /** The offset of an input's first batch that is not released, or {@code Long.MAX_VALUE}. */

@@ -16,4 +16,7 @@ public interface PassFilter {
 
   /** Lets go of the working memory that its largest pass has needed. */
   void dropArrays();
+
+  /** Returns the size of the working arrays. */
+  long bytes();
 }

@@ -92,6 +92,12 @@ final class Passes {
   private long crowdBytes = Long.MAX_VALUE;
   private int crowdSharers = 1;
   private boolean noticesSorted = true;
+  private SharedRoom room = new SharedRoom();
+
+  /** Whether this has a place in the room's queue. */
+  private boolean awaitsRoom;
+
+  private boolean wasRefusedSinceFit;
 
   Passes(Program program, Sources sources, HeldEvents held) {
     this.program = program;
@@ -111,8 +117,25 @@ final class Passes {
     windowBytes = Math.min(windowBytes, bytes / sharers);
   }
 
+  void share(SharedRoom shared) {
+    room = shared;
+  }
+
+  boolean awaitsRoom() {
+    return awaitsRoom;
+  }
+
+  void leaveQueue() {
+    awaitsRoom = false;
+    room.leave(this);
+  }
+
   /** Sizes later windows to take no more than this much memory. */
   void fit(long maxBytes) {
+    if (awaitsRoom && !wasRefusedSinceFit) {
+      leaveQueue();
+    }
+    wasRefusedSinceFit = false;
     windowEvents =
         Math.clamp(maxBytes / WINDOW_BYTES_PER_EVENT, LEAST_WINDOW_EVENTS, MOST_WINDOW_EVENTS);
     windowBytes = Math.min(crowdBytes / crowdSharers, Math.max(LEAST_WINDOW_BYTES, maxBytes));
@@ -247,17 +270,28 @@ final class Passes {
         && view.weight(afterNs, untilNs, 1) / LARGE_WINDOW_SHARES > windowBytes;
   }
 
-  private <T> T inLargeWindow(TraceSink sink, long bytes, Supplier<T> work) {
-    return LargeWindows.run(
-        bytes,
-        crowdBytes,
-        () -> {
-          T result = work.get();
-          dropArrays();
-          Optional.ofNullable(sink.lookahead()).ifPresent(Lookahead::dropArrays);
-          Optional.ofNullable(sink.filter()).ifPresent(PassFilter::dropArrays);
-          return result;
-        });
+  /**
+   * Does some work in borrowed memory, or gives nothing if there is none for now. The filter's
+   * arrays stay if they fit a window's own share: a backlog is many such windows in a row.
+   */
+  private <T> Optional<T> inLargeWindow(TraceSink sink, long bytes, Supplier<T> work) {
+    int parts = SharedRoom.partsFor(bytes, crowdBytes);
+    awaitsRoom = !room.take(this, parts);
+    if (awaitsRoom) {
+      wasRefusedSinceFit = true;
+      return Optional.empty();
+    }
+    try {
+      T result = work.get();
+      dropArrays();
+      Optional.ofNullable(sink.lookahead()).ifPresent(Lookahead::dropArrays);
+      Optional.ofNullable(sink.filter())
+          .filter(filter -> filter.bytes() > windowBytes)
+          .ifPresent(PassFilter::dropArrays);
+      return Optional.of(result);
+    } finally {
+      room.giveBack(parts);
+    }
   }
 
   private Outcome tryWindow(TraceSink sink, Cohort cohort, BitSet rules, HeldView view) {
@@ -292,7 +326,7 @@ final class Passes {
               : Went.TO_A_STOP;
         };
     return isLarge(view, cutNs, untilNs)
-        ? inLargeWindow(sink, view.weight(cutNs, untilNs, crowdSharers), work)
+        ? inLargeWindow(sink, view.weight(cutNs, untilNs, crowdSharers), work).orElse(Went.TO_A_STOP)
         : work.get();
   }
 
@@ -373,10 +407,14 @@ final class Passes {
       Pass.Extent extent = new Pass.Extent(afterNs, cutNs, endNs, horizonNs, lastNs, false);
       Pass pass = new FilteredPass(this, sink, view, window, extent);
       Supplier<Long> work = () -> take(sink.filter(), pass, rules);
-      long untilNs =
+      Optional<Long> taken =
           isLarge
               ? inLargeWindow(sink, view.weight(afterNs, lastNs, crowdSharers), work)
-              : work.get();
+              : Optional.of(work.get());
+      if (taken.isEmpty()) {
+        return Went.TO_A_STOP;
+      }
+      long untilNs = taken.get();
       aheadNs *= isLarge ? 2 : AHEAD_GROWTH;
       boolean awaitsInput = untilNs < stopNs && horizonNs == cohort.frontierNs();
       if (awaitsInput) {

@@ -108,7 +108,7 @@ public final class Sieve implements PassFilter {
     return rule < forwarded.length ? forwarded[rule] : 0;
   }
 
-  /** Returns the size of the working arrays. */
+  @Override
   public long bytes() {
     return window.bytes() + undoLog.bytes() + scan.bytes();
   }

@@ -72,6 +72,50 @@ class WideBoundsTest implements TraceSink {
     engine.close();
   }
 
+  @Test
+  void aLargeWindowWaitsForRoomWithoutBlockingAndKeepsItsPlaceOnlyByAsking() {
+    SharedRoom room = new SharedRoom();
+    Inbox inbox = new Inbox(PROGRAM, sources, null);
+    inbox.limitCrowds(60_000 * 540, 1);
+    inbox.share(room);
+    fill(inbox, 30);
+    long endNs = START_NS + EVENTS * APART_NS;
+    inbox.release(engine::cutNs, 2 << 20);
+    int whole = SharedRoom.partsFor(64, 64);
+    assertThat(room.take("another inbox", whole)).isTrue();
+
+    while (inbox.advance(this, _ -> endNs, _ -> Long.MAX_VALUE)) {
+      inbox.release(engine::cutNs, 2 << 20);
+    }
+    inbox.release(engine::cutNs, 2 << 20);
+    room.giveBack(whole);
+    assertThat(inbox.awaitsRoom()).isTrue();
+    assertThat(room.take("a later inbox", 1)).isFalse();
+    inbox.release(engine::cutNs, 2 << 20);
+    assertThat(room.take("a later inbox", 1)).isTrue();
+
+    while (inbox.advance(this, _ -> endNs, _ -> Long.MAX_VALUE)) {
+      inbox.release(engine::cutNs, 2 << 20);
+    }
+    assertThat(engine.cutNs(0)).isEqualTo(endNs);
+    assertThat(verdicts).isEmpty();
+    engine.close();
+  }
+
+  @Test
+  void aSieveKeepsTheArraysOfLargeWindowsThatFitItsShare() {
+    Inbox inbox = new Inbox(PROGRAM, sources, null);
+    inbox.limitCrowds(1 << 30, 1);
+    engine.useSieve();
+    fill(inbox, 400);
+    inbox.release(engine::cutNs, 40 << 20);
+
+    inbox.advance(new EngineSink(engine), _ -> START_NS + EVENTS * APART_NS, _ -> Long.MAX_VALUE);
+
+    assertThat(Objects.requireNonNull(engine.sieve()).bytes()).isBetween(10L << 20, 40L << 20);
+    engine.close();
+  }
+
   private static void fill(Inbox inbox, int boundMs) {
     SourceNames names = new SourceNames();
     names.put(0, "shop", 7);

@@ -224,7 +224,7 @@ final class LaneRig implements Log {
             own.sources(),
             own.rowBudget(),
             own.diskBudget(),
-            own.cpuPriority(),
+            own.scheduler(),
             reconnections);
     return new Lane(context, services, map, 0, new ParkedSources());
   }

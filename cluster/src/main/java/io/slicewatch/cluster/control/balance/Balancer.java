@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Each range has a {@link Demand}. One that is too large for a shard is {@linkplain Cuts cut}.
  * Any other step is taken if it lowers the nodes' {@link Cost} by more than its price, as often as
  * {@link MoveRateLimit} allows. Every step must fit the {@link MoveBudget}. Lag is never a reason
- * for a step: it shows only as a range's demand, or as a node's {@linkplain Capacities capacity}.
+ * for a step, and most steps wait for the end of a {@linkplain CatchUpWatch catch-up}. Otherwise lag shows only as a range's demand, or as a node's {@linkplain Capacities capacity}.
  */
 public final class Balancer {
   /** A move must leave the taker this much less loaded than the giver was, in mean nodes' loads. */
@@ -76,6 +76,10 @@ public final class Balancer {
       return;
     }
     LogSpreader.spread(plan);
+    if (plan.loads.allowance() == Loads.Allowance.CATCHING_UP) {
+      cutOversized(plan);
+      return;
+    }
     new LaneSpreader(plan).spread();
     Balancer balancer = new Balancer(plan);
     balancer.cutOversized();
@@ -83,7 +87,7 @@ public final class Balancer {
     switch (plan.loads.allowance()) {
       case ANY -> balancer.improve(MOST_STEPS_A_SECOND);
       case ONE -> balancer.improve(1);
-      case NONE, SPENT -> {}
+      case NONE, SPENT, CATCHING_UP -> {}
     }
   }
 
@@ -109,7 +113,8 @@ public final class Balancer {
               && cuts.isHot(load, URGENT_SIZE)
               && !isBeingRebuilt(range)
               && budget.canRescue(plan.weightOf(range));
-      if (!at.isEmpty() && (urgent || canReplace(range))) {
+      boolean canWait = !urgent && loads.allowance() == Loads.Allowance.CATCHING_UP;
+      if (!at.isEmpty() && !canWait && (urgent || canReplace(range))) {
         cut(
             range,
             at,

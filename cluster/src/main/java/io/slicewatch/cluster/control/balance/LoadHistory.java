@@ -41,6 +41,7 @@ public final class LoadHistory {
   private final Demand demand = new Demand();
   private final Capacities capacities = new Capacities();
   private final MoveRateLimit rateLimit = new MoveRateLimit();
+  private final CatchUpWatch catchUp = new CatchUpWatch();
   private Loads loads = Loads.NONE;
 
   public void record(ClusterMap map, ShardLoad report) {
@@ -117,7 +118,12 @@ public final class LoadHistory {
     boolean jumped = demand.forecast(ranges, map.members().size());
     ranges.forEach(this::measure);
     demand.advance();
-    boolean shrunk = capacities.advance(map, givenByShortNodes(map));
+    Stream<ShardCopy> live = map.shards().stream().filter(ShardCopy::live);
+    catchUp.advance(
+        leadingLagNs(ranges), worstLagNs(live.map(copy -> reports.get(copy.id()))));
+    // Twins that rest for the leading copies look starved, which says nothing about their nodes.
+    boolean shrunk =
+        capacities.advance(map, catchUp.isCatchingUp() ? Map.of() : givenByShortNodes(map));
     if (jumped) {
       rateLimit.changed();
     } else if (shrunk) {
@@ -211,6 +217,17 @@ public final class LoadHistory {
         .min(Comparator.comparingLong(ShardLoad::lagNs));
   }
 
+  private long leadingLagNs(List<Range> ranges) {
+    return worstLagNs(
+        ranges.stream()
+            .flatMap(range ->
+                leading(Stream.concat(range.copies().stream(), range.leaving().stream())).stream()));
+  }
+
+  private static long worstLagNs(Stream<@Nullable ShardLoad> some) {
+    return some.mapToLong(report -> report == null ? 0 : report.lagNs()).max().orElse(0);
+  }
+
   /** Twins do the same work, so the lower figure counts: the other may be writing a checkpoint. */
   private void measure(Range range) {
     List<ShardCopy> telling = new ArrayList<>();
@@ -291,11 +308,7 @@ public final class LoadHistory {
         saturated.add(copy.node());
       }
     }
-    boolean late =
-        ranges.stream()
-            .flatMap(range ->
-                leading(Stream.concat(range.copies().stream(), range.leaving().stream())).stream())
-            .anyMatch(report -> report.lagNs() > LAGGING_NS);
+    boolean late = leadingLagNs(ranges) > LAGGING_NS;
     return new Loads(
         demands,
         lanes,
@@ -305,7 +318,7 @@ public final class LoadHistory {
         latelySlow(map),
         tooMuch || late,
         late,
-        rateLimit.allowance(),
+        catchUp.isCatchingUp() ? Loads.Allowance.CATCHING_UP : rateLimit.allowance(),
         rateLimit.calmSeconds());
   }
 }

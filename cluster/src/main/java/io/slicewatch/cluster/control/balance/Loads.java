@@ -51,6 +51,8 @@ public record Loads(
   public enum Allowance {
     /** The load has only just changed, so what was measured no longer holds. */
     NONE,
+    /** The cluster is working off a backlog. Only a range that fills its thread may be cut. */
+    CATCHING_UP,
     /** The cluster is adapting to a change. */
     ANY,
     /** The load is steady, and it is long since the last step. */

@@ -3,21 +3,27 @@ package io.slicewatch.cluster.shard;
 import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Spreads one rule's storm of verdicts over many turns, even one at a single instant, while the
- * other rules go on.
+ * Shares a copy's turn among its rules. Each may take so many steps, and is then interrupted, even
+ * within a single instant. So one rule's storm is spread over many turns while the others go on,
+ * and that rule alone waits while the verdict log has no room.
  *
  * <p>A state cannot be saved while a rule is interrupted. So while a save is wanted, a rule that
  * has finished its storm starts no other.
  */
-final class StormTurns {
+final class RuleTurns {
   /** Some 7,000 verdicts, and about 10 ms. */
   private static final int STEPS_PER_TURN = 1 << 16;
 
   /** A save that is not asked for again in this time is no longer wanted. */
   private static final long WANTED_NS = TimeUnit.MILLISECONDS.toNanos(1200);
+
+  /** A storm that needs several turns for each stretch of input is not over between two of them. */
+  private static final long STORM_LASTS_NS = TimeUnit.SECONDS.toNanos(1);
 
   final RuleShares shares = new RuleShares();
 
@@ -26,9 +32,10 @@ final class StormTurns {
   private final Scouting scouting;
   private final TwinDigests digests;
   private final BitSet heldForSave = new BitSet();
+  private final Map<Integer, Long> resumedNsByRule = new HashMap<>();
   private long wantedUntilNs = Long.MIN_VALUE;
 
-  StormTurns(ShardSite site, Parts parts, Scouting scouting, TwinDigests digests) {
+  RuleTurns(ShardSite site, Parts parts, Scouting scouting, TwinDigests digests) {
     this.site = site;
     this.parts = parts;
     this.scouting = scouting;
@@ -41,6 +48,10 @@ final class StormTurns {
     }
     if (!heldForSave.isEmpty() && site.context.monotonicNs() > wantedUntilNs) {
       heldForSave.clear();
+    }
+    if (!resumedNsByRule.isEmpty()) {
+      long nowNs = site.context.monotonicNs();
+      resumedNsByRule.values().removeIf(resumedNs -> nowNs - resumedNs > STORM_LASTS_NS);
     }
   }
 
@@ -94,6 +105,7 @@ final class StormTurns {
     only.set(rule);
     site.crashes.atWork(only, engine.cutNs(rule), engine.cutNs(rule) + 1);
     engine.resume(rule);
+    resumedNsByRule.put(rule, site.context.monotonicNs());
   }
 
   /** Whether a rule should be given no more input for now. */
@@ -108,7 +120,7 @@ final class StormTurns {
 
   /** Whether a rule has more timers, children, races or verdicts than a turn has room for. */
   boolean isInStorm(int rule) {
-    return holds(rule) || isInRaces(rule) || site.storms.has(site.program().rule(rule).name());
+    return holds(rule) || isInRaces(rule) || resumedNsByRule.containsKey(rule);
   }
 
   /**

@@ -3,35 +3,26 @@ package io.slicewatch.cluster.shard;
 import io.slicewatch.cluster.shard.ShardMessage.Standing;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Works out whether a copy is ahead of the other copies of its positions, so that alerts wait for
- * it, or can leave its CPU to others. It goes by what those copies report, since the map calls a
- * dead node up for many seconds. Being wrong here costs time, and never a verdict.
+ * Works out whether a copy leads the other copies of its positions, so that alerts wait for it. It
+ * goes by what those copies report, since the map calls a dead node up for many seconds. Being
+ * wrong here costs time, and never a verdict.
  */
-final class Rank {
+final class Lead {
   /** What another copy said counts for this long after it last got further. */
   private static final long HEEDED_NS = TimeUnit.MILLISECONDS.toNanos(900);
 
   /** Copies that are closer than this are level. What is heard is always a little old. */
   private static final long LEVEL_NS = TimeUnit.MILLISECONDS.toNanos(700);
 
-  /** A copy's lag is the time that a failover would take, and holds log on disk. */
-  private static final long MOST_LAG_NS = TimeUnit.SECONDS.toNanos(60);
+  /** A copy that trails by more is spare no longer, since a failover would wait for all of that. */
+  private static final long MOST_TRAIL_NS = TimeUnit.MINUTES.toNanos(3);
 
-  /** With the leading copy this far behind, lanes push back and alerts are late in any case. */
-  private static final long PROMPT_NS = TimeUnit.SECONDS.toNanos(5);
-
-  enum Role {
-    /** Alerts wait for this copy. */
-    LEADS,
-    /** Another copy raises its alerts promptly, so it can leave its CPU to others. */
-    GIVES_WAY,
-    /** Another copy is ahead, but this one must not fall further behind it. */
-    FOLLOWS
-  }
+  private static final long FORGOTTEN_NS = TimeUnit.MINUTES.toNanos(1);
 
   /**
    * What the map says of another copy.
@@ -52,16 +43,12 @@ final class Rank {
     return copy * 0x9E37_79B9_7F4A_7C15L < other * 0x9E37_79B9_7F4A_7C15L;
   }
 
-  static boolean isPrompt(long reachedNs, long clusterNs) {
-    return clusterNs - reachedNs < PROMPT_NS;
-  }
-
   void hear(long copy, Standing standing, Relation relation, long nowNs) {
     Other before = others.get(copy);
     boolean advanced = before == null || standing.reachedNs() > before.reachedNs;
     long advancedNs = before == null || advanced ? nowNs : before.advancedNs;
     others.put(copy, new Other(standing.reachedNs(), advancedNs, relation));
-    others.values().removeIf(other -> nowNs - other.advancedNs > MOST_LAG_NS);
+    others.values().removeIf(other -> nowNs - other.advancedNs > FORGOTTEN_NS);
     if (standing.asks()) {
       everAsked = true;
       askedNs = nowNs;
@@ -73,22 +60,23 @@ final class Rank {
     return everAsked && nowNs - askedNs < 2 * HEEDED_NS;
   }
 
-  /** The role of a copy that has reached an event time, at readings of two clocks. */
-  Role role(long reachedNs, long clusterNs, long nowNs) {
-    long leaderNs =
-        advancing(nowNs).stream()
-            .filter(other -> other.relation.covers)
-            .filter(other ->
-                other.reachedNs - reachedNs > (other.relation.winsTies ? -LEVEL_NS : LEVEL_NS))
-            .mapToLong(Other::reachedNs)
-            .max()
-            .orElse(Long.MIN_VALUE);
-    if (leaderNs == Long.MIN_VALUE) {
-      return Role.LEADS;
-    }
-    return isPrompt(leaderNs, clusterNs) && clusterNs - reachedNs < MOST_LAG_NS
-        ? Role.GIVES_WAY
-        : Role.FOLLOWS;
+  /** Whether alerts wait for this copy, which has reached an event time. */
+  boolean leads(long reachedNs, long nowNs) {
+    return leaderNs(reachedNs, nowNs).isEmpty();
+  }
+
+  /** Whether it may leave its CPU to others, however late the copy that leads is. */
+  boolean isSpare(long reachedNs, long nowNs) {
+    return leaderNs(reachedNs, nowNs).stream().anyMatch(ns -> ns - reachedNs < MOST_TRAIL_NS);
+  }
+
+  private OptionalLong leaderNs(long reachedNs, long nowNs) {
+    return advancing(nowNs).stream()
+        .filter(other -> other.relation.covers)
+        .filter(
+            other -> other.reachedNs - reachedNs > (other.relation.winsTies ? -LEVEL_NS : LEVEL_NS))
+        .mapToLong(Other::reachedNs)
+        .max();
   }
 
   /** Whether a live copy of its positions is getting on, and no copy is clearly ahead of it. */

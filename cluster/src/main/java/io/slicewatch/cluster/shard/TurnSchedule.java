@@ -1,0 +1,169 @@
+package io.slicewatch.cluster.shard;
+
+import io.slicewatch.cluster.feed.FeedTick;
+import io.slicewatch.cluster.map.ShardCopy;
+import io.slicewatch.cluster.runtime.Address;
+import io.slicewatch.cluster.services.Scheduler;
+import io.slicewatch.cluster.shard.ShardMessage.Standing;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One copy's side of its node's {@link Scheduler}: it says when the copy takes its next turn. To
+ * find out which of them has the {@link Lead}, the copies of a range tell each other how far they
+ * are.
+ */
+final class TurnSchedule {
+  private static final long TELL_NS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** A copy that rests looks this often whether it must take the lead. */
+  private static final long LOOK_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private static final long LATE_NS = TimeUnit.SECONDS.toNanos(5);
+  private static final int RESTS_FOR_PIECES = 8;
+  private static final long LONGEST_REST_FOR_PIECES_NS = TimeUnit.SECONDS.toNanos(10);
+
+  private final ShardSite site;
+  private final Scheduler scheduler;
+  private final Lead lead = new Lead();
+  private final AlternateTicks alternateTicks;
+
+  private List<ShardCopy> others = List.of();
+  private @Nullable ShardCopy liveTwin;
+  private boolean live;
+  private boolean isGivingPiece;
+
+  // What the last turn came to.
+  private long reachedNs = Long.MIN_VALUE / 2;
+  private boolean backlogged;
+  private long turnNs;
+  private long endedNs;
+  private long endedCpuNs;
+
+  private long backloggedNs;
+  private long toldNs;
+
+  TurnSchedule(ShardSite site) {
+    this.site = site;
+    this.scheduler = site.services.scheduler();
+    this.endedNs = site.context.monotonicNs();
+    this.toldNs = endedNs - TELL_NS;
+    this.alternateTicks = new AlternateTicks(endedNs);
+    mapChanged();
+  }
+
+  void mapChanged() {
+    ShardCopy own = site.map().shard(site.copy.id());
+    live = own != null && own.live();
+    others =
+        site.map().shards().stream()
+            .filter(other ->
+                other.id() != site.copy.id() && ShardSite.rangeOf(other).overlaps(site.range))
+            .toList();
+    liveTwin =
+        site.twins().stream()
+            .filter(twin -> live && twin.live() && site.map().isUp(twin.node()))
+            .findFirst()
+            .orElse(null);
+  }
+
+  void heard(long copy, Standing standing) {
+    ShardCopy other = site.map().shard(copy);
+    if (other != null) {
+      boolean covers = ShardSite.rangeOf(other).contains(site.range);
+      boolean winsTies = other.live() == live ? Lead.winsTies(copy, site.copy.id()) : other.live();
+      lead.hear(
+          copy,
+          standing,
+          new Lead.Relation(covers, other.live(), winsTies),
+          site.context.monotonicNs());
+    }
+  }
+
+  /** Returns 0 if a turn may start now, and otherwise how soon to ask again. */
+  long waitNs() {
+    long nowNs = site.context.monotonicNs();
+    long leftNs = endedNs + restNs(nowNs) - nowNs;
+    if (leftNs > 0) {
+      tell(nowNs);
+    }
+    return Math.clamp(leftNs, 0, LOOK_NS);
+  }
+
+  /** A late copy leaves its thread to pieces that fetch from it: only they can end its overload. */
+  private long restNs(long nowNs) {
+    if (isGivingPiece && site.services.clock().nowNs() - reachedNs > LATE_NS) {
+      return Math.min(LONGEST_REST_FOR_PIECES_NS, RESTS_FOR_PIECES * turnNs);
+    }
+    long restNs = scheduler.restNs(turnNs, nowNs);
+    return restNs > 0 && isSpare(nowNs) ? restNs : 0;
+  }
+
+  /** The lanes keep their logs for a trailing copy, so it is not spare while disks are low. */
+  private boolean isSpare(long nowNs) {
+    return lead.isSpare(reachedNs, nowNs) && !site.services.diskBudget().clusterIsLow();
+  }
+
+  /**
+   * Takes a turn that has just ended.
+   *
+   * @param backlogNs the event time that it left undone and could have done
+   * @param newReachedNs see {@link Standing}
+   * @param boundsNs the widest early and late bounds around its cut, added up
+   */
+  void turned(long startNs, long backlogNs, long newReachedNs, long boundsNs) {
+    long nowNs = site.context.monotonicNs();
+    reachedNs = newReachedNs;
+    backloggedNs += nowNs - (backlogged ? endedNs : startNs);
+    if (backlogNs > 0) {
+      long cpuNs = site.context.cpuNs();
+      if (backlogged && lead.leads(reachedNs, nowNs)) {
+        double cores = (double) (cpuNs - endedCpuNs) / (double) Math.max(1, nowNs - endedNs);
+        scheduler.leadingTurnEnded(backlogNs, cores, nowNs);
+      }
+      endedCpuNs = cpuNs;
+    }
+    backlogged = backlogNs > 0;
+    turnNs = nowNs - startNs;
+    endedNs = nowNs;
+    alternateTicks.review(backloggedNs, boundsNs, nowNs);
+    tell(nowNs);
+  }
+
+  /** Copies that all keep up have nothing to settle, and say nothing. */
+  private void tell(long nowNs) {
+    boolean asks = !live || backlogged || scheduler.isShortOfCpu(nowNs);
+    if ((asks || lead.isAsked(nowNs)) && nowNs - toldNs >= TELL_NS) {
+      toldNs = nowNs;
+      Standing standing = new Standing(reachedNs, asks);
+      others.forEach(other -> site.context.send(Address.shard(other.node(), other.id()), standing));
+    }
+  }
+
+  /** Says whether a piece of this copy's range is fetching its state from here. */
+  void setGivingPiece(boolean isGiving) {
+    isGivingPiece = isGiving;
+  }
+
+  /** How long new input may wait, since the twin checks it in this tick. */
+  long leftToTwinNs() {
+    if (liveTwin == null) {
+      return 0;
+    }
+    return alternateTicks.waitNs(
+        Lead.winsTies(site.copy.id(), liveTwin.id()),
+        FeedTick.of(site.map(), site.program().latest().rules().size()),
+        site.services.clock().nowNs());
+  }
+
+  /** Whether it is known to be about as far as every other copy that is getting on. */
+  boolean isLevel() {
+    return lead.isLevel(reachedNs, site.context.monotonicNs());
+  }
+
+  /** For how long, in all, the copy has been working or had work waiting. */
+  long backloggedNs() {
+    return backloggedNs;
+  }
+}

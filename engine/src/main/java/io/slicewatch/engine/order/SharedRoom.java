@@ -1,0 +1,41 @@
+package io.slicewatch.engine.order;
+
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+
+/**
+ * The memory in which several inboxes sort their large windows. It is lent first come, first
+ * served, and never blocks: an inbox that is refused keeps its place, and its thread goes on with
+ * other work. Any thread may use it.
+ */
+public final class SharedRoom {
+  private static final int PARTS = 64;
+
+  private final SequencedSet<Object> waiting = new LinkedHashSet<>();
+  private int freeParts = PARTS;
+
+  /** The parts that a window takes, of a room that holds {@code roomBytes}. */
+  static int partsFor(long bytes, long roomBytes) {
+    return Math.clamp(Math.ceilDiv(bytes, Math.max(1, roomBytes / PARTS)), 1, PARTS);
+  }
+
+  /** A borrower that is refused must soon ask again, or {@link #leave}. */
+  synchronized boolean take(Object borrower, int parts) {
+    waiting.add(borrower);
+    if (parts > freeParts || !waiting.getFirst().equals(borrower)) {
+      return false;
+    }
+    waiting.removeFirst();
+    freeParts -= parts;
+    return true;
+  }
+
+  synchronized void giveBack(int parts) {
+    freeParts += parts;
+  }
+
+  /** Gives up a place in the queue. */
+  synchronized void leave(Object borrower) {
+    waiting.remove(borrower);
+  }
+}
