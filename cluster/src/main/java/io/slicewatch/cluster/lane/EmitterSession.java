@@ -71,6 +71,7 @@ final class EmitterSession implements ClientListener.Connection, FrameIntake.Ref
     sources.values().forEach(this::letGo);
     sources.clear();
     lastSource = null;
+    lane.creditWaits().remove(this);
     lane.connectionClosed(client);
   }
 
@@ -118,6 +119,9 @@ final class EmitterSession implements ClientListener.Connection, FrameIntake.Ref
     lane.take(source, frame, bytes, nowNs, this);
     sendRefusal();
     boolean hasWritten = sendCredit(nowNs, frame.isOutOfCredit() || frame.wantsAck());
+    if (frame.isOutOfCredit() && !hasWritten && creditNs != Reply.Credit.UNLIMITED) {
+      lane.creditWaits().add(this, creditNs);
+    }
     // A write costs less now than after the commit, when the socket has left the processor's cache.
     boolean isAnswered = frame.takesEarlierAck() && hasUnaskedAck();
     if (isAnswered || (hasWritten && hasUnaskedAck())) {
@@ -288,10 +292,21 @@ final class EmitterSession implements ClientListener.Connection, FrameIntake.Ref
     if (!takesCredit || newNs == creditNs || (newNs > creditNs && !mayRise)) {
       return false;
     }
+    tellCredit(newNs, nowNs);
+    return true;
+  }
+
+  void raiseCredit(long newNs) {
+    if (newNs > creditNs) {
+      tellCredit(newNs, lane.nowNs());
+    }
+  }
+
+  private void tellCredit(long newNs, long nowNs) {
     creditNs = newNs;
     creditSentNs = nowNs;
+    lane.creditWaits().remove(this);
     client.send(new Reply.Credit(newNs).encode());
-    return true;
   }
 
   private void sendRefusal() {

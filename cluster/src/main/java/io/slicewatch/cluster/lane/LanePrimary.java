@@ -81,6 +81,7 @@ final class LanePrimary implements ClientListener {
   private final StandbyRoll standbys;
   private final ChangeMarks marks;
   private final Feed feed;
+  private final CreditWaits creditWaits = new CreditWaits();
   private final DataFrame frameView = new DataFrame();
   private final Runnable stopListening;
   private final Context.Timer reporting;
@@ -347,6 +348,10 @@ final class LanePrimary implements ClientListener {
     standbys.closed(client);
   }
 
+  CreditWaits creditWaits() {
+    return creditWaits;
+  }
+
   StandbyRoll standbys() {
     return standbys;
   }
@@ -494,6 +499,7 @@ final class LanePrimary implements ClientListener {
     admission.setMayBeSkipped(rollback.maySkip(feed::hasSubscribersForAll));
     admission.setCutOff(clock.nowNs() - majority.heardNs() > SourceWatch.OUTAGE_NS);
     admission.update(draft.state(), draft.writtenBytes(), clock.nowNs());
+    creditWaits.offer(creditNs(clock.nowNs()));
 
     boolean stale = context.monotonicNs() - advancedAtNs > QUIET_TICKS * TICK_NS - TICK_NS / 2;
     // Under a stream of posts one entry is nearly always in flight, and those move no frontier.

@@ -21,7 +21,8 @@ final class TcpConnection implements Platform.Connection {
 
   /**
    * A node whose queue of new connections is full drops the request, and the kernel repeats it only
-   * after a second. So it is made afresh after this long, and after twice as long once more.
+   * after a second. So it is made afresh after this long, and after twice as long once more. That
+   * is only for a lane's own nodes: the directory and a detour can be had from any other.
    */
   private static final long REDIAL_NS = 250_000_000;
 
@@ -41,6 +42,7 @@ final class TcpConnection implements Platform.Connection {
   private final ByteQueue received = new ByteQueue();
   private final boolean takesTurns;
   private final boolean isStandby;
+  private final int mostRedials;
   private @Nullable Runnable leaveGate;
   private @Nullable Runnable onAnswer;
   private @Nullable Tls tls;
@@ -68,6 +70,7 @@ final class TcpConnection implements Platform.Connection {
     this.nodesUser = nodesUser;
     this.takesTurns = credentials != null && lane != Protocol.DIRECTORY;
     this.isStandby = Protocol.isStandby(lane);
+    this.mostRedials = lane <= Protocol.DIRECTORY ? 0 : REDIALS;
     this.ticketName =
         lane == Protocol.DIRECTORY ? "directory" : "source-" + System.identityHashCode(listener);
     this.encrypted = credentials == null ? unsent : new ByteQueue();
@@ -144,7 +147,7 @@ final class TcpConnection implements Platform.Connection {
     channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
     if (startConnecting(channel, address)) {
       write();
-    } else if (redials < REDIALS) {
+    } else if (redials < mostRedials) {
       loop.schedule(REDIAL_NS << redials, () -> guarded(() -> redial(channel, address, redials)));
     }
   }

@@ -355,7 +355,10 @@ final class LaneConnection implements Platform.Listener {
       return;
     }
     endTrial();
-    if (isUnheardFor(DETOUR_AFTER_NS) && !isQueued() && sender.directory().isServed(lane)) {
+    if (isUnheardFor(DETOUR_AFTER_NS) && !isQueued()) {
+      if (!isServedElsewhere()) {
+        return;
+      }
       List<String> others = new ArrayList<>(sender.directory().addresses());
       others.remove(address);
       if (!others.isEmpty()) {
@@ -369,6 +372,18 @@ final class LaneConnection implements Platform.Listener {
       trialNs = nowNs;
       trial = new SideConnection(platform, address, lane, this::takeRoute);
     }
+  }
+
+  /**
+   * Whether some node has just said that it is in touch with the primary. While none answers at
+   * all, every source's trials would only be a crowd of connections for them to come back to.
+   */
+  private boolean isServedElsewhere() {
+    if (!sender.hasHeardDirectoryWithin(TRIAL_NS)) {
+      sender.directory().refresh(address);
+      return false;
+    }
+    return sender.directory().isServed(lane);
   }
 
   private boolean isUnheardFor(long durationNs) {

@@ -146,11 +146,15 @@ public final class Sender {
 
   /** Returns whether the cluster has answered lately, and has it asked if not. */
   public boolean confirmCluster() {
-    boolean fresh = directory.current() != null && nowNs() - directoryHeardNs < DIRECTORY_FRESH_NS;
+    boolean fresh = hasHeardDirectoryWithin(DIRECTORY_FRESH_NS);
     if (!fresh) {
       directory.refresh("");
     }
     return fresh;
+  }
+
+  boolean hasHeardDirectoryWithin(long spanNs) {
+    return directory.current() != null && nowNs() - directoryHeardNs < spanNs;
   }
 
   /**
