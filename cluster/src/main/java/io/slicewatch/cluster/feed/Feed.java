@@ -3,6 +3,7 @@ package io.slicewatch.cluster.feed;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.cluster.entries.LaneEntries;
+import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.cluster.feed.FeedMessage.Share;
 import io.slicewatch.cluster.feed.Subscriber.Span;
@@ -107,6 +108,9 @@ public final class Feed {
   /** The mismatches before this have been counted. */
   private LanePlace counted;
 
+  /** The latest frontier that has been routed. */
+  private long routedFrontierNs;
+
   public Feed(
       Context context,
       NodeServices services,
@@ -202,7 +206,7 @@ public final class Feed {
     tick = null;
     serveLive();
     if (map.log(lane).primary().equals(context.self())) {
-      sampler.report(map.lanes().size());
+      sampler.report(map.lanes().size(), services.clock().nowNs() - routedFrontierNs);
     }
   }
 
@@ -319,7 +323,8 @@ public final class Feed {
     }
     long workedNs = context.monotonicNs() - startNs;
     if (!awaited) {
-      trailingReadNs = context.monotonicNs() + workedNs * 2;
+      long restNs = services.cpuPriority().restNs(workedNs, startNs);
+      trailingReadNs = context.monotonicNs() + Math.max(restNs, workedNs * 2);
     }
     pause(workedNs / 2);
   }
@@ -446,7 +451,9 @@ public final class Feed {
       }
     }
     counted = to.compareTo(counted) > 0 ? to : counted;
-    return new Span(from, to, entryBytes, router.lastFrontier());
+    LaneFrontier frontier = router.lastFrontier();
+    routedFrontierNs = Math.max(routedFrontierNs, frontier == null ? 0 : frontier.commonNs());
+    return new Span(from, to, entryBytes, frontier);
   }
 
   private EntryRouter router(int change, Map<PositionRange, List<Subscriber>> wanted) {

@@ -8,6 +8,7 @@ import java.util.concurrent.TimeUnit;
 /** Makes a feed's {@link RouteSample}s. */
 final class RouteSampler {
   private static final long PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(350);
+  private static final long BACKLOG_NS = TimeUnit.SECONDS.toNanos(2);
 
   /** The lanes share this out, so the leader's work does not grow with their number. */
   private static final int EVENTS_OF_ALL_LANES = 4_096;
@@ -24,6 +25,8 @@ final class RouteSampler {
   private final EventSample<List<SampledStep>> sample;
   private long events;
   private long sinceNs;
+  private long lagAtStartNs;
+  private double promptStepsPerSecond;
 
   RouteSampler(Context context, int lane) {
     this.context = context;
@@ -42,8 +45,12 @@ final class RouteSampler {
     sample.add(steps);
   }
 
-  /** Reports, if it is time to. */
-  void report(int lanes) {
+  /**
+   * Reports, if it is time to.
+   *
+   * @param lagNs how far the frontier of what has been routed is behind the clock
+   */
+  void report(int lanes, long lagNs) {
     long elapsedNs = context.monotonicNs() - sinceNs;
     if (elapsedNs < PERIOD_NS) {
       return;
@@ -52,6 +59,13 @@ final class RouteSampler {
         sample.take(Math.clamp(EVENTS_OF_ALL_LANES / lanes, LEAST_EVENTS, MOST_EVENTS));
     long steps = taken.stream().mapToLong(List::size).sum();
     double stepsPerSecond = events * 1e9 / (double) elapsedNs * steps / Math.max(1, taken.size());
+    // A backlog goes by at several times the load's rate, which is no jump in the load.
+    if (Math.max(lagNs, lagAtStartNs) < BACKLOG_NS) {
+      promptStepsPerSecond = stepsPerSecond;
+    } else if (promptStepsPerSecond * lanes >= QUIET_STEPS_PER_SECOND) {
+      stepsPerSecond = Math.min(stepsPerSecond, promptStepsPerSecond);
+    }
+    lagAtStartNs = lagNs;
     events = 0;
     sinceNs += elapsedNs;
     if (stepsPerSecond * lanes >= QUIET_STEPS_PER_SECOND) {

@@ -27,9 +27,13 @@ import java.util.function.LongUnaryOperator;
  */
 final class Admission {
   /**
-   * How far an event may be ahead of the lane's frontier. This keeps the log nearly in order of
-   * time, so that a shard need not hold a whole backlog to sort it.
+   * How far an event may be ahead of the lane's frontier. A backlog enters the log in blocks of
+   * this length, and a shard must hold a whole block to sort it. Shorter blocks cost more rounds of
+   * credit.
    */
+  private static final long BLOCK_NS = TimeUnit.MILLISECONDS.toNanos(3500);
+
+  /** How far an event may be ahead of what the shards allow, or of a log that has been slow. */
   private static final long WINDOW_NS = TimeUnit.SECONDS.toNanos(5);
 
   /** How much further the log may run ahead of the shards, while its disks have room. */
@@ -51,7 +55,7 @@ final class Admission {
   /**
    * With this much room ahead of the clock, sources will send again before they could use it up.
    */
-  private static final long AMPLE_NS = 2_000_000_000L;
+  private static final long AMPLE_NS = 1_500_000_000L;
 
   /** Room for the frontiers and checkpoints that let the log be trimmed again. */
   private static final long DISK_RESERVE_BYTES = 256L << 20;
@@ -168,7 +172,7 @@ final class Admission {
     long limitNs = shardsLimitNs.applyAsLong(backlogNs);
     limitNs = limitNs == Long.MIN_VALUE ? termStartNs + backlogNs : limitNs;
     long frontierNs = Math.max(termStartNs, isCutOff ? nowNs : commonNs);
-    allowedNs = Math.max(allowedNs, Math.min(frontierNs, limitNs) + WINDOW_NS);
+    allowedNs = Math.max(allowedNs, Math.min(frontierNs + BLOCK_NS, limitNs + WINDOW_NS));
     hasCaughtUp |= allowedNs >= nowNs;
     return !hasCaughtUp && writtenBytes < STARTING_BYTES ? nowNs + WINDOW_NS : allowedNs;
   }

@@ -2,6 +2,7 @@ package io.slicewatch.cluster.services;
 
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.engine.memory.MemoryBudget;
+import io.slicewatch.engine.order.SharedRoom;
 
 /**
  * What the agent gives to each actor that it starts, beside the current map.
@@ -10,6 +11,7 @@ import io.slicewatch.engine.memory.MemoryBudget;
  * @param memoryBytes the memory that the node must stay inside
  * @param sources the sources that the node's engines know
  * @param rowBudget the part of the memory that the node's engines share
+ * @param passRoom the memory for passes that are larger than a copy's own share
  */
 public record NodeServices(
     long bootId,
@@ -20,8 +22,9 @@ public record NodeServices(
     SourceTables sources,
     MemoryBudget rowBudget,
     DiskBudget diskBudget,
-    Scheduler scheduler,
-    Reconnections reconnections) {
+    CpuPriority cpuPriority,
+    Reconnections reconnections,
+    SharedRoom passRoom) {
   /** What a node needs whatever its size: the JVM itself, network buffers and the cold store. */
   private static final long FIXED_BYTES = 512 << 20;
 
@@ -56,8 +59,9 @@ public record NodeServices(
         new SourceTables(memoryBytes, rowBudget),
         rowBudget,
         new DiskBudget(),
-        new Scheduler(),
-        new Reconnections());
+        new CpuPriority(),
+        new Reconnections(),
+        new SharedRoom());
   }
 
   /**

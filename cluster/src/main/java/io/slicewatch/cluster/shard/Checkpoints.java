@@ -100,7 +100,7 @@ final class Checkpoints {
             * site.map().shards().size()
             / 2;
     boolean isCheap = lastingBytes <= ageNs / SECOND_NS * CHEAP_BYTES_PER_SECOND;
-    boolean isCpuShort = site.services.scheduler().isShortOfCpu(site.context.monotonicNs());
+    boolean isCpuShort = site.services.cpuPriority().isShortOfCpu(site.context.monotonicNs());
     boolean due =
         (ageNs >= MIN_PERIOD_NS && !isCpuShort && grownBytes >= LOG_RATIO * stateBytes)
             || (ageNs >= BUSY_PERIOD_NS && (isCheap || grownBytes * IDLE_RATIO >= stateBytes))

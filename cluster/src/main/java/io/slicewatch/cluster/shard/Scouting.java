@@ -80,7 +80,7 @@ final class Scouting {
     long nowNs = site.context.monotonicNs();
     boolean isWorthIt = frontiers.commonNs() > site.services.clock().nowNs() - MAX_INPUT_AGE_NS;
     long leastNs = frontiers.overdue().values().stream().reduce(frontiers.commonNs(), Math::min);
-    boolean isBusy = isBehind || site.services.scheduler().isShortOfCpu(nowNs);
+    boolean isBusy = isBehind || site.services.cpuPriority().isShortOfCpu(nowNs);
     boolean mayScout =
         duty.isAffordable(frontiers.commonNs() - leastNs, isOut(), isBusy, nowNs)
             && isWorthIt

@@ -18,7 +18,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A copy's input: its subscriptions to all the lanes, and the inbox that they fill. */
 final class ShardIntake {
-  /** A busy copy's inbox and its lanes' windows take up to 3 shares each, and its spills 1. */
+  /**
+   * A busy copy's inbox and its lanes' windows take up to 3 shares each, and its spills 1. While it
+   * is late, the inbox has one of the windows' shares.
+   */
   private static final int SHARES = 7;
 
   /** A crowd may give a gap, so its limit is a last resort, which borrows other shares' room. */
@@ -29,6 +32,7 @@ final class ShardIntake {
   private static final int BUSY_SHARES = 2;
 
   private static final long SECOND_NS = TimeUnit.SECONDS.toNanos(1);
+  private static final long LATE_NS = 3 * SECOND_NS;
   private static final long FOLLOW_NS = TimeUnit.MILLISECONDS.toNanos(150);
 
   private static final long MIN_WINDOW_BYTES = 4 << 10;
@@ -70,7 +74,7 @@ final class ShardIntake {
   private void limitCrowds(Inbox of) {
     long bytes = CROWD_SHARES * HeapShare.WINDOWS.bytes(site.services.memoryBytes(), 1);
     of.limitCrowds(Math.max(LEAST_CROWD_BYTES, bytes), (int) Math.max(1, site.copiesHere()));
-    of.share(site.services.scheduler().passRoom());
+    of.share(site.services.passRoom());
   }
 
   private void openLanes(Map<Integer, Long> offsets) {
@@ -159,14 +163,17 @@ final class ShardIntake {
       Shard.LOG.warn("{} found its spilled input damaged, and reads it again", site);
       readAgain();
     }
-    long maxBytes = shareBytes + busyBytes();
+    // A backlog comes in blocks of some seconds, each of which must be here whole to be sorted.
+    boolean isLate = commonNs < site.services.clock().nowNs() - LATE_NS;
+    long maxBytes = shareBytes + (isLate ? mostBusyBytes() + shareBytes : busyBytes());
     // A copy that is behind has its lanes' whole windows here, and then none of them is on its way.
     long arrivedBytes = lanes.values().stream().mapToLong(LaneInput::unackedBytes).sum();
     inbox.release(cutNs, maxBytes, arrivedBytes);
     boolean crowded = inbox.memoryBytes() + inbox.spilledBytes() > maxBytes / 2;
     long waitNs = crowded ? commonNs + SECOND_NS : Long.MAX_VALUE;
     // A larger window brings more recent bytes, so all the lanes' windows need one bound.
-    windowSeconds = Math.min(2, (double) mostBusyBytes() / (double) Math.max(1, recentBytes()));
+    long forWindowsBytes = mostBusyBytes() - (isLate ? shareBytes : 0);
+    windowSeconds = Math.min(2, (double) forWindowsBytes / (double) Math.max(1, recentBytes()));
     // Input that would have to be spilled stays in the log, unless the copy cannot go on without
     // it.
     boolean hasRoom = inbox.memoryBytes() <= maxBytes || progressNs == Long.MAX_VALUE;

@@ -317,7 +317,7 @@ final class StateRecovery {
 
   /** A new twin gives way to live checking. The piece of a split may be what ends an overload. */
   private void requestNext(Transfer current, long nowNs) {
-    long restNs = site.services.scheduler().restNs(current.lastPageTookNs, nowNs);
+    long restNs = site.services.cpuPriority().restNs(current.lastPageTookNs, nowNs);
     if (restNs > 0 && ShardSite.rangeOf(current.donor).equals(current.range)) {
       after(restNs, () -> request(current));
     } else {

@@ -3,14 +3,14 @@ package io.slicewatch.cluster.shard;
 import io.slicewatch.cluster.feed.FeedTick;
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.runtime.Address;
-import io.slicewatch.cluster.services.Scheduler;
+import io.slicewatch.cluster.services.CpuPriority;
 import io.slicewatch.cluster.shard.ShardMessage.Standing;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One copy's side of its node's {@link Scheduler}: it says when the copy takes its next turn. To
+ * One copy's side of its node's {@link CpuPriority}: it says when the copy takes its next turn. To
  * find out which of them has the {@link Lead}, the copies of a range tell each other how far they
  * are.
  */
@@ -25,7 +25,7 @@ final class TurnSchedule {
   private static final long LONGEST_REST_FOR_PIECES_NS = TimeUnit.SECONDS.toNanos(10);
 
   private final ShardSite site;
-  private final Scheduler scheduler;
+  private final CpuPriority cpuPriority;
   private final Lead lead = new Lead();
   private final AlternateTicks alternateTicks;
 
@@ -46,7 +46,7 @@ final class TurnSchedule {
 
   TurnSchedule(ShardSite site) {
     this.site = site;
-    this.scheduler = site.services.scheduler();
+    this.cpuPriority = site.services.cpuPriority();
     this.endedNs = site.context.monotonicNs();
     this.toldNs = endedNs - TELL_NS;
     this.alternateTicks = new AlternateTicks(endedNs);
@@ -96,7 +96,7 @@ final class TurnSchedule {
     if (isGivingPiece && site.services.clock().nowNs() - reachedNs > LATE_NS) {
       return Math.min(LONGEST_REST_FOR_PIECES_NS, RESTS_FOR_PIECES * turnNs);
     }
-    long restNs = scheduler.restNs(turnNs, nowNs);
+    long restNs = cpuPriority.restNs(turnNs, nowNs);
     return restNs > 0 && isSpare(nowNs) ? restNs : 0;
   }
 
@@ -120,7 +120,7 @@ final class TurnSchedule {
       long cpuNs = site.context.cpuNs();
       if (backlogged && lead.leads(reachedNs, nowNs)) {
         double cores = (double) (cpuNs - endedCpuNs) / (double) Math.max(1, nowNs - endedNs);
-        scheduler.leadingTurnEnded(backlogNs, cores, nowNs);
+        cpuPriority.leadingTurnEnded(backlogNs, cores, nowNs);
       }
       endedCpuNs = cpuNs;
     }
@@ -133,7 +133,7 @@ final class TurnSchedule {
 
   /** Copies that all keep up have nothing to settle, and say nothing. */
   private void tell(long nowNs) {
-    boolean asks = !live || backlogged || scheduler.isShortOfCpu(nowNs);
+    boolean asks = !live || backlogged || cpuPriority.isShortOfCpu(nowNs);
     if ((asks || lead.isAsked(nowNs)) && nowNs - toldNs >= TELL_NS) {
       toldNs = nowNs;
       Standing standing = new Standing(reachedNs, asks);

@@ -32,6 +32,7 @@ final class DirectoryWatch {
   private static final long GIVE_UP_ON_BUSY_NODE_NS = 15_000_000_000L;
   private static final long PATIENCE_WITH_BUSY_NODE_NS = 400_000_000;
   private static final long OLDER_IS_BELIEVED_NS = 3_000_000_000L;
+  private static final long SILENT_AFTER_NS = 2_000_000_000L;
   private static final int ASKS_OF_ONE_NODE = 8;
   private static final int MOST_OPEN_QUERIES = 8;
 
@@ -50,6 +51,10 @@ final class DirectoryWatch {
   private String suspect = "";
   private long doubtedNs;
   private int polls;
+
+  /** The start of these polls, or else their last answer. */
+  private long quietSinceNs;
+
   private volatile String problem = "the cluster has not answered yet";
 
   DirectoryWatch(Sender sender, Platform platform, List<String> seeds) {
@@ -108,8 +113,14 @@ final class DirectoryWatch {
     doubtedNs = platform.monotonicNs();
     suspect = failedAddress;
     if (polls == 0) {
+      quietSinceNs = doubtedNs;
       poll();
     }
+  }
+
+  /** Returns whether nodes are being asked, and none has answered for a while. */
+  boolean isSilent() {
+    return polls > 0 && platform.monotonicNs() - quietSinceNs > SILENT_AFTER_NS;
   }
 
   /** Forgets the questions under way, and the timer. */
@@ -285,6 +296,7 @@ final class DirectoryWatch {
           socket.send(sender.tellTime(ask).encode());
         } else if (reply instanceof Reply.Directory heard) {
           answered = true;
+          quietSinceNs = platform.monotonicNs();
           learn(address, heard);
           if (!sender.clusterTime().isMeasured()
               && heard.clock().sentNs() > 0

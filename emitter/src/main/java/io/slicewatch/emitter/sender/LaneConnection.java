@@ -78,10 +78,14 @@ final class LaneConnection implements Platform.Listener {
   private final QueuedReadings queue = new QueuedReadings();
   private boolean isSlow;
   private boolean awaitsTime;
+  private boolean hasSentSinceQuestion;
   private boolean awaitsReply;
   private long awaitingSinceNs;
   private long heardNs;
   private long acknowledgedNs;
+
+  /** When last no node at all was answering. */
+  private long clusterSilentNs;
 
   /** What {@link #answersSeldom} said at the last acknowledgement. */
   private boolean wasSeldom;
@@ -102,6 +106,7 @@ final class LaneConnection implements Platform.Listener {
     this.trialNs = heardNs;
     this.phaseNs = sender.randomBelow(LONGEST_PERIOD_NS / TICK_GRAIN_NS) * TICK_GRAIN_NS;
     this.patienceNs = RECONNECT_AFTER_NS + sender.randomBelow(RECONNECT_AFTER_NS);
+    this.clusterSilentNs = heardNs - patienceNs;
   }
 
   void add(HandleOwner owner) {
@@ -173,12 +178,30 @@ final class LaneConnection implements Platform.Listener {
       return false;
     }
     awaitsTime = true;
+    hasSentSinceQuestion = false;
     socket.send(new Request.AskTime(platform.monotonicNs()).encode());
     return true;
   }
 
+  /**
+   * A busy node can tell how long only the last bytes that it reads have waited for it. A question
+   * with a later frame behind it would seem slow, and so give wide bounds.
+   */
+  private void keepQuestionLast() {
+    if (awaitsTime && hasSentSinceQuestion) {
+      awaitsTime = false;
+      askTime();
+    }
+  }
+
+  /** Whether the lane owes both the time and a reply, so that an empty frame would only queue. */
+  boolean isBehindWithAnswers() {
+    return awaitsTime && awaitsReply;
+  }
+
   void send(byte[] payload, int length, boolean wantsReply) {
     if (socket != null) {
+      hasSentSinceQuestion = true;
       socket.send(payload, 0, length);
       queue.sent(length, platform.monotonicNs());
       if (wantsReply) {
@@ -234,6 +257,7 @@ final class LaneConnection implements Platform.Listener {
           owner.send(owesFrame);
         }
       }
+      keepQuestionLast();
     } finally {
       scheduleTick();
     }
@@ -301,7 +325,12 @@ final class LaneConnection implements Platform.Listener {
     }
     long silentNs = awaitsReply ? platform.monotonicNs() - awaitingSinceNs : 0;
     boolean established = socket != null && (socket.isEstablished() || socket.isComputing());
-    if (silentNs > (established ? patienceNs * slownessFactor : patienceNs)) {
+    // While no node answers, a new connection would be no better than one that has worked.
+    if (hasAnswered && sender.directory().isSilent()) {
+      clusterSilentNs = platform.monotonicNs();
+    }
+    if (silentNs > (established ? patienceNs * slownessFactor : patienceNs)
+        && platform.monotonicNs() - clusterSilentNs >= patienceNs) {
       slownessFactor = established ? Math.min(2 * slownessFactor, MOST_SLOWNESS) : slownessFactor;
       fail("no answer");
     } else if (silentNs >= suspectAfterNs) {

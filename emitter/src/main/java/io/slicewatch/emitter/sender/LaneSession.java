@@ -308,7 +308,7 @@ public final class LaneSession extends HandleOwner {
       }
       return;
     }
-    sendFrames(lane, tick);
+    sendFrames(lane, tick && !(owesFrame && lane.isBehindWithAnswers()));
     if (isAwaited() && outbox.hasUnsent() && !outbox.hasSendable()) {
       awaitReading(nowNs);
     }

@@ -88,6 +88,8 @@ final class Standby {
     }
     if (socket == null) {
       dial();
+    } else if (awaitsAnswer && state == State.PARKED && sender.directory().isSilent()) {
+      expectAnswer();
     } else if (awaitsAnswer) {
       retryLater();
     } else {

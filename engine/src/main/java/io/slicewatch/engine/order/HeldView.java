@@ -18,6 +18,8 @@ final class HeldView {
   /** What an event takes in the arrays of a window, of the engine and of the search for races. */
   private static final int SORTED_EVENT_BYTES = 512;
 
+  private static final int ROUGH_PARTS = 16;
+
   private record Ending(long maxNs, int events) {}
 
   private final List<Batch> batches;
@@ -38,11 +40,23 @@ final class HeldView {
 
   /** Returns the last time up to {@code untilNs} that passes a test which only later ones fail. */
   static long lastTime(long passingNs, long untilNs, LongPredicate test) {
+    return lastTime(passingNs, untilNs, test, true);
+  }
+
+  /** Returns a time that passes and is nearly that far. Each test looks at every batch. */
+  static long nearlyLastTime(long passingNs, long untilNs, LongPredicate test) {
+    return lastTime(passingNs, untilNs, test, false);
+  }
+
+  private static long lastTime(long passingNs, long untilNs, LongPredicate test, boolean isExact) {
     if (test.test(untilNs)) {
       return untilNs;
     }
     long lowNs = passingNs;
     for (long highNs = untilNs; lowNs + 1 < highNs; ) {
+      if (!isExact && highNs - lowNs < (lowNs - passingNs) / ROUGH_PARTS) {
+        break;
+      }
       long middleNs = lowNs + ((highNs - lowNs) >>> 1);
       if (test.test(middleNs)) {
         lowNs = middleNs;
@@ -152,7 +166,7 @@ final class HeldView {
 
   /** Returns how far a stretch can go towards a time, with at most so many events in memory. */
   long lastWithAtMost(int events, long afterNs, long untilNs) {
-    return lastTime(afterNs, untilNs, ns -> count(batches, afterNs, ns) <= events);
+    return nearlyLastTime(afterNs, untilNs, ns -> count(batches, afterNs, ns) <= events);
   }
 
   private long count(List<Batch> some, long afterNs, long untilNs) {

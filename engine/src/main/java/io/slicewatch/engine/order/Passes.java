@@ -360,7 +360,7 @@ final class Passes {
     LongPredicate isSmall = ns -> !isLarge(view, afterNs, Times.plus(ns, beyondNs));
     long endNs = Math.clamp(wantedNs, untilNs, Math.max(untilNs, cohort.stopNs()));
     return endNs > untilNs && isSmall.test(untilNs)
-        ? HeldView.lastTime(untilNs, endNs, isSmall)
+        ? HeldView.nearlyLastTime(untilNs, endNs, isSmall)
         : endNs;
   }
 

@@ -224,8 +224,9 @@ final class LaneRig implements Log {
             own.sources(),
             own.rowBudget(),
             own.diskBudget(),
-            own.scheduler(),
-            reconnections);
+            own.cpuPriority(),
+            reconnections,
+            own.passRoom());
     return new Lane(context, services, map, 0, new ParkedSources());
   }
 

@@ -17,6 +17,15 @@ final class Cuts {
   /** A shard has one thread, and needs room to catch up after a stall. */
   private static final double MOST_CORES = 0.55;
 
+  /** A range with less than this catches up at four times the load, which is enough. */
+  private static final double LEAST_CORES_TO_CUT = 0.25;
+
+  /**
+   * In a catch-up the leading copies get about this share of the cores. A range whose thread would
+   * be full before they are is what everything else waits for, so it is cut.
+   */
+  private static final double SHARE_IN_A_CATCH_UP = 1 / 3.0;
+
   /** A node of one core also has to receive the shard's events. */
   private static final double MOST_SHARE_OF_A_NODE = 0.45;
 
@@ -48,6 +57,10 @@ final class Cuts {
   private static final double SEQUENTIAL_SHARE = 0.5;
   private static final double LEAST_CORES_BESIDE_A_SLICE = 0.05;
 
+  /** The most that a range may need on any load. */
+  private final double threadCores;
+
+  /** The most under this load. */
   private final double mostCores;
 
   /**
@@ -61,12 +74,16 @@ final class Cuts {
 
   Cuts(List<Member> nodes, List<Range> ranges, Loads loads) {
     double meanCores = nodes.stream().mapToInt(Member::cores).average().orElseThrow();
-    this.mostCores = Math.min(MOST_CORES, MOST_SHARE_OF_A_NODE * meanCores);
-    double shardCores =
-        2 * ranges.stream().mapToDouble(range -> loads.of(range.positions()).cores()).sum();
+    this.threadCores = Math.min(MOST_CORES, MOST_SHARE_OF_A_NODE * meanCores);
+    double leadingCores =
+        ranges.stream().mapToDouble(range -> loads.of(range.positions()).cores()).sum();
+    double evenCores = leadingCores / (SHARE_IN_A_CATCH_UP * meanCores * nodes.size());
+    // On nodes of one core it is the node that limits a catch-up, and not the thread.
+    this.mostCores =
+        meanCores < 2 ? threadCores : Math.clamp(evenCores, LEAST_CORES_TO_CUT, threadCores);
     double laneCores = loads.lanes().values().stream().mapToDouble(lane -> lane.cpuCores()).sum();
     double threads = Math.max(2 * ranges.size(), meanCores * nodes.size());
-    this.leastCoresWorthCutting = (shardCores + laneCores) / threads / MoveBudget.USABLE_SHARE;
+    this.leastCoresWorthCutting = leadingCores / Math.max(threads / 3, MoveBudget.USABLE_SHARE * threads - laneCores);
     this.mostRows = mostRows(nodes);
     this.behind = loads.behind();
     this.settled =
@@ -85,9 +102,9 @@ final class Cuts {
     return Math.max(sizeByWork(load), sizeByRows(load));
   }
 
-  /** Whether a range's demand is over this multiple of the limit. */
+  /** Whether a range's demand is over this multiple of the most that it may ever be. */
   boolean isHot(RangeLoad load, double multiple) {
-    return load.cores() > multiple * mostCores;
+    return load.cores() > multiple * threadCores;
   }
 
   private double sizeByWork(RangeLoad load) {

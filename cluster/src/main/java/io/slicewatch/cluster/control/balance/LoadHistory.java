@@ -123,7 +123,7 @@ public final class LoadHistory {
         leadingLagNs(ranges), worstLagNs(live.map(copy -> reports.get(copy.id()))));
     // Twins that rest for the leading copies look starved, which says nothing about their nodes.
     boolean shrunk =
-        capacities.advance(map, catchUp.isCatchingUp() ? Map.of() : givenByShortNodes(map));
+        capacities.advance(map, isCatchingUp(map) ? Map.of() : givenByShortNodes(map));
     if (jumped) {
       rateLimit.changed();
     } else if (shrunk) {
@@ -215,6 +215,11 @@ public final class LoadHistory {
         .map(copy -> reports.get(copy.id()))
         .filter(Objects::nonNull)
         .min(Comparator.comparingLong(ShardLoad::lagNs));
+  }
+
+  /** A copy that has lost its twin may need its neighbours moved, so that does not count. */
+  private boolean isCatchingUp(ClusterMap map) {
+    return catchUp.isCatchingUp() && !Range.anyCopyIsDown(map);
   }
 
   private long leadingLagNs(List<Range> ranges) {
@@ -318,7 +323,7 @@ public final class LoadHistory {
         latelySlow(map),
         tooMuch || late,
         late,
-        catchUp.isCatchingUp() ? Loads.Allowance.CATCHING_UP : rateLimit.allowance(),
+        isCatchingUp(map) ? Loads.Allowance.CATCHING_UP : rateLimit.allowance(),
         rateLimit.calmSeconds());
   }
 }

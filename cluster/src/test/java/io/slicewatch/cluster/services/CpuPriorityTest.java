@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
-class SchedulerTest {
+class CpuPriorityTest {
   private static final long MS = 1_000_000;
 
-  private final Scheduler node = new Scheduler();
+  private final CpuPriority node = new CpuPriority();
 
   @Test
   void spareWorkRunsFlatOutWhileTheLeadingCopiesKeepUp() {

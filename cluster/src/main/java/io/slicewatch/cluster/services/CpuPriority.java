@@ -1,18 +1,17 @@
 package io.slicewatch.cluster.services;
 
-import io.slicewatch.engine.order.SharedRoom;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Shares a node's cores, and its memory for large passes, among its copies. Any of the node's
- * threads may call it, and none is ever made to wait inside it.
+ * Shares a node's cores among its copies. Any of the node's threads may call it.
  *
  * <p>There is one rule. A copy that alerts wait for <em>leads</em>, and all other work is
- * <em>spare</em>: a trailing twin, a new copy, a checkpoint, a scout. While a leading copy has a
+ * <em>spare</em>: a trailing twin, a new copy, a checkpoint, a scout, and reading the log for
+ * any of those. While a leading copy has a
  * backlog and less than a core, spare work rests. A thread's priority cannot do this, since it
  * could not be raised again when a copy takes the lead. See journal/one-scheduler.md.
  */
-public final class Scheduler {
+public final class CpuPriority {
   /** A leading copy with less than this to work off is keeping up. */
   private static final long BEHIND_NS = TimeUnit.MILLISECONDS.toNanos(150);
 
@@ -27,7 +26,6 @@ public final class Scheduler {
 
   private static final long LONGEST_REST_NS = TimeUnit.SECONDS.toNanos(2);
 
-  private final SharedRoom passRoom = new SharedRoom();
   private volatile boolean wasEverShort;
   private volatile long shortNs;
 
@@ -47,10 +45,5 @@ public final class Scheduler {
   /** How long spare work should rest, after a turn that took so long. */
   public long restNs(long turnNs, long nowNs) {
     return isShortOfCpu(nowNs) ? Math.min(RESTS_A_TURN * turnNs, LONGEST_REST_NS) : 0;
-  }
-
-  /** The memory in which the node's copies sort passes that are larger than their own shares. */
-  public SharedRoom passRoom() {
-    return passRoom;
   }
 }
