@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class CreditWaits {
   /** A smaller rise is not worth a write and a frame for every source. */
-  private static final long LEAST_RISE_NS = TimeUnit.SECONDS.toNanos(1);
+  static final long LEAST_RISE_NS = TimeUnit.SECONDS.toNanos(1);
 
   private final Set<EmitterSession> waiting = new LinkedHashSet<>();
 

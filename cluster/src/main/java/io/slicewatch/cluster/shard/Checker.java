@@ -40,6 +40,8 @@ final class Checker {
   /** A turn covers no more event time than this, which cuts a storm of timers into pieces. */
   private static final long STEP_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  private static final long MOST_STEP_NS = 3 * STEP_NS;
+
   /** While the engine catches up behind the scout, alerts wait for the end of each of its turns. */
   private static final long SCOUTED_STEP_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
@@ -73,6 +75,10 @@ final class Checker {
 
   private boolean hasWorkLeft;
   private long lagNs;
+
+  /** About how much a pass reads around what it settles. A turn's step is at least as long. */
+  private long surroundingsNs;
+
   private boolean turnedAtEnd;
   private boolean closed;
 
@@ -243,6 +249,8 @@ final class Checker {
   private void work(Frontiers frontiers, boolean full, long startNs) {
     boolean few = parts.bytes() < FEW_ROWS_BYTES && parts.rows() < FEW_ROWS;
     ruleTurns.start();
+    long nextNs = Math.min(parts.latestCutNs() + STEP_NS, Math.max(0, frontiers.commonNs()));
+    surroundingsNs = Math.min(MOST_STEP_NS, 2 * (nextNs - intake.inbox().lookBackNs(nextNs)));
     for (Engine engine : parts.engines()) {
       for (IntToLongFunction stopsNs :
           site.crashes.passes(engine, rule -> stopNs(engine, rule, frontiers, few))) {
@@ -328,7 +336,7 @@ final class Checker {
       return Math.min(limitNs, fromNs - 1);
     }
     long leftNs = limitNs - cutNs;
-    long usualNs = scouting.isOut() ? SCOUTED_STEP_NS : STEP_NS;
+    long usualNs = scouting.isOut() ? SCOUTED_STEP_NS : Math.max(STEP_NS, surroundingsNs);
     long stepNs = fewRows ? leftNs : Math.min(leftNs, Math.max(usualNs, leftNs / STEPS_WHEN_FAR));
     return leftNs > FAR_NS
         ? cutNs + stepNs

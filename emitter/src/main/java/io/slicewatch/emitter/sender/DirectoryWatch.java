@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +49,11 @@ final class DirectoryWatch {
   private int nextAddress;
   private Reply.@Nullable Directory directory;
   private @Nullable Long olderSinceNs;
-  private String suspect = "";
+  private List<String> suspects = List.of();
+
+  /** Until then, nodes are asked one after another without waiting for those that are silent. */
+  private long eagerUntilNs;
+
   private long doubtedNs;
   private int polls;
 
@@ -62,6 +67,7 @@ final class DirectoryWatch {
     this.platform = platform;
     this.seeds = seeds;
     this.addresses = seeds;
+    this.eagerUntilNs = platform.monotonicNs();
     this.nextAddress = (int) sender.randomBelow(1 << 16);
   }
 
@@ -110,8 +116,22 @@ final class DirectoryWatch {
 
   /** Polls for a short while, avoiding a node that seems to have failed. */
   void refresh(String failedAddress) {
+    eagerUntilNs = platform.monotonicNs() + DOUBT_LASTS_NS;
+    suspects = List.of(failedAddress);
+    keepPolling();
+  }
+
+  /**
+   * The same, one node at a time, for a lane whose two nodes are both silent. The whole cluster may
+   * be, and would come back to several new connections from every source.
+   */
+  void refreshSlowly(String primary, String backup) {
+    suspects = List.of(primary, backup);
+    keepPolling();
+  }
+
+  private void keepPolling() {
     doubtedNs = platform.monotonicNs();
-    suspect = failedAddress;
     if (polls == 0) {
       quietSinceNs = doubtedNs;
       poll();
@@ -132,6 +152,8 @@ final class DirectoryWatch {
   private void poll() {
     long nowNs = platform.monotonicNs();
     boolean wanted = nowNs - doubtedNs < DOUBT_LASTS_NS;
+    boolean isEager = nowNs - eagerUntilNs < 0;
+    boolean wasSlow = doubtedNs - eagerUntilNs >= 0;
     if (queries.stream().anyMatch(query -> query.socket.isComputing())) {
       sender.progressed();
     }
@@ -141,8 +163,8 @@ final class DirectoryWatch {
               && (!wanted
                   || !missedLanes.isEmpty()
                   || query.asks >= Math.max(ASKS_OF_ONE_NODE, Math.min(polls, EAGER_POLLS) / 2));
-      long limitNs = wanted && query.isTaken() ? GIVE_UP_ON_BUSY_NODE_NS : GIVE_UP_NS;
-      if (spent || nowNs - query.askedNs > limitNs) {
+      long limitNs = isEager && query.isTaken() ? GIVE_UP_ON_BUSY_NODE_NS : GIVE_UP_NS;
+      if (spent || (!wanted && wasSlow) || nowNs - query.askedNs > limitNs) {
         query.close();
       }
     }
@@ -155,11 +177,11 @@ final class DirectoryWatch {
     if (polls == EAGER_POLLS && directory == null) {
       sender.warn("cannot reach the cluster (" + problem + "); events wait in the spool");
     }
-    if (wanted) {
-      queries.stream()
-          .filter(q -> q.answered)
-          .findFirst()
-          .ifPresentOrElse(Query::ask, this::askNext);
+    Optional<Query> answered = queries.stream().filter(q -> q.answered).findFirst();
+    if (wanted && answered.isPresent()) {
+      answered.get().ask();
+    } else if (wanted && (isEager || queries.isEmpty())) {
+      askNext();
     }
   }
 
@@ -173,7 +195,7 @@ final class DirectoryWatch {
     for (int tried = 0; tried < addresses.size(); tried++) {
       nextAddress = (nextAddress + 1) % addresses.size();
       String address = addresses.get(nextAddress);
-      boolean avoided = address.equals(suspect) && addresses.size() > 1;
+      boolean avoided = suspects.contains(address) && addresses.size() > suspects.size();
       if (!avoided && startQuery(address)) {
         return;
       }

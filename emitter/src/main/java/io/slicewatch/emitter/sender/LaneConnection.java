@@ -78,6 +78,7 @@ final class LaneConnection implements Platform.Listener {
   private final QueuedReadings queue = new QueuedReadings();
   private boolean isSlow;
   private boolean awaitsTime;
+  private long questionNs;
   private boolean hasSentSinceQuestion;
   private boolean awaitsReply;
   private long awaitingSinceNs;
@@ -179,7 +180,8 @@ final class LaneConnection implements Platform.Listener {
     }
     awaitsTime = true;
     hasSentSinceQuestion = false;
-    socket.send(new Request.AskTime(platform.monotonicNs()).encode());
+    questionNs = platform.monotonicNs();
+    socket.send(new Request.AskTime(questionNs).encode());
     return true;
   }
 
@@ -308,6 +310,14 @@ final class LaneConnection implements Platform.Listener {
 
   private void doubtPrimary() {
     if (quietSinceNs(acknowledgedNs) > STANDBY_IS_TRUSTED_NS || !standby.awaitTakeOver()) {
+      askDirectory();
+    }
+  }
+
+  private void askDirectory() {
+    if (hasAnswered && standby.isSilentSince(heardNs)) {
+      sender.directory().refreshSlowly(address, standby.address());
+    } else {
       sender.directory().refresh(address);
     }
   }
@@ -409,7 +419,7 @@ final class LaneConnection implements Platform.Listener {
    */
   private boolean isServedElsewhere() {
     if (!sender.hasHeardDirectoryWithin(TRIAL_NS)) {
-      sender.directory().refresh(address);
+      askDirectory();
       return false;
     }
     return sender.directory().isServed(lane);
@@ -479,7 +489,10 @@ final class LaneConnection implements Platform.Listener {
       long wayNs = reading.receivedNs() - sender.clusterTime().fromMonotonic(reading.stampNs());
       isSlow = wayNs - ClockHistory.SHORTEST_STOP_NS > sender.clusterTime().errorNs();
     }
-    if (queue.spoils(reading, sender.clusterTime().errorNs(), platform.monotonicNs())) {
+    // A slow reading must not use up the retry of another, with a better one just behind it.
+    boolean isOvertaken = isSlow && awaitsTime && reading.stampNs() < questionNs;
+    if (queue.spoils(reading, sender.clusterTime().errorNs(), platform.monotonicNs())
+        || isOvertaken) {
       sender.readings().heard();
     } else {
       sender.observe(reading);
@@ -507,7 +520,7 @@ final class LaneConnection implements Platform.Listener {
     } else if (reply instanceof Reply.StandByAt backup) {
       standby.follow(backup);
     } else if (reply instanceof Reply.Time time) {
-      awaitsTime = false;
+      awaitsTime &= time.clock().stampNs() < questionNs;
       observe(time.clock());
     } else if (reply instanceof Reply.SendAgain again) {
       observe(again.clock());

@@ -37,6 +37,7 @@ final class Standby {
   private String address = "";
   private boolean isInvited;
   private boolean awaitsAnswer;
+  private long answeredNs;
   private long dialledNs;
   private long retryNs;
   private long dueNs;
@@ -51,6 +52,22 @@ final class Standby {
   /** Returns the address of the backup that holds the connection, or an empty string. */
   String parkedAt() {
     return state == State.PARKED ? address : "";
+  }
+
+  String address() {
+    return address;
+  }
+
+  /** Returns whether the backup has not answered since a moment either, and if so asks it. */
+  boolean isSilentSince(long momentNs) {
+    if (socket == null || (state != State.DIALLING && answeredNs - momentNs > 0)) {
+      return false;
+    }
+    if (!awaitsAnswer) {
+      socket.askTime();
+      expectAnswer();
+    }
+    return true;
   }
 
   /** Returns whether a connection to this node is open or on its way. */
@@ -132,6 +149,7 @@ final class Standby {
   private void heard(SideConnection from, Reply reply) {
     if (reply instanceof Reply.Time) {
       awaitsAnswer = false;
+      answeredNs = sender.nowNs();
       if (state == State.DIALLING) {
         state = State.PARKED;
         owner.reportStandby();

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.Epoll;
@@ -41,6 +42,12 @@ public final class IoLoop extends SingleThreadIoEventLoop {
   private static final long MAX_TASKS_BETWEEN_READS_MS = 10;
   private static final int READ_BYTES = 128 << 10;
 
+  /**
+   * Tasks get their turn after this many sockets. Thousands of sources with a backlog would keep a
+   * lane from its commits for a second, which it would take for an outage and a slow log.
+   */
+  private static final int MOST_SOCKETS_A_ROUND = 256;
+
   private final List<Channel> unflushed = new ArrayList<>();
   private byte @Nullable [] scratch;
   private @Nullable ByteBuf readBuffer;
@@ -53,6 +60,7 @@ public final class IoLoop extends SingleThreadIoEventLoop {
   private long lastVisitNs;
   private int framesInWindow;
   private boolean busy;
+  private boolean hasSocketsLeft;
 
   /** The loop's thread, while it may be waiting for its next visit. */
   private volatile @Nullable Thread pausing;
@@ -65,7 +73,7 @@ public final class IoLoop extends SingleThreadIoEventLoop {
     super(
         null,
         thread,
-        EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
+        EPOLL ? EpollIoHandler.newFactory(MOST_SOCKETS_A_ROUND, DefaultSelectStrategyFactory.INSTANCE) : NioIoHandler.newFactory(),
         Integer.MAX_VALUE,
         RejectedExecutionHandlers.reject(),
         MAX_TASKS_BETWEEN_READS_MS);
@@ -199,13 +207,14 @@ public final class IoLoop extends SingleThreadIoEventLoop {
       windowStartNs = nowNs;
     }
     pausing = busy ? Thread.currentThread() : null;
-    if (busy && !hasTasks() && !hasScheduledTasks()) {
+    if (busy && !hasSocketsLeft && !hasTasks() && !hasScheduledTasks()) {
       LockSupport.parkNanos(
           Math.min(lastVisitNs + PACE_NS - nowNs, delayNanos(ticker().nanoTime())));
       lastVisitNs = System.nanoTime();
     }
     pausing = null;
     int handled = super.runIo();
+    hasSocketsLeft = EPOLL && handled >= MOST_SOCKETS_A_ROUND / 2;
     flushAll();
     return handled;
   }
