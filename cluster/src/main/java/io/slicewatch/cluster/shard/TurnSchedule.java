@@ -21,6 +21,10 @@ final class TurnSchedule {
   private static final long LOOK_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private static final long LATE_NS = TimeUnit.SECONDS.toNanos(5);
+
+  /** A copy that is late for longer is in an overload, and no longer just catching up. */
+  private static final long OVERLOAD_NS = TimeUnit.SECONDS.toNanos(30);
+
   private static final int RESTS_FOR_PIECES = 8;
   private static final long LONGEST_REST_FOR_PIECES_NS = TimeUnit.SECONDS.toNanos(10);
 
@@ -33,6 +37,7 @@ final class TurnSchedule {
   private @Nullable ShardCopy liveTwin;
   private boolean live;
   private boolean isGivingPiece;
+  private boolean isBeingCopied;
 
   // What the last turn came to.
   private long reachedNs = Long.MIN_VALUE / 2;
@@ -44,10 +49,14 @@ final class TurnSchedule {
   private long backloggedNs;
   private long toldNs;
 
+  /** When it was last on time, or else began. */
+  private long promptNs;
+
   TurnSchedule(ShardSite site) {
     this.site = site;
     this.cpuPriority = site.services.cpuPriority();
     this.endedNs = site.context.monotonicNs();
+    this.promptNs = endedNs;
     this.toldNs = endedNs - TELL_NS;
     this.alternateTicks = new AlternateTicks(endedNs);
     mapChanged();
@@ -66,6 +75,8 @@ final class TurnSchedule {
             .filter(twin -> live && twin.live() && site.map().isUp(twin.node()))
             .findFirst()
             .orElse(null);
+    isBeingCopied =
+        live && others.stream().anyMatch(other -> !other.live() && site.map().isUp(other.node()));
   }
 
   void heard(long copy, Standing standing) {
@@ -91,13 +102,26 @@ final class TurnSchedule {
     return Math.clamp(leftNs, 0, LOOK_NS);
   }
 
-  /** A late copy leaves its thread to pieces that fetch from it: only they can end its overload. */
+  /**
+   * New copies are the exceptions to leaders going first. A late copy leaves its thread to pieces
+   * that fetch from it, since only they can end its overload. And in a long overload nothing is
+   * spare, so a lost twin would never come back: then the new copy does not rest, and the old one
+   * leaves it a third of the time to gain.
+   */
   private long restNs(long nowNs) {
-    if (isGivingPiece && site.services.clock().nowNs() - reachedNs > LATE_NS) {
+    if (isGivingPiece && isLate()) {
       return Math.min(LONGEST_REST_FOR_PIECES_NS, RESTS_FOR_PIECES * turnNs);
     }
-    long restNs = cpuPriority.restNs(turnNs, nowNs);
-    return restNs > 0 && isSpare(nowNs) ? restNs : 0;
+    boolean isOverloaded = nowNs - promptNs > OVERLOAD_NS && isLate();
+    long restNs = isOverloaded && !live ? 0 : cpuPriority.restNs(turnNs, nowNs);
+    if (restNs > 0 && isSpare(nowNs)) {
+      return restNs;
+    }
+    return isOverloaded && isBeingCopied ? turnNs / 2 : 0;
+  }
+
+  private boolean isLate() {
+    return site.services.clock().nowNs() - reachedNs > LATE_NS;
   }
 
   /** The lanes keep their logs for a trailing copy, so it is not spare while disks are low. */
@@ -115,6 +139,7 @@ final class TurnSchedule {
   void turned(long startNs, long backlogNs, long newReachedNs, long boundsNs) {
     long nowNs = site.context.monotonicNs();
     reachedNs = newReachedNs;
+    promptNs = isLate() ? promptNs : nowNs;
     backloggedNs += nowNs - (backlogged ? endedNs : startNs);
     if (backlogNs > 0) {
       long cpuNs = site.context.cpuNs();

@@ -222,6 +222,34 @@ class BalancerTest {
   }
 
   @Test
+  void aRangeThatWouldLimitACatchUpIsCutThoughItKeepsUp() {
+    Model model = new Model(1, 4, 4, 3);
+    model.spread(ALL, 0.9, 1e6);
+    model.addHotAccount(0.3, 1e5);
+
+    model.run(40);
+
+    assertThat(Range.of(model.map)).allMatch(range -> model.cores(range.positions()) < 0.33);
+  }
+
+  @Test
+  void nothingIsCutOrMovedUntilACatchUpIsOver() {
+    Model model = new Model(1, 4, 4, 3);
+    model.spread(ALL, 0.6, 1e6);
+    model.run(30);
+    model.addHotAccount(0.7, 1e5);
+    model.join("new", 3);
+
+    for (int lag = 30; lag > 1; lag--) {
+      model.sharedLagSeconds = lag;
+      assertThat(model.decisionsIn(1)).isEmpty();
+    }
+    model.sharedLagSeconds = 0;
+
+    assertThat(model.decisionsIn(20)).anyMatch(note -> note.startsWith("split"));
+  }
+
+  @Test
   void aSurgeOnOneSliceIsNotCutAgainAndAgain() {
     Model model = new Model(1, 16, 16, 1);
     model.lanesSample = true;
