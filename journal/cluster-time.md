@@ -123,7 +123,7 @@ A timer that spans an outage is wrong by the election's true error, which no eve
 | **State the error until a prompt vote has checked it** | Chosen too. With 26 ms of delay one way, and a leader that had no time of its own, time came back 13 ms ahead. Nodes now keep their own estimate for a minute, and the leader moves to the first that reaches it promptly |
 | **Give a wall clock no allowance for drift** | Chosen later. The allowance had let a wall clock that was set by 20 ms pass after an outage of 20 s, and a capture with 8 ms to spare was then late. Running nodes follow monotonic clocks with all their drift, so following one through an outage adds no error |
 | **Log a gap if the wall clocks are wrong and every witness is rough** | Chosen too. It takes a restart of every machine, wrong wall clocks and a slow network at once, which is too rare to earn the finding of races a second input. Rough first meant 2 ms, and one simulator seed in 50 then had that gap. In 14 of 16 that we looked at, the witness was good to between 2 and 15 ms, as loaded real machines are. So it meant 20 ms, and an error below that was not carried. Since [N490](bugs/N490-time-comes-back-10-ms-behind.md), any error over 2 ms was that gap |
-| **Widen all bounds, but for a limited time** | Chosen last, for errors of 2 to 50 ms: see [N1323](bugs/N1323-guess-without-a-loss-of-power.md) |
+| **Widen all bounds, but for a limited time** | Chosen last, for errors of 2 to 100 ms: see [N1323](bugs/N1323-guess-without-a-loss-of-power.md) |
 
 Two more seeds showed elections that were wrong by seconds. In one, an emitter that had been suspended for 5 s bore out a wall clock that
 had been set back by 5 s, and outvoted four right nodes. A later witness now wins over that. In the other, every clock had gone back and
@@ -144,14 +144,14 @@ Every node follows the leader's monotonic clock, steered to the median of the no
 |---|---|
 | At the founding | The median of three wall clocks or more, or two that agree ([N4184](bugs/N4184-one-wrong-clock-founds-the-time.md)) |
 | The leader changes | The new leader's clock, which was following already |
-| Every node was down | The wall clocks, and how far each was from cluster time. They are overruled by the machines' uptime if those did not restart, and by emitters that ran on, which get 1.5 s to be heard. A time that may be 2 to 50 ms off widens every bound, and beyond that it is a [gap](../docs/faults.md). The leader logs each node's vote |
+| Every node was down | The wall clocks, and how far each was from cluster time. They are overruled by the machines' uptime if those did not restart, and by emitters that ran on, which get 1.5 s to be heard. A time that may be 2 to 100 ms off widens every bound, and beyond that it is a [gap](../docs/faults.md). The leader logs each node's vote |
 
 If the median wall clock stays from 100 ms to a minute away, cluster time leans towards it. Every bound is 6 ms wider meanwhile, and the lean moves by no more than that
 in the longest duration that any rule measures, counting timers that follow each other as one:
 
 | Fault | What happens |
 |---|---|
-| Wall clocks jump while every node is down | The machines' uptime, or emitters that ran on, give the time back. If the leader cannot read them to 50 ms, counting the network's delay, or nothing ran on, the outage is a `clock` gap of the event types of rules with timers or `time`. A container with an uptime of its own counts as a machine that has restarted. A source whose first contact brings events from before the nodes were back is then such a gap too, for all its types, and those events may be late. Dismiss these gaps if the wall clocks were right |
+| Wall clocks jump while every node is down | The machines' uptime, or emitters that ran on, give the time back. If the leader cannot read them to 100 ms, counting the network's delay, or nothing ran on, the outage is a `clock` gap of the event types of rules with timers or `time`. A container with an uptime of its own counts as a machine that has restarted. A source whose first contact brings events from before the nodes were back is then such a gap too, for all its types, and those events may be late. Dismiss these gaps if the wall clocks were right |
 | A node is elected leader as it restarts, and no running node answers it within 4 ms | Bounds are wider by half the round trip until one does. If that takes a minute, or another node restarts first, they stay wider until the timers that span it have ended |
 | A node's monotonic clock stops | Nothing, if its machine was suspended: the uptime shows by how much. Otherwise it catches up with the others within about 0.4 s, even if it leads, and emitters do not believe it meanwhile |
 | One machine runs on while all others restart with wall clocks over 2 s ahead of it | It may have been paused, so they wait 2 s for an emitter to tell them the time. Without one, it is such a gap |

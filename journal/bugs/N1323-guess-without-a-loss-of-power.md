@@ -16,13 +16,15 @@ Each is a `clock` gap, and no verdict is false. Any change gives a seed another 
 
 No better choice among the votes can help there: the knowledge does not exist. Two earlier fixes each spared one more arrangement of votes, and so moved the symptom to other seeds.
 
-**Fix.** An election's error of up to 50 ms is added to every bound (`TimerError`), by the field that a lean of the clock already used. An event that close to a deadline then races with it, which is all that the error can change.
-Nodes save it with the time, and tell it to a new leader, so it outlasts failovers and further outages. Errors add up, and beyond 50 ms the time is a guess as before.
+**Fix.** An election's error of up to 100 ms is added to every bound (`TimerError`), by the field that a lean of the clock already used. An event that close to a deadline then races with it, which is all that the error can change.
+Nodes save it with the time, and tell it to a new leader, so it outlasts failovers and further outages. Errors add up, and beyond 100 ms the time is a guess as before.
 
 It ends with the longest duration that any rule measures, or after 100 s for each millisecond, whichever is sooner. By then it is 10 parts in a million of any timer that spans the outage, which is less than clocks drift, and drift that all clocks share is [not covered](../../docs/limits.md) anyway.
 
 **Weighed.** N490 had turned this down, because bounds would be wide for days and each leader would have to inherit them. The second limit answers the first objection: 10 ms last for 17 minutes at most.
 Adding the error only to the timers that span the outage is more exact, but needs a second kind of input in the engine.
+
+The limit was 50 ms at first, and seed 8300500008 then guessed behind a delay of 123 ms one way. Any limit leaves a guess on a network that is slow enough. This one is set by cost: bounds of 170 ms make a match 1.7 times as dear.
 
 **Tried, and taken back.** In commit `f693bc0d` the leader passed its unchecked time on to restarted nodes, and only a later leader that had nothing better guessed. The guess then only came later.
 

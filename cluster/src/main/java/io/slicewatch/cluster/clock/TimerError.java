@@ -14,7 +14,7 @@ public record TimerError(long errorNs, long sinceNs) {
   static final TimerError NONE = new TimerError(0, 0);
 
   /** Wider bounds would make more suspects than a gap does. */
-  static final long MOST_NS = Duration.ofMillis(50).toNanos();
+  static final long MOST_NS = Duration.ofMillis(100).toNanos();
 
   /** A duration this many times as long as the error has lost more to any clock's drift. */
   private static final long OUTGROWN_BY = 100_000;

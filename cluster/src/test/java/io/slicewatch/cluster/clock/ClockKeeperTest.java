@@ -105,7 +105,7 @@ class ClockKeeperTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"30, 43, false", "40, 40, true"})
+  @CsvSource({"80, 93, false", "90, 90, true"})
   void errorsAddUpUntilAGapIsBetter(long votersMs, long errorMs, boolean isGuess) {
     ClockKeeper keeper = new ClockKeeper(clock, 0, monotonicNs);
     keeper.inherit(new TimerError(votersMs * MS, START_NS), byWall());

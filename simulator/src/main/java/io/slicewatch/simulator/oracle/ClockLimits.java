@@ -34,7 +34,7 @@ public final class ClockLimits {
   private static final int DRIFT_DIVISOR = 400;
 
   /** The most that a leader may add to all bounds, in place of a gap. */
-  private static final long MOST_CARRIED_NS = MILLISECONDS.toNanos(50);
+  private static final long MOST_CARRIED_NS = MILLISECONDS.toNanos(100);
 
   private static final class Trouble {
     final long fromNs;
