@@ -84,7 +84,7 @@ The controller's leader decides once a second, and at once when the lanes' sampl
 
 | Step | When |
 |---|---|
-| Cut a range, inside a key if need be | Its demand is over 0.55 of a core, or 0.45 on one-core nodes, and its thread is fuller than the cluster's cores are, of which 75% count. At 1.8 times the first limit, the cut waits for no other step, and needs only some idle CPU and the memory. A slice with half of the work gets a range to itself |
+| Cut a range, inside a key if need be | Its demand is over three times the leading copies' demand for each of the cluster's cores, within 0.25 to 0.55 of a core ([why](catching-up.md)), or over 0.45 on one-core nodes, and its thread would be full in a catch-up before the cluster's cores are. At 1.8 times the highest limit, the cut waits for no other step, and needs only some idle CPU and the memory. A slice with half of the work gets a range to itself |
 | | It has more rows than a 512th of the smallest node's bytes, with those past 8 GiB counted three times (2 to 64 million), or will gain that many in 70 s |
 | | The cluster has grown, and has too few ranges for its nodes |
 | Move a copy, or else halve one, or else move a log | That lowers the cost by more than noise could: in effect, two nodes differ by a quarter of the mean load. A log must gain twice as much, after a calm minute |

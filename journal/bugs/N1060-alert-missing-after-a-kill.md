@@ -41,3 +41,19 @@ The three runs with a p99 over 20 s, and the two at 14 and 16 s, were those in w
 So this may be the first sighting's cause, and then no alert was lost. The wait was not found. By reading it is not in `bench` or in an emitter's close, and no 60 s constant of the cluster holds a frontier.
 One guess is TCP's `TIME_WAIT`, since 80,000 sockets enter it as the sources close. A run with the port range cut to 2,100 did not show it, and nor did six small runs with a late kill.
 `bench/summary` now prints what the cluster waits for once an alert is 30 s late.
+
+## A search for the 60 s wait
+
+It was not found. This is what was ruled out.
+
+| Suspect | Why not |
+|---|---|
+| The publisher, the relay and the verdict log's readers | The relay asks again within 4 s, and at once after a failover. None of them shows as lag in `status`, which passed 60 s too |
+| A twin that rests, the scout, `LossWaits`, a copy that mends itself | Each ends within 10 s, or needs a twin that is getting on |
+| The clock's constants of a minute | They review an election or a wall clock. Only an unconfirmed leap holds a frontier, and any other node's reading ends that |
+| A source that never closes | It holds its types for 30 s, once. To make that twice it must be heard in between, and then its close is taken |
+| `TIME_WAIT` | Emitters with many sockets bind odd ports on 250 loopback addresses, so nodes keep the even ones for `connect` |
+| The protocols, as the simulator runs them | 13,300 runs of four nodes and 24 sources with a kill. All sources closed 0 to 14 s later, amid moves between lanes, resets, stalled connections, full nodes, slow links and pauses. Every alert came, the latest within 21 s, and all that were looked at of those over 14 s had a second node paused |
+
+**What the simulator lacks** is the kernel. After a kill at this load each node is at its 20,000 open files, and its queue of new connections may overflow. A client then takes a connection for established that the node has dropped, and resends ever more rarely.
+An emitter waits 12 to 24 s on such a connection, and 24 to 48 s on the next. While a node turns sources away, their silence is not counted, so the 30 s would not end that wait. This fits the length, but is a guess.
