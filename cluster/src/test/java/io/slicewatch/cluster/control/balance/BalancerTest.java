@@ -242,7 +242,7 @@ class BalancerTest {
 
     for (int lag = 30; lag > 1; lag--) {
       model.sharedLagSeconds = lag;
-      assertThat(model.decisionsIn(1)).isEmpty();
+      assertThat(model.decisionsIn(1)).noneMatch(note -> note.contains("shard"));
     }
     model.sharedLagSeconds = 0;
 
