@@ -50,6 +50,14 @@ final class ClockHistory {
    */
   private static final int RETRIES_OF_A_WIDE_READING = 8;
 
+  /**
+   * One bound this wide makes a shard read every event around it twice or more. Among tens of
+   * thousands of sources, some always meet a second slow answer.
+   */
+  private static final long DEAR_NS = 100_000_000;
+
+  private static final int RETRIES_OF_A_DEAR_READING = 4;
+
   /** A stretch of cluster time, which callers reuse. */
   static final class Interval {
     long earliestNs;
@@ -270,7 +278,8 @@ final class ClockHistory {
       long retryNs = readings.get(i).retryNs();
       // A loose reading whose answer was slow too has used up that time before any retry was sent.
       // What was asked before that answer came may have waited in the same stall.
-      int leastRetries = retryNs < 2 * WIDE_NS ? 1 : RETRIES_OF_A_WIDE_READING;
+      int leastRetries = 
+          retryNs < 2 * DEAR_NS ? 1 : retryNs < 2 * WIDE_NS ? RETRIES_OF_A_DEAR_READING : RETRIES_OF_A_WIDE_READING;
       boolean wasRetried =
           i + leastRetries < readings.size()
               && lastAskedNs() >= readings.get(i).answeredNs

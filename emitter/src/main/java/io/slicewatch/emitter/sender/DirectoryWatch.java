@@ -49,10 +49,13 @@ final class DirectoryWatch {
   private int nextAddress;
   private Reply.@Nullable Directory directory;
   private @Nullable Long olderSinceNs;
-  private List<String> suspects = List.of();
+  private String suspect = "";
 
   /** Until then, nodes are asked one after another without waiting for those that are silent. */
   private long eagerUntilNs;
+
+  /** Whether a host has taken a connection since the last answer, so that its process is stalled. */
+  private boolean hasMetStall;
 
   private long doubtedNs;
   private int polls;
@@ -117,23 +120,20 @@ final class DirectoryWatch {
   /** Polls for a short while, avoiding a node that seems to have failed. */
   void refresh(String failedAddress) {
     eagerUntilNs = platform.monotonicNs() + DOUBT_LASTS_NS;
-    suspects = List.of(failedAddress);
-    keepPolling();
+    refreshSlowly(failedAddress);
   }
 
   /**
-   * The same, one node at a time, for a lane whose two nodes are both silent. The whole cluster may
-   * be, and would come back to several new connections from every source.
+   * The same, for a lane whose two nodes are both silent. Once a node is found stalled, it asks one
+   * at a time: the whole cluster may be, and would come back to several connections from every
+   * source. Hosts that are down are still sought eagerly, since they need emitters for the time.
    */
-  void refreshSlowly(String primary, String backup) {
-    suspects = List.of(primary, backup);
-    keepPolling();
-  }
-
-  private void keepPolling() {
+  void refreshSlowly(String failedAddress) {
+    suspect = failedAddress;
     doubtedNs = platform.monotonicNs();
     if (polls == 0) {
       quietSinceNs = doubtedNs;
+      hasMetStall = false;
       poll();
     }
   }
@@ -152,8 +152,8 @@ final class DirectoryWatch {
   private void poll() {
     long nowNs = platform.monotonicNs();
     boolean wanted = nowNs - doubtedNs < DOUBT_LASTS_NS;
-    boolean isEager = nowNs - eagerUntilNs < 0;
-    boolean wasSlow = doubtedNs - eagerUntilNs >= 0;
+    hasMetStall |= queries.stream().anyMatch(query -> query.isTaken() && !query.answered);
+    boolean isSlow = hasMetStall && doubtedNs - eagerUntilNs >= 0;
     if (queries.stream().anyMatch(query -> query.socket.isComputing())) {
       sender.progressed();
     }
@@ -163,8 +163,8 @@ final class DirectoryWatch {
               && (!wanted
                   || !missedLanes.isEmpty()
                   || query.asks >= Math.max(ASKS_OF_ONE_NODE, Math.min(polls, EAGER_POLLS) / 2));
-      long limitNs = isEager && query.isTaken() ? GIVE_UP_ON_BUSY_NODE_NS : GIVE_UP_NS;
-      if (spent || (!wanted && wasSlow) || nowNs - query.askedNs > limitNs) {
+      long limitNs = wanted && !isSlow && query.isTaken() ? GIVE_UP_ON_BUSY_NODE_NS : GIVE_UP_NS;
+      if (spent || (!wanted && isSlow) || nowNs - query.askedNs > limitNs) {
         query.close();
       }
     }
@@ -180,7 +180,7 @@ final class DirectoryWatch {
     Optional<Query> answered = queries.stream().filter(q -> q.answered).findFirst();
     if (wanted && answered.isPresent()) {
       answered.get().ask();
-    } else if (wanted && (isEager || queries.isEmpty())) {
+    } else if (wanted && (!isSlow || queries.isEmpty())) {
       askNext();
     }
   }
@@ -195,7 +195,7 @@ final class DirectoryWatch {
     for (int tried = 0; tried < addresses.size(); tried++) {
       nextAddress = (nextAddress + 1) % addresses.size();
       String address = addresses.get(nextAddress);
-      boolean avoided = suspects.contains(address) && addresses.size() > suspects.size();
+      boolean avoided = address.equals(suspect) && addresses.size() > 1;
       if (!avoided && startQuery(address)) {
         return;
       }
@@ -318,6 +318,7 @@ final class DirectoryWatch {
           socket.send(sender.tellTime(ask).encode());
         } else if (reply instanceof Reply.Directory heard) {
           answered = true;
+          hasMetStall = false;
           quietSinceNs = platform.monotonicNs();
           learn(address, heard);
           if (!sender.clusterTime().isMeasured()
@@ -334,6 +335,7 @@ final class DirectoryWatch {
     @Override
     public void closed(String reason) {
       problem = address + ": " + reason;
+      hasMetStall = false;
       close();
     }
   }

@@ -316,7 +316,7 @@ final class LaneConnection implements Platform.Listener {
 
   private void askDirectory() {
     if (hasAnswered && standby.isSilentSince(heardNs)) {
-      sender.directory().refreshSlowly(address, standby.address());
+      sender.directory().refreshSlowly(address);
     } else {
       sender.directory().refresh(address);
     }

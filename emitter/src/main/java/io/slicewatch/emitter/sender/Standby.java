@@ -54,10 +54,6 @@ final class Standby {
     return state == State.PARKED ? address : "";
   }
 
-  String address() {
-    return address;
-  }
-
   /** Returns whether the backup has not answered since a moment either, and if so asks it. */
   boolean isSilentSince(long momentNs) {
     if (socket == null || (state != State.DIALLING && answeredNs - momentNs > 0)) {
