@@ -44,11 +44,12 @@ class StalledClusterTest extends ClusterScenario {
     cluster.hosts().forEach(Host::pause);
   }
 
+  /** It only asks each of the other three nodes for the directory, every 5 s. */
   @Test
-  void theSourceKeepsItsConnectionAndOpensFewOthers() {
+  void theSourceKeepsItsConnectionAndTriesNoDetour() {
     long before = world.network().connectionsOpened();
     play(60);
-    assertThat(world.network().connectionsOpened() - before).isLessThan(14);
+    assertThat(world.network().connectionsOpened() - before).isLessThanOrEqualTo(3 * 60 / 5);
 
     resumeAndCatchUp();
     assertThat(sent).doesNotContain(Request.Hello.class);

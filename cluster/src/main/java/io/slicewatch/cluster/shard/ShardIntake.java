@@ -18,10 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A copy's input: its subscriptions to all the lanes, and the inbox that they fill. */
 final class ShardIntake {
-  /**
-   * A busy copy's inbox and its lanes' windows take up to 3 shares each, and its spills 1. While it
-   * is late, the inbox has one of the windows' shares.
-   */
+  /** A busy copy's inbox and its lanes' windows take up to 3 shares each, and its spills 1. */
   private static final int SHARES = 7;
 
   /** A crowd may give a gap, so its limit is a last resort, which borrows other shares' room. */
@@ -165,15 +162,14 @@ final class ShardIntake {
     }
     // A backlog comes in blocks of some seconds, each of which must be here whole to be sorted.
     boolean isLate = commonNs < site.services.clock().nowNs() - LATE_NS;
-    long maxBytes = shareBytes + (isLate ? mostBusyBytes() + shareBytes : busyBytes());
+    long maxBytes = shareBytes + (isLate ? mostBusyBytes() : busyBytes());
     // A copy that is behind has its lanes' whole windows here, and then none of them is on its way.
     long arrivedBytes = lanes.values().stream().mapToLong(LaneInput::unackedBytes).sum();
     inbox.release(cutNs, maxBytes, arrivedBytes);
     boolean crowded = inbox.memoryBytes() + inbox.spilledBytes() > maxBytes / 2;
     long waitNs = crowded ? commonNs + SECOND_NS : Long.MAX_VALUE;
     // A larger window brings more recent bytes, so all the lanes' windows need one bound.
-    long forWindowsBytes = mostBusyBytes() - (isLate ? shareBytes : 0);
-    windowSeconds = Math.min(2, (double) forWindowsBytes / (double) Math.max(1, recentBytes()));
+    windowSeconds = Math.min(2, (double) mostBusyBytes() / (double) Math.max(1, recentBytes()));
     // Input that would have to be spilled stays in the log, unless the copy cannot go on without
     // it.
     boolean hasRoom = inbox.memoryBytes() <= maxBytes || progressNs == Long.MAX_VALUE;
