@@ -162,16 +162,16 @@ final class Checker {
     long untilNs = loss.atNs() + Protocol.MAX_AHEAD_NS;
     List<String> types = site.typeNames();
     long wholeNs = Objects.requireNonNull(intake.lane(lane)).leastNs();
-    boolean isAhead = parts.isWhole() && leastCutNs() < wholeNs && 0 <= wholeNs && wholeNs < untilNs;
+    boolean isAhead = parts.isWhole() && leastCutNs() <= wholeNs && wholeNs < untilNs;
     if (isAhead) {
       scouting.close();
       Gap gap = new Gap(id, Gap.SEVERAL_SOURCES, types, wholeNs + 1, Gap.Reason.VANISHED);
       intake
           .inbox()
-          .add(lane, delivery.fromOffset(), new GapNotice.Stretch(wholeNs, gap, untilNs));
+          .add(lane, delivery.fromOffset(), new GapNotice.Stretch(wholeNs + 1, gap, untilNs));
     }
     for (int rule = 0; rule < site.program().rules().size(); rule++) {
-      if (parts.cutNs(rule) < untilNs && !(isAhead && parts.cutNs(rule) < wholeNs)) {
+      if (parts.cutNs(rule) < untilNs && !(isAhead && parts.cutNs(rule) <= wholeNs)) {
         scouting.close();
         long fromNs = Math.max(0, parts.cutNs(rule) + 1);
         parts.doubt(
