@@ -21,7 +21,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -141,7 +140,7 @@ final class Checker {
     Delivery delivery = piece.delivery();
     Loss loss = delivery.loss();
     if (!lossWaits.passesOver(delivery) && intake.take(piece) && loss != null) {
-      allowFor(delivery, loss);
+      allowFor(delivery.lane(), loss);
       if (intake.holdsLost(piece, loss)) {
         // Their sources may send them again, and the lane cannot tell.
         scouting.close();
@@ -152,26 +151,15 @@ final class Checker {
 
   /**
    * Copies had read different parts of what a lane lost, so each makes its own gap. What it has
-   * judged already, it judged with every event, and that stands. Nor does it lack any before the
-   * lane's frontier, so a rule that is short of that meets the gap there, as it does in the twin.
+   * judged already, it judged with every event, and that stands.
    */
-  private void allowFor(Delivery delivery, Loss loss) {
-    int lane = delivery.lane();
+  private void allowFor(int lane, Loss loss) {
     // Every copy gives it the same ID, so that one dismissal ends it everywhere.
     long id = Hashing.komihash5_0().hashLongLongToLong(lane, loss.endOffset()) | 1;
     long untilNs = loss.atNs() + Protocol.MAX_AHEAD_NS;
     List<String> types = site.typeNames();
-    long wholeNs = Objects.requireNonNull(intake.lane(lane)).leastNs();
-    boolean isAhead = parts.isWhole() && leastCutNs() <= wholeNs && wholeNs < untilNs;
-    if (isAhead) {
-      scouting.close();
-      Gap gap = new Gap(id, Gap.SEVERAL_SOURCES, types, wholeNs + 1, Gap.Reason.VANISHED);
-      intake
-          .inbox()
-          .add(lane, delivery.fromOffset(), new GapNotice.Stretch(wholeNs + 1, gap, untilNs));
-    }
     for (int rule = 0; rule < site.program().rules().size(); rule++) {
-      if (parts.cutNs(rule) < untilNs && !(isAhead && parts.cutNs(rule) <= wholeNs)) {
+      if (parts.cutNs(rule) < untilNs) {
         scouting.close();
         long fromNs = Math.max(0, parts.cutNs(rule) + 1);
         parts.doubt(

@@ -116,7 +116,11 @@ final class LaneInput {
    */
   void worked(long progressNs, long waitNs, boolean canStore, long windowBytes) {
     takenNs = progressNs >= commonNs - takenNs ? commonNs : takenNs + progressNs;
-    if (canStore && leastNs() <= waitNs && commonNs - takenNs <= AHEAD_NS) {
+    long leastNs = commonNs;
+    for (long frontierNs : lagging.values()) {
+      leastNs = Math.min(leastNs, frontierNs);
+    }
+    if (canStore && leastNs <= waitNs && commonNs - takenNs <= AHEAD_NS) {
       urgent |= !acked.equals(next) && (!atEnd || unackedBytes > windowBytes / 3);
       acked = next;
     }
@@ -164,11 +168,6 @@ final class LaneInput {
 
   long commonNs() {
     return commonNs;
-  }
-
-  /** The earliest frontier of any type. */
-  long leastNs() {
-    return lagging.values().stream().reduce(commonNs, Math::min);
   }
 
   /** The types that an overdue source holds back, with their frontiers. */

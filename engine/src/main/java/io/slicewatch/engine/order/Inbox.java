@@ -51,13 +51,7 @@ public final class Inbox {
   /** The batch at an offset has something at this time, and no earlier batch has anything later. */
   private record Mark(long offset, long maxNs) {}
 
-  private record Input(SourceRefs refs, ArrayDeque<Mark> marks) {
-    void mark(long offset, long maxNs) {
-      if (marks.isEmpty() || marks.getLast().maxNs < maxNs) {
-        marks.add(new Mark(offset, maxNs));
-      }
-    }
-  }
+  private record Input(SourceRefs refs, ArrayDeque<Mark> marks) {}
 
   private final InputSources inputSources;
   private final Sources sources;
@@ -132,15 +126,22 @@ public final class Inbox {
    * @param offset where in the input the batch starts; never less than the one before
    */
   public int add(int input, long offset, byte[] bytes) {
-    Input from = input(input);
+    Input from =
+        inputs.computeIfAbsent(input, _ -> new Input(inputSources.of(input), new ArrayDeque<>()));
     Batch batch = new Batch(bytes, from.refs);
     batch.learnNames(sources);
     long maxNs = batch.maxNs;
     for (GapNotice notice : batch.notices()) {
-      hold(notice);
+      passes.add(notice);
+      arrivals.accept(notice);
+      if (latecomers != null) {
+        latecomers.take(notice);
+      }
       maxNs = Math.max(maxNs, notice.atNs());
     }
-    from.mark(offset, maxNs);
+    if (from.marks.isEmpty() || from.marks.getLast().maxNs < maxNs) {
+      from.marks.add(new Mark(offset, maxNs));
+    }
     if (batch.count > 0) {
       held.add(batch);
       if (latecomers != null && batch.minNs <= latecomers.passedNs()) {
@@ -148,24 +149,6 @@ public final class Inbox {
       }
     }
     return batch.count;
-  }
-
-  /** Takes a notice that no batch holds, and which an input gives again if read from an offset. */
-  public void add(int input, long offset, GapNotice notice) {
-    hold(notice);
-    input(input).mark(offset, notice.atNs());
-  }
-
-  private Input input(int id) {
-    return inputs.computeIfAbsent(id, _ -> new Input(inputSources.of(id), new ArrayDeque<>()));
-  }
-
-  private void hold(GapNotice notice) {
-    passes.add(notice);
-    arrivals.accept(notice);
-    if (latecomers != null) {
-      latecomers.take(notice);
-    }
   }
 
   /**
