@@ -86,7 +86,7 @@ final class Admission {
     this.log = log;
     this.shardsLimitNs = shardsLimitNs;
     this.termStartNs = termStartNs;
-    this.allowedNs = termStartNs + BLOCK_NS;
+    this.allowedNs = termStartNs + WINDOW_NS;
   }
 
   /**

@@ -3,9 +3,7 @@ package io.slicewatch.cluster.shard;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.cluster.feed.FeedMessage.Piece;
-import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.Loss;
-import io.slicewatch.cluster.map.Segment;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.shard.StateReader.Part;
 import io.slicewatch.engine.EventBlock;
@@ -21,10 +19,8 @@ import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.wire.Protocol;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -69,9 +65,6 @@ final class Checker {
   private final Scouting scouting;
   private final TurnSchedule pace;
   private final RuleTurns ruleTurns;
-
-  /** For the gap of each loss, how many rules there were when it was last given to all. */
-  private final Map<Long, Integer> rulesByLossGap = new HashMap<>();
 
   private final Runnable reload;
   private final Executor guarded;
@@ -147,7 +140,7 @@ final class Checker {
     Delivery delivery = piece.delivery();
     Loss loss = delivery.loss();
     if (!lossWaits.passesOver(delivery) && intake.take(piece) && loss != null) {
-      allowForAllWith(delivery.lane(), loss, piece.from().untouchedOffset());
+      allowFor(delivery.lane(), loss);
       if (intake.holdsLost(piece, loss)) {
         // Their sources may send them again, and the lane cannot tell.
         scouting.close();
@@ -157,49 +150,18 @@ final class Checker {
   }
 
   /**
-   * Lanes that were put back together lost their entries together. A copy allows for all of those
-   * at the first that it meets, since twins may meet the others at different cuts.
-   */
-  private void allowForAllWith(int lane, Loss loss, long fromOffset) {
-    Map<Integer, Loss> losses = new TreeMap<>();
-    boolean hasReadLost = fromOffset > loss.fromOffset();
-    for (LogChain other : site.map().lanes()) {
-      LaneInput input = intake.lane(other.id());
-      if (other.id() != lane && input != null) {
-        other.segments().stream()
-            .map(Segment::loss)
-            .filter(Objects::nonNull)
-            .filter(each -> input.nextOffset() < each.endOffset())
-            .filter(each -> Math.abs(each.atNs() - loss.atNs()) < Protocol.MAX_AHEAD_NS)
-            .forEach(each -> losses.put(other.id(), each));
-        Loss ahead = losses.get(other.id());
-        hasReadLost |= ahead != null && input.nextOffset() > ahead.fromOffset();
-      }
-    }
-    losses.put(lane, loss);
-    for (Map.Entry<Integer, Loss> each : losses.entrySet()) {
-      allowFor(each.getKey(), each.getValue(), hasReadLost);
-    }
-  }
-
-  /**
    * Copies had read different parts of what a lane lost, so each makes its own gap. What it has
    * judged already, it judged with every event, and that stands.
    */
-  private void allowFor(int lane, Loss loss, boolean hasReadLost) {
+  private void allowFor(int lane, Loss loss) {
     // Every copy gives it the same ID, so that one dismissal ends it everywhere.
     long id = Hashing.komihash5_0().hashLongLongToLong(lane, loss.endOffset()) | 1;
     long untilNs = loss.atNs() + Protocol.MAX_AHEAD_NS;
     List<String> types = site.typeNames();
-    int rules = site.program().rules().size();
-    Frontiers frontiers = intake.frontiers();
-    for (int rule = Objects.requireNonNullElse(rulesByLossGap.put(id, rules), 0); rule < rules; rule++) {
+    for (int rule = 0; rule < site.program().rules().size(); rule++) {
       if (parts.cutNs(rule) < untilNs) {
         scouting.close();
-        // Twins may stop at different cuts short of a frontier, for events that could race.
-        boolean lacksNone = !hasReadLost && awaitsRacers(rule, frontiers);
-        long wholeNs = Math.max(parts.cutNs(rule), lacksNone ? frontiers.ofRule(rule) : -1);
-        long fromNs = Math.clamp(wholeNs + 1, 0, untilNs);
+        long fromNs = Math.max(0, parts.cutNs(rule) + 1);
         parts.doubt(
             rule, new Gap(id, Gap.SEVERAL_SOURCES, types, fromNs, Gap.Reason.VANISHED), untilNs);
       }

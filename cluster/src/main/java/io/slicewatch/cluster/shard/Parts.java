@@ -72,7 +72,7 @@ final class Parts {
     only.set(rule);
     for (Engine engine : engines) {
       if (engine.cutNs(rule) != Engine.ABANDONED) {
-        long atNs = Math.max(engine.cutNs(rule) + 1, 0);
+        long atNs = Math.max(engine.cutNs(rule) + 1, gap.fromNs());
         engine.apply(new GapNotice.Stretch(atNs, gap, untilNs), only);
       }
     }

@@ -101,7 +101,7 @@ class AdmissionTest implements Log {
     long frontierNs = nowNs;
     tick(200, false);
 
-    assertThat(admission.creditNs(nowNs)).isEqualTo(frontierNs + 7 * SECOND / 2);
+    assertThat(admission.creditNs(nowNs)).isEqualTo(frontierNs + 5 * SECOND);
   }
 
   private long stopShards() {
