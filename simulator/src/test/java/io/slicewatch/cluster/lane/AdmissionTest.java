@@ -97,11 +97,11 @@ class AdmissionTest implements Log {
 
   @Test
   void noSourceGetsFarAheadOfTheLanesOwnFrontier() {
-    tick(10, true);
+    tick(20, true);
     long frontierNs = nowNs;
     tick(200, false);
 
-    assertThat(admission.creditNs(nowNs)).isEqualTo(frontierNs + 5 * SECOND);
+    assertThat(admission.creditNs(nowNs)).isEqualTo(frontierNs + 7 * SECOND / 2);
   }
 
   private long stopShards() {
