@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A copy's answer to {@link Query}. One copy of each range together give every instance once.
@@ -44,6 +45,7 @@ public record Inspection(
    * @param asOfNs the rule's cut
    * @param deadlineNs {@code Long.MAX_VALUE} if it has none
    * @param gaps some of those that put it in doubt
+   * @param sinceNs when it entered its state. Release 0.3.0 gives null
    */
   public record Found(
       String version,
@@ -56,7 +58,8 @@ public record Inspection(
       boolean overflowed,
       long asOfNs,
       List<Step> evidence,
-      List<Verdict.Gap> gaps) {}
+      List<Verdict.Gap> gaps,
+      @Nullable Long sinceNs) {}
 
   /** One of an instance's last transitions. A deadline has "" for its event and source. */
   public record Step(long timeNs, String event, String source, String from, String to) {}
@@ -146,7 +149,7 @@ public record Inspection(
     }
   }
 
-  private static Found describe(Instance instance, Engine engine) {
+  static Found describe(Instance instance, Engine engine) {
     int rule = instance.rule().index();
     return new Found(
         instance.rule().version(),
@@ -159,7 +162,8 @@ public record Inspection(
         instance.overflowed(),
         engine.cutNs(rule),
         instance.evidence().stream().map(Inspection::describe).toList(),
-        engine.gaps().gapsDoubting(rule, instance.binding()));
+        engine.gaps().gapsDoubting(rule, instance.binding()),
+        instance.sinceNs());
   }
 
   /** An instance keeps its old deadline after an edit, and only then waits for the difference. */

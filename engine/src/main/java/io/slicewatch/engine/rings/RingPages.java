@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.memory.Slabs;
 import io.slicewatch.engine.memory.TableFullException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,9 @@ final class RingPages {
 
   /** The latest cut of any rule that is running. */
   long nowNs;
+
+  /** For each open {@link RingAgeScan}, the pages that it has yet to read. */
+  final List<BitSet> unreadByScan = new ArrayList<>();
 
   private final Slabs slabs;
   private final BitSet used = new BitSet();
@@ -57,6 +62,15 @@ final class RingPages {
     return count == 0 ? null : byId[next >= 0 ? next : used.nextSetBit(0)];
   }
 
+  @Nullable RingPage byId(int id) {
+    return byId[id];
+  }
+
+  /** Returns a copy of the numbers that are in use. */
+  BitSet inUse() {
+    return (BitSet) used.clone();
+  }
+
   int count() {
     return count;
   }
@@ -85,6 +99,15 @@ final class RingPages {
     int block = slabs.allocateRun(bytes);
     page.start(block, slabs.address(block));
     return page;
+  }
+
+  /**
+   * Call this whenever a page gets rows. They may have come from one that a scan has yet to read.
+   */
+  void gainedRows(RingPage page) {
+    for (int scan = 0; scan < unreadByScan.size(); scan++) {
+      unreadByScan.get(scan).set(page.id);
+    }
   }
 
   /** Whether the pages' numbers are running out. */

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.rows;
 
+import io.slicewatch.engine.AgeFilter;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
@@ -97,7 +98,7 @@ public final class RowEngine implements Engine {
     Stepper stepper =
         new Stepper(
             store,
-            new Reporter(this, inspector, watchedRules, races, sink::isOverflowing),
+            new Reporter(this, inspector, watchedRules, races, sink),
             spiller,
             interruptions);
     this.timers = new Timers(store, stepper, spiller, interruptions, watchedRules);
@@ -124,16 +125,15 @@ public final class RowEngine implements Engine {
       store.blocks++;
       loop.apply(block, 0, rules);
       if (!interruptions.isEmpty()) {
-        interruptions.rules().stream().filter(rules::get).forEach(rule -> postpone(block, rule));
+        for (int rule : interruptions.rules().stream().filter(rules::get).toArray()) {
+          interruptions.postpone(
+              rule, new RestOfBlock(run(rule), block, store, loop, interruptions));
+        }
       }
       lookups.apply(block, rules);
     } finally {
       Reference.reachabilityFence(this);
     }
-  }
-
-  private void postpone(EventBlock block, int rule) {
-    interruptions.postpone(rule, new RestOfBlock(run(rule), block, store, loop, interruptions));
   }
 
   @Override
@@ -444,6 +444,11 @@ public final class RowEngine implements Engine {
   }
 
   @Override
+  public AgeScan scanByAge(AgeFilter filter) {
+    return new AgeScan(this, store, filter);
+  }
+
+  @Override
   public long[] sampleRows(int count) {
     requireOpen();
     return Census.sampleRows(store, count);
@@ -486,10 +491,7 @@ public final class RowEngine implements Engine {
   @Override
   public void scanDue(int rule, long afterNs, long untilNs, Consumer<DueInstance> visitor) {
     requireOpen();
-    RuleRun run = runs[rule];
-    if (run != null) {
-      dueScan.scan(run, afterNs, untilNs, visitor);
-    }
+    dueScan.scan(runs[rule], afterNs, untilNs, visitor);
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Restore;
+import io.slicewatch.engine.RuleStats;
 import io.slicewatch.engine.rings.RingRestore;
 import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.Program;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,6 +121,7 @@ final class SnapshotReader implements Restore {
     long next = wanted.first();
     for (PositionRange range : ranges) {
       if (range.contains(next) && range.contains(wanted.last())) {
+        engine.stats().forEach(this::countAsOpened);
         engine.restored();
         return;
       }
@@ -193,5 +196,17 @@ final class SnapshotReader implements Restore {
     }
     pending = 0;
     spiller.relieveInRestore();
+  }
+
+  /** So that ends, which are counted by difference, start at 0. */
+  private void countAsOpened(RuleStats restored) {
+    RuleRun run = engine.runIfStarted(restored.rule());
+    if (run != null) {
+      run.opened += restored.instances();
+    } else {
+      Objects.requireNonNull(engine.rings())
+          .reader()
+          .countOpened(restored.rule(), restored.instances());
+    }
   }
 }
