@@ -153,7 +153,6 @@ final class ShardSite implements VerdictSink {
 
   @Override
   public void resolved(Verdict resolution) {
-    storms.raised(resolution.rule().name());
     publisher.publish(resolution);
   }
 
