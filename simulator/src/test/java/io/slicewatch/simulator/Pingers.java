@@ -33,7 +33,7 @@ final class Pingers implements AutoCloseable {
       """;
   private static final Duration STEP = Duration.ofMillis(50);
 
-  final SimulatedWorld world = new SimulatedWorld(1);
+  final SimulatedWorld world;
   final SimulatedCluster cluster;
   final Operator operator;
   private final SimulatedSubscriber subscriber;
@@ -42,6 +42,11 @@ final class Pingers implements AutoCloseable {
   private int timed;
 
   Pingers(int nodes, int lanes, int zones) {
+    this(nodes, lanes, zones, 1);
+  }
+
+  Pingers(int nodes, int lanes, int zones, long seed) {
+    world = new SimulatedWorld(seed);
     Shape shape = new Shape(nodes, nodes, lanes, nodes, 1L << 30, Duration.ofSeconds(30));
     cluster = new SimulatedCluster(world, shape, Map.of("all", RULES), zones);
     subscriber = new SimulatedSubscriber(cluster);

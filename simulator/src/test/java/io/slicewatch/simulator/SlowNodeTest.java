@@ -15,15 +15,16 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A node that runs, but loses packets or keeps stalling, is the one that loses its logs. */
 class SlowNodeTest {
   @ParameterizedTest
-  @CsvSource({"3, 0, 20", "5, 0, 20", "5, 1, 20", "5, 0, 5"})
-  void aNodeThatLosesPacketsIsEvictedNamedAndLaterForgiven(int nodes, int role, int percent) {
+  @CsvSource({"3, 0, 20, 9", "5, 0, 20, 6", "5, 1, 20, 6", "5, 0, 5, 15"})
+  void aNodeThatLosesPacketsIsEvictedNamedAndLaterForgiven(
+      int nodes, int role, int percent, int withinSeconds) {
     try (Pingers rig = new Pingers(nodes, 2, 0)) {
       List<Integer> pair = rig.lane(0).open().holders();
       int lossy = pair.get(role);
       int sound = pair.get(1 - role);
       rig.cluster.onNewMap(map -> assertThat(map.log(0).open().holders()).contains(sound));
       losePackets(rig, lossy, percent);
-      rig.pingUntil(() -> !rig.writesToALog(lossy), percent > 10 ? 6 : 15);
+      rig.pingUntil(() -> !rig.writesToALog(lossy), withinSeconds);
       rig.ping(3);
       var _ = rig.takeWorstAlert();
       rig.ping(40);
@@ -38,6 +39,23 @@ class SlowNodeTest {
       rig.pingUntil(() -> slowNodes(rig).isEmpty(), 30);
       rig.assertEveryPingIsOneViolation();
     }
+  }
+
+  /** Which packets are lost is chance, so one run says little about how long it takes. */
+  @Test
+  void amongThreeNodesThatTakesUnderFiveSecondsOnAverage() {
+    int runs = 20;
+    Duration total = Duration.ZERO;
+    for (int seed = 1; seed <= runs; seed++) {
+      try (Pingers rig = new Pingers(3, 2, 0, seed)) {
+        int lossy = rig.lane(0).open().holders().getFirst();
+        long fromNs = rig.world.elapsedNs();
+        losePackets(rig, lossy, 20);
+        rig.pingUntil(() -> !rig.writesToALog(lossy), 12);
+        total = total.plusNanos(rig.world.elapsedNs() - fromNs);
+      }
+    }
+    assertThat(total.dividedBy(runs)).isLessThan(Duration.ofSeconds(5));
   }
 
   @Test
