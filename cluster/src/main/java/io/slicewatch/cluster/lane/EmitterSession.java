@@ -284,13 +284,16 @@ final class EmitterSession implements ClientListener.Connection, FrameIntake.Ref
     }
   }
 
-  /** Returns whether it sent any. A rise can wait until the source is about to need it. One with a
-   * backlog answers each at once, so small steps would keep both ends busy with nothing else. */
+  /**
+   * Returns whether it sent any. A rise can wait until the source is about to need it. One with a
+   * backlog answers each at once, so small steps would keep both ends busy with nothing else.
+   */
   private boolean sendCredit(long nowNs, boolean isWanted) {
     long newNs = lane.creditNs(nowNs);
     boolean runsOut = newNs > nowNs && creditNs < nowNs + periodNs + NS_BETWEEN_CREDITS;
     boolean isSmallStep =
-        creditNs < nowNs - CreditWaits.LEAST_RISE_NS && newNs - creditNs < CreditWaits.LEAST_RISE_NS;
+        creditNs < nowNs - CreditWaits.LEAST_RISE_NS
+            && newNs - creditNs < CreditWaits.LEAST_RISE_NS;
     long pauseNs = isSmallStep ? CreditWaits.LEAST_RISE_NS : NS_BETWEEN_CREDITS;
     boolean mayRise = (isWanted || runsOut) && nowNs - creditSentNs >= pauseNs;
     if (!takesCredit || newNs == creditNs || (newNs > creditNs && !mayRise)) {

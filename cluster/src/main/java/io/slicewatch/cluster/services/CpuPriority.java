@@ -6,10 +6,10 @@ import java.util.concurrent.TimeUnit;
  * Shares a node's cores among its copies. Any of the node's threads may call it.
  *
  * <p>There is one rule. A copy that alerts wait for <em>leads</em>, and all other work is
- * <em>spare</em>: a trailing twin, a new copy, a checkpoint, a scout, and reading the log for
- * any of those. While a leading copy has a
- * backlog and less than a core, spare work rests. A thread's priority cannot do this, since it
- * could not be raised again when a copy takes the lead. See journal/one-scheduler.md.
+ * <em>spare</em>: a trailing twin, a new copy, a checkpoint, a scout, and reading the log for any
+ * of those. While a leading copy has a backlog and less than a core, spare work rests. A thread's
+ * priority cannot do this, since it could not be raised again when a copy takes the lead. See
+ * journal/one-scheduler.md.
  */
 public final class CpuPriority {
   /** A leading copy with less than this to work off is keeping up. */

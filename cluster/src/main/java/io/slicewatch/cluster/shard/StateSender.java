@@ -83,8 +83,10 @@ final class StateSender {
   }
 
   private void tellPace() {
-    checker.pace().setGivingPiece(
-        byTransfer.values().stream().anyMatch(each -> each.isOpen() && each.isPiece));
+    checker
+        .pace()
+        .setGivingPiece(
+            byTransfer.values().stream().anyMatch(each -> each.isOpen() && each.isPiece));
   }
 
   /**

@@ -278,8 +278,10 @@ final class ClockHistory {
       long retryNs = readings.get(i).retryNs();
       // A loose reading whose answer was slow too has used up that time before any retry was sent.
       // What was asked before that answer came may have waited in the same stall.
-      int leastRetries = 
-          retryNs < 2 * DEAR_NS ? 1 : retryNs < 2 * WIDE_NS ? RETRIES_OF_A_DEAR_READING : RETRIES_OF_A_WIDE_READING;
+      int leastRetries =
+          retryNs < 2 * DEAR_NS
+              ? 1
+              : retryNs < 2 * WIDE_NS ? RETRIES_OF_A_DEAR_READING : RETRIES_OF_A_WIDE_READING;
       boolean wasRetried =
           i + leastRetries < readings.size()
               && lastAskedNs() >= readings.get(i).answeredNs

@@ -54,7 +54,9 @@ final class DirectoryWatch {
   /** Until then, nodes are asked one after another without waiting for those that are silent. */
   private long eagerUntilNs;
 
-  /** Whether a host has taken a connection since the last answer, so that its process is stalled. */
+  /**
+   * Whether a host has taken a connection since the last answer, so that its process is stalled.
+   */
   private boolean hasMetStall;
 
   private long doubtedNs;

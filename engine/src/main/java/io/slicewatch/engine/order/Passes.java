@@ -326,7 +326,8 @@ final class Passes {
               : Went.TO_A_STOP;
         };
     return isLarge(view, cutNs, untilNs)
-        ? inLargeWindow(sink, view.weight(cutNs, untilNs, crowdSharers), work).orElse(Went.TO_A_STOP)
+        ? inLargeWindow(sink, view.weight(cutNs, untilNs, crowdSharers), work)
+            .orElse(Went.TO_A_STOP)
         : work.get();
   }
 

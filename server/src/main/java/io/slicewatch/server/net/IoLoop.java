@@ -73,7 +73,9 @@ public final class IoLoop extends SingleThreadIoEventLoop {
     super(
         null,
         thread,
-        EPOLL ? EpollIoHandler.newFactory(MOST_SOCKETS_A_ROUND, DefaultSelectStrategyFactory.INSTANCE) : NioIoHandler.newFactory(),
+        EPOLL
+            ? EpollIoHandler.newFactory(MOST_SOCKETS_A_ROUND, DefaultSelectStrategyFactory.INSTANCE)
+            : NioIoHandler.newFactory(),
         Integer.MAX_VALUE,
         RejectedExecutionHandlers.reject(),
         MAX_TASKS_BETWEEN_READS_MS);

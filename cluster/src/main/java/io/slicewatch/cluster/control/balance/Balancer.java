@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Each range has a {@link Demand}. One that is too large for a shard is {@linkplain Cuts cut}.
  * Any other step is taken if it lowers the nodes' {@link Cost} by more than its price, as often as
  * {@link MoveRateLimit} allows. Every step must fit the {@link MoveBudget}. Lag is never a reason
- * for a step, and most steps wait for the end of a {@linkplain CatchUpWatch catch-up}. Otherwise lag shows only as a range's demand, or as a node's {@linkplain Capacities capacity}.
+ * for a step, and most steps wait for the end of a {@linkplain CatchUpWatch catch-up}. Otherwise
+ * lag shows only as a range's demand, or as a node's {@linkplain Capacities capacity}.
  */
 public final class Balancer {
   /** A move must leave the taker this much less loaded than the giver was, in mean nodes' loads. */

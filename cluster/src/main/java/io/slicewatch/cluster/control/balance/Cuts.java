@@ -83,7 +83,8 @@ final class Cuts {
         meanCores < 2 ? threadCores : Math.clamp(evenCores, LEAST_CORES_TO_CUT, threadCores);
     double laneCores = loads.lanes().values().stream().mapToDouble(lane -> lane.cpuCores()).sum();
     double threads = Math.max(2 * ranges.size(), meanCores * nodes.size());
-    this.leastCoresWorthCutting = leadingCores / Math.max(threads / 3, MoveBudget.USABLE_SHARE * threads - laneCores);
+    this.leastCoresWorthCutting =
+        leadingCores / Math.max(threads / 3, MoveBudget.USABLE_SHARE * threads - laneCores);
     this.mostRows = mostRows(nodes);
     this.behind = loads.behind();
     this.settled =

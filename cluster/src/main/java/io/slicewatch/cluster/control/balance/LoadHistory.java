@@ -119,11 +119,9 @@ public final class LoadHistory {
     ranges.forEach(this::measure);
     demand.advance();
     Stream<ShardCopy> live = map.shards().stream().filter(ShardCopy::live);
-    catchUp.advance(
-        leadingLagNs(ranges), worstLagNs(live.map(copy -> reports.get(copy.id()))));
+    catchUp.advance(leadingLagNs(ranges), worstLagNs(live.map(copy -> reports.get(copy.id()))));
     // Twins that rest for the leading copies look starved, which says nothing about their nodes.
-    boolean shrunk =
-        capacities.advance(map, isCatchingUp(map) ? Map.of() : givenByShortNodes(map));
+    boolean shrunk = capacities.advance(map, isCatchingUp(map) ? Map.of() : givenByShortNodes(map));
     if (jumped) {
       rateLimit.changed();
     } else if (shrunk) {
@@ -226,7 +224,8 @@ public final class LoadHistory {
     return worstLagNs(
         ranges.stream()
             .flatMap(range ->
-                leading(Stream.concat(range.copies().stream(), range.leaving().stream())).stream()));
+                leading(Stream.concat(range.copies().stream(), range.leaving().stream()))
+                    .stream()));
   }
 
   private static long worstLagNs(Stream<@Nullable ShardLoad> some) {
