@@ -7,7 +7,7 @@ Eight classes decided who got a node's cores, each for the miss that had prompte
 
 ## The rule
 
-A copy that alerts wait for *leads*. All other work is *spare*: a trailing twin, a new copy, a checkpoint, a scout, and reading the log for any of those.
+A copy that alerts wait for *leads*. All other work is *spare*: a trailing twin, a new copy, a checkpoint, a scout, and reading the log for a twin.
 While a leading copy has a backlog and less than a core, spare work on its node gets a sixteenth of the time.
 
 | Question | Class | It replaces |
@@ -26,7 +26,7 @@ There are three exceptions, and each has a reason that is not speed.
 |---|---|
 | A twin that trails by three minutes, or while disks are low, is not spare | A failover waits for it, and the lanes keep their logs for it |
 | After 30 s of lateness a new copy is not spare, and its donor rests a third of the time | Otherwise a lost twin never comes back in an overload |
-| A late copy leaves its thread to the pieces that fetch from it | Only they can end its overload |
+| A late copy leaves its thread to the pieces that fetch from it, and late pieces do not rest | Only they can end its overload. While they did rest, one split from a cold start took 73 s |
 
 ## Weighed
 

@@ -292,9 +292,10 @@ public final class Feed {
       catchUpAfter(Math.min(waitNs, TRAILING_POLL_NS));
       return;
     }
+    boolean isSpare = first.getValue().stream().noneMatch(each -> isNewCopy(each.copy));
     reading = true;
     long offset = first.getKey();
-    log.read(offset, READ_BYTES, read -> serveRead(offset, read, awaited));
+    log.read(offset, READ_BYTES, read -> serveRead(offset, read, awaited, isSpare));
   }
 
   private void passLoss(long offset, List<Subscriber> group) {
@@ -306,7 +307,7 @@ public final class Feed {
     }
   }
 
-  private void serveRead(long offset, List<byte[]> read, boolean awaited) {
+  private void serveRead(long offset, List<byte[]> read, boolean awaited, boolean isSpare) {
     reading = false;
     long startNs = context.monotonicNs();
     if (read.isEmpty()) {
@@ -323,7 +324,7 @@ public final class Feed {
     }
     long workedNs = context.monotonicNs() - startNs;
     if (!awaited) {
-      long restNs = services.cpuPriority().restNs(workedNs, startNs);
+      long restNs = isSpare ? services.cpuPriority().restNs(workedNs, startNs) : 0;
       trailingReadNs = context.monotonicNs() + Math.max(restNs, workedNs * 2);
     }
     pause(workedNs / 2);

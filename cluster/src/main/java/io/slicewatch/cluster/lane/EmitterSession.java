@@ -71,7 +71,7 @@ final class EmitterSession implements ClientListener.Connection, FrameIntake.Ref
     sources.values().forEach(this::letGo);
     sources.clear();
     lastSource = null;
-    lane.creditWaits().remove(this);
+    lane.creditWaits.remove(this);
     lane.connectionClosed(client);
   }
 
@@ -120,7 +120,7 @@ final class EmitterSession implements ClientListener.Connection, FrameIntake.Ref
     sendRefusal();
     boolean hasWritten = sendCredit(nowNs, frame.isOutOfCredit() || frame.wantsAck());
     if (frame.isOutOfCredit() && !hasWritten && creditNs != Reply.Credit.UNLIMITED) {
-      lane.creditWaits().add(this, creditNs);
+      lane.creditWaits.add(this, creditNs);
     }
     // A write costs less now than after the commit, when the socket has left the processor's cache.
     boolean isAnswered = frame.takesEarlierAck() && hasUnaskedAck() && lane.commitsPromptly();
@@ -312,7 +312,7 @@ final class EmitterSession implements ClientListener.Connection, FrameIntake.Ref
   private void tellCredit(long newNs, long nowNs) {
     creditNs = newNs;
     creditSentNs = nowNs;
-    lane.creditWaits().remove(this);
+    lane.creditWaits.remove(this);
     client.send(new Reply.Credit(newNs).encode());
   }
 

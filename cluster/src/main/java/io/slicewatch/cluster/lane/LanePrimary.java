@@ -84,7 +84,7 @@ final class LanePrimary implements ClientListener {
   private final StandbyRoll standbys;
   private final ChangeMarks marks;
   private final Feed feed;
-  private final CreditWaits creditWaits = new CreditWaits();
+  final CreditWaits creditWaits = new CreditWaits();
   private final DataFrame frameView = new DataFrame();
   private final Runnable stopListening;
   private final Context.Timer reporting;
@@ -213,7 +213,6 @@ final class LanePrimary implements ClientListener {
   }
 
   void committed(long offset, byte[] entry) {
-
     watch.committed();
     feed.committed(offset, entry);
     draft.committed(offset);
@@ -356,10 +355,6 @@ final class LanePrimary implements ClientListener {
   void connectionClosed(Client client) {
     connections--;
     standbys.closed(client);
-  }
-
-  CreditWaits creditWaits() {
-    return creditWaits;
   }
 
   StandbyRoll standbys() {

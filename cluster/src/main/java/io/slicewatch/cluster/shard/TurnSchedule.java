@@ -38,6 +38,7 @@ final class TurnSchedule {
   private boolean live;
   private boolean isGivingPiece;
   private boolean isBeingCopied;
+  private boolean isPiece;
 
   // What the last turn came to.
   private long reachedNs = Long.MIN_VALUE / 2;
@@ -75,6 +76,12 @@ final class TurnSchedule {
             .filter(twin -> live && twin.live() && site.map().isUp(twin.node()))
             .findFirst()
             .orElse(null);
+    isPiece =
+        !live
+            && others.stream()
+                .filter(ShardCopy::live)
+                .map(ShardSite::rangeOf)
+                .anyMatch(range -> range.contains(site.range) && !range.equals(site.range));
     isBeingCopied =
         live && others.stream().anyMatch(other -> !other.live() && site.map().isUp(other.node()));
   }
@@ -113,7 +120,7 @@ final class TurnSchedule {
       return Math.min(LONGEST_REST_FOR_PIECES_NS, RESTS_FOR_PIECES * turnNs);
     }
     boolean isOverloaded = nowNs - promptNs > OVERLOAD_NS && isLate();
-    long restNs = isOverloaded && !live ? 0 : cpuPriority.restNs(turnNs, nowNs);
+    long restNs = (isOverloaded && !live) || (isPiece && isLate()) ? 0 : cpuPriority.restNs(turnNs, nowNs);
     if (restNs > 0 && isSpare(nowNs)) {
       return restNs;
     }

@@ -102,7 +102,7 @@ public final class Inbox {
 
   /** Sorts large windows only in memory that is borrowed from this room. */
   public void share(SharedRoom room) {
-    passes.share(room);
+    passes.claim = new RoomClaim(room);
   }
 
   /**
@@ -110,7 +110,7 @@ public final class Inbox {
    * from one {@link #release} to the next only by trying to advance in between.
    */
   public boolean awaitsRoom() {
-    return passes.awaitsRoom();
+    return passes.claim.isWaiting();
   }
 
   /** Moves to the program for a longer history. What is held stays valid, as indexes only grow. */
@@ -301,7 +301,7 @@ public final class Inbox {
   /** Forgets all input, and frees what was spilled. */
   public void clear() {
     release(Long.MAX_VALUE);
-    passes.leaveQueue();
+    passes.claim.leave();
   }
 
   /** The offset of an input's first batch that is not released, or {@code Long.MAX_VALUE}. */

@@ -92,12 +92,7 @@ final class Passes {
   private long crowdBytes = Long.MAX_VALUE;
   private int crowdSharers = 1;
   private boolean noticesSorted = true;
-  private SharedRoom room = new SharedRoom();
-
-  /** Whether this has a place in the room's queue. */
-  private boolean awaitsRoom;
-
-  private boolean wasRefusedSinceFit;
+  RoomClaim claim = new RoomClaim(new SharedRoom());
 
   Passes(Program program, Sources sources, HeldEvents held) {
     this.program = program;
@@ -117,25 +112,9 @@ final class Passes {
     windowBytes = Math.min(windowBytes, bytes / sharers);
   }
 
-  void share(SharedRoom shared) {
-    room = shared;
-  }
-
-  boolean awaitsRoom() {
-    return awaitsRoom;
-  }
-
-  void leaveQueue() {
-    awaitsRoom = false;
-    room.leave(this);
-  }
-
   /** Sizes later windows to take no more than this much memory. */
   void fit(long maxBytes) {
-    if (awaitsRoom && !wasRefusedSinceFit) {
-      leaveQueue();
-    }
-    wasRefusedSinceFit = false;
+    claim.endRound();
     windowEvents =
         Math.clamp(maxBytes / WINDOW_BYTES_PER_EVENT, LEAST_WINDOW_EVENTS, MOST_WINDOW_EVENTS);
     windowBytes = Math.min(crowdBytes / crowdSharers, Math.max(LEAST_WINDOW_BYTES, maxBytes));
@@ -275,10 +254,7 @@ final class Passes {
    * arrays stay if they fit a window's own share: a backlog is many such windows in a row.
    */
   private <T> Optional<T> inLargeWindow(TraceSink sink, long bytes, Supplier<T> work) {
-    int parts = SharedRoom.partsFor(bytes, crowdBytes);
-    awaitsRoom = !room.take(this, parts);
-    if (awaitsRoom) {
-      wasRefusedSinceFit = true;
+    if (!claim.take(SharedRoom.partsFor(bytes, crowdBytes))) {
       return Optional.empty();
     }
     try {
@@ -290,7 +266,7 @@ final class Passes {
           .ifPresent(PassFilter::dropArrays);
       return Optional.of(result);
     } finally {
-      room.giveBack(parts);
+      claim.giveBack();
     }
   }
 

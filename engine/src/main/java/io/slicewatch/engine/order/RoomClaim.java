@@ -1,0 +1,43 @@
+package io.slicewatch.engine.order;
+
+/** What one inbox has of a {@link SharedRoom}: some of its parts, or a place in its queue. */
+final class RoomClaim {
+  private final SharedRoom room;
+  private int parts;
+  private boolean isWaiting;
+  private boolean wasRefusedInRound;
+
+  RoomClaim(SharedRoom room) {
+    this.room = room;
+  }
+
+  /** Takes parts until {@link #giveBack}, or else joins the queue and returns false. */
+  boolean take(int wanted) {
+    isWaiting = !room.take(this, wanted);
+    wasRefusedInRound |= isWaiting;
+    parts = isWaiting ? 0 : wanted;
+    return !isWaiting;
+  }
+
+  void giveBack() {
+    room.giveBack(parts);
+    parts = 0;
+  }
+
+  boolean isWaiting() {
+    return isWaiting;
+  }
+
+  /** A claim that has not asked since the last call loses its place, so that it blocks no other. */
+  void endRound() {
+    if (isWaiting && !wasRefusedInRound) {
+      leave();
+    }
+    wasRefusedInRound = false;
+  }
+
+  void leave() {
+    isWaiting = false;
+    room.leave(this);
+  }
+}
