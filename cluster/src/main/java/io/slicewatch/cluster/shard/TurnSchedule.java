@@ -120,7 +120,8 @@ final class TurnSchedule {
       return Math.min(LONGEST_REST_FOR_PIECES_NS, RESTS_FOR_PIECES * turnNs);
     }
     boolean isOverloaded = nowNs - promptNs > OVERLOAD_NS && isLate();
-    long restNs = (isOverloaded && !live) || (isPiece && isLate()) ? 0 : cpuPriority.restNs(turnNs, nowNs);
+    long restNs =
+        (isOverloaded && !live) || (isPiece && isLate()) ? 0 : cpuPriority.restNs(turnNs, nowNs);
     if (restNs > 0 && isSpare(nowNs)) {
       return restNs;
     }
