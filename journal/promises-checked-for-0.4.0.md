@@ -88,3 +88,54 @@ After every node was down, alerts were 40 to 101 s late. That includes the outag
 | `LookupsPropertyTest`'s new case compares no messages, and allows overflows | It is new. It demands that no false violation stands, and not that true ones do | Yes. The scripted cases demand that |
 | `LookupScenariosTest`, `ThrowingRuleTest`, `ArrivalsTest` | Yes, or stricter | Yes |
 | `EditsThatNeedFreshTest` and `EditsKeepTheirPromiseTest`, for V37's search | Both changes were taken back with it | |
+
+## After the log became the only queue
+
+Another tester, also a model that wrote none of the product's code, checked the later changes in the same way. Those were the backlog on the lanes' disks, cheap loss, the scheduler, wider bounds after a restart, `prompt`, log files, lists of instances and endings.
+Its four cores were shared with other work. Each run is the only one of its seed at its commit.
+
+No run lost or doubled an event that had been accepted. Nine bugs showed, and seven of them give false violations:
+
+| Bug | Found by |
+|---|---|
+| [N6051](bugs/N6051-untimed-replay-counts-twice.md), [N6052](bugs/N6052-gateway-adds-an-attribute.md), [N6053](bugs/N6053-old-publication-hides-a-partitioned-table.md), [N6054](bugs/N6054-zero-date-reads-as-the-default.md) | Trying what fixed bugs name under "Left", and more columns. After their fixes the scripts pass. Two were replaced, to accept a refusal that names its cause |
+| [N6055](bugs/N6055-lost-answer-blames-a-poster.md) | Short faults of a poster's links |
+| [N6050](bugs/N6050-restore-repeats-a-violation-as-a-suspect.md), [N6056](bugs/N6056-post-waits-in-a-suspended-node.md) | New seeds |
+| [N6057](bugs/N6057-empty-log-file-is-written-and-emptied.md), [N6058](bugs/N6058-pages-skip-a-lagging-shards-instances.md) | Using new features from the manual |
+
+| Faults | At | Seed | Events | Result |
+|---|---|---|---|---|
+| Forward from 0.3.0, back, forward, and the leader killed at `finalize` | 7a282835 | 961001 | 1,555,110 | Pass |
+| The same, with edits and backtests | 24aa8fa6 | 961009 | 642,917 | Pass |
+| Every node paused for 10 s and 20 s | 7a282835 | 961002 | 527,009 | Pass |
+| Three power cuts with right clocks | 7a282835 | 961003 | 696,810 | Pass |
+| Overlapping faults on five nodes | 7a282835 | 961004 | 1,249,490 | **Fail:** 135 s behind after 90 s, and a backtest timed out. No wrong verdict. It shared its cores with seeds, and was 15 s behind before any fault |
+| Overload, and two kills | 5d6e07b1 | 730916 | 10,842,591 | Pass. This seed failed at D |
+| Overlapping faults with power cuts, and `prompt` rules | 5d6e07b1 | 961006 | 801,008 | Pass |
+| Eight short faults of the posts' node or its links | 5d6e07b1 | 961007 | 938,588 | **Fail:** N6055 |
+| Python and Node behind an agent | 5d6e07b1 | 961008 | 614,031 | Pass |
+| An emitter overflows | 24aa8fa6 | 961010 | 711,689 | Pass |
+| None, with edits and backtests | 24aa8fa6 | 961011 | 590,344 | Pass |
+| Log files are renamed, while the agent and nodes are killed | 353433d1 | | 19,331 orders | Pass, with no gap |
+| Violations are resolved and acknowledged while nodes are killed | 353433d1 | | 3,000 orders | Pass, but for N6058 |
+
+| Seeds from | At | Passed | The others |
+|---|---|---|---|
+| 9610000000 | 0e96c814 | 596 of 600 | N1323. N2806, at level 1. Two in which a kept file gave no answer in the simulator's 4 s, probably behind the writes of a slow disk |
+| 10610000000 | 72feb0c5 | 113 of 120 | N6050 |
+| 10620000000 | 7a282835 | 671 of 700 | N6050 |
+| 11630000000, without restores | 5d6e07b1 | 300 of 300 | |
+| 11640000000, without restores | 24aa8fa6 | 399 of 400 | N6056 |
+
+Seeds from 10000000000 on are new in kind. They rename rules and files, but no events or fields. Their limits on retention are of age, since the least limits of size are more than a run stores.
+
+| A changed test | As strict? |
+|---|---|
+| `ClientsTest` waits for both of its verdicts | Yes. They may come in any order |
+| `UpAndNodeTest` allows one refusal of a late cancel | Yes. A wrong refusal would still fail it. It skips itself when it loses its race |
+| The tests of clocks demand wider bounds where they demanded a gap | Yes: the bounds must hold the truth, and a planted violation must stand |
+| The simulator's `ClockLimits.widenForGood` | **No.** After a restart and a second fault, the oracle takes the cluster's word for up to 100 ms of error, until the run ends. A kill allowed no such doubt before. It can excuse needless suspects |
+| `BackpressureTest` has small disks, and `AdmissionTest` and `SubscribersTest` have new cases | They test the new promise. `BacklogTest` has roomy disks |
+| `SlowNodeTest` allows one case 9 s, where it had 6 | Looser for one run, and justified: by its author's figures the old limit held by luck. A new case bounds the mean of 20 runs |
+| `LookupsPropertyTest`, `PartitionIdsTest`, `RecordsAndWindowsTest` | Yes |
+| `LogFaultsPropertyTest` exempts "untraceable" lines | **No:** that is N6057 |

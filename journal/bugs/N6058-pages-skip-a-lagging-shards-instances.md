@@ -1,0 +1,11 @@
+# N6058: the pages of a list skip the instances of a shard that is behind
+
+State: open
+
+**Found by** a tester, which is a model, that paged through 3,000 instances while nodes were killed. One run of two was wrong, but kills were a wrong guess: once all was judged, 213 lists through six kills were right.
+
+**How it showed.** With no fault, a list that was begun just after its events were accepted had 2,485, 2,484 and 2,895 of 3,000 instances, in three tries of eight. Lists that were begun 3 s later were whole.
+
+**Cause,** by reading. `InstancePage` ends a list at the clock's time, but its shards have judged to different times. The cursor passes instances that the slower one has yet to make, and later pages have an `as_of` that covers them.
+
+**Test.** None in the suite.
