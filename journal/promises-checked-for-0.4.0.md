@@ -94,7 +94,7 @@ After every node was down, alerts were 40 to 101 s late. That includes the outag
 Another tester, also a model that wrote none of the product's code, checked the later changes in the same way. Those were the backlog on the lanes' disks, cheap loss, the scheduler, wider bounds after a restart, `prompt`, log files, lists of instances and endings.
 Its four cores were shared with other work. Each run is the only one of its seed at its commit.
 
-No run lost or doubled an event that had been accepted. Nine bugs showed, and seven of them give false violations:
+No run under faults lost an accepted event or applied one twice. Nine bugs showed, and seven of them give false violations:
 
 | Bug | Found by |
 |---|---|
