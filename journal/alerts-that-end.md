@@ -1,8 +1,8 @@
 # Alerts that end
 
 A violation can be followed by a *resolution*, which a rule reports, or an *acknowledgement*, which a
-person gives. Both are verdicts in the verdict log, so they are stored once, replicated, backed up and
-restored as any other. `docs/open-now.md` says how they are used.
+person gives. Both are verdicts in the verdict log, so they are stored once and replicated as any
+other. Like any other, they are in no backup. `docs/open-now.md` says how they are used.
 
 ## What a resolution names
 

@@ -85,6 +85,10 @@ class ConditionsTest {
       delimiter = '|',
       value = {
         "event a from \"x\"(n: int) if n > 1 event b from \"x\"(n: int) | give each an 'if'",
+        "event a(k: key like \"/a/*\")                                | one {}",
+        "event a(k: key like \"{}/{}\")                               | one {}",
+        "event a(k: bool like \"{}\")                                 | part of a text",
+        "event a from \"x\"(k: optional key like \"{}\") event b from \"x\"(k: key like \"{}\") | give each an 'if'",
         "event a(n: int) if time > n                                  | only the event's fields",
         "event a(n: int) if m > 1                                     | unknown name 'm'",
         "event a(n: text from sum \"legs[]\")                         | a sum is a number",

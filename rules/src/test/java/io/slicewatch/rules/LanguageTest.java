@@ -222,6 +222,7 @@ class LanguageTest {
       textBlock =
           """
           k { expect no a after b }                                        | 'forbidden' never ends, so
+          k { expect a followed by b within 1s, open until b }             | 'for 30d' after 'open until'
           k { expect no a after b until c }                                | unless an event ends it
           k { var v: int = 0 state s { on a set v = n on b fail "x" } }    | 's' never ends
           k { state s { on a -> t } state t { after 1s -> done } }         | it cannot fail

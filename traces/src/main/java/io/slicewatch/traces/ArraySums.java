@@ -27,23 +27,25 @@ final class ArraySums {
    */
   static long sum(Members line, int member, String path, int places) {
     String name = line.name(member);
-    JsonNode array;
-    try {
-      array =
-          switch (line.kind(member)) {
-            case ARRAY, STRING, CELL -> JSON.readTree(line.text(member));
-            default -> MissingNode.getInstance();
-          };
-    } catch (JacksonException e) {
-      throw line.wrong(member, "which is not a JSON array: " + e.getOriginalMessage());
-    }
-    BigDecimal total = add(array, name, path, places).movePointRight(places);
+    BigDecimal total = add(treeOf(line, member), name, path, places).movePointRight(places);
     if (total.toBigInteger().bitLength() >= Long.SIZE
         || (places > 0 && !Values.isDecimal(total.longValue()))) {
       throw new TraceException(
           1, name + path, "adds up to more than fits " + ValueParser.typeName(places));
     }
     return total.longValue();
+  }
+
+  /** What a member has that should be an array, or a string that holds one. */
+  static JsonNode treeOf(Members line, int member) {
+    try {
+      return switch (line.kind(member)) {
+        case ARRAY, STRING, CELL -> JSON.readTree(line.text(member));
+        default -> MissingNode.getInstance();
+      };
+    } catch (JacksonException e) {
+      throw line.wrong(member, "which is not a JSON array: " + e.getOriginalMessage());
+    }
   }
 
   private static BigDecimal add(JsonNode value, String where, String rest, int places) {

@@ -1,5 +1,9 @@
 package io.slicewatch.traces;
 
+import io.slicewatch.rules.ast.FieldPath;
+import java.util.stream.Stream;
+import java.util.HashMap;
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.rules.RuleSet;
@@ -31,6 +35,9 @@ public final class Declarations {
 
   /** By member, those that its name leads through, the outermost first. */
   final int[][] parentsById;
+
+  /** By member, how to take it out of another, if it is a part of one. */
+  final @Nullable MemberPart[] parts;
 
   final int event;
   final int time;
@@ -119,7 +126,7 @@ public final class Declarations {
     Set<String> conditional =
         readings.stream()
             .filter(
-                reading -> reading.wantedBy().stream().anyMatch(each -> each.condition() != null))
+                reading -> reading.wantedBy().stream().anyMatch(EventDeclaration::selects))
             .map(reading -> reading.type().spelling())
             .collect(Collectors.toSet());
     for (int type : byName.reversed()) {
@@ -127,6 +134,11 @@ public final class Declarations {
       nextByType[type] = firstBySpelling[spelling];
       firstBySpelling[spelling] = type;
     }
+    Map<Integer, MemberPart> found = new HashMap<>();
+    readings.stream()
+        .flatMap(reading -> Stream.concat(Stream.of(reading.type()), reading.wantedBy().stream()))
+        .flatMap(type -> type.fieldSpellings().stream())
+        .forEach(spelling -> MemberPart.note(FieldPath.of(spelling), members, found));
     for (int type = 0; type < types.size(); type++) {
       FieldLayout layout = new FieldLayout(types.get(type), members);
       layouts[type] = layout;
@@ -148,6 +160,8 @@ public final class Declarations {
     }
     this.parentsById =
         IntStream.range(0, members.size()).mapToObj(this::parentsOf).toArray(int[][]::new);
+    this.parts = new MemberPart[members.size()];
+    found.forEach((id, part) -> parts[id] = part);
   }
 
   /** The type and the time are never objects, so {@code event.id} can only be a name of its own. */

@@ -120,7 +120,7 @@ final class EventDecoder {
     try {
       for (int type = firstType; type >= 0; type = declared.eventAfter(type, readAtNs)) {
         int at = events.size == first ? offset : events.reserve();
-        if (!requireNonNull(declared.selectors[type]).wants(test -> fails(test, isLost, at))) {
+        if (!requireNonNull(declared.selectors[type]).wants(line, test -> fails(test, isLost, at))) {
           continue;
         } else if (isLost && needsTime && !declared.layouts[type].isIn(line, true)) {
           // A file's rehearsed drop is whole, so it was no event whose keys it lacks.
@@ -405,6 +405,9 @@ final class EventDecoder {
       } else if (type != FieldType.TEXT || member < 0 || line.kind(member) != Kind.CELL) {
         throw missing(id, member, "; '" + layout.spelling + "' declares it");
       }
+    }
+    if (type == FieldType.KEY && line.kind(member) == Kind.ARRAY) {
+      member = MemberPart.onlyElement(line, member);
     }
     if (checksKeys && type == FieldType.TEXT) {
       TableKeys.refuseNoValue(line, member);

@@ -1,5 +1,6 @@
 package io.slicewatch.traces;
 
+import io.slicewatch.rules.ast.FieldPath;
 import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;
@@ -40,7 +41,7 @@ final class FieldLayout {
     for (int field = 0; field < types.length; field++) {
       String path = event.spelling(field);
       int end = event.isSum(field) ? path.indexOf(EventDeclaration.EACH) : path.length();
-      ids[field] = members.add(path.substring(0, end));
+      ids[field] = members.add(MemberPart.nameOf(FieldPath.of(path.substring(0, end))));
       sumPaths[field] = event.isSum(field) ? path.substring(end) : null;
       roles[field] = roleOf(schema, field);
     }

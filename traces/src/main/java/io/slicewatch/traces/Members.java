@@ -1,6 +1,8 @@
 package io.slicewatch.traces;
 
+import io.slicewatch.wire.Utf8;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.rules.ast.RuleText;
 import java.io.ByteArrayOutputStream;
@@ -66,6 +68,7 @@ final class Members {
   private final int[] memberById;
   private final BitSet parents;
   private final int[][] parentsById;
+  private final @Nullable MemberPart[] parts;
 
   /** How deep in nested objects the member with each name lies, if it is in one. */
   private final int[] depthById;
@@ -92,6 +95,7 @@ final class Members {
     this.memberById = new int[names.size()];
     this.parents = declared.parents;
     this.parentsById = declared.parentsById;
+    this.parts = declared.parts;
     this.hasPaths = !parents.isEmpty();
     this.depthById = new int[names.size()];
     Arrays.fill(memberById, ABSENT);
@@ -225,6 +229,13 @@ final class Members {
     if (id == Declarations.NONE) {
       return ABSENT;
     }
+    MemberPart part = memberById[id] == ABSENT ? parts[id] : null;
+    if (part != null) {
+      int whole = find(part.wholeId());
+      if (hasValue(whole) || part instanceof MemberPart.Like) {
+        return hasValue(whole) ? part.take(this, whole, id) : ABSENT;
+      }
+    }
     for (int i = 0; hasPaths && memberById[id] == ABSENT && i < parentsById[id].length; i++) {
       open(givenOnce(parentsById[id][i]), id);
     }
@@ -236,6 +247,9 @@ final class Members {
     int member = find(id);
     if (member != ABSENT || partialIds.isEmpty()) {
       return member;
+    } else if (parts[id] != null) {
+      var _ = findOptional(parts[id].wholeId());
+      return ABSENT;
     }
     int innermost = Declarations.NONE;
     for (int parent : parentsById[id]) {
@@ -250,6 +264,27 @@ final class Members {
               + Assumption.ALL_COLUMNS);
     }
     return ABSENT;
+  }
+
+  /** Whether the text that a pattern is for is there, and does not fit it. */
+  boolean surelyMisfits(int id) {
+    try {
+      return find(id) == ABSENT && hasValue(find(requireNonNull(parts[id]).wholeId()));
+    } catch (TraceException unreadable) {
+      return false;
+    }
+  }
+
+  /** Adds a member whose value was part of another's, and returns it. This moves {@link #bytes}. */
+  int addPart(int id, Kind kind, String value) {
+    int start = copyOut().length - Pieces.PADDING;
+    bytes = Arrays.copyOf(bytes, start + 3 * value.length() + Pieces.PADDING);
+    nameBytes = bytes;
+    int end = Utf8.encode(value, bytes, start, bytes.length);
+    int before = values;
+    add(id, 0, 0, end < 0 ? Kind.BROKEN : kind, start, Math.max(start, end));
+    values = before;
+    return count - 1;
   }
 
   private int givenOnce(int id) {

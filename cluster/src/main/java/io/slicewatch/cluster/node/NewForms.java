@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.node;
 
+import io.slicewatch.rules.ast.EventDeclaration;
+import io.slicewatch.rules.ast.FieldPath;
 import io.slicewatch.cluster.map.Release;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.Rule;
@@ -12,6 +14,11 @@ final class NewForms {
   static void requireLevel(RuleSet rules, int level) {
     if (level >= Release.THIRD_LEVEL) {
       return;
+    }
+    for (EventDeclaration event : rules.declarations().values()) {
+      if (event.fieldSpellings().stream().map(FieldPath::of).anyMatch(path -> path.pattern() != null || path.array() != null)) {
+        throw refusal("event " + event.name() + " reads a part of a text or of an array");
+      }
     }
     for (Rule rule : rules.rules()) {
       if (rule.states().stream().anyMatch(State::resolves)) {

@@ -1,10 +1,11 @@
 package io.slicewatch.cluster.node;
 
+import io.slicewatch.rules.ast.RuleText;
+import io.slicewatch.rules.ast.FieldPath;
 import io.slicewatch.cluster.feed.Conversion;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.ast.Rule;
-import io.slicewatch.rules.ast.RuleText;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.RoutedType;
@@ -89,7 +90,7 @@ final class SourceNotes {
                 .formatted(
                     field.name(),
                     event.name(),
-                    RuleText.quote(event.spelling(i)),
+                    FieldPath.of(event.spelling(i)),
                     after.schema().isOptional(i)
                         ? "Under its old name it reads as absent"
                         : "An event that does not is refused"));

@@ -1,5 +1,6 @@
 package io.slicewatch.rules.ast;
 
+import java.util.stream.IntStream;
 import io.slicewatch.wire.EventSchema;
 import java.util.List;
 import java.util.Set;
@@ -64,6 +65,20 @@ public record EventDeclaration(
         newKeys,
         sums,
         condition);
+  }
+
+  /** The spellings whose patterns a record must fit to be this event. */
+  public List<FieldPath> patterns() {
+    return IntStream.range(0, fieldSpellings.size())
+        .filter(field -> !schema.isOptional(field) && !schema.fields().get(field).isPresence())
+        .mapToObj(field -> FieldPath.of(spelling(field)))
+        .filter(path -> path.pattern() != null)
+        .toList();
+  }
+
+  /** Whether only some records of its spelling are this event. */
+  public boolean selects() {
+    return condition != null || !patterns().isEmpty();
   }
 
   /** Whether JSON has a field as the members of an array, which are to be added up. */
@@ -133,6 +148,7 @@ public record EventDeclaration(
   /** Whether every record that is this event was stored, under the same spellings, for another. */
   public boolean takesNoMoreRecordsThan(EventDeclaration stored) {
     return !respells(stored)
+        && patterns().containsAll(stored.patterns())
         && (stored.condition == null
             || (condition != null
                 && RuleText.expr(condition).equals(RuleText.expr(stored.condition))));
@@ -172,6 +188,6 @@ public record EventDeclaration(
   }
 
   private static String from(String name, String spelling) {
-    return name.equals(spelling) ? "" : " from " + RuleText.quote(spelling);
+    return name.equals(spelling) ? "" : " from " + FieldPath.of(spelling);
   }
 }

@@ -125,8 +125,14 @@ public final class RuleWarnings {
     String fix =
         index == 0
             ? "move to a later state that has 'after ... -> done'"
-            : "a limit such as 'after 30d -> done' would free them";
+            : state.resolves()
+                ? "a limit would free them: 'for 30d' after 'open until', or 'after 30d -> done'"
+                : "a limit such as 'after 30d -> done' would free them";
     BitSet byTimers = Reach.from(rule, index, line -> line.triggers().isEmpty());
+    if (byTimers.stream().anyMatch(next -> next > index && rule.states().get(next).resolves())) {
+      // The state that waits for the resolution is the one to warn of.
+      return;
+    }
     if (!any(onward, line -> line.target() == Transition.DONE)) {
       warn(state, "never ends, so its instances pile up: " + fix);
     } else if (!any(

@@ -1,5 +1,6 @@
 package io.slicewatch.rules.syntax;
 
+import io.slicewatch.rules.ast.FieldPath;
 import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.syntax.Syntax.FieldDecl;
@@ -26,18 +27,20 @@ final class EventChecker {
       Token name = declared.field().name();
       if (!names.add(name.text())) {
         errors.add(name, "field " + name.describe() + " is declared twice", "");
-      } else if (spellings.contains(declared.spelling().text())) {
+      } else if (spellings.contains(declared.wholeSpelling())) {
         errors.add(declared.spelling(), "another field is spelled like this too", "keep one");
+      } else if (declared.pattern() != null) {
+        checkPattern(declared, declared.pattern(), errors);
       } else if (declared.isSum()) {
         checkSum(declared, errors);
       }
       fields.add(new EventSchema.Field(name.text(), declared.field().type()));
-      spellings.add(declared.spelling().text());
+      spellings.add(declared.wholeSpelling());
     }
     for (FieldDecl declared : event.fields()) {
       if (declared.isOptional()) {
         fields.add(EventSchema.Field.presenceOf(declared.field().name().text()));
-        spellings.add(declared.spelling().text());
+        spellings.add(declared.wholeSpelling());
       }
     }
     EventSchema schema = new EventSchema(event.name().text(), fields);
@@ -72,6 +75,19 @@ final class EventChecker {
       }
     });
     return Saturation.markOfFields(condition);
+  }
+
+  private static void checkPattern(FieldDecl declared, Token pattern, Errors errors) {
+    String text = pattern.text();
+    if (declared.isSum() || declared.field().type() == FieldType.BOOL) {
+      errors.add(pattern, "a sum or a bool cannot be part of a text", "leave out 'like'");
+    } else if (!text.contains(FieldPath.VALUE)
+        || text.indexOf(FieldPath.VALUE) != text.lastIndexOf(FieldPath.VALUE)) {
+      errors.add(
+          pattern,
+          "a pattern has one {}, where the value is",
+          "write * for other parts that vary, as in \"/shops/*/orders/{}\"");
+    }
   }
 
   private static void checkSum(FieldDecl declared, Errors errors) {

@@ -1,5 +1,6 @@
 package io.slicewatch.rules.syntax;
 
+import io.slicewatch.rules.ast.FieldPath;
 import io.slicewatch.rules.ast.RuleInfo;
 import io.slicewatch.rules.ast.Window;
 import io.slicewatch.rules.syntax.Syntax.Assign;
@@ -145,10 +146,16 @@ final class Parser {
     }
     Typed field = typed(name);
     if (!tokens.accept("from")) {
-      return new FieldDecl(field, isOptional, isNew, false, name);
+      return new FieldDecl(field, isOptional, isNew, false, name, pattern());
     }
     boolean isSum = tokens.accept("sum");
-    return new FieldDecl(field, isOptional, isNew, isSum, spelling());
+    return new FieldDecl(field, isOptional, isNew, isSum, spelling(), pattern());
+  }
+
+  private @Nullable Token pattern() {
+    return tokens.accept("like")
+        ? tokens.expect(Kind.STRING, "a pattern", "write like \"/orders/{}\"")
+        : null;
   }
 
   private Token spelling() {
@@ -156,6 +163,8 @@ final class Parser {
     Token spelling = tokens.expect(Kind.STRING, "a string", fix);
     if (spelling.text().isEmpty()) {
       errors.add(spelling, "this name is empty", fix);
+    } else if (spelling.text().indexOf(FieldPath.SEPARATOR) >= 0) {
+      errors.add(spelling, "this name has a zero byte", fix);
     }
     return spelling;
   }

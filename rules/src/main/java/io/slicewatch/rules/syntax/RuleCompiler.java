@@ -146,7 +146,7 @@ public final class RuleCompiler {
               ? "remove one, or make both 'event " + earlier + "'"
               : "remove one, or give both the same look-ups");
     } else if (!namesake.name().text().equals(name)
-        && (namesake.condition() == null || event.condition() == null)) {
+        && (!namesake.selects() || !event.selects())) {
       errors.add(
           event.spelling(),
           "event "

@@ -1,5 +1,6 @@
 package io.slicewatch.rules.syntax;
 
+import io.slicewatch.rules.ast.FieldPath;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.RuleInfo;
 import io.slicewatch.rules.ast.Window;
@@ -22,7 +23,11 @@ final class Syntax {
       @Nullable Term condition,
       List<LookupDecl> lookups,
       String text,
-      boolean broken) {}
+      boolean broken) {
+    boolean selects() {
+      return condition != null || fields.stream().anyMatch(field -> field.pattern() != null && !field.isOptional());
+    }
+  }
 
   record LookupDecl(List<Taken> taken, Token origin, List<Token> by, long durationNs) {
     /** A value that is equal for two that say the same. */
@@ -38,7 +43,12 @@ final class Syntax {
   record Taken(Token from, Token as) {}
 
   /** A field. Its spelling is the string after {@code from}, or else its name. */
-  record FieldDecl(Typed field, boolean isOptional, boolean isNew, boolean isSum, Token spelling) {}
+  record FieldDecl(
+      Typed field, boolean isOptional, boolean isNew, boolean isSum, Token spelling, @Nullable Token pattern) {
+    String wholeSpelling() {
+      return new FieldPath(spelling.text(), pattern == null ? null : pattern.text()).spelling();
+    }
+  }
 
   /**
    * A rule. A broken one had a syntax error, and may lack parts.

@@ -211,7 +211,7 @@ final class DeclarationHistory {
   }
 
   private static boolean hasCondition(List<Try> tries) {
-    return tries.getFirst().wantedBy.getFirst().condition() != null;
+    return tries.getFirst().wantedBy.getFirst().selects();
   }
 
   private List<EventDeclaration> tries(

@@ -1,0 +1,177 @@
+package io.slicewatch.traces;
+
+import io.slicewatch.rules.ast.FieldPath;
+import io.slicewatch.traces.Members.Kind;
+import io.slicewatch.wire.Utf8;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import tools.jackson.databind.JsonNode;
+
+/** A value that lies inside a member. It becomes a member too, once it is looked for. */
+sealed interface MemberPart {
+  /** The number of the name of the member that it lies in. */
+  int wholeId();
+
+  /**
+   * Adds it to a line under a name, and returns the new member, or {@link Members#ABSENT}.
+   *
+   * @throws TraceException if it may be there, but cannot be read
+   */
+  int take(Members line, int whole, int id);
+
+  static String nameOf(FieldPath path) {
+    return path.pattern() == null ? path.member() : path.member() + " like " + path.pattern();
+  }
+
+  /** Notes the parts that a spelling leads through, by the numbers of their names. */
+  static void note(FieldPath path, NameTable members, Map<Integer, MemberPart> parts) {
+    String array = path.array();
+    if (array != null) {
+      parts.put(members.add(path.member()), new Element(members.add(array), path.member().substring(array.length())));
+    }
+    if (path.pattern() != null) {
+      parts.computeIfAbsent(members.add(nameOf(path)), _ -> Like.of(members.add(path.member()), String.valueOf(path.pattern())));
+    }
+  }
+
+  /** The string in an array of one, as OpenTelemetry gives a header, or else the array itself. */
+  static int onlyElement(Members line, int array) {
+    JsonNode tree = Element.treeOf(line, array);
+    return tree.size() == 1 && tree.get(0).isString() && !tree.equals(UnknownValue.node())
+        ? line.addPart(Declarations.NONE, Kind.STRING, tree.get(0).asString())
+        : array;
+  }
+
+  private static void requireUtf8(Members line, int member) {
+    if (!Utf8.isValid(line.bytes, line.starts[member], line.ends[member] - line.starts[member])) {
+      throw line.wrong(member, ValueParser.NOT_UTF8);
+    }
+  }
+
+  /**
+   * What an index leads to.
+   *
+   * @param path from the array on, such as {@code [0].account}
+   */
+  record Element(int wholeId, String path) implements MemberPart {
+    private static JsonNode treeOf(Members line, int member) {
+      requireUtf8(line, member);
+      return ArraySums.treeOf(line, member);
+    }
+
+    @Override
+    public int take(Members line, int whole, int id) {
+      JsonNode value = treeOf(line, whole);
+      for (String rest = path; !rest.isEmpty() && !value.isNull(); ) {
+        Matcher index = FieldPath.INDEX.matcher(rest);
+        boolean isIndex = index.lookingAt();
+        if (value.equals(UnknownValue.node()) || !(isIndex ? value.isArray() : value.isObject())) {
+          throw line.wrong(whole, "but %s leads into %s".formatted(rest, isIndex ? "an array" : "an object"));
+        }
+        int end = isIndex ? index.end() : endOfName(value, rest);
+        value = isIndex ? value.path(Integer.parseInt(index.group(1))) : value.path(rest.substring(1, end));
+        if (value.isMissingNode()) {
+          return Members.ABSENT;
+        }
+        rest = rest.substring(end);
+      }
+      return line.addPart(id, kindOf(value), value.isString() ? value.asString() : value.toString());
+    }
+
+    /** The longest name that the object has counts, since a name may have dots itself. */
+    private static int endOfName(JsonNode object, String rest) {
+      int end = rest.indexOf('[') < 0 ? rest.length() : rest.indexOf('[');
+      while (!object.has(rest.substring(1, end)) && rest.lastIndexOf('.', end - 1) > 0) {
+        end = rest.lastIndexOf('.', end - 1);
+      }
+      return end;
+    }
+
+    private static Kind kindOf(JsonNode value) {
+      return switch (value.getNodeType()) {
+        case STRING -> Kind.STRING;
+        case NUMBER -> value.isIntegralNumber() ? Kind.WHOLE : Kind.FRACTION;
+        case BOOLEAN -> value.asBoolean() ? Kind.TRUE : Kind.FALSE;
+        case NULL -> Kind.NULL;
+        case OBJECT -> Kind.OBJECT;
+        default -> Kind.ARRAY;
+      };
+    }
+  }
+
+  /** What stands in a text where a pattern has {@link FieldPath#VALUE}. */
+  record Like(int wholeId, Pattern regex) implements MemberPart {
+    private static final String VALUE = "([^/?#&\\s]+)";
+    private static final Pattern GLOB_PART = Pattern.compile("\\\\?(.)", Pattern.DOTALL);
+    private static final String QUERY = "(?:[?#].*)?";
+
+    static Like of(int wholeId, String pattern) {
+      int at = pattern.indexOf(FieldPath.VALUE);
+      boolean isPath = pattern.contains("/");
+      String regex =
+          regexOf(pattern.substring(0, at)) + VALUE + regexOf(pattern.substring(at + FieldPath.VALUE.length()));
+      return new Like(wholeId, Pattern.compile(regex + (isPath ? QUERY : ""), Pattern.DOTALL));
+    }
+
+    private static String regexOf(String glob) {
+      return GLOB_PART.matcher(glob).replaceAll(part ->
+          Matcher.quoteReplacement(
+              switch (part.group()) {
+                case "*" -> ".*?";
+                case "?" -> ".";
+                default -> Pattern.quote(part.group(1));
+              }));
+    }
+
+    @Override
+    public int take(Members line, int whole, int id) {
+      if (line.kind(whole) != Kind.STRING && line.kind(whole) != Kind.CELL) {
+        throw line.wrong(whole, "but 'like' needs a string");
+      }
+      requireUtf8(line, whole);
+      Matcher match = regex.matcher(new Rationed(line, whole));
+      return match.matches() ? line.addPart(id, Kind.STRING, match.group(1)) : Members.ABSENT;
+    }
+  }
+
+  /** A member's text that can be read only so often, since a pattern with stars may backtrack. */
+  final class Rationed implements CharSequence {
+    private static final int READS_A_CHAR = 100;
+
+    private final Members line;
+    private final int member;
+    private final String text;
+    private long readsLeft;
+
+    Rationed(Members line, int member) {
+      this.line = line;
+      this.member = member;
+      this.text = line.text(member);
+      this.readsLeft = (text.length() + 1000L) * READS_A_CHAR;
+    }
+
+    @Override
+    public char charAt(int index) {
+      if (--readsLeft < 0) {
+        throw line.wrong(member, "which takes too long to match: give 'like' fewer stars");
+      }
+      return text.charAt(index);
+    }
+
+    @Override
+    public int length() {
+      return text.length();
+    }
+
+    @Override
+    public CharSequence subSequence(int start, int end) {
+      return text.substring(start, end);
+    }
+
+    @Override
+    public String toString() {
+      return text;
+    }
+  }
+}
