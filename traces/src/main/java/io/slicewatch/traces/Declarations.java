@@ -1,22 +1,22 @@
 package io.slicewatch.traces;
 
-import io.slicewatch.rules.ast.FieldPath;
-import java.util.stream.Stream;
-import java.util.HashMap;
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.EventDeclaration;
+import io.slicewatch.rules.ast.FieldPath;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The event types that a trace is read against, as tables. Threads may share one. */
@@ -125,8 +125,7 @@ public final class Declarations {
             .toList();
     Set<String> conditional =
         readings.stream()
-            .filter(
-                reading -> reading.wantedBy().stream().anyMatch(EventDeclaration::selects))
+            .filter(reading -> reading.wantedBy().stream().anyMatch(EventDeclaration::selects))
             .map(reading -> reading.type().spelling())
             .collect(Collectors.toSet());
     for (int type : byName.reversed()) {

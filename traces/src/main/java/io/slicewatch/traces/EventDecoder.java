@@ -120,7 +120,8 @@ final class EventDecoder {
     try {
       for (int type = firstType; type >= 0; type = declared.eventAfter(type, readAtNs)) {
         int at = events.size == first ? offset : events.reserve();
-        if (!requireNonNull(declared.selectors[type]).wants(line, test -> fails(test, isLost, at))) {
+        if (!requireNonNull(declared.selectors[type])
+            .wants(line, test -> fails(test, isLost, at))) {
           continue;
         } else if (isLost && needsTime && !declared.layouts[type].isIn(line, true)) {
           // A file's rehearsed drop is whole, so it was no event whose keys it lacks.

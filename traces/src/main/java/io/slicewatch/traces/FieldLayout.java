@@ -1,7 +1,7 @@
 package io.slicewatch.traces;
 
-import io.slicewatch.rules.ast.FieldPath;
 import io.slicewatch.rules.ast.EventDeclaration;
+import io.slicewatch.rules.ast.FieldPath;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;
 import org.jspecify.annotations.Nullable;

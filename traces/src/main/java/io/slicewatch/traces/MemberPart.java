@@ -28,10 +28,14 @@ sealed interface MemberPart {
   static void note(FieldPath path, NameTable members, Map<Integer, MemberPart> parts) {
     String array = path.array();
     if (array != null) {
-      parts.put(members.add(path.member()), new Element(members.add(array), path.member().substring(array.length())));
+      parts.put(
+          members.add(path.member()),
+          new Element(members.add(array), path.member().substring(array.length())));
     }
     if (path.pattern() != null) {
-      parts.computeIfAbsent(members.add(nameOf(path)), _ -> Like.of(members.add(path.member()), String.valueOf(path.pattern())));
+      parts.computeIfAbsent(
+          members.add(nameOf(path)),
+          _ -> Like.of(members.add(path.member()), String.valueOf(path.pattern())));
     }
   }
 
@@ -67,16 +71,21 @@ sealed interface MemberPart {
         Matcher index = FieldPath.INDEX.matcher(rest);
         boolean isIndex = index.lookingAt();
         if (value.equals(UnknownValue.node()) || !(isIndex ? value.isArray() : value.isObject())) {
-          throw line.wrong(whole, "but %s leads into %s".formatted(rest, isIndex ? "an array" : "an object"));
+          throw line.wrong(
+              whole, "but %s leads into %s".formatted(rest, isIndex ? "an array" : "an object"));
         }
         int end = isIndex ? index.end() : endOfName(value, rest);
-        value = isIndex ? value.path(Integer.parseInt(index.group(1))) : value.path(rest.substring(1, end));
+        value =
+            isIndex
+                ? value.path(Integer.parseInt(index.group(1)))
+                : value.path(rest.substring(1, end));
         if (value.isMissingNode()) {
           return Members.ABSENT;
         }
         rest = rest.substring(end);
       }
-      return line.addPart(id, kindOf(value), value.isString() ? value.asString() : value.toString());
+      return line.addPart(
+          id, kindOf(value), value.isString() ? value.asString() : value.toString());
     }
 
     /** The longest name that the object has counts, since a name may have dots itself. */
@@ -110,18 +119,22 @@ sealed interface MemberPart {
       int at = pattern.indexOf(FieldPath.VALUE);
       boolean isPath = pattern.contains("/");
       String regex =
-          regexOf(pattern.substring(0, at)) + VALUE + regexOf(pattern.substring(at + FieldPath.VALUE.length()));
+          regexOf(pattern.substring(0, at))
+              + VALUE
+              + regexOf(pattern.substring(at + FieldPath.VALUE.length()));
       return new Like(wholeId, Pattern.compile(regex + (isPath ? QUERY : ""), Pattern.DOTALL));
     }
 
     private static String regexOf(String glob) {
-      return GLOB_PART.matcher(glob).replaceAll(part ->
-          Matcher.quoteReplacement(
-              switch (part.group()) {
-                case "*" -> ".*?";
-                case "?" -> ".";
-                default -> Pattern.quote(part.group(1));
-              }));
+      return GLOB_PART
+          .matcher(glob)
+          .replaceAll(part ->
+              Matcher.quoteReplacement(
+                  switch (part.group()) {
+                    case "*" -> ".*?";
+                    case "?" -> ".";
+                    default -> Pattern.quote(part.group(1));
+                  }));
     }
 
     @Override

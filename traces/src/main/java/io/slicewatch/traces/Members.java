@@ -1,10 +1,10 @@
 package io.slicewatch.traces;
 
-import io.slicewatch.wire.Utf8;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.rules.ast.RuleText;
+import io.slicewatch.wire.Utf8;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.BitSet;

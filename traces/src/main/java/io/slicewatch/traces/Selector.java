@@ -22,12 +22,17 @@ final class Selector {
   /** For each declaration that may want the line, the tests that it must pass. */
   private final List<List<Test>> byDeclaration = new ArrayList<>();
 
-  /** The members that are patterns. Like spellings, those of the newest declaration hold for all. */
+  /**
+   * The members that are patterns. Like spellings, those of the newest declaration hold for all.
+   */
   private final int[] patternIds;
 
   Selector(List<EventDeclaration> wantedBy, NameTable members) {
     this.patternIds =
-        wantedBy.getFirst().patterns().stream().map(MemberPart::nameOf).mapToInt(members::add).toArray();
+        wantedBy.getFirst().patterns().stream()
+            .map(MemberPart::nameOf)
+            .mapToInt(members::add)
+            .toArray();
     for (EventDeclaration event : wantedBy) {
       List<Test> tests = new ArrayList<>();
       for (Expr part : HandoverSteps.conditions(event.condition())) {

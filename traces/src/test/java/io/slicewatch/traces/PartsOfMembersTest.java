@@ -106,7 +106,8 @@ class PartsOfMembersTest {
   /** An escape in a name sends the second line to Jackson. */
   private static String read(String event, String members) {
     String rest = "'event':'%s','time':1799056800,%s}\n".formatted(event, members);
-    List<String> events = readAll(("{" + rest + "{'\\u0078':0," + rest).replace('\'', '"').repeat(2));
+    List<String> events =
+        readAll(("{" + rest + "{'\\u0078':0," + rest).replace('\'', '"').repeat(2));
     assertThat(events).hasSize(4).containsOnly(events.getFirst());
     return events.getFirst();
   }

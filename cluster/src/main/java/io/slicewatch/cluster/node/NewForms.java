@@ -1,9 +1,9 @@
 package io.slicewatch.cluster.node;
 
-import io.slicewatch.rules.ast.EventDeclaration;
-import io.slicewatch.rules.ast.FieldPath;
 import io.slicewatch.cluster.map.Release;
 import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.ast.EventDeclaration;
+import io.slicewatch.rules.ast.FieldPath;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.ast.State;
 
@@ -16,7 +16,9 @@ final class NewForms {
       return;
     }
     for (EventDeclaration event : rules.declarations().values()) {
-      if (event.fieldSpellings().stream().map(FieldPath::of).anyMatch(path -> path.pattern() != null || path.array() != null)) {
+      if (event.fieldSpellings().stream()
+          .map(FieldPath::of)
+          .anyMatch(path -> path.pattern() != null || path.array() != null)) {
         throw refusal("event " + event.name() + " reads a part of a text or of an array");
       }
     }

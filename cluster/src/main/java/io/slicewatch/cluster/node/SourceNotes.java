@@ -1,11 +1,11 @@
 package io.slicewatch.cluster.node;
 
-import io.slicewatch.rules.ast.RuleText;
-import io.slicewatch.rules.ast.FieldPath;
 import io.slicewatch.cluster.feed.Conversion;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.EventDeclaration;
+import io.slicewatch.rules.ast.FieldPath;
 import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.ast.RuleText;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.RoutedType;

@@ -1,11 +1,11 @@
 package io.slicewatch.rules.ast;
 
-import java.util.stream.IntStream;
 import io.slicewatch.wire.EventSchema;
 import java.util.List;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

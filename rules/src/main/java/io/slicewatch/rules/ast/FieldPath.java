@@ -5,8 +5,8 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The parts of a field's spelling. They are kept as one string, so that an edit of any part is a new
- * spelling wherever two are compared.
+ * The parts of a field's spelling. They are kept as one string, so that an edit of any part is a
+ * new spelling wherever two are compared.
  *
  * @param member a name, perhaps with dots and indexes, as in {@code legs[0].account}
  * @param pattern what follows {@code like}

@@ -1,8 +1,8 @@
 package io.slicewatch.rules.syntax;
 
-import io.slicewatch.rules.ast.FieldPath;
 import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.ast.Expr;
+import io.slicewatch.rules.ast.FieldPath;
 import io.slicewatch.rules.syntax.Syntax.FieldDecl;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;

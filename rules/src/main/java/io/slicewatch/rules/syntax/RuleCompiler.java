@@ -145,8 +145,7 @@ public final class RuleCompiler {
           looksUpAlike
               ? "remove one, or make both 'event " + earlier + "'"
               : "remove one, or give both the same look-ups");
-    } else if (!namesake.name().text().equals(name)
-        && (!namesake.selects() || !event.selects())) {
+    } else if (!namesake.name().text().equals(name) && (!namesake.selects() || !event.selects())) {
       errors.add(
           event.spelling(),
           "event "

@@ -1,7 +1,7 @@
 package io.slicewatch.rules.syntax;
 
-import io.slicewatch.rules.ast.FieldPath;
 import io.slicewatch.rules.ast.Expr;
+import io.slicewatch.rules.ast.FieldPath;
 import io.slicewatch.rules.ast.RuleInfo;
 import io.slicewatch.rules.ast.Window;
 import io.slicewatch.wire.FieldType;
@@ -25,7 +25,8 @@ final class Syntax {
       String text,
       boolean broken) {
     boolean selects() {
-      return condition != null || fields.stream().anyMatch(field -> field.pattern() != null && !field.isOptional());
+      return condition != null
+          || fields.stream().anyMatch(field -> field.pattern() != null && !field.isOptional());
     }
   }
 
@@ -44,7 +45,12 @@ final class Syntax {
 
   /** A field. Its spelling is the string after {@code from}, or else its name. */
   record FieldDecl(
-      Typed field, boolean isOptional, boolean isNew, boolean isSum, Token spelling, @Nullable Token pattern) {
+      Typed field,
+      boolean isOptional,
+      boolean isNew,
+      boolean isSum,
+      Token spelling,
+      @Nullable Token pattern) {
     String wholeSpelling() {
       return new FieldPath(spelling.text(), pattern == null ? null : pattern.text()).spelling();
     }
