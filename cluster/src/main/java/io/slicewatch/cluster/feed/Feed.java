@@ -3,6 +3,7 @@ package io.slicewatch.cluster.feed;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.cluster.entries.LaneEntries;
+import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.cluster.feed.FeedMessage.Share;
 import io.slicewatch.cluster.feed.Subscriber.Span;
@@ -107,6 +108,9 @@ public final class Feed {
   /** The mismatches before this have been counted. */
   private LanePlace counted;
 
+  /** The latest frontier that has been routed. */
+  private long routedFrontierNs;
+
   public Feed(
       Context context,
       NodeServices services,
@@ -202,7 +206,7 @@ public final class Feed {
     tick = null;
     serveLive();
     if (map.log(lane).primary().equals(context.self())) {
-      sampler.report(map.lanes().size());
+      sampler.report(map.lanes().size(), services.clock().nowNs() - routedFrontierNs);
     }
   }
 
@@ -288,9 +292,10 @@ public final class Feed {
       catchUpAfter(Math.min(waitNs, TRAILING_POLL_NS));
       return;
     }
+    boolean isSpare = first.getValue().stream().noneMatch(each -> isNewCopy(each.copy));
     reading = true;
     long offset = first.getKey();
-    log.read(offset, READ_BYTES, read -> serveRead(offset, read, awaited));
+    log.read(offset, READ_BYTES, read -> serveRead(offset, read, awaited, isSpare));
   }
 
   private void passLoss(long offset, List<Subscriber> group) {
@@ -302,7 +307,7 @@ public final class Feed {
     }
   }
 
-  private void serveRead(long offset, List<byte[]> read, boolean awaited) {
+  private void serveRead(long offset, List<byte[]> read, boolean awaited, boolean isSpare) {
     reading = false;
     long startNs = context.monotonicNs();
     if (read.isEmpty()) {
@@ -319,7 +324,8 @@ public final class Feed {
     }
     long workedNs = context.monotonicNs() - startNs;
     if (!awaited) {
-      trailingReadNs = context.monotonicNs() + workedNs * 2;
+      long restNs = isSpare ? services.cpuPriority().restNs(workedNs, startNs) : 0;
+      trailingReadNs = context.monotonicNs() + Math.max(restNs, workedNs * 2);
     }
     pause(workedNs / 2);
   }
@@ -446,7 +452,9 @@ public final class Feed {
       }
     }
     counted = to.compareTo(counted) > 0 ? to : counted;
-    return new Span(from, to, entryBytes, router.lastFrontier());
+    LaneFrontier frontier = router.lastFrontier();
+    routedFrontierNs = Math.max(routedFrontierNs, frontier == null ? 0 : frontier.commonNs());
+    return new Span(from, to, entryBytes, frontier);
   }
 
   private EntryRouter router(int change, Map<PositionRange, List<Subscriber>> wanted) {

@@ -84,6 +84,7 @@ final class LanePrimary implements ClientListener {
   private final StandbyRoll standbys;
   private final ChangeMarks marks;
   private final Feed feed;
+  final CreditWaits creditWaits = new CreditWaits();
   private final DataFrame frameView = new DataFrame();
   private final Runnable stopListening;
   private final Context.Timer reporting;
@@ -212,7 +213,6 @@ final class LanePrimary implements ClientListener {
   }
 
   void committed(long offset, byte[] entry) {
-
     watch.committed();
     feed.committed(offset, entry);
     draft.committed(offset);
@@ -514,6 +514,7 @@ final class LanePrimary implements ClientListener {
     admission.setMayBeSkipped(rollback.maySkip(feed::hasSubscribersForAll));
     admission.setCutOff(clock.nowNs() - majority.heardNs() > SourceWatch.OUTAGE_NS);
     admission.update(draft.state(), draft.writtenBytes(), clock.nowNs());
+    creditWaits.offer(creditNs(clock.nowNs()));
 
     int quietTicks = prompt.exist() ? 1 : QUIET_TICKS;
     boolean stale = context.monotonicNs() - advancedAtNs > quietTicks * TICK_NS - TICK_NS / 2;

@@ -225,7 +225,8 @@ final class LaneRig implements Log {
             own.rowBudget(),
             own.diskBudget(),
             own.cpuPriority(),
-            reconnections);
+            reconnections,
+            own.passRoom());
     return new Lane(context, services, map, 0, new ParkedSources());
   }
 
