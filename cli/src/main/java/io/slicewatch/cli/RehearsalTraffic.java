@@ -157,7 +157,7 @@ final class RehearsalTraffic implements AutoCloseable {
   /** Any source with this parity. A few are busy, and some nearly idle. */
   private Emitter source(int parity) {
     int among = random.nextBoolean() ? BUSY_SOURCES : 1 + random.nextInt(SOURCES);
-    return sources.get(random.nextInt(among) & ~1 | parity);
+    return sources.get((random.nextInt(among) & ~1) | parity);
   }
 
   private static String nameOf(long owner) {

@@ -102,12 +102,12 @@ final class NextRelease {
             .replace("message()", "message() + \"" + VERDICT_SUFFIX + "\"");
     edit(
         "shard/ShardSite",
-        "publisher.publish(",
+        "publisher.publish(CalendarSkew",
         """
         if (map.levelAt(verdict.timeNs()) >= %d) {
           verdict = new Verdict(%s);
         }
-        publisher.publish(
+        publisher.publish(CalendarSkew
         """
             .formatted(LEVEL, components));
   }

@@ -228,9 +228,7 @@ class ProcessTest {
   void aSpoolFromAnotherBootClosesWithAGap() throws Exception {
     Assumptions.assumeFalse(Files.getFileStore(spools).type().equals("tmpfs"));
     startAndAwait().destroyForcibly().waitFor();
-    try (Stream<Path> folders = Files.list(spools)) {
-      Files.move(folders.findFirst().orElseThrow(), spools.resolve("1-1-1-abc-0"));
-    }
+    Files.move(folderWithASpool(), spools.resolve("1-1-1-abc-0"));
     adoptOne();
     assertThat(node.lane.only().ending).isEqualTo(Ending.UNKNOWN_TAIL);
   }
@@ -240,11 +238,7 @@ class ProcessTest {
     startAndAwait().destroyForcibly().waitFor();
     String owner = node.lane.clusterId;
     node.lane.clusterId = "another";
-    Path folder;
-    try (Stream<Path> folders = Files.list(spools)) {
-      folder =
-          folders.filter(each -> Files.exists(each.resolve("0.spool"))).findAny().orElseThrow();
-    }
+    Path folder = folderWithASpool();
     // Released adopters leave this mark. The wall clock has stepped a year ahead since.
     Files.writeString(folder.resolve("found-dead"), "");
     try (Stream<Path> files = Files.walk(folder)) {
@@ -281,6 +275,13 @@ class ProcessTest {
     adoptOne();
 
     assertThat(node.lane.hasTurnedOneAwayTwice).isFalse();
+  }
+
+  /** A process that has lived for long enough has also left a folder with the cluster's time. */
+  private Path folderWithASpool() throws IOException {
+    try (Stream<Path> folders = Files.list(spools)) {
+      return folders.filter(each -> Files.exists(each.resolve("0.spool"))).findAny().orElseThrow();
+    }
   }
 
   private SpoolAgent agent() {

@@ -71,6 +71,7 @@ final class EmitterSession implements ClientListener.Connection, FrameIntake.Ref
     sources.values().forEach(this::letGo);
     sources.clear();
     lastSource = null;
+    lane.creditWaits.remove(this);
     lane.connectionClosed(client);
   }
 
@@ -118,6 +119,9 @@ final class EmitterSession implements ClientListener.Connection, FrameIntake.Ref
     lane.take(source, frame, bytes, nowNs, this);
     sendRefusal();
     boolean hasWritten = sendCredit(nowNs, frame.isOutOfCredit() || frame.wantsAck());
+    if (frame.isOutOfCredit() && !hasWritten && creditNs != Reply.Credit.UNLIMITED) {
+      lane.creditWaits.add(this, creditNs);
+    }
     // A write costs less now than after the commit, when the socket has left the processor's cache.
     boolean isAnswered = frame.takesEarlierAck() && hasUnaskedAck() && lane.commitsPromptly();
     if (isAnswered || (hasWritten && hasUnaskedAck())) {
@@ -280,18 +284,36 @@ final class EmitterSession implements ClientListener.Connection, FrameIntake.Ref
     }
   }
 
-  /** Returns whether it sent any. A rise can wait until the source is about to need it. */
+  /**
+   * Returns whether it sent any. A rise can wait until the source is about to need it. One with a
+   * backlog answers each at once, so small steps would keep both ends busy with nothing else.
+   */
   private boolean sendCredit(long nowNs, boolean isWanted) {
     long newNs = lane.creditNs(nowNs);
     boolean runsOut = newNs > nowNs && creditNs < nowNs + periodNs + NS_BETWEEN_CREDITS;
-    boolean mayRise = (isWanted || runsOut) && nowNs - creditSentNs >= NS_BETWEEN_CREDITS;
+    boolean isSmallStep =
+        creditNs < nowNs - CreditWaits.LEAST_RISE_NS
+            && newNs - creditNs < CreditWaits.LEAST_RISE_NS;
+    long pauseNs = isSmallStep ? CreditWaits.LEAST_RISE_NS : NS_BETWEEN_CREDITS;
+    boolean mayRise = (isWanted || runsOut) && nowNs - creditSentNs >= pauseNs;
     if (!takesCredit || newNs == creditNs || (newNs > creditNs && !mayRise)) {
       return false;
     }
+    tellCredit(newNs, nowNs);
+    return true;
+  }
+
+  void raiseCredit(long newNs) {
+    if (newNs > creditNs) {
+      tellCredit(newNs, lane.nowNs());
+    }
+  }
+
+  private void tellCredit(long newNs, long nowNs) {
     creditNs = newNs;
     creditSentNs = nowNs;
+    lane.creditWaits.remove(this);
     client.send(new Reply.Credit(newNs).encode());
-    return true;
   }
 
   private void sendRefusal() {

@@ -1,12 +1,15 @@
 package io.slicewatch.cluster.services;
 
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Lets the copies that alerts depend on have a node's cores before the redundant ones. A thread's
- * priority cannot do this, since it could not be raised again when a copy takes the lead. Any of
- * the node's threads may call this.
+ * Shares a node's cores among its copies. Any of the node's threads may call it.
+ *
+ * <p>There is one rule. A copy that alerts wait for <em>leads</em>, and all other work is
+ * <em>spare</em>: a trailing twin, a new copy, a checkpoint, a scout, and reading the log for any
+ * of those. While a leading copy has a backlog and less than a core, spare work rests. A thread's
+ * priority cannot do this, since it could not be raised again when a copy takes the lead. See
+ * journal/one-scheduler.md.
  */
 public final class CpuPriority {
   /** A leading copy with less than this to work off is keeping up. */
@@ -15,50 +18,32 @@ public final class CpuPriority {
   /** A copy that gets this much would gain nothing if others rested. */
   private static final double WHOLE_CORE = 0.85;
 
-  private static final long CLAIM_NS = TimeUnit.MILLISECONDS.toNanos(400);
+  /** A shortage lasts this long after it was last seen, which covers a leading copy's next turn. */
+  private static final long SHORTAGE_NS = TimeUnit.MILLISECONDS.toNanos(600);
 
-  /** A copy that gives way still works an eighth of the time, so nothing stops it for good. */
-  private static final int RESTS_A_TURN = 7;
+  /** Spare work still gets a sixteenth of the time, so that nothing stops it for good. */
+  private static final int RESTS_A_TURN = 15;
 
-  private volatile boolean everClaimed;
-  private volatile long claimedNs;
-  private volatile @Nullable Long onlyCopyClaimedNs;
+  private static final long LONGEST_REST_NS = TimeUnit.SECONDS.toNanos(2);
 
-  /**
-   * Takes the event time that a leading copy has left undone, and the share of a core that it got.
-   */
-  public void leftOver(long backlogNs, double cores, long nowNs) {
-    if (isShort(backlogNs, cores)) {
-      claimedNs = nowNs;
-      everClaimed = true;
+  private volatile boolean wasEverShort;
+  private volatile long shortNs;
+
+  /** Takes the event time that a leading copy's turn left undone, and its share of a core. */
+  public void leadingTurnEnded(long backlogNs, double cores, long nowNs) {
+    if (backlogNs > BEHIND_NS && cores < WHOLE_CORE) {
+      shortNs = nowNs;
+      wasEverShort = true;
     }
-  }
-
-  /** The same for a copy that has no running twin. */
-  public void leftOverByOnlyCopy(long backlogNs, double cores, long nowNs) {
-    leftOver(backlogNs, cores, nowNs);
-    if (isShort(backlogNs, cores)) {
-      onlyCopyClaimedNs = nowNs;
-    }
-  }
-
-  private static boolean isShort(long backlogNs, double cores) {
-    return backlogNs > BEHIND_NS && cores < WHOLE_CORE;
-  }
-
-  /** Whether the only copy of some range has just been short of CPU. */
-  public boolean isClaimedByOnlyCopy(long nowNs) {
-    Long atNs = onlyCopyClaimedNs;
-    return atNs != null && nowNs - atNs < CLAIM_NS;
   }
 
   /** Whether a leading copy has just been short of CPU. */
-  public boolean isClaimed(long nowNs) {
-    return everClaimed && nowNs - claimedNs < CLAIM_NS;
+  public boolean isShortOfCpu(long nowNs) {
+    return wasEverShort && nowNs - shortNs < SHORTAGE_NS;
   }
 
-  /** How long a copy that can wait should rest, after a turn that took so long. */
+  /** How long spare work should rest, after a turn that took so long. */
   public long restNs(long turnNs, long nowNs) {
-    return isClaimed(nowNs) ? Math.min(RESTS_A_TURN * turnNs, 2 * CLAIM_NS) : 0;
+    return isShortOfCpu(nowNs) ? Math.min(RESTS_A_TURN * turnNs, LONGEST_REST_NS) : 0;
   }
 }

@@ -29,6 +29,7 @@ final class ShardIntake {
   private static final int BUSY_SHARES = 2;
 
   private static final long SECOND_NS = TimeUnit.SECONDS.toNanos(1);
+  private static final long LATE_NS = 3 * SECOND_NS;
   private static final long FOLLOW_NS = TimeUnit.MILLISECONDS.toNanos(150);
 
   private static final long MIN_WINDOW_BYTES = 4 << 10;
@@ -70,6 +71,7 @@ final class ShardIntake {
   private void limitCrowds(Inbox of) {
     long bytes = CROWD_SHARES * HeapShare.WINDOWS.bytes(site.services.memoryBytes(), 1);
     of.limitCrowds(Math.max(LEAST_CROWD_BYTES, bytes), (int) Math.max(1, site.copiesHere()));
+    of.share(site.services.passRoom());
   }
 
   private void openLanes(Map<Integer, Long> offsets) {
@@ -158,7 +160,9 @@ final class ShardIntake {
       Shard.LOG.warn("{} found its spilled input damaged, and reads it again", site);
       readAgain();
     }
-    long maxBytes = shareBytes + busyBytes();
+    // A backlog comes in blocks of some seconds, each of which must be here whole to be sorted.
+    boolean isLate = commonNs < site.services.clock().nowNs() - LATE_NS;
+    long maxBytes = shareBytes + (isLate ? mostBusyBytes() : busyBytes());
     // A copy that is behind has its lanes' whole windows here, and then none of them is on its way.
     long arrivedBytes = lanes.values().stream().mapToLong(LaneInput::unackedBytes).sum();
     inbox.release(cutNs, maxBytes, arrivedBytes);

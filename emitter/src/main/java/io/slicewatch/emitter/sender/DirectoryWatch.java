@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,7 @@ final class DirectoryWatch {
   private static final long GIVE_UP_ON_BUSY_NODE_NS = 15_000_000_000L;
   private static final long PATIENCE_WITH_BUSY_NODE_NS = 400_000_000;
   private static final long OLDER_IS_BELIEVED_NS = 3_000_000_000L;
+  private static final long SILENT_AFTER_NS = 2_000_000_000L;
   private static final int ASKS_OF_ONE_NODE = 8;
   private static final int MOST_OPEN_QUERIES = 8;
 
@@ -48,8 +50,21 @@ final class DirectoryWatch {
   private Reply.@Nullable Directory directory;
   private @Nullable Long olderSinceNs;
   private String suspect = "";
+
+  /** Until then, nodes are asked one after another without waiting for those that are silent. */
+  private long eagerUntilNs;
+
+  /**
+   * Whether a host has taken a connection since the last answer, so that its process is stalled.
+   */
+  private boolean hasMetStall;
+
   private long doubtedNs;
   private int polls;
+
+  /** The start of these polls, or else their last answer. */
+  private long quietSinceNs;
+
   private volatile String problem = "the cluster has not answered yet";
 
   DirectoryWatch(Sender sender, Platform platform, List<String> seeds) {
@@ -57,6 +72,7 @@ final class DirectoryWatch {
     this.platform = platform;
     this.seeds = seeds;
     this.addresses = seeds;
+    this.eagerUntilNs = platform.monotonicNs();
     this.nextAddress = (int) sender.randomBelow(1 << 16);
   }
 
@@ -105,11 +121,28 @@ final class DirectoryWatch {
 
   /** Polls for a short while, avoiding a node that seems to have failed. */
   void refresh(String failedAddress) {
-    doubtedNs = platform.monotonicNs();
+    eagerUntilNs = platform.monotonicNs() + DOUBT_LASTS_NS;
+    refreshSlowly(failedAddress);
+  }
+
+  /**
+   * The same, for a lane whose two nodes are both silent. Once a node is found stalled, it asks one
+   * at a time: the whole cluster may be, and would come back to several connections from every
+   * source. Hosts that are down are still sought eagerly, since they need emitters for the time.
+   */
+  void refreshSlowly(String failedAddress) {
     suspect = failedAddress;
+    doubtedNs = platform.monotonicNs();
     if (polls == 0) {
+      quietSinceNs = doubtedNs;
+      hasMetStall = false;
       poll();
     }
+  }
+
+  /** Returns whether nodes are being asked, and none has answered for a while. */
+  boolean isSilent() {
+    return polls > 0 && platform.monotonicNs() - quietSinceNs > SILENT_AFTER_NS;
   }
 
   /** Forgets the questions under way, and the timer. */
@@ -121,6 +154,8 @@ final class DirectoryWatch {
   private void poll() {
     long nowNs = platform.monotonicNs();
     boolean wanted = nowNs - doubtedNs < DOUBT_LASTS_NS;
+    hasMetStall |= queries.stream().anyMatch(query -> query.isTaken() && !query.answered);
+    boolean isSlow = hasMetStall && doubtedNs - eagerUntilNs >= 0;
     if (queries.stream().anyMatch(query -> query.socket.isComputing())) {
       sender.progressed();
     }
@@ -130,8 +165,8 @@ final class DirectoryWatch {
               && (!wanted
                   || !missedLanes.isEmpty()
                   || query.asks >= Math.max(ASKS_OF_ONE_NODE, Math.min(polls, EAGER_POLLS) / 2));
-      long limitNs = wanted && query.isTaken() ? GIVE_UP_ON_BUSY_NODE_NS : GIVE_UP_NS;
-      if (spent || nowNs - query.askedNs > limitNs) {
+      long limitNs = wanted && !isSlow && query.isTaken() ? GIVE_UP_ON_BUSY_NODE_NS : GIVE_UP_NS;
+      if (spent || (!wanted && isSlow) || nowNs - query.askedNs > limitNs) {
         query.close();
       }
     }
@@ -144,11 +179,11 @@ final class DirectoryWatch {
     if (polls == EAGER_POLLS && directory == null) {
       sender.warn("cannot reach the cluster (" + problem + "); events wait in the spool");
     }
-    if (wanted) {
-      queries.stream()
-          .filter(q -> q.answered)
-          .findFirst()
-          .ifPresentOrElse(Query::ask, this::askNext);
+    Optional<Query> answered = queries.stream().filter(q -> q.answered).findFirst();
+    if (wanted && answered.isPresent()) {
+      answered.get().ask();
+    } else if (wanted && (!isSlow || queries.isEmpty())) {
+      askNext();
     }
   }
 
@@ -285,6 +320,8 @@ final class DirectoryWatch {
           socket.send(sender.tellTime(ask).encode());
         } else if (reply instanceof Reply.Directory heard) {
           answered = true;
+          hasMetStall = false;
+          quietSinceNs = platform.monotonicNs();
           learn(address, heard);
           if (!sender.clusterTime().isMeasured()
               && heard.clock().sentNs() > 0
@@ -300,6 +337,7 @@ final class DirectoryWatch {
     @Override
     public void closed(String reason) {
       problem = address + ": " + reason;
+      hasMetStall = false;
       close();
     }
   }

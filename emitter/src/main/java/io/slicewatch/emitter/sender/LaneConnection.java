@@ -78,10 +78,15 @@ final class LaneConnection implements Platform.Listener {
   private final QueuedReadings queue = new QueuedReadings();
   private boolean isSlow;
   private boolean awaitsTime;
+  private long questionNs;
+  private boolean hasSentSinceQuestion;
   private boolean awaitsReply;
   private long awaitingSinceNs;
   private long heardNs;
   private long acknowledgedNs;
+
+  /** When last no node at all was answering. */
+  private long clusterSilentNs;
 
   /** What {@link #answersSeldom} said at the last acknowledgement. */
   private boolean wasSeldom;
@@ -102,6 +107,7 @@ final class LaneConnection implements Platform.Listener {
     this.trialNs = heardNs;
     this.phaseNs = sender.randomBelow(LONGEST_PERIOD_NS / TICK_GRAIN_NS) * TICK_GRAIN_NS;
     this.patienceNs = RECONNECT_AFTER_NS + sender.randomBelow(RECONNECT_AFTER_NS);
+    this.clusterSilentNs = heardNs - patienceNs;
   }
 
   void add(HandleOwner owner) {
@@ -173,12 +179,31 @@ final class LaneConnection implements Platform.Listener {
       return false;
     }
     awaitsTime = true;
-    socket.send(new Request.AskTime(platform.monotonicNs()).encode());
+    hasSentSinceQuestion = false;
+    questionNs = platform.monotonicNs();
+    socket.send(new Request.AskTime(questionNs).encode());
     return true;
+  }
+
+  /**
+   * A busy node can tell how long only the last bytes that it reads have waited for it. A question
+   * with a later frame behind it would seem slow, and so give wide bounds.
+   */
+  private void keepQuestionLast() {
+    if (awaitsTime && hasSentSinceQuestion) {
+      awaitsTime = false;
+      askTime();
+    }
+  }
+
+  /** Whether the lane owes both the time and a reply, so that an empty frame would only queue. */
+  boolean isBehindWithAnswers() {
+    return awaitsTime && awaitsReply;
   }
 
   void send(byte[] payload, int length, boolean wantsReply) {
     if (socket != null) {
+      hasSentSinceQuestion = true;
       socket.send(payload, 0, length);
       queue.sent(length, platform.monotonicNs());
       if (wantsReply) {
@@ -234,6 +259,7 @@ final class LaneConnection implements Platform.Listener {
           owner.send(owesFrame);
         }
       }
+      keepQuestionLast();
     } finally {
       scheduleTick();
     }
@@ -284,6 +310,14 @@ final class LaneConnection implements Platform.Listener {
 
   private void doubtPrimary() {
     if (quietSinceNs(acknowledgedNs) > STANDBY_IS_TRUSTED_NS || !standby.awaitTakeOver()) {
+      askDirectory();
+    }
+  }
+
+  private void askDirectory() {
+    if (hasAnswered && standby.isSilentSince(heardNs)) {
+      sender.directory().refreshSlowly(address);
+    } else {
       sender.directory().refresh(address);
     }
   }
@@ -301,7 +335,12 @@ final class LaneConnection implements Platform.Listener {
     }
     long silentNs = awaitsReply ? platform.monotonicNs() - awaitingSinceNs : 0;
     boolean established = socket != null && (socket.isEstablished() || socket.isComputing());
-    if (silentNs > (established ? patienceNs * slownessFactor : patienceNs)) {
+    // While no node answers, a new connection would be no better than one that has worked.
+    if (hasAnswered && sender.directory().isSilent()) {
+      clusterSilentNs = platform.monotonicNs();
+    }
+    if (silentNs > (established ? patienceNs * slownessFactor : patienceNs)
+        && platform.monotonicNs() - clusterSilentNs >= patienceNs) {
       slownessFactor = established ? Math.min(2 * slownessFactor, MOST_SLOWNESS) : slownessFactor;
       fail("no answer");
     } else if (silentNs >= suspectAfterNs) {
@@ -355,7 +394,10 @@ final class LaneConnection implements Platform.Listener {
       return;
     }
     endTrial();
-    if (isUnheardFor(DETOUR_AFTER_NS) && !isQueued() && sender.directory().isServed(lane)) {
+    if (isUnheardFor(DETOUR_AFTER_NS) && !isQueued()) {
+      if (!isServedElsewhere()) {
+        return;
+      }
       List<String> others = new ArrayList<>(sender.directory().addresses());
       others.remove(address);
       if (!others.isEmpty()) {
@@ -369,6 +411,18 @@ final class LaneConnection implements Platform.Listener {
       trialNs = nowNs;
       trial = new SideConnection(platform, address, lane, this::takeRoute);
     }
+  }
+
+  /**
+   * Whether some node has just said that it is in touch with the primary. While none answers at
+   * all, every source's trials would only be a crowd of connections for them to come back to.
+   */
+  private boolean isServedElsewhere() {
+    if (!sender.hasHeardDirectoryWithin(TRIAL_NS)) {
+      askDirectory();
+      return false;
+    }
+    return sender.directory().isServed(lane);
   }
 
   private boolean isUnheardFor(long durationNs) {
@@ -435,7 +489,10 @@ final class LaneConnection implements Platform.Listener {
       long wayNs = reading.receivedNs() - sender.clusterTime().fromMonotonic(reading.stampNs());
       isSlow = wayNs - ClockHistory.SHORTEST_STOP_NS > sender.clusterTime().errorNs();
     }
-    if (queue.spoils(reading, sender.clusterTime().errorNs(), platform.monotonicNs())) {
+    // A slow reading must not use up the retry of another, with a better one just behind it.
+    boolean isOvertaken = isSlow && awaitsTime && reading.stampNs() < questionNs;
+    if (queue.spoils(reading, sender.clusterTime().errorNs(), platform.monotonicNs())
+        || isOvertaken) {
       sender.readings().heard();
     } else {
       sender.observe(reading);
@@ -463,7 +520,7 @@ final class LaneConnection implements Platform.Listener {
     } else if (reply instanceof Reply.StandByAt backup) {
       standby.follow(backup);
     } else if (reply instanceof Reply.Time time) {
-      awaitsTime = false;
+      awaitsTime &= time.clock().stampNs() < questionNs;
       observe(time.clock());
     } else if (reply instanceof Reply.SendAgain again) {
       observe(again.clock());

@@ -92,6 +92,7 @@ final class Passes {
   private long crowdBytes = Long.MAX_VALUE;
   private int crowdSharers = 1;
   private boolean noticesSorted = true;
+  RoomClaim claim = new RoomClaim(new SharedRoom());
 
   Passes(Program program, Sources sources, HeldEvents held) {
     this.program = program;
@@ -113,6 +114,7 @@ final class Passes {
 
   /** Sizes later windows to take no more than this much memory. */
   void fit(long maxBytes) {
+    claim.endRound();
     windowEvents =
         Math.clamp(maxBytes / WINDOW_BYTES_PER_EVENT, LEAST_WINDOW_EVENTS, MOST_WINDOW_EVENTS);
     windowBytes = Math.min(crowdBytes / crowdSharers, Math.max(LEAST_WINDOW_BYTES, maxBytes));
@@ -247,17 +249,25 @@ final class Passes {
         && view.weight(afterNs, untilNs, 1) / LARGE_WINDOW_SHARES > windowBytes;
   }
 
-  private <T> T inLargeWindow(TraceSink sink, long bytes, Supplier<T> work) {
-    return LargeWindows.run(
-        bytes,
-        crowdBytes,
-        () -> {
-          T result = work.get();
-          dropArrays();
-          Optional.ofNullable(sink.lookahead()).ifPresent(Lookahead::dropArrays);
-          Optional.ofNullable(sink.filter()).ifPresent(PassFilter::dropArrays);
-          return result;
-        });
+  /**
+   * Does some work in borrowed memory, or gives nothing if there is none for now. The filter's
+   * arrays stay if they fit a window's own share: a backlog is many such windows in a row.
+   */
+  private <T> Optional<T> inLargeWindow(TraceSink sink, long bytes, Supplier<T> work) {
+    if (!claim.take(SharedRoom.partsFor(bytes, crowdBytes))) {
+      return Optional.empty();
+    }
+    try {
+      T result = work.get();
+      dropArrays();
+      Optional.ofNullable(sink.lookahead()).ifPresent(Lookahead::dropArrays);
+      Optional.ofNullable(sink.filter())
+          .filter(filter -> filter.bytes() > windowBytes)
+          .ifPresent(PassFilter::dropArrays);
+      return Optional.of(result);
+    } finally {
+      claim.giveBack();
+    }
   }
 
   private Outcome tryWindow(TraceSink sink, Cohort cohort, BitSet rules, HeldView view) {
@@ -293,6 +303,7 @@ final class Passes {
         };
     return isLarge(view, cutNs, untilNs)
         ? inLargeWindow(sink, view.weight(cutNs, untilNs, crowdSharers), work)
+            .orElse(Went.TO_A_STOP)
         : work.get();
   }
 
@@ -326,7 +337,7 @@ final class Passes {
     LongPredicate isSmall = ns -> !isLarge(view, afterNs, Times.plus(ns, beyondNs));
     long endNs = Math.clamp(wantedNs, untilNs, Math.max(untilNs, cohort.stopNs()));
     return endNs > untilNs && isSmall.test(untilNs)
-        ? HeldView.lastTime(untilNs, endNs, isSmall)
+        ? HeldView.nearlyLastTime(untilNs, endNs, isSmall)
         : endNs;
   }
 
@@ -373,10 +384,14 @@ final class Passes {
       Pass.Extent extent = new Pass.Extent(afterNs, cutNs, endNs, horizonNs, lastNs, false);
       Pass pass = new FilteredPass(this, sink, view, window, extent);
       Supplier<Long> work = () -> take(sink.filter(), pass, rules);
-      long untilNs =
+      Optional<Long> taken =
           isLarge
               ? inLargeWindow(sink, view.weight(afterNs, lastNs, crowdSharers), work)
-              : work.get();
+              : Optional.of(work.get());
+      if (taken.isEmpty()) {
+        return Went.TO_A_STOP;
+      }
+      long untilNs = taken.get();
       aheadNs *= isLarge ? 2 : AHEAD_GROWTH;
       boolean awaitsInput = untilNs < stopNs && horizonNs == cohort.frontierNs();
       if (awaitsInput) {
