@@ -26,6 +26,8 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [nodes-as-sources](nodes-as-sources.md): Nodes as sources of posted types
 - [answers-for-log-shippers](answers-for-log-shippers.md): Answers that a log shipper can act on
 - [repeats](repeats.md): Telling repeats from new records
+- [log-files](log-files.md): Log files, exactly once
+- [parts-of-members](parts-of-members.md): Keys inside a text or an array
 
 ## Time and order
 
@@ -96,6 +98,8 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [stragglers](stragglers.md): Stragglers: wait, give up, or look ahead
 - [races](races.md): Judging events whose order the clocks cannot tell
 - [busy-parents](busy-parents.md): Bounding the work of races
+- [cheap-loss](cheap-loss.md): Making loss cheap
+- [one-judge](one-judge.md): One judge of doubt
 
 ## Verdicts and alerts
 
@@ -105,6 +109,8 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [interrupting](interrupting.md): Letting other alerts pass a storm
 - [notifications](notifications.md): Delivering notifications
 - [console-trends](console-trends.md): Trends in the console
+- [alerts-that-end](alerts-that-end.md): Alerts that end
+- [open-instances](open-instances.md): Listing instances by state and age
 
 ## Shards and placement
 
@@ -149,6 +155,8 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [heap-bounds](heap-bounds.md): Bounds that did not add up
 - [entries-in-pieces](entries-in-pieces.md): An entry that shards and declarations multiply
 - [request-memory](request-memory.md): Memory for requests and connections
+- [catching-up](catching-up.md): Catching up after a stall
+- [one-scheduler](one-scheduler.md): One rule for a shard's CPU
 
 ## Benchmarks
 

@@ -571,7 +571,7 @@ read only by its author.
 | [N2943](N2943-exception-outside-a-rule.md) | fixed | an exception outside a rule's steps stopped both twins' nodes |
 | [N2944](N2944-abandonment-spreads.md) | fixed | a rule that one twin had given up stayed so, and spread to new copies |
 | [N2945](N2945-digests-omit-windows.md) | fixed | twins do not compare their windows, look-ups or races |
-| [N2946](N2946-checkpoints-are-not-read-back.md) | open | a checkpoint replaces the last one without having been read |
+| [N2946](N2946-checkpoints-are-not-read-back.md) | fixed | a checkpoint replaced the last one without having been read |
 | [N2948](N2948-queued-verdicts-in-no-checkpoint.md) | fixed | verdicts that waited in the engine could be lost |
 | [N2952](N2952-dismissals-pile-up.md) | partly fixed | every dismissal stayed in every copy's heap and checkpoint |
 | [N2970](N2970-killed-workers-lose-unsent-events.md) | fixed | without an agent, workers that a pool kills lose their unsent events |
@@ -655,8 +655,14 @@ read only by its author.
 | [N4184](N4184-one-wrong-clock-founds-the-time.md) | fixed | one wrong wall clock founded the cluster's time |
 | [N4200](N4200-a-pause-between-two-clocks-shifts-cluster-time.md) | fixed | a pause between the readings of two clocks shifted cluster time |
 | [N4201](N4201-a-filter-kept-two-verdicts.md) | open | the console's filter once kept a verdict too many |
+| [N6050](N6050-restore-repeats-a-violation-as-a-suspect.md) | open | after a restore, a step that is a violation comes again as a suspect |
+| [N6051](N6051-untimed-replay-counts-twice.md) | fixed | records with no time count twice if they are replayed from beyond the window |
+| [N6052](N6052-gateway-adds-an-attribute.md) | partly fixed | a log counts twice if two routes add different attributes to it |
+| [N6053](N6053-old-publication-hides-a-partitioned-table.md) | fixed | with a publication from before, changes of a partitioned table are ignored |
+| [N6054](N6054-zero-date-reads-as-the-default.md) | fixed | a zero date of MySQL reads as its column's default |
+| [N6100](N6100-relays-heap-grows.md) | fixed | a busy relay's heap grows to half of the machine's memory |
 | [N5000](N5000-events-behind-a-slow-answer.md) | fixed | events that waited behind a slow answer were blamed |
-| [N5001](N5001-poster-cut-off-from-every-node.md) | partly fixed | a client that was cut off from every node was blamed |
+| [N5001](N5001-poster-cut-off-from-every-node.md) | fixed | a client that was cut off from every node was blamed |
 | [N5002](N5002-stated-delay-is-called-a-trouble.md) | fixed | a delay that a sender had stated was called a trouble |
 | [N5003](N5003-oracle-dates-a-newcomers-drop-before-the-guess.md) | fixed | the oracle dated one end of a newcomer's drop by the time before a guess |
 | [N5050](N5050-path-into-a-string-is-absent.md) | fixed | A path into a string or an array passed for an absent field |
@@ -695,12 +701,14 @@ read only by its author.
 | [N5457](N5457-receivers-of-two-releases-count-a-retry-twice.md) | fixed | beside nodes of 0.3.0, receivers of two releases count a retry twice |
 | [N5500](N5500-status-lag-of-the-leading-rule.md) | fixed | `status` gave the lag of the leading rule as the cluster's |
 | [N5600](N5600-short-pause-withdraws-later.md) | fixed | a short pause of a node withdraws true violations up to 15 s later |
-| [N5601](N5601-message-just-after-an-adjustment.md) | open | just after an adjustment, a violation has the old message or none |
-| [N5602](N5602-withdrawn-just-before-a-gap.md) | open | a true violation just before a `delayed` gap is withdrawn |
+| [N5601](N5601-message-just-after-an-adjustment.md) | fixed | just after an adjustment, a violation had the old message or none |
+| [N5602](N5602-withdrawn-just-before-a-gap.md) | fixed | a true violation just before a `delayed` gap was withdrawn |
 | [N5650](N5650-delete-without-its-old-row.md) | fixed | a delete without its old row has null or 0 in the other columns |
-| [N6050](N6050-restore-repeats-a-violation-as-a-suspect.md) | open | after a restore, a step that is a violation comes again as a suspect |
-| [N6051](N6051-untimed-replay-counts-twice.md) | fixed | records with no time count twice if they are replayed from beyond the window |
-| [N6052](N6052-gateway-adds-an-attribute.md) | partly fixed | a log counts twice if two routes add different attributes to it |
-| [N6053](N6053-old-publication-hides-a-partitioned-table.md) | fixed | with a publication from before, changes of a partitioned table are ignored |
-| [N6054](N6054-zero-date-reads-as-the-default.md) | fixed | a zero date of MySQL reads as its column's default |
-| [N6100](N6100-relays-heap-grows.md) | fixed | a busy relay's heap grows to half of the machine's memory |
+| [N5900](N5900-late-gap-renews-an-ended-mark.md) | fixed | after two late events in a rule with look-ups, twins could differ on a suspect |
+| [N5901](N5901-partly-late-event-passes-for-one-more.md) | fixed | a partly late event could give a false violation |
+| [N5902](N5902-late-gap-renews-a-windows-doubt.md) | open | after a late gap in a rule that windows steer, twins can differ on a suspect |
+| [N5950](N5950-overlapping-moves-stop-trimming.md) | fixed | overlapping moves stopped the trimming of lanes |
+| [N6055](N6055-lost-answer-blames-a-poster.md) | fixed | a client whose answer was lost is blamed for the events that waited behind it |
+| [N6056](N6056-post-waits-in-a-suspended-node.md) | open | posts that wait in a suspended node are dated late, with no gap |
+| [N6057](N6057-empty-log-file-is-written-and-emptied.md) | open | an empty log file that is written and emptied between two looks loses its lines with no gap |
+| [N6058](N6058-pages-skip-a-lagging-shards-instances.md) | open | the pages of a list skip the instances of a shard that is behind |
