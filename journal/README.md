@@ -87,6 +87,7 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [ring-store](ring-store.md): Where the sieve keeps instances
 - [columns](columns.md): Stepping the sieve's keys in columns
 - [seam](seam.md): Moving instances between the sieve and the engine
+- [tiles](tiles.md): Tiles: one file format for cold state, checkpoints and moves
 
 ## Gaps and races
 
@@ -134,6 +135,7 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [after-a-kill](after-a-kill.md): Where the seconds went after a kill
 - [backlog](backlog.md): Why a backlog goes slowly with 40,000 sources
 - [planned-stops](planned-stops.md): Planned stops, and lanes that pile up
+- [warm-links](warm-links.md): Links that a failover needs, and voters that only vote
 
 ## Operation
 
@@ -157,6 +159,8 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [request-memory](request-memory.md): Memory for requests and connections
 - [catching-up](catching-up.md): Catching up after a stall
 - [one-scheduler](one-scheduler.md): One rule for a shard's CPU
+- [rehearsal](rehearsal.md): A node rehearses before it takes work
+- [event-path](event-path.md): How far tuning can take the main job
 
 ## Benchmarks
 

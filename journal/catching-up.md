@@ -44,5 +44,6 @@ On three one-core nodes at 400,000 events/s from 10,000 sources, a pause of 10 s
 - When a few sources return late, the common frontier goes on without them, and shards spill all that lies between.
 - Lanes that look slow in the rush are moved, which makes every source connect again. That happened in three of the four longest runs.
 - A burst over half of a lane's tail halves its window, which then takes 7 s to come back.
+- A backlog makes the cluster add lanes and move sources. [A patch](catching-up/no-new-lanes-for-a-backlog.patch) stops that. It has met neither the seeds nor a benchmark.
 
 A lossy node among three is evicted in 4.3 s on average over 30 seeds, against 4.1 before, with four runs over 6 s against two. That is within chance, but made `SlowNodeTest` fail for its one seed, so it now takes a mean.

@@ -54,3 +54,27 @@ at 0.2 of a core, so sources were reconnecting, and we did not trace why. Fewer 
 ## Again: what do 40,000 sources' packets cost, and would half as many fit?
 
 Loopback cannot tell, since a packet there costs a tenth of what it does in a tunnel. The same six machines are the smallest cluster that can. Nodes now [rehearse](rehearsal.md) first.
+
+Commit cd1c989f, which does not yet have [the log as the only queue](log-as-queue.md). Ten machines of three cores played the load. One run each.
+
+| Frames every | Result |
+|---|---|
+| 500 ms | **Fell behind** from the start, by 21 s after 30 s, and was stopped unchecked. Then nodes began to look silent to each other |
+| 1 s | Void. The part that applies the rules called while the nodes were still rehearsing, so nothing was checked. The other nine parts' 36,000 sources ran |
+
+| With all sources connected, and no events yet | 500 ms | 1 s |
+|---|---|---|
+| TCP segments a second for each source, in and out, by the kernel's total | 11.4 | 7.6 |
+| A machine's user, system and interrupt time, in cores | 0.9 to 1.4 | 0.8 to 1.6 |
+| The node's process, in cores | 0.3 to 0.5 | 0.3 to 0.6 |
+| Steal, in cores | 0 to 2.4 | 0.4 to 2.0 |
+
+Four of the six machines lost over a core to their hosts before any event was sent.
+Under the load, the nodes' processes got 1.4 to 2.4 of the four cores.
+
+**A wrong guess.** I took those 11.4 for over twice the 5 packets that a source causes on loopback, and blamed the network's jitter. This machine has no `netem`, so two nodes of two cores, with counters patched in, and one machine of load were asked.
+With 3,000 sources, an idle one sent 2.1 frames a second and got 0.4 answers, as designed. The kernel still counted twice the segments that those explain, most likely because the tunnel is TCP too.
+At 150,000 events/s, 7 to 35% of the tentative frames with records came too late for their 1.5 ms of slack, and were sent again. That is real, but adds at most a third to the frames.
+
+**The heap had been given back.** In the second run, a full code cache started a marking cycle on both nodes whose logs we read, after which G1 shrank the heap from 2,348 MB to under 500. That undid [its warm-up](after-a-kill.md) just before the load.
+In the first run, the collector took up to 0.47 of a core. Nodes now run with `MaxHeapFreeRatio=100`.

@@ -54,3 +54,31 @@ Apply the rules before the load connects. The three nodes that every source call
 
 Nodes now [rehearse](rehearsal.md), keep a failover's [links warm](warm-links.md), and voters do no other work. Does a cold start at 1.28M events/s keep within 2 s, and does the loss of a lane's primary delay no alert by 3 s?
 One machine cannot tell: 64 nodes on 32 cores starve each other, and only real links go cold.
+
+Commit 618d1394, with TLS, and eight machines of four cores for the load: `bench --rate 1280000 --sources 12800 --profile no-total --warmup 0 --seconds 180`. A lane's primary lost power at 60 s, one was paused for 10 s at 105 s,
+and one was cut off for 12 s at 145 s. The load was not given those three addresses to start from. Each column is one run, on the same machines, from new processes that had rehearsed for 40 to 48 s.
+
+| Worst alert | As built: 32 lanes, 32 shards | [Backups on nodes of their own](sixty-four-machines/backups-on-own-nodes.patch): 18 lanes, 20 shards |
+|---|---|---|
+| From the cold start | 11.3 s, and within 2 s after 40 s | 14.2 s, and never under 4 s |
+| Calm, in each 5 s | 1.0 to 1.5 s | |
+| Power loss | 4.1 s, and 8.5 s ten seconds later | 5.4 s |
+| Pause | 5.1 s | No alert for 40 s, and then 58 s |
+| Cut off | 5.3 s | The same stretch |
+| The paused node gets its lane back | 4.9 s | |
+| Verdicts | All 17,241 right, none inconclusive | None false or missing. But emitters dropped 360,546 events, and 365,267 verdicts were inconclusive |
+
+**Both aims are missed, and failover is slower than the 3.7 and 4.1 s above,** which were measured on warm nodes and other machines. The cold start had been 17 s late, and had taken 95 s to recover. The first run took 9.4 CPU-s per million, and made 18 moves.
+
+| Seen | |
+|---|---|
+| No range was cut in the first run | So at this size the hot range is not what makes a cold start slow |
+| The busiest nodes' compilers still took 10 to 25% of the core, for 25 s | On one core the rehearsal nearly always ran to its limit, with the compilers unfinished. It also has three peers, not sixty |
+| A machine with no idle time showed 15 to 30% of steal, and most idle ones little | One of these cores seems to give about 0.7 |
+| A primary takes about half of its machine, of which its process has 15 to 20% | The rest is the kernel and the tunnel. `Shedder` and `Sizing` see none of that |
+| The 64 copies lay on 26 nodes, which also held most backups | The heir that we looked at had three copies, and no idle time for at least 10 s |
+| In the second run, each heir had been 90% idle, and had none left 10 s later | An empty machine is not enough for 71,000 events/s, a backlog and the compiler together |
+| There, a primary that was only busy was called slow, and one lane moved four times in 18 s | Each move makes a backlog for the next node. That loop is the likely start of the collapse, which was not traced |
+
+**What to try next.** Lanes must be small enough that an heir can take one and its backlog: more lanes than nodes, with a node's lanes backed up on different nodes. Their size should follow the machine's busy time, kernel and steal included.
+A backup that feeds half of the shards would have that code compiled, and halve the primary's sending. And a node that is saturated must not be called slow while its heir would be no better.

@@ -1,6 +1,6 @@
 # N5001: a client that was cut off from every node was blamed
 
-State: fixed
+State: partly fixed
 
 **Found by** a tester, which is a model, with a checker that is not in this repository. A client that posts without times was cut off for 22 s. It got 30 false violations, which that checker counts and excuses.
 

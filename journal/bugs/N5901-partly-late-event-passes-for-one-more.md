@@ -1,6 +1,6 @@
 # N5901: a partly late event could give a false violation
 
-State: fixed
+State: partly fixed
 
 **Found by** `EveryHistoryTest`, in 2 of 3,000 seeds of one-line forms. Release 0.3.0 fails the first of them too.
 

@@ -638,7 +638,7 @@ read only by its author.
 | [N4120](N4120-lone-secured-node-names-no-others.md) | fixed | a secured node that is cut off names no other nodes |
 | [N4121](N4121-trace-that-starts-with-null.md) | fixed | `check` refuses a trace whose first line is `null` |
 | [N4122](N4122-mistyped-gap-is-dismissed.md) | fixed | dismissing a mistyped gap exits with 0 while a rule waits for a stated delay |
-| [N4123](N4123-replaced-node-exits-with-3.md) | fixed | a replaced node exits with 3 while its successor runs |
+| [N4123](N4123-replaced-node-exits-with-3.md) | partly fixed | a replaced node exits with 3 while its successor runs |
 | [N4124](N4124-suspension-forgets-held-violations.md) | open | a suspension forgets the violations that a gap held back |
 | [N4125](N4125-scenarios-failed-on-starved-cores.md) | partly fixed | four fault scenarios failed on starved cores |
 | [N4141](N4141-large-post-before-finalize.md) | partly fixed | a large post before `upgrade finalize` stops checking, and `status` does not say why |
@@ -661,8 +661,12 @@ read only by its author.
 | [N6053](N6053-old-publication-hides-a-partitioned-table.md) | fixed | with a publication from before, changes of a partitioned table are ignored |
 | [N6054](N6054-zero-date-reads-as-the-default.md) | fixed | a zero date of MySQL reads as its column's default |
 | [N6100](N6100-relays-heap-grows.md) | fixed | a busy relay's heap grows to half of the machine's memory |
+| [N6055](N6055-lost-answer-blames-a-poster.md) | fixed | a client whose answer was lost is blamed for the events that waited behind it |
+| [N6056](N6056-post-waits-in-a-suspended-node.md) | open | posts that wait in a suspended node are dated late, with no gap |
+| [N6057](N6057-empty-log-file-is-written-and-emptied.md) | open | an empty log file that is written and emptied between two looks loses its lines with no gap |
+| [N6058](N6058-pages-skip-a-lagging-shards-instances.md) | open | the pages of a list skip the instances of a shard that is behind |
 | [N5000](N5000-events-behind-a-slow-answer.md) | fixed | events that waited behind a slow answer were blamed |
-| [N5001](N5001-poster-cut-off-from-every-node.md) | fixed | a client that was cut off from every node was blamed |
+| [N5001](N5001-poster-cut-off-from-every-node.md) | partly fixed | a client that was cut off from every node was blamed |
 | [N5002](N5002-stated-delay-is-called-a-trouble.md) | fixed | a delay that a sender had stated was called a trouble |
 | [N5003](N5003-oracle-dates-a-newcomers-drop-before-the-guess.md) | fixed | the oracle dated one end of a newcomer's drop by the time before a guess |
 | [N5050](N5050-path-into-a-string-is-absent.md) | fixed | A path into a string or an array passed for an absent field |
@@ -705,10 +709,9 @@ read only by its author.
 | [N5602](N5602-withdrawn-just-before-a-gap.md) | fixed | a true violation just before a `delayed` gap was withdrawn |
 | [N5650](N5650-delete-without-its-old-row.md) | fixed | a delete without its old row has null or 0 in the other columns |
 | [N5900](N5900-late-gap-renews-an-ended-mark.md) | fixed | after two late events in a rule with look-ups, twins could differ on a suspect |
-| [N5901](N5901-partly-late-event-passes-for-one-more.md) | fixed | a partly late event could give a false violation |
+| [N5901](N5901-partly-late-event-passes-for-one-more.md) | partly fixed | a partly late event could give a false violation |
 | [N5902](N5902-late-gap-renews-a-windows-doubt.md) | open | after a late gap in a rule that windows steer, twins can differ on a suspect |
 | [N5950](N5950-overlapping-moves-stop-trimming.md) | fixed | overlapping moves stopped the trimming of lanes |
-| [N6055](N6055-lost-answer-blames-a-poster.md) | fixed | a client whose answer was lost is blamed for the events that waited behind it |
-| [N6056](N6056-post-waits-in-a-suspended-node.md) | open | posts that wait in a suspended node are dated late, with no gap |
-| [N6057](N6057-empty-log-file-is-written-and-emptied.md) | open | an empty log file that is written and emptied between two looks loses its lines with no gap |
-| [N6058](N6058-pages-skip-a-lagging-shards-instances.md) | open | the pages of a list skip the instances of a shard that is behind |
+| [N5951](N5951-every-copy-scans-the-verdict-log.md) | fixed | after a late gap, every copy was sent the whole verdict log |
+| [N5952](N5952-posts-use-only-founding-lanes.md) | open | posts and bridges use only the lanes that a cluster began with |
+| [N6101](N6101-suspect-with-another-message.md) | open | a true failure has only a suspect with another message |

@@ -56,7 +56,7 @@ final class RehearsalCluster implements AutoCloseable {
   private long cursor;
 
   void start(Path folder, String rules, @Nullable ClusterKey key) throws IOException {
-    InetAddress loopback = InetAddress.getByName(NodeCommand.LOOPBACK);
+    InetAddress loopback = InetAddress.ofLiteral(NodeCommand.LOOPBACK);
     List<Member> members = new ArrayList<>();
     for (int id = 0; id < NODES; id++) {
       ports.add(new Port(new InetSocketAddress(loopback, 0), 1, Machine.openFileLimit() / NODES));

@@ -78,10 +78,11 @@ final class PatchingLoader extends ClassLoader {
       public void atStart(CodeBuilder code) {
         int slot = method.flags().has(AccessFlag.STATIC) ? 0 : 1;
         for (ClassDesc type : signature.parameterList()) {
+          TypeKind kind = TypeKind.from(type);
           if (type.displayName().equals(argumentType)) {
-            spoilTopOfStack(code.aload(slot), type, bug).astore(slot);
+            spoilTopOfStack(code.loadLocal(kind, slot), type, bug).storeLocal(kind, slot);
           }
-          slot += TypeKind.from(type).slotSize();
+          slot += kind.slotSize();
         }
       }
 

@@ -23,7 +23,6 @@ import io.slicewatch.simulator.Recipe;
 import io.slicewatch.simulator.Simulation;
 import io.slicewatch.simulator.faults.Fault;
 import io.slicewatch.wire.Tags;
-import java.lang.reflect.Field;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -140,21 +139,19 @@ public enum PlantedBug {
     }
   },
 
+  /** The row keeps its deadline, or the next checkpoint would be refused before the oracle saw. */
   LOSES_TIMERS_ON_RESTORE(
-      new Place("engine.rows.Table", "append", "Row"),
+      new Place("engine.rows.Shelves", "place", "long"),
       MOVE_SHARD,
       SPLIT_SHARD,
       CLUSTER_POWER_LOSS) {
     @Override
-    Object spoiled(Object row) throws ReflectiveOperationException {
-      if (StackWalker.getInstance()
-          .walk(frames ->
-              frames.limit(6).anyMatch(f -> f.getClassName().endsWith("SnapshotReader")))) {
-        Field deadline = row.getClass().getDeclaredField("deadlineNs");
-        deadline.setAccessible(true);
-        deadline.setLong(row, Math.max(deadline.getLong(row), Long.MAX_VALUE / 2));
-      }
-      return row;
+    Object spoiled(Object deadlineNs) {
+      boolean isRestored =
+          StackWalker.getInstance()
+              .walk(frames ->
+                  frames.limit(7).anyMatch(f -> f.getClassName().endsWith("SnapshotReader")));
+      return isRestored ? Math.max((long) deadlineNs, Long.MAX_VALUE / 2) : deadlineNs;
     }
   };
 
