@@ -18,22 +18,22 @@
   </licenses>
 
   <modules>
-    <module>testing</module>
+    <module>verification/testing</module>
     <module>wire</module>
     <module>emitter</module>
     <module>opentelemetry</module>
     <module>rules</module>
-    <module>reference</module>
+    <module>verification/reference</module>
     <module>engine</module>
     <module>traces</module>
     <module>feeds</module>
     <module>cluster</module>
     <module>server</module>
-    <module>simulator</module>
+    <module>verification/simulator</module>
     <module>bench</module>
     <module>cli</module>
-    <module>microbench</module>
-    <module>faultcheck</module>
+    <module>verification/microbench</module>
+    <module>verification/faultcheck</module>
   </modules>
 
   <properties>
@@ -262,7 +262,7 @@
            downloads Flink. Use it to repeat that comparison. See journal/switches.md. -->
       <id>peer</id>
       <modules>
-        <module>peer</module>
+        <module>verification/peer</module>
       </modules>
     </profile>
     <!-- The formatter, the linters and the nullness checker. Maven itself must run on JDK 25. -->

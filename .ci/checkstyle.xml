@@ -3,8 +3,9 @@
     "https://checkstyle.org/dtds/configuration_1_3.dtd">
 <!-- Layout is the formatter's job. These checks are about names, size and likely mistakes. -->
 <module name="Checker">
+  <!-- A backstop. Files are split by job, and a tighter limit had them split to fit it. -->
   <module name="FileLength">
-    <property name="max" value="600"/>
+    <property name="max" value="700"/>
     <property name="fileExtensions" value="java"/>
   </module>
   <module name="TreeWalker">

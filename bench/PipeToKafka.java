@@ -1,4 +1,6 @@
 import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -9,15 +11,19 @@ import org.apache.kafka.common.serialization.StringSerializer;
 
 /**
  * {@code PipeToKafka PIPE FOLDER PORT} runs a broker, and writes each line from a pipe to its topic
- * {@code events}. A source keeps to one partition. The broker also uses the next port.
+ * {@code events}. A source keeps to one partition. The broker also uses the next port. The file
+ * {@code FOLDER/longest-delay-ms} has the longest time from an event to the broker's answer.
  */
 final class PipeToKafka {
   private static final String TOPIC = "events";
   private static final String SOURCE = "\"source\":\"";
 
+  private static long longestDelayMs = -1;
+
   public static void main(String[] args) throws Exception {
     int port = Integer.parseInt(args[2]);
-    startBroker(Files.createDirectory(Path.of(args[1])), port);
+    Path folder = Files.createDirectory(Path.of(args[1]));
+    startBroker(folder, port);
     Map<String, Object> settings =
         Map.of("bootstrap.servers", "127.0.0.1:" + port, "linger.ms", 20, "batch.size", 1 << 18);
     try (var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
@@ -27,8 +33,22 @@ final class PipeToKafka {
         for (String line; (line = lines.readLine()) != null; ) {
           int source = line.indexOf(SOURCE) + SOURCE.length();
           String key = line.substring(source, line.indexOf('"', source));
-          producer.send(new ProducerRecord<>(TOPIC, key, line));
+          long timeNs = Long.parseLong(line, line.lastIndexOf(':') + 1, line.length() - 1, 10);
+          producer.send(new ProducerRecord<>(TOPIC, key, line), (_, _) -> noteDelay(timeNs, folder));
         }
+      }
+    }
+  }
+
+  /** Runs on the producer's one thread. */
+  private static void noteDelay(long timeNs, Path folder) {
+    long delayMs = System.currentTimeMillis() - timeNs / 1_000_000;
+    if (delayMs > longestDelayMs) {
+      longestDelayMs = delayMs;
+      try {
+        Files.writeString(folder.resolve("longest-delay-ms"), Long.toString(delayMs));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
       }
     }
   }

@@ -197,7 +197,13 @@ def kafka(workload):
         cluster.start_until_ready([java, "-Xmx2g", "-cp", jars.read_text(), *program])
         command = [SLICEWATCH, "kafka", "events", cluster.option, "--fresh", MAX_DELAY]
         relay = cluster.start_until_ready([*command, f"--bootstrap-server={broker}"])
-        return cell_of(cluster.play(workload, f"--through=pipe={pipe}", relay=relay))
+        cell = cell_of(cluster.play(workload, f"--through=pipe={pipe}", relay=relay))
+        # Events that break the stated delay are refused as late, which is a gap.
+        delay_ms = int((cluster.folder / "kafka/longest-delay-ms").read_text())
+        if delay_ms > MAX_DELAY_MS:
+            late = f"the producer took {delay_ms / 1000:.1f} s of {MAX_DELAY_MS // 1000} allowed"
+            cell.remark = ", ".join(filter(None, [cell.remark, late]))
+        return cell
 
 
 def check(workload):

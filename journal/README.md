@@ -101,6 +101,8 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [busy-parents](busy-parents.md): Bounding the work of races
 - [cheap-loss](cheap-loss.md): Making loss cheap
 - [one-judge](one-judge.md): One judge of doubt
+- [loading-instances](loading-instances.md): Less doubt on an ordinary day
+- [untried-races](untried-races.md): Races that need no replay
 
 ## Verdicts and alerts
 
@@ -124,6 +126,7 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [shares](shares.md): Each rule's share, and suspension
 - [zones](zones.md): Surviving the loss of a zone
 - [machine-names](machine-names.md): What counts as one machine
+- [lane-nodes](lane-nodes.md): Lane nodes: the shape of a large cluster
 
 ## Faults and failover
 
@@ -147,6 +150,7 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [local-users](local-users.md): Who may use a node that has no credentials
 - [running-in-containers](running-in-containers.md): Running in containers
 - [pods-that-die](pods-that-die.md): Pods die, and nobody has to act
+- [no-work-beside-0.2.0](no-work-beside-0.2.0.md): No work beside a node of 0.2.0
 
 ## A node's CPU and memory
 
@@ -161,6 +165,8 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [one-scheduler](one-scheduler.md): One rule for a shard's CPU
 - [rehearsal](rehearsal.md): A node rehearses before it takes work
 - [event-path](event-path.md): How far tuning can take the main job
+- [tiles-measured](tiles-measured.md): Tiles on real nodes: what the first runs showed
+- [pausing-twins](pausing-twins.md): Pausing twins, and what else a stall cost
 
 ## Benchmarks
 
@@ -176,6 +182,9 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [large-clusters](large-clusters.md): Hundreds of small machines
 - [hundreds-of-machines](hundreds-of-machines.md): The main job on 256 and 1,000 machines
 - [measuring-tools](measuring-tools.md): One checked load under every measurement
+- [where-the-time-goes](where-the-time-goes.md): Where the time goes
+- [where-the-time-goes-on-machines](where-the-time-goes-on-machines.md): Where the time goes on many machines
+- [shapes-measured](shapes-measured.md): What each shape costs, and what a past adds
 
 ## Tests and the code
 
@@ -195,3 +204,4 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [second-reading-0.4.0](second-reading-0.4.0.md): A second reading of the tests that changed for 0.4.0: feeds and edits
 - [promises-checked-for-0.4.0](promises-checked-for-0.4.0.md): The promises under faults, before 0.4.0
 - [one-harness](one-harness.md): One harness for tests, and a shorter CI
+- [layered-manual](layered-manual.md): A manual in three layers

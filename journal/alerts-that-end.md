@@ -30,6 +30,10 @@ makes hiding the default for each reader, including those yet to be written. Des
 
 An acknowledgement's ID comes from the violation's, so a retry stores nothing new.
 
+## Timed
+
+With 200,000 violations and all but 10 resolved, `alerts --open` took 1.0 s and an acknowledgement 0.1 s. With 1,000, they took 0.7 s and 0.02 s.
+
 ## Left
 
 - The table of what has ended is in memory, at about 96 bytes an entry. Beyond its share the list of open

@@ -48,7 +48,7 @@ Drops 1,001 to 100,000 of a run used to name their event type. They are now a ga
 ## What went wrong
 
 The first version joined two overflows that were under a second apart without logging the time between. A later piece that fell into that hole had its start moved past it, so its drops lay in no gap.
-One run of `bench/overload` had a false violation with that version. The run kept no verdicts, so the hole is only its likely cause. It was found by reading, `LoggedOverflowsTest` fails with it, and it was never released.
+One run of `bench/overload` had a false violation with that version. The run kept no verdicts, so the hole is only its likely cause. `bench` now prints a false alert in full, with its evidence. It was found by reading, `LoggedOverflowsTest` fails with it, and it was never released.
 
 It then kept only the latest stretch. That does where lanes push back, since all sources are held at one time. But in a run on 12 cores the load's own sender was the limit, so its sources were behind by anything up to 40 s,
 and overflowed again and again. Their pieces came in any order, and 20% to 85% of matches left the sieve. It now keeps 16 stretches. That load has not been run again.

@@ -138,13 +138,13 @@ In a fourth, a wall clock that was put right by 60 s looked like a suspension, a
 ## Each fault of a clock
 
 Every node follows the leader's monotonic clock, steered to the median of the nodes' rates, and measures itself against it five times a second. Cluster time never goes back.
-`/metrics` gives each node's bound on its error, which is part of every event's [error bound](../docs/emitter.md#time).
+`/metrics` gives each node's bound on its error, which is part of every event's [error bound](../docs/reference/exact/feeds.md#java-time).
 
 | When | The time comes from |
 |---|---|
 | At the founding | The median of three wall clocks or more, or two that agree ([N4184](bugs/N4184-one-wrong-clock-founds-the-time.md)) |
 | The leader changes | The new leader's clock, which was following already |
-| Every node was down | The wall clocks, and how far each was from cluster time. They are overruled by the machines' uptime if those did not restart, and by emitters that ran on, which get 1.5 s to be heard. A time that may be 2 to 100 ms off widens every bound, and beyond that it is a [gap](../docs/faults.md). The leader logs each node's vote |
+| Every node was down | The wall clocks, and how far each was from cluster time. They are overruled by the machines' uptime if those did not restart, and by emitters that ran on, which get 1.5 s to be heard. A time that may be 2 to 100 ms off widens every bound, and beyond that it is a [gap](../docs/reference/faults.md). The leader logs each node's vote |
 
 If the median wall clock stays from 100 ms to a minute away, cluster time leans towards it. Every bound is 6 ms wider meanwhile, and the lean moves by no more than that
 in the longest duration that any rule measures, counting timers that follow each other as one:

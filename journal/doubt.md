@@ -108,7 +108,7 @@ is reported when the drop is, and as a suspect at its deadline, whose `reason` n
 
 Error bounds count at the edges of a gap. One that starts within the bound of an event or a deadline, or before every order of a race has failed, may have held an event
 that came first. So may one that ends within the bound of an event that it could undo. Where a gap or a drop meets a
-[race](../docs/semantics.md#races) in one binding, that may be in any state until its later steps settle it.
+[race](../docs/reference/semantics.md#races) in one binding, that may be in any state until its later steps settle it.
 
 A `clock` gap of one source, or a `delayed` gap, moves only its own events. Where those can change nothing, another event's failure is a violation.
 
@@ -129,20 +129,20 @@ The past of a new rule is a gap of those of its types that the cluster had accep
 | Cause | What is known | `cause` in a verdict |
 |---|---|---|
 | An emitter's buffer overflowed, or a line has `"lost": true` | Type, keys and time | `dropped` |
-| The same, in a [mass loss](../docs/gaps.md#mass-loss) | The types, the stretch and the number | `overflow` |
+| The same, in a [mass loss](../docs/reference/gaps.md#mass-loss) | The types, the stretch and the number | `overflow` |
 | An event was older than what had been judged | Type, keys and time | `late` |
 | An event was malformed, or over 1 s in the future | Type, keys and time if they could be read, and otherwise the stretch | `dropped`, `malformed`, `future` |
 | A source was silent, paused, or behind what had been judged, for longer than the cluster waits: 30 s by default | Its types, from its last promise on | `silent` |
 | A source died with events unsent | Its types, and the stretch | `died` |
 | An [OTLP receiver](../docs/otlp.md#without-numbers) takes records that have no numbers | Its types, and all the time that it runs | `sampled` |
 | A fault or backpressure may have [kept out posts](../docs/posting.md#when-posts-are-kept-out) that have no promise | The posted types, and the stretch in which such events really happened | `delayed` |
-| A post was [refused](../docs/posting.md#refused-posts), and not sent again at once | Type, keys and time if they could be read, and otherwise the moment | `late`, `malformed` |
+| A post was [refused](../docs/reference/exact/feeds.md#posting-refused-posts), and not sent again at once | Type, keys and time if they could be read, and otherwise the moment | `late`, `malformed` |
 | An operator vouched for a disk that lacked acknowledged events | The stretch, and the types of each emitter that returns. With `--restored`, every type, from what each shard had judged | `vanished` |
-| A shard [lost both copies](../docs/operations.md#a-restored-disk), and started again | Every type, and all time until then. Only that shard's keys are in doubt | `forgotten` |
+| A shard [lost both copies](../docs/reference/operations.md#a-restored-disk), and started again | Every type, and all time until then. Only that shard's keys are in doubt | `forgotten` |
 | A source's times were uncertain by over 1 s | Its types, and the stretch in which the events really happened | `clock` |
-| The cluster had to [guess the time](../docs/faults.md), as after every machine restarted and no emitter ran on | The types of rules that measure time, and the outage | `clock` |
-| A shard had [more events in one moment](../docs/scaling.md#crowds) than its node's memory can check for races | The rule's types, and the stretch | `crowded` |
-| A shard gave up a rule that [met a bug](../docs/scaling.md#a-rule-that-meets-a-bug), or that was [removed](../docs/changing-rules.md#removing-a-rule) in a storm or when memory was full | The rule's types, from where it stopped | `abandoned` |
+| The cluster had to [guess the time](../docs/reference/faults.md), as after every machine restarted and no emitter ran on | The types of rules that measure time, and the outage | `clock` |
+| A shard had [more events in one moment](../docs/reference/exact/running.md#scaling-crowds) than its node's memory can check for races | The rule's types, and the stretch | `crowded` |
+| A shard gave up a rule that [met a bug](../docs/reference/exact/running.md#scaling-a-rule-that-meets-a-bug), or that was [removed](../docs/reference/exact/rules.md#changing-rules-removing-a-rule) in a storm or when memory was full | The rule's types, from where it stopped | `abandoned` |
 | A rule was [suspended](../docs/changing-rules.md#suspending-a-rule) | The rule's types, from then on | `suspended` |
 | A rule is new or changed | The types that the cluster had accepted before | `past` |
 
@@ -152,7 +152,7 @@ A verdict depends on its binding's events and on the gaps, and never on a node's
 compare a digest of their doubt along with that of their instances.
 
 Under a gap with unknown keys, most events cost nothing extra. Only a step that fails is reasoned about, from the last
-steps that its instance remembers. What else is kept counts in the [memory for instances](../docs/engine.md#when-instances-do-not-fit-in-memory),
+steps that its instance remembers. What else is kept counts in the [memory for instances](../docs/contributing/engine.md#when-instances-do-not-fit-in-memory),
 as does a checkpoint's copy of it. When that memory is full, violations, and the marks and cases of bindings that have all of their rule's keys, go to disk.
 If the rest fills it, or the disk is full too, the cluster refuses events. `gaps dismiss` or removing the rule ends that. If a node restarts before it has, dismiss again.
 
@@ -161,10 +161,10 @@ If the rest fills it, or the disk is full too, the cluster refuses events. `gaps
 | A mark | A binding in doubt that ignores an event, or ends while an unseen instance could go on. None is needed if an overflow could have held the binding's own event | About 130 | That instance has timed out |
 | A case | A dropped or late event with keys; a parent instance that takes a step in doubt, and its children; an instance that fails in doubt and lives on | About 400. Its events take several microseconds | The binding is exact again |
 | Keys that have not been quiet | In a rule whose parent's event renews timers, each binding with an event in the first timeout after a gap, and the children of such a parent. Meanwhile all of that rule's events take about a microsecond more | About 100 | It has had no event for as long |
-| A drop's keys | The latest 1,000 of a rule, for [withdrawals](../docs/gaps.md#withdrawal) | About 100 | An hour has passed |
+| A drop's keys | The latest 1,000 of a rule, for [withdrawals](../docs/reference/gaps.md#withdrawal) | About 100 | An hour has passed |
 | A violation | One that a gap holds back | About 80, compressed. Under 1 stays in memory | The gap proves empty or is dismissed |
 
-A mark or a case on disk keeps about as much memory as [a race does there](../docs/engine.md#when-instances-do-not-fit-in-memory). A parent's event brings back those of all its children for that step.
+A mark or a case on disk keeps about as much memory as [a race does there](../docs/contributing/engine.md#when-instances-do-not-fit-in-memory). A parent's event brings back those of all its children for that step.
 A gap that stays open, or whose doubt never ends, keeps adding to these, and to every checkpoint. Retire a source that is gone, and dismiss a gap
 that you can vouch for.
 

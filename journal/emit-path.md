@@ -140,7 +140,7 @@ none.
 A second after a process's first emitter starts, a background thread rehearses `emit` on a scratch buffer for under a second, so that the JVM compiles it even if events are rare. For an `UNDECLARED` or `CLOSED` event, `emit` opens a second source with the same name to report the drop, which takes a lock and makes a spool.
 
 The first 100,000 drops in a row keep their type, keys and time, as long as the spool's file system has room for them
-and they fit in 2 GiB. The cluster uses those keys only for the first 1,000, and takes the rest as a [mass loss](../docs/gaps.md#mass-loss).
+and they fit in 2 GiB. The cluster uses those keys only for the first 1,000, and takes the rest as a [mass loss](../docs/reference/gaps.md#mass-loss).
 After the 100,000, the emitter too knows only the stretch of time. A buffer that has overflowed takes events again once
 three quarters of it are free: one long gap costs an overloaded cluster far less than many short ones. If it has dropped
 past those 100,000 under backpressure, it also waits until the cluster is behind by less than three quarters of the time that
@@ -151,7 +151,7 @@ An idle source takes 36 KiB, and a spool keeps the most memory that it has neede
 | When | The bound is |
 |---|---|
 | The network is quiet | Half a round trip and about 0.3 ms. `stats().clockErrorNs()` gives it without the drift |
-| Its lane has 200 sources or more, and it emits under about 800 events a second | 2 to 3 ms more, since the frame's [own arrival](../docs/protocol.md#tentative-frames) serves as the second reading |
+| Its lane has 200 sources or more, and it emits under about 800 events a second | 2 to 3 ms more, since the frame's [own arrival](../docs/contributing/protocol.md#tentative-frames) serves as the second reading |
 | The host is cut off, or the cluster is down or has not been reached yet | 1.25 ms more for each second of that. It passes 1 s after 13 minutes |
 | A time daemon slewed the host's clock by more than that | Wider by as much, between the two readings |
 | The host was suspended, or its monotonic clock stopped | As long as that lasted, for the events of the tick around it |
@@ -170,4 +170,20 @@ Just after a suspension, the emitter may take a good time or tag for one that is
 
 On a busy machine `emit` took 7.8 to 11.4 µs in Python 3.11 and 4.3 to 6.1 in Node 20, and with a tag 17 and 5.8 to 8.3. Python's calls, timed alone there, were: `fstat` 1.3 µs, `write` 1.0, `getpid` 0.3, the clocks 0.3,
 the line 0.4, and JSON 2.7, or 1.4 by hand. That is 4.8 µs at best before any line of the client runs. The `fstat` is what keeps an event out of a deleted log, or out of a descriptor that a daemon has reused.
-So 5 µs needs a spool in shared memory or a compiled module. Neither was built, and the clients were left as they are.
+So 5 µs needs a spool in shared memory or a compiled module. Neither was built.
+
+Python now writes events of only text and integers by hand, and both clients check a tag without formatting it again. [`time-clients`](emit-path/time-clients) ran the clients of 0.3.0 and these in turn, three times,
+on four cores of a machine that ran one small cluster besides. The medians are in µs, at 20,000 events/s:
+
+| | 0.3.0 | Now | With a tag, 0.3.0 | Now |
+|---|---|---|---|---|
+| Python 3.11 | 21.5, 11.5, 11.6 | 8.6, 8.7, 8.7 | 20.5, 19.3, 19.7 | 13.1, 12.9, 13.0 |
+| Node 20 | 8.7, 5.9, 5.2 | 5.6, 5.6, 5.6 | 7.5, 7.2, 7.0 | 7.2, 7.0, 6.8 |
+
+**Both still miss,** and Node gained nothing that shows. Its `fstat` takes 1.5 µs and its `write` 1.9.
+
+| Tried or weighed | |
+|---|---|
+| In place of Python's `fstat`, an odd file position that marks the descriptor, and `access` on the path | Built. A look-up of the path costs what `fstat` does. I had believed one noisy timing of 2.5 µs for that |
+| Checking the log at most once a millisecond | It would bring Node to about 4.1 µs and Python to 7. But an event just after a deletion would be lost, where now it goes to a new spool |
+| Writing Node's JSON by hand too ([patch](emit-path/json-by-hand-in-node.patch)) | Built. Without an agent, 3.8 and 3.9 µs against 4.0 and 4.5. Through one, on a busy machine, 6.5 against 6.7. That is not worth a second way to write an event |

@@ -3,6 +3,7 @@
 ## The problem
 
 The standard workload costs about 3.0 CPU-s per million events, and the aim was at most 0.67 of that. **It is missed, by far.** The shards gained about a tenth, and no gain shows in the whole.
+Even [with no twin at all](#without-a-twin) it would be about 0.7.
 
 ## Where it goes
 
@@ -58,7 +59,7 @@ The p99 is about 0.1 s higher in both runs, which was not traced. Small clusters
 
 | Option | Result |
 |---|---|
-| Acknowledging sources without a standby connection at once, for their earlier frames | Nodes with 20,000 open files have room for only about two thirds of the standbys. The other sources ask every second, and were answered after the commit, for about 140 ns an event. Answering while the socket is warm **gained nothing that shows** in the lanes' system time. It lets a primary that is cut off answer for up to 0.2 s longer. It is in the code, and [this patch](event-path/acks-after-the-commit.patch) takes it out. Apply it, and run `SeedsTest`, whose histories it changes |
+| Acknowledging sources without a standby connection at once, for their earlier frames | Nodes with 20,000 open files have room for only about two thirds of the standbys. The other sources ask every second, and were answered after the commit, for about 140 ns an event. Answering while the socket is warm **gained nothing that shows** in the lanes' system time. It lets a primary that is cut off answer for up to 0.2 s longer. It is commit 2a3b8301b, and was taken out again |
 | Acknowledgements every 5 s | It saves a fifth of the writes, since those sources cannot wait longer, and widens early bounds by 3 ms. One run could not tell it from the noise |
 | A prefetch instruction, which would need native code | In C, over 2 GiB, a miss took 9.1 to 9.4 ns with plain loads of 256 lines, and 6.5 to 6.7 with prefetches first. That is about 20 ns an event. A load inside a loop that computes took 60 |
 | Passes of 200 or 400 ms, in windows that hold them | 447 and 456 ns a copy, against 503 for 100 ms, and 493 for 200 ms in today's windows. That is up to 4% of a node, for turns twice as long and twice the arrays |
@@ -82,3 +83,61 @@ None of these was built. The shares are worked out from the first table.
 | The rest of the small items: copies in the links, the scan of the sources, records of pages, growth of the index | 5% | |
 
 So only the first, with most of the rest, comes near. It trades away some of what [twins](twins.md) were kept for.
+
+## Without a twin
+
+Before building that design, I measured the most that it could give. With [this patch](event-path/passes-and-one-copy.patch) on 8063ea57 and `ONE=1`, the second copy is not fed and does nothing. It ran the command above, once, on an idle machine.
+
+| | CPU-s per million | Cores: shards | Lanes | Disk | Links | Compiler | Bytes an event: network | Disk |
+|---|---|---|---|---|---|---|---|---|
+| Twins | 3.52 | 3.12 | 2.25 | 0.75 | 0.46 | 0.26 | 225 | 143 |
+| One copy | 2.18 | 1.32 | 2.12 | 0.31 | 0.30 | 0.20 | 159 | 105 |
+
+Every verdict was right in both. The first row overstates twins: it was the machine's first run, which pays for touching its memory, and it cycled through the passes below. Against the 2.9 to 3.35 of 18d8358e on other machines, one copy is **0.65 to 0.75**.
+That is with no second checkpoint and nothing to fail over to, so any real design lands above 0.67.
+
+| A second copy that | Would cost, on paper | Why it was not built |
+|---|---|---|
+| Only stores checkpoints | About 0.75 | It replays up to two minutes of log, where alerts are due within 3 s. With a tenth of the state, [that took 7.7 s](twins.md). As a switch it needs checkpoints to be sent, and a second way to fail over |
+| Applies the first one's changes to rows, and builds its index when it takes over | About 0.8 | Nearly every event changes a row, so 60 bytes an event still cross the network. Sources' numbers differ between nodes, and the engine's rows, doubt and races have no such log. A takeover would index 15 million rows on each survivor, and more with rows on disk |
+
+Twins stay.
+
+## Longer passes at full load
+
+With `VARIANTS=4`, the same patch changes the length of passes every 2 s within one run, so that the host's speed is the same for all. The figures are the sieve's CPU for a match that was due, over 48 s.
+
+| Passes | Matches in one, in most ranges | Decoded for each that was due | ns a match: all ranges | The hot range |
+|---|---|---|---|---|
+| As they are | 77,000 to 109,000 | 1.20 | 278 | 283 |
+| With four times the room | 92,000 to 131,000 | 1.17 | 287 | 260 |
+| And always on alternate ticks | 102,000 to 134,000 | 1.15 | 285 | 255 |
+| And 400 ms long | 180,000 to 249,000 | 1.09 | 320 | 241 |
+
+Only the hot range gained, about 1% of the whole, so nothing was changed. The last row's 320 may be wrong: equal ranges grow their indexes at the same moments, and the two that had been split off gained there.
+On two small nodes, at 200,000 events/s, the four gave about 270, 265, 260 and 240. **My wrong guess** was that windows were being cut in two, or their arrays made anew, at full load. No pass was that large.
+
+## Reading checkpoints back
+
+That run's disk threads took three times what they had in 0.3.0. [Each checkpoint is now read back](bugs/N2946-checkpoints-are-not-read-back.md), which cost over twice as much as encoding it, about 4% of a node.
+The figures are from profiles of two nodes, one run each, as the ratio of reading back to encoding, which did not change.
+
+| | Ratio |
+|---|---|
+| Before | 2.19 |
+| Reads go past the page cache, as the writes did, and take 1.5 MiB at a time, where each chunk of 256 KiB took two. Checksums leave the shard's thread. Rows are decoded and summed by columns | 1.46 |
+| Every caller hashes keys through `KeyHash` | 1.36 |
+
+That is about 50 ns an event, and gives back some of what the check had added. Letting only one twin decode would halve the rest, but a fault in the other's writer would then pass.
+
+## The lanes, by count
+
+| For each event, at 2M/s | Now | Floor | What sets the floor |
+|---|---|---|---|
+| Reads from sources | 0.04 | 0.04 | A frame from each source every 500 ms |
+| Writes to sources | 0.011 | 0.008 | A reading of the clock every 2.5 s. The quarter that has no standby must ask every second, to notice a paused node |
+| Wake-ups of a lane for its sources | Under 0.001 | | It visits its sockets every 15 ms |
+| Copies of a batch, outside the kernel | 5 | 2 | Three of them take about 28 ns together |
+
+These are worked out from the code and the settings, and the last figure is from a profile. So the system calls are at their floor unless alerts come later, bounds get wider, or a paused node is noticed later.
+Costs by the second are as flat as the rest: three nodes at 50,000 events/s took 0.46 core besides the compilers, and no part of that took a tenth.

@@ -186,7 +186,7 @@ With the old clients but a lane's primary as the victim of the empty disk, that 
 ## A rule's first post
 
 `LocalFaultsTest` failed once with needless doubt. Its first `ship` is posted 3 s in, just as its first fault strikes, and that time the post met the failover. No lane waits for the very first post to a rule, so it was accepted and
-was also late news, as [the manual](../docs/http.md) says. The check did not know that. The timing and the workload are unchanged.
+was also late news, as [the manual](../docs/reference/http.md) says. The check did not know that. The timing and the workload are unchanged.
 
 A first change allowed any doubt about the keys of that post, and a reviewing model rejected it as too broad. `FirstPost` allows only doubt that blames a `late` gap, for the keys of that one post or for its rule at its time, and only if a fault overlaps it.
 `HistoryCheckerTest` shows each of those bounds. The failed history was not kept, and 15 runs with the fault moved about that moment did not make the post late again, so this form has met only planted histories.
@@ -251,7 +251,7 @@ They found [N1470](bugs/N1470-virtual-hook-is-late.md), [N1471](bugs/N1471-inspe
 | Run | Cause |
 |---|---|
 | Formats: totals were in doubt | The test. It wrote heartbeats before the command's first start, which is a documented gap. It now passes `--fresh` at that start |
-| Upgrade: 43 suspects where it wanted violations | The test. It allowed a deadline 20 ms, where [semantics](../docs/semantics.md#races) rounds that up to a power of two. Of the timeouts that were measured, suspects ended at a margin of 54.5 ms, and violations began at 55.5 |
+| Upgrade: 43 suspects where it wanted violations | The test. It allowed a deadline 20 ms, where [semantics](../docs/reference/semantics.md#races) rounds that up to a power of two. Of the timeouts that were measured, suspects ended at a margin of 54.5 ms, and violations began at 55.5 |
 | Upgrade: not ready within 120 s of a restart | Probably too little CPU: two clusters and a build shared three cores. A run on one core showed the same, with shards that kept moving. It stayed 55 s behind |
 
 In that last run the compilers had taken 20 of a node's 46 CPU-seconds, and its shards 6. A lane that had failed over ran 50 s ahead of the others, since a new primary first lets 8 MiB in.

@@ -23,5 +23,7 @@ heavy load, with 1M open holds.
 Splitting inside a key costs nothing in total, and leaves the ceiling to the number of shards. The running total is the
 exception: every event changes it, so it stays on one thread.
 
+Since the sieve, a cut inside a key with a total [costs 17% and relieves nothing](where-the-time-goes.md#cutting-beside-the-hot-account-which-was-kept). So a key that fits in one piece now stays whole.
+
 We expected the hot account to need splitting at 2M events/s. It does not: it takes about a quarter of a core there. The
 mechanism matters from about 5M events/s, or for an account whose holds outgrow a shard.

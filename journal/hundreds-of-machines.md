@@ -50,3 +50,45 @@ The inconclusive verdicts that we read were for `crowded` gaps in the load's fir
 
 **So 256 small machines can carry 5.12M events/s, but not from a cold start, and not within 2 s.** What is left to try: voters that run no shards, a hot range that is cut into enough pieces at once,
 and nodes that have compiled the event path before they take load.
+
+## Again: 300 machines, as a model of 1,000
+
+A thousand machines are to carry 10M events/s, counting those that play it. With [lane nodes](lane-nodes.md), do 300 carry 3M/s from 30,000 sources for five minutes, at a p99 of 2 s, while one is lost each minute?
+From 320 lanes on, the feeds' tick is the 500 ms that 1,000 will have, and above 256 machines links go cold. Sixty-four show neither, nor what the hot range, the voters and the verdict log take at this rate.
+
+282 machines of one core, and 18 of three for the load, with TLS and `--profile no-total`. Each column is one run from cold, on other machines.
+
+| | Commit 46af185e, for 130 s | Commit da8b6fe7, with the [leader relieved](bugs/N6451-leader-of-hundreds-is-swamped.md), for 360 s |
+|---|---|---|
+| Steal on a lane node | About 1% | 7 to 11%, and 35 to 55% on some five at a time |
+| Changes of leader while starting | 27 in 150 s | 3 in 30 s |
+| Cold start | 10 s, and within 2.2 s after 25 s | 18 s |
+| The latest alert of each 5 s, without a fault | 1.5 to 2.1 s | 2.3 to 6.7 s |
+| Losses | A lane node: 4.5 s, of which 2.5 at the leader | Three lane nodes and two with shards, one a minute. The lanes that we read were up to 2.2 s behind. Alerts were up to 12 s late after the second node with shards |
+| p50 and p99 after 60 s | About 1.2 s, and not summed | 2.3 s and 9.5 s |
+| CPU-s per million | About 10 | 16.3 |
+| Verdicts | Unchecked: the results were fetched before the parts had written them | All 33,903 right, none inconclusive |
+
+**The second run missed 2 s by far, on worse hosts.** Its overloaded lane nodes were no longer called slow, and nothing else moved their logs, so every alert waited for them. The balancer made 96 moves among unequal machines, and each has every lane route its log again.
+On seven machines or more the rehearsal had failed, since its sources did not connect in 20 s, and most of those were among the busiest later. The 12 s were not traced. Most likely the lost copy's twin was one that trailed.
+
+The hot range was cut once in the first run, and was not the limit in either.
+
+### A third run
+
+Commit c61fa04f, in which logs leave overloaded machines and copies move only for a need. The same load and five losses, on other machines, with 7 to 13% of steal.
+
+**It collapsed, and no verdict was checked.** The cold start left it 21 s behind, which grew to 43 s by 190 s. At 219 s the balancer cut some 30 ranges at once, and alerts were then 100 to 147 s late. The parts had not finished 40 s after the load's end.
+The lanes themselves kept up. [N6452](bugs/N6452-lane-moves-starve-the-balancer.md) has the likely cause: the new rule moved a lane every second, and that kept the balancer from relieving the shards' slow machines.
+
+So the fix for the second run made things worse. **Three hundred machines do not hold 2 s yet, and 1,000 should not be tried until they do.**
+
+## Eight like machines
+
+What does an event cost on eight one-core machines at the same load each, which is 85,000 events/s from 850 sources? Only the same kind of machine can give the figure that hundreds are compared with.
+They run beside repeats of the runs on six and 64 machines, to see whether the merged code, and larger disks for the six, meet those targets.
+
+Commit c61fa04f, one run of 150 s after 60: all 19,888 verdicts were right, the latest alert took 1.1 s, and an event cost **17.6 CPU-s per million**. The second run on 282 machines had cost 16.3, which is 0.92 times that, on an earlier commit and other hosts.
+At so little load each, most of both figures is a node's fixed cost. The eight also checked 17 times as many alerts for an event, since the benchmark plants about as many a second at any rate.
+
+[Later runs](where-the-time-goes-on-machines.md) held on 289 and 500 machines.

@@ -78,17 +78,18 @@ Beside one and two nodes of 0.3.0, at level 2, a surge from 8,000 to 32,000 even
 
 With it, seeds 877 and 62000310 "had to guess the time". That was [N1323](bugs/N1323-guess-without-a-loss-of-power.md), which any change of a seed's history could bring out, and is fixed.
 
+## A twin that trails
+
+A twin that is over 45 s behind a leader whose alerts are prompt takes that one's state, as a restarted twin does. It does so only if the events that it would replay cost more than the state, at 128 bytes of state for an event, and at most once a minute.
+The 128 bytes are reasoned from the costs of a replay and a move, and not measured. While it fetches, the range has one running copy. If the leader dies then, the twin goes back to its own checkpoint.
+
 ## Left
 
-- Leading copies do not yet get a node's CPU before trailing ones once alerts are 5 s late (`Rank.role`). Until they do, twins halve the rate at which a backlog is checked.
-- A twin that trails for minutes replays the log. It should take its leader's state.
-- A rule's removal, a suspension and a dismissal come after the backlog. A shard that runs out of memory with minutes of it ahead may need another node before it gets there.
-- A backlog takes room from the verdict log, which may keep only as much as is free. At the 2 GiB where a backlog stops, that is 1.5 GiB of verdicts on each disk.
+- A dismissal comes after the backlog, so a shard that runs out of memory with minutes of it ahead may not get there. Suspending the rule does free the memory.
+- A backlog takes room from the verdict log, which may keep only as much as is free. At the 2 GiB where a backlog stops, that is 1.5 GiB of verdicts on each disk. That was left, since the other choice is to drop new events for the sake of old verdicts.
 - One range that is slow on both twins sets the pace for all, once its queues are full.
 - A backup that feeds its own zone does not hear of the twins elsewhere, so there a slow node holds up its zone. Their twins raise the alerts. This was reasoned, and not tested.
-- `status` says that checking is behind only if it has nothing else to report, or lanes push back. It does not show how much of the allowance is used.
-- `AdmittedWorkTest` expects what was accepted to be checked within 10 s, which this design gives up. It is still marked as H10's, and wants replacing.
-- A narrower window than 5 s would let inboxes hold less after a stall. It was not tried.
+- Once a disk is full, lanes wait for checkpoints that come every 15 s, and the cores may idle meanwhile.
 
 ## At full load, it does not shorten a stall
 
@@ -100,3 +101,35 @@ With it, seeds 877 and 62000310 "had to guess the time". That was [N1323](bugs/N
 | With the patch | 31, 21, 29 | 29, 0.91, 24 |
 
 None recovered within 45 s. In each, lag went on growing after the pause, so a backlog still costs more than the nodes have. Profile that catch-up before building on the patch.
+
+## Overload and stragglers on 12 cores
+
+Four nodes of three cores, on an idle machine of 32, at 053825dd. **Each row is one run, and every target is missed.** Checked rates are worked out from the slowest range's lag, so they are rough. Capacity is taken as 3 million events a second, and was not measured.
+
+| Load | Outcome | Verdicts |
+|---|---|---|
+| 1.5M events/s, and 6M for 60 s, from 10,000 sources | About 2.1M/s were checked in the surge, where 2.7M is the aim. It was 59 s behind 20 s after the surge, and not gaining. Lanes pushed back at times for slow logs, and an emitter logged a warning, so events may have been dropped | Cut off unchecked |
+| The same with disks of 9 GB, buffers of 4 MiB, and a node killed | About 1.2M/s before the kill. Soon after it the disks were full, and nothing was accepted for the last 30 s. Checking barely reached the loss, so this does not measure its cost | Cut off unchecked |
+| `stragglers` at 1M/s, from 20,000 sources | Unaffected alerts had a p99 of 4.5 s, and the others 10.9 s from the source's return | All right |
+| `stragglers` at 2M/s, from 40,000 sources | The p99 of all alerts was 12 to 25 s for up to 30 s after each cut-off, and 1.4 to 2 s otherwise | Cut off unchecked |
+
+### What gives way
+
+Twins first, then checkpoints, then the leading copies. Intake never gives way for CPU, since a late event costs what any does, and a lost one several times that. It gives way only for room: ten minutes, or the disks.
+
+### A second look
+
+The same machine and nodes. Capacity with 10,000 sources is over 3.6M events/s, which held a p99 of 1.5 s on 9.3 cores. **The 20 cores that are left cannot offer twice that.** They are full at 5.4M/s from 40,000 sources, and nearly so at 6M/s from 10,000.
+One run each, and **neither target is shown to be met.**
+
+| Load | Outcome | Verdicts |
+|---|---|---|
+| 1.35M/s, and 5.4M for 60 s, from 40,000 sources | The load's cores were full, 4.5M events were dropped, and checking stopped for good: [N6250](bugs/N6250-a-wait-for-room-repeats-a-failed-pass.md) | None false, and 7,751 never judged |
+| The same with disks of 11 GB, buffers of 1 MiB, and a kill | Events were dropped from the cold start on. With 6% to 17% of matches outside the sieve, even 1.35M/s was too much. The disks then filled: [N6251](bugs/N6251-copying-a-backlog-fills-the-disks.md) | Cut off unchecked |
+| After those fixes: 1.5M/s, and 6M for 60 s, from 10,000 sources | The host withheld 750 CPU-s, and almost nothing was checked, also after the load had ended. That was not traced | Cut off unchecked |
+| The same on a quiet host, with disks of 14 GB, buffers of 8 MiB, and a kill 30 s into the surge | **Until the kill about 5.6M/s were checked,** 3.7 s behind, while the twins fell 26 s behind. Checking then went on from where the twins were. In the next 65 s three nodes judged about 4.6M/s, of which 2.4M/s were new. But the disks were low 25 s after the kill, and nothing was accepted in the last 40 s | Cut off unchecked |
+
+- **Where emitters and nodes get their CPU, a surge is cheaper than capacity,** since only one twin works. Where either is starved, bounds grow wide, and a pass pays for its widest. One engine of 2 GiB at 100,000 events/s took 1.3 µs an event with a bound of 400 ms on one source in 50. At 900 ms it was a crowd: 8 µs, and every failure a suspect.
+- **The disks are held by the copies that rest.** The log can be trimmed only once the trailing twins and the rebuilt ones have checkpoints, and a twin takes its leader's state only while that is prompt. The leaders had judged the whole log 40 s after the disks were low, and then waited too.
+- **Nodes of 1 GiB stay within it.** Two, of one core each, took 600,000 events/s for 20 s with no drop and every verdict right, and had at most 0.8 GB resident. They checked only 128,000 a second, with their instances on disk. Before tiles, a larger surge ran them out of room for instances at 1.0 GB, and that run was cut off. One run each, on a crowded machine.
+- **Taking events at half of the shards' pace on low disks** was weighed, in place of stopping until they are within 5 s. It ends the same amount of backlog later, so emitters' buffers must hold as much, and it spends the last 2 GiB sooner.

@@ -34,9 +34,26 @@ from its middle.
 Processes that share a file write it in no certain order, so lines are in order only by their times, unless
 `--one-producer` says otherwise.
 
+## Measured
+
+In three runs of `examples/logs`, the last at `c961117a`, all 230, all 187 and all 225 planted bugs were violations, and no violation or suspect was false.
+
+`bench/tail RATE 20` pins the agent to one core of a machine of 32 AMD EPYC cores, and gives the rest to three nodes and the writer. Lines have about 140 bytes, in four files, and every line is an event.
+After 15 s of warm-up and 20 s at the rate, it pauses the agent three times for a backlog of 10 s, and times each until its last alert. Each row is one run. None missed a violation or had a false one.
+
+| Commit | Lines/s | Alert's delay once due, p50 and p99 | Backlogs, thousands of lines/s | Lines for a second of the agent's CPU |
+|---|---|---|---|---|
+| `55a4f075`: one batch at a time | 200,000 | 0.42 and 0.59 s | 266, 258, 289 | 626,000 |
+| `c308c369`: reads the next batch while one is in flight | 200,000 | 0.44 and 0.59 s | 267, 273, 281 | 599,000 |
+| `68e0b94c`: one batch at a time again | 200,000 | 0.41 and 0.56 s | 258, 291, 289 | 655,000 |
+| `c308c369`, while the host withheld 68 CPU-seconds | 300,000 | 4.3 and 6.2 s: it fell behind | 184, 186, 227 | 478,000 |
+
+Reading ahead was meant to raise the rate of a backlog. It showed no gain, and was removed. The agent's core is under half used at that rate, so the limit is elsewhere. It has not been profiled.
+With the three nodes on two busy cores, backlogs went at 90,000 to 162,000 lines/s.
+
 ## Left
 
 - A file that comes and goes wholly between two listings leaves no trace, and is no gap. The same goes for
-  lines that are written to a file that has always been empty, and are then truncated away.
+  a file that has always been empty, and is written, truncated with no copy, and written again ([N6057](bugs/N6057-empty-log-file-is-written-and-emptied.md)).
 - Compressed files are not read.
 - Two files that start with the same whole lines, byte for byte, are taken for copies as far as they agree.

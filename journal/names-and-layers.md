@@ -13,7 +13,7 @@ The simulator's fingerprint of a run hashes the names of message classes, so it 
 
 ## Layers
 
-[The architecture](../docs/architecture.md#packages) has the order.
+[The architecture](../docs/contributing/architecture.md#packages) has the order.
 
 | Cycle | How it was broken | Not chosen |
 |---|---|---|
@@ -65,7 +65,7 @@ Tests were renamed with their classes.
 | `engine.order` | `Backlog` → `DiskBacklog`, `Place` → `TracePlace`, `Tally` → `TypeTally`, `Window` → `SortedWindow` |
 | `engine.paths` | `Obstacles` → `SieveObstacles` |
 | `engine.races` | `Hearing` → `ReplayJob` |
-| `engine.rings` | `Stays` → `ExpiryFilter` |
+| `engine.rings` | `StateWaits` → `ExpiryFilter` |
 | `engine.rows` | `Cause` → `ChangeCause`, `EventLoop` → `MatchLoop`, `Inspector` → `RowInspector`, `Kin` → `PartialIndex`, `Plan` → `RoutePlan`, `Watchers` → `WatchedRules`, `Whereabouts` → `ColdPositions` |
 | `engine.scout` | `Allowance` → `WorkAllowance`, `Expedition` → `ScoutGroup`, `Heads` → `ListHeads`, `History` → `GatheredEvents`, `Lookout` → `RuleScout`, `Prospects` → `FailurePoints`, `Replay` → `BindingReplay`, `Suspects` → `PendingFailures`, `Tap` → `ScoutedRoute`, `Threads` → `EventLists` |
 | `engine.sieve` | `Rivalries` → `RacingMembers` |

@@ -92,3 +92,21 @@ A voter that reported troubles while there was no leader sends the list again ab
 | The disk | Verdicts take no more than they leave free, after 512 MiB for events, but always get 32 MiB. The log first gets 10 s to move to a disk with over twice the room. `status` warns for an hour after this has dropped any |
 
 A verdict that has left the log is stored again, under the same ID, if a shard that is very far behind publishes it once more.
+
+## Slack and PagerDuty
+
+Both are receivers behind the same courier, so they have its grouping, retries and failover. Neither has met the real service. PagerDuty's limits are from its developer documentation, and
+Slack's from its list of errors and from client libraries that quote its Block Kit reference.
+
+PagerDuty takes one alert a call, and ends it by its key. A resolution names only a rule and a binding.
+
+| The alert's key is | Why, or why not |
+|---|---|
+| The rule and the binding | It needs no state. But a second violation would hide behind an acknowledged first, and the first one's withdrawal would resolve both |
+| The violation's ID, found by searching the log | Each resolution would read up to 30 days, and spend calls on violations that were only counted |
+| **The violation's ID, in a table of the last 200** | Chosen. It is stored before the trigger, in the 8 KiB that a destination has in the verdict log |
+
+The courier spells out only 100 endings of a rule, so the receiver is shown each as it is read. Shared alerts are keyed by ten minutes of event time, so any courier makes the same key. They are not
+resolved, since that would take the search that Alertmanager's withdrawals have.
+
+With mocks on three busy cores, one violation reached each after 0.9 s. A storm of 100,000 was 3 messages and 13 events. Another rule's violation, which was posted just after it, took 2.8 s and 3.4 s.

@@ -9,7 +9,8 @@ The proposal was one judge: a function of a rule, a key's remembered steps and t
 
 ## The result
 
-**The judge is better at judging. It does not replace remembering, and the engine does not use it.** It is in the engine's tests, as the package `judge`, in 2,000 lines.
+**Decided: the judge did not pass its gate, and is not shipped.** It is better at judging, but it does not replace remembering. In its simple form an instance under a gap takes over 72 bytes. The form that could keep to them saves only about 5,000 lines.
+Its 2,000 lines and its harness are [a patch](one-judge/the-judge.patch) to the engine's tests. None of it guarded today's engine beyond what `EveryHistoryTest` and the property tests do, so none stays.
 Every figure for it is from a model, in which the reference interpreter stands for the rows.
 
 | Line of the gate | If a key in doubt remembers every step | If it remembers only what its row has |
@@ -24,11 +25,11 @@ So the simple design fails the gate, and the design that may pass keeps most of 
 
 | Lines | Today | With the judge |
 |---|---|---|
-| Following cases through gaps and drops: `Case`, `Replay`, `Reckoner`, `Edges` and the like | 3,900 | Gone |
+| Following cases through gaps and drops: `Case`, `Replay`, `IntervalEvaluator`, `Edges` and the like | 3,900 | Gone |
 | Replaying races: `SliceReplay`, `Scenario`, `Orders`, `StoredTimes` and the like | 4,000 | Gone |
 | Doubt in windows and look-ups | 1,300 | Gone |
 | Deciding what to remember: `Marker`, `Deviations`, `Presumption` and the like | 1,800 | Stays |
-| Lemmas for sums and counts: `Margins`, `Commutation`, `Hastening` and the like | 2,000 | Stays |
+| Lemmas for sums and counts: `Margins`, `Commutation`, `FailureAdvancingTypes` and the like | 2,000 | Stays |
 | Finding races | 1,100 | Stays |
 | Timelines, reports, held violations, withdrawals, maps and formats | 9,500 | Stays |
 | The judge | | 2,000, and a guessed 2,000 to join it |
@@ -123,6 +124,6 @@ No part can go alone. Races without gaps would keep `Edges`, and must then still
 
 1. A store of histories by binding, with a codec, that holds a parent's events once. Old cases and races load as any state.
 2. The sieve logs a race, and takes its steps. A log's page is dropped once its rules' timers have run out, if no gap met it. Otherwise it is folded.
-3. `Tracker` asks the judge where it now opens a case. Marks become histories. `Margins` and `Hastening` are asked first.
+3. `Tracker` asks the judge where it now opens a case. Marks become histories. `Margins` and `FailureAdvancingTypes` are asked first.
 4. What the judge lacks: which gaps each possibility rests on, for held violations and dismissals; late events; gaps that unsettle the order; longer timers and replaced texts; new keys; and over 64 triggers.
 5. The scout, `inspect` and twins' digests, and about 9,000 lines of scenarios that expect today's exact suspects.

@@ -7,8 +7,8 @@ Eight classes decided who got a node's cores, each for the miss that had prompte
 
 ## The rule
 
-A copy that alerts wait for *leads*. All other work is *spare*: a trailing twin, a new copy, a checkpoint, a scout, and reading the log for a twin.
-While a leading copy has a backlog and less than a core, spare work on its node gets a sixteenth of the time.
+A copy that alerts wait for *leads*, as one that [scouts](stragglers.md#the-scout-leads) does. All other work is *spare*: a trailing twin, a new copy, a checkpoint, and reading the log for a twin.
+While a leading copy has a backlog and less than a core, spare work on its node gets a sixteenth of the time. A busy twin whose leader is 3 s late [pauses altogether](pausing-twins.md).
 
 | Question | Class | It replaces |
 |---|---|---|
@@ -50,3 +50,4 @@ There are three exceptions, and each has a reason that is not speed.
 A plain "nothing moves while late" was not built: the remedy for an overload is to add nodes, and they would never get work.
 
 A backlog is routed at several times the load's rate. The lanes' samples made that look like a jump, and tripled the forecast of demand. They are now capped at the last prompt rate while a lane routes a backlog.
+Lanes looked busier in the same way. After a pause of 60 s, 8 became 15, and thousands of sources a second moved in the middle of the catch-up. A lane now divides its cost by the event time that it took in, and no source is moved in a catch-up.

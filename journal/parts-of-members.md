@@ -15,11 +15,29 @@ does not fit makes a record no event. Whatever cannot be read is refused, as els
 
 A node of level 2 would take an index for a missing member, and an optional field for absent. So both forms wait for level 3.
 
-## Left: one event for each item
+## One event for each item
 
-`each "items"` is not built. It cannot be a spelling, since it must outlast the dropping of unread fields, and it changes how many
-events a rule sees, so it needs a new version of the rule. Three things count on a record being at most one event of a type:
+`each "items"` is part of the declaration, and not of a field's spelling, since it must outlast the dropping of unread fields. The reader parses the array once, and `items[].sku` is one more
+kind of part, which is forgotten at the next item. A record could already be several events, so numbers, repeats and drops needed nothing new.
 
-- A relayed record's ID goes on each of its lines (`RelayedEvents.addLine`), so items need IDs of their own.
-- `salvageKeys` makes one drop of a wrong record. With an array that cannot be read, it must make a gap.
-- The limits on a batch go by its bytes, and each item would repeat the outer fields.
+| Question | Answer |
+|---|---|
+| May a running event gain or lose `each`? | No. A rule that counts on one event for a record would give false violations, so `apply` asks for a new name. That is simpler than a new version, whose old text would need the old reading too |
+| One item is wrong | The whole record is. It is a drop for each item if all keys can be read, and otherwise a gap |
+| `null` | No items, since Go writes an empty slice so. A missing array is wrong, as a missing field is |
+| Each item repeats the record's fields, so a body's size bounds nothing | Items have a budget of their own. A post or a batch that is over it gets 413, and relays halve theirs. OpenTelemetry's receiver does not, so there the rest of the batch is a gap |
+
+Each part used to copy its whole line, which made an array quadratic. Parts are now appended.
+
+## Timed
+
+`check` on three busy cores, one run each, in CPU-s for 30,000 and for 3,000,000 events. That was before paths were followed without a regular expression.
+
+| Fields | Small | Large |
+|---|---|---|
+| Plain | 0.5 | 4.7 |
+| One with `like` | 0.7 | 6.9 |
+| `each`, with 3 items a record | 1.0 | 18.0 |
+| `each`, with 10,000 | 0.9 | 17.2 |
+
+An item costs about four plain events, whatever the array's length. The array is parsed into a tree, which the scanner of plain lines does not need.

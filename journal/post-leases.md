@@ -54,7 +54,7 @@ A type is a *posted type* for 7 days after such a post of it, or of a type that 
 its last such post. Rules on posted types wait for the holders to pass their posts on, which adds up to 0.3 s to an alert. Other nodes delay nothing.
 
 A type's very first post cannot be waited for. If its bound reaches back to events that were judged, it is accepted and also counts as a
-[late event](../docs/gaps.md#withdrawal). A node keeps posts in its first 3 s, until it is ready.
+[late event](../docs/reference/gaps.md#withdrawal). A node keeps posts in its first 3 s, until it is ready.
 
 | Trouble | The gap starts at |
 |---|---|
@@ -66,9 +66,9 @@ A type's very first post cannot be waited for. If its bound reaches back to even
 The gap outlasts the trouble by the *time for retries*: as long again, from 2 to 15 s, or 15 s if a process is gone. It is reported in pieces of up to 17 s.
 A silent holder may be cut off together with its clients, so its gap goes on until it returns, you drain it, or you run `gaps dismiss --all`. `status` names that node.
 A node without a lease makes no gap when it is told to stop, or when its process ends and its host refuses connections. If it falls silent while posts are coming, failures since its last word are suspects from the start.
-If the next post comes only after the silence was noticed, or the node later tells of posts that it kept out, the gap [withdraws](../docs/gaps.md#withdrawal) the violations that it could have averted.
+If the next post comes only after the silence was noticed, or the node later tells of posts that it kept out, the gap [withdraws](../docs/reference/gaps.md#withdrawal) the violations that it could have averted.
 
-An event's gap is at its own time if that and its keys can be read, and in its source's order. It [races](../docs/semantics.md#races) as a dropped event does. Otherwise it is at the post's arrival, reaches back by any `max_delay_ms`, and lasts up to 1 s longer if a tag may have moved it.
+An event's gap is at its own time if that and its keys can be read, and in its source's order. It [races](../docs/reference/semantics.md#races) as a dropped event does. Otherwise it is at the post's arrival, reaches back by any `max_delay_ms`, and lasts up to 1 s longer if a tag may have moved it.
 For a source with its own times it is from its last promise until 1 s after the arrival. A refused post that may be a retry also makes a `delayed` gap, as an accepted one does.
 
 All sources share one set of keys. Each key is claimed in a lane that the key chooses, which keeps its last 131,072 claims. A post waits 0.3 s at most for that,

@@ -25,6 +25,15 @@ Ticks stay at 100 ms, since they cost every node.
 - **Everybody, a little.** Each frontier lists the other types, an idle lane writes ten entries a second, and a shard makes two passes a tick where it made one.
 - A source that emits one prompt type sends all its events at that pace.
 
+## The last 100 ms
+
+On an idle machine, three nodes with 100,000 events/s from 2,000 sources gave a median of 255 ms and a p99 of 413, in one run of `bench --profile prompt` at 8063ea57. By 5 s, p99 was either about 322 ms, or 413 and more. So something was missing a tick.
+
+A lane wrote its entry 40 ms before its feed's tick, and a slower commit waited for the next. With a prompt rule it now writes 20 ms before, and the feed sends at every fifth of a tick if it has an entry.
+In the simulator the mean wait fell from 193 to 170 ms, and with syncs of 45 ms from 348 to 291. Sending at once was not tried: each lane's entry would then start a pass of its own.
+
+With that, the same load on an idle machine gave [232 and 372 ms](where-the-time-goes.md#an-alerts-delay), in one run. By 5 s, p99 was about 303 ms, or else 400 to 437 when a promise came late.
+
 ## What reading found
 
 A scout left a rule once that was within 350 ms of the common frontier. Beside a prompt rule, a crowded lane's other rules stay about 400 ms behind, so after one stall the scout would have stayed out for ever. It now leaves at 525 ms.

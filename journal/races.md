@@ -91,7 +91,7 @@ Seventeen scenarios passed at the first run. All of these came from the random t
 
 ## What is still not exact
 
-[The semantics](../docs/semantics.md#where-races-are-not-exact) lists the cases. Most come from reasoning about gaps and about
+[The semantics](../docs/reference/exact/rules.md#semantics-where-races-are-not-exact) lists the cases. Most come from reasoning about gaps and about
 races in two places, each of which sees the other's result and not its alternatives. One replay for both would remove them.
 
 In 12,000 seeds of the property test, whose traces race far more than any real one, two gave a binding one violation more

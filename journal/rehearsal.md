@@ -37,3 +37,5 @@ And the first traffic blocked its own hot key by accident, so it rehearsed a sto
 On six machines of four cores it took 29 s on one, and up to 47 s on one that lost half of its CPU to its host.
 
 **Cost.** That wait, once for each node, and about 300 MB that the process does not give back at once.
+
+It now [lasts up to 90 s](bugs/N6752-slow-machines-skip-their-rehearsal.md), and one source stalls at times. On 64 machines the latest alert of a cold start then took [1.4 s](where-the-time-goes-on-machines.md).

@@ -16,7 +16,7 @@ Three nodes with `--memory 1g` have heaps of 256 MB. Eight clients that each pos
 | One budget, in a share for each stage | Chosen |
 
 Where a client decides how long memory is held, the oldest holder gives way. Where the node decides, the newest request is refused.
-[The shares](../docs/security.md#bounds-on-clients) are in the manual. Pipelined requests wait as bytes, and are not decoded ahead.
+[The shares](../docs/reference/exact/running.md#security-bounds-on-clients) are in the manual. Pipelined requests wait as bytes, and are not decoded ahead.
 
 ## Measured
 

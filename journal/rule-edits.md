@@ -53,7 +53,7 @@ time, as it does for a new declaration, and a lane need not know that time when 
 ## When an old instance ends
 
 After any other edit the rule runs twice, and both texts see every event. The new text starts empty, and for it
-[the past is a gap](../docs/gaps.md#new-and-changed-rules). The old text makes no more fresh instances. Those that it has, and copies of
+[the past is a gap](../docs/reference/gaps.md#new-and-changed-rules). The old text makes no more fresh instances. Those that it has, and copies of
 them, run on, except that a step which starts a new round acts as `-> done` if the newest text starts an instance on the same event.
 That is an arrow to the instance's present state, whose `fail` is reported if it is a timer's, and not if it is an event's. It is also,
 after its `fail`, a timer's arrow from which timers alone lead back, an arrow back that leaves the instance nothing to remember, or in a one-line form any arrow to an earlier state, and any step

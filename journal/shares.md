@@ -54,7 +54,7 @@ Intake stops during those 60 s, and for good if two rules fill the memory togeth
 | A rule waits for an overdue source | Other rules go on. Its input waits in memory, then in sorted files in the shard's folder. It is worked off beside new events |
 | One twin is slow or restarting | The other twin alerts. Its batches queue at the lanes, in up to 1/64 of their nodes' memory, and then its input waits in the log. Copies that are behind share one pass over the log |
 | A node is short of CPU | Its redundant copies [give way](giving-way.md) |
-| Both twins fall behind | Lanes take no event more than 5 s past what the shards have done, or as little as 2 s in a surge, whose seconds are more work. Emitters send nothing beyond that [credit](../docs/protocol.md#what-each-side-must-do), which then rises in steps of about a quarter of that. HTTP clients get a 429. From 3 s behind, a lane gives a tenth of its thread to reading its log again for ranges other than the slowest. In a copy, a rule that is over 1 s behind waits up to as long again for the rules behind it, so that they share their work |
+| Both twins fall behind | Lanes take no event more than 5 s past what the shards have done, or as little as 2 s in a surge, whose seconds are more work. Emitters send nothing beyond that [credit](../docs/contributing/protocol.md#what-each-side-must-do), which then rises in steps of about a quarter of that. HTTP clients get a 429. From 3 s behind, a lane gives a tenth of its thread to reading its log again for ranges other than the slowest. In a copy, a rule that is over 1 s behind waits up to as long again for the rules behind it, so that they share their work |
 | A lane's disks sync too slowly | The lanes on a node share 1/32 of its memory for what is not synced, from 2 to 48 MiB each. At half of its share a lane gives no more credit, and afterwards less at a time. Past all of it, it takes nothing |
 | One lane is down | No rule can pass its frontier. The other lanes go on accepting, and their entries wait in the log |
 | The verdict log is slow | A node's copies share 1/32 of its memory for verdicts that wait, up to 128 MiB each. A copy holds back its storms at half of its share, and every rule that raises a verdict at all of it |
@@ -90,4 +90,4 @@ plus their size once for each copy on the node. That may come to 3/32 of its mem
 |---|---|
 | Uses none of the crowd's main types | Is not affected |
 | Has only exact times there, and no stamped deadline within a second | Gets exact verdicts. If it reads `time`, the shard must never have had a stamped event |
-| Any other | Gets a `crowded` [gap](../docs/gaps.md) for that shard, in which no order is certain. More memory avoids it |
+| Any other | Gets a `crowded` [gap](../docs/reference/gaps.md) for that shard, in which no order is certain. More memory avoids it |

@@ -1,6 +1,6 @@
 # The sieve
 
-[The engine](../docs/engine.md#the-sieve) says what the sieve does. Up to commit ccd6ff20 it was behind `-Dslicewatch.sieve=true`. That switch went once the fault check had passed with it,
+[The engine](../docs/contributing/engine.md#the-sieve) says what the sieve does. Up to commit ccd6ff20 it was behind `-Dslicewatch.sieve=true`. That switch went once the fault check had passed with it,
 since no workload that was timed was faster without. Tests and `microbench` still make engines without a sieve, as its oracle.
 
 ## The problem

@@ -4,7 +4,7 @@
 
 The faults that matter overlap, and last a millisecond. Real processes meet a few an hour, and cannot
 replay one. So every actor was written against narrow interfaces from the first commit, and
-[the simulator](../docs/simulator.md) binds them to one seed.
+[the simulator](../docs/contributing/simulator.md) binds them to one seed.
 
 ## Decisions
 

@@ -78,3 +78,24 @@ At 150,000 events/s, 7 to 35% of the tentative frames with records came too late
 
 **The heap had been given back.** In the second run, a full code cache started a marking cycle on both nodes whose logs we read, after which G1 shrank the heap from 2,348 MB to under 500. That undid [its warm-up](after-a-kill.md) just before the load.
 In the first run, the collector took up to 0.47 of a core. Nodes now run with `MaxHeapFreeRatio=100`.
+
+## Again: with the log as the queue, and fewer frames when packets fill a machine
+
+A crowded lane whose machine has no idle time, and spends half of it outside any program, now stretches its sources' period from 500 ms to 1 s. Do six machines then carry 2M events/s from 40,000 sources, at a p99 of 2 s?
+Loopback never gets there, since its packets cost a tenth as much.
+
+Commit a13762e4, from cold, with ten machines of three cores for the load. One run, which was **stopped unchecked**.
+
+| Seconds | Latest alert | |
+|---|---|---|
+| 0 to 35 | Up to 15 s | The machines had 5 to 15% idle |
+| 40 to 85 | 3.3 to 5.9 s | About 18% idle, and 10% steal. Connected sources alone had taken 1.7 of the four cores |
+| 90 to 105 | 2.3 to 2.6 s | |
+| From 106 | 20 s and rising | The data folders had only 8 GiB, and were nearly full. Logs moved 15 times among disks that were all as full, and their sources with them |
+
+So the machines now just keep up, where they had fallen 21 s behind in 30 s. What the longer period gives by itself was not measured. Such a load needs larger disks, since a node logs 40 MB a second between checkpoints that may be 2 minutes apart.
+
+**Repeated at c61fa04f,** with the data on disks of 32 GiB, on other hosts with about 18% of steal. Alerts were 25 s late after 35 s, and 51 s after 85. The machines then worked that off, and from 165 s to the end at 210 the latest alerts took 3.1 to 6.8 s.
+The parts had not reported 35 s later, so this run is **unchecked** too. The target of 2 s is missed.
+
+[Two later runs](where-the-time-goes-on-machines.md) missed it too.

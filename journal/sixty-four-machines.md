@@ -82,3 +82,27 @@ and one was cut off for 12 s at 145 s. The load was not given those three addres
 
 **What to try next.** Lanes must be small enough that an heir can take one and its backlog: more lanes than nodes, with a node's lanes backed up on different nodes. Their size should follow the machine's busy time, kernel and steal included.
 A backup that feeds half of the shards would have that code compiled, and halve the primary's sending. And a node that is saturated must not be called slow while its heir would be no better.
+
+## Again: with lane nodes
+
+A large cluster now has [two small lanes on each lane node](lane-nodes.md), with different heirs. Is a cold start at 1.28M events/s then within 2 s, and a failover within 3 s?
+What a packet costs in a tunnel, and so whether an heir has room, cannot be seen on one machine. The design applies from 48 nodes, and the target names 64.
+
+Commit 5dc15a84 with lane nodes, before logs left overloaded machines and before the leader was relieved. The same load, faults and times as above, with eight machines of three cores. One run.
+
+| Worst alert | Before | Now: 76 lanes on 38 nodes, 20 shards |
+|---|---|---|
+| From the cold start | 11.3 s, and within 2 s after 40 s | 12.0 s, and about 2 s after 35 s |
+| Calm, in each 5 s | 1.0 to 1.5 s | Mostly 1.2 to 2.0 s, and once 2.6 |
+| Power loss | 4.1 s, then 8.5 | 2.6 s |
+| Pause | 5.1 s | 2.3 s, and about 3.0 when it woke |
+| Cut off | 5.3 s | 3.7 s |
+| Verdicts | Right | All 17,235 right, none inconclusive |
+| CPU-s per million | 9.4 | 10.1 |
+
+**Failovers take about half as long, but the cut still misses 3 s, and the cold start is no better.** These hosts were noisier: 10% of steal on average, and 30 to 65% on several machines at a time. The heir in the cut had no idle time.
+
+In the cold start, one lane node was so full that it was taken for silent after 6 s, and its heir needed 6 s more. Meanwhile the compilers took 25% of each machine with shards for 15 s, in spite of the rehearsal. The hot range's two machines were the last to catch up.
+
+**Repeated at c61fa04f,** in which [logs left overloaded machines](bugs/N6452-lane-moves-starve-the-balancer.md), on other hosts with 9 to 15% of steal. All 17,011 verdicts were right, and none inconclusive.
+The cold start took 6.3 s, the power loss 4.1, the pause 3.9 and the cut 3.9, with up to 6.2 s after it had healed. Calm stretches took 1.7 to 3.0 s, and there were 69 moves. That is worse except for the start, and the rule was taken out. The code without it has not been run again.

@@ -93,6 +93,6 @@ A storm's verdicts are stored as their differences from one of them, about 90 by
 |---|---|
 | On the shard | A rule is interrupted after about 7,000 verdicts, 65,000 children and timers, 1,000 reads from disk or 500,000 steps in the other orders of its races, and the others take their turn. Its own later alerts wait. So do the shard's checkpoints and moves, and after 30 s intake slows |
 | On the way to the verdict log | Rules take turns, and a few alerts at a time go to the head of each queue |
-| On the way to a subscriber | If it [asks for that](../docs/http.md#following-through-a-storm), as `alerts --follow` does. They still wait for the two pages that are on their way, of up to 50,000 verdicts each |
+| On the way to a subscriber | If it [asks for that](../docs/reference/exact/running.md#http-following-through-a-storm), as `alerts --follow` does. They still wait for the two pages that are on their way, of up to 50,000 verdicts each |
 
-A rule is not interrupted while [the scout](../docs/gaps.md) is ahead of it, while two shards merge, or once rules are changed in its storm, unless it is [removed](../docs/changing-rules.md#removing-a-rule).
+A rule is not interrupted while [the scout](../docs/reference/gaps.md) is ahead of it, while two shards merge, or once rules are changed in its storm, unless it is [removed](../docs/reference/exact/rules.md#changing-rules-removing-a-rule).

@@ -173,6 +173,134 @@ That corrects the measure, and makes no alert sooner. On a cluster that is slow 
 Starting sooner gains 0.1 s for a tenth more CPU, so it stays at 0.7 s. Neither the scout's cadence nor a killed process showed in the tail. Two single alerts
 in 6,000, where a pause fell inside a cut-off, took 7 and 12 s, and we did not find why. The miss at full load on separate machines did not show at this size.
 
+## The scout leads
+
+With [the log as the queue](log-as-queue.md) and [one rule for the CPU](one-scheduler.md), both go first to the copy that has judged furthest. After a cut-off that is the twin that catches up, and not the one that scouts, though alerts wait for the scout.
+This was found by reading, and the changes were measured only together.
+
+| Change | Why |
+|---|---|
+| A copy tells the lanes how far its scout has read, takes input whatever it holds, and never rests | Otherwise the twin's catch-up sets the pace of the scout's input, and takes its CPU. This ends if the scout is 8 s behind |
+| Scouts are dealt out evenly over the nodes | A hash put both of a small cluster's scouts on one node, which was full while the other had three quarters of its core idle |
+| A stall of under 5 s is scouted also when CPU is short, but not if its types could change every failure | Spare twins now rest for it. A missing capture can change all that the rules about holds report, so half of the benchmark's pauses have nothing to find |
+
+In a profile on crowded cores the scout took 2.6 µs an event, and a twin's engine 0.6. Half of the scout's time goes on threading events, and half on replaying a binding for each event that has a `fail` line.
+The next gain is to take those steps in columns, as the sieve does.
+
+## On 12 cores, it still misses
+
+2M events/s from 40,000 sources, with a source of holds cut off at 20 s and one of settlements at 80 s. One run each, with every verdict right.
+
+| | Unaffected p99 | Shards' cores, in a stall and after it | What the run showed |
+|---|---|---|---|
+| Before the changes below | 17.1 s | 6.1 and 6.3 | The scout fell behind by 0.2 s a second in the first stall, and kept up in the second. After each, the lag stood still or grew for 15 s and more. No shard moved |
+| With the first two, and the pause of twins | 18.8 s | 1.7 to 5.8, and 2.5 to 6.1 | In the first stall the scouts fell behind and then all but stopped, with half of the cores idle. After the second, 14%, 36% and then 63% of alerts were late, by 5 s |
+
+So the balancer is not the cause, as had been guessed. Lanes, links, disks and compilers take 4.3 cores, and about 10.8 can be had. The scout took 4.1 and spills 0.7, which leaves the catch-up barely the 1.4 that the live load needs.
+
+| Change | Its own effect |
+|---|---|
+| A step is replayed only if the types on its binding's lists, or the engine's state, could lead to a failure (`Prospects`). A rule with an own key shares the lists of the rules per that key | 1,900 ns an event became 1,720 with holds overdue, and 1,780 became 1,450 with settlements, side by side in one process each. Memory fell from 115 to 97 bytes an event. It found the same violations |
+| Batches go to disk as they are, where they follow one another in time | Not measured. A backlog whose batches all overlap is still sorted first |
+| What the scout has read goes to disk first | Not measured at full load. With every rule stalled, the newest batches went, which were those that it needed next. That is likely why it kept up only when one rule went on |
+| The scouting copy's engine waits while the scout has input or the node is short of CPU | Not measured at full load. It used to start its own catch-up whenever its twin was not gaining, which is just when CPU is short |
+
+| Weighed | Why not |
+|---|---|
+| No scout after the return, and all cores for one twin | By arithmetic 20 s of backlog takes 4.4 s, so 4% of a minute's alerts are still late |
+| Fetching 128 events together, and not 384 | No gain |
+
+The scout's profile is now flat: a fifth each for threading, for the engine's rows and for replays. It needs to cost about 1 µs, and that takes steps in columns, as the sieve has.
+
+## In columns
+
+**The target is still missed.** No run at full load was judged to its end, and the smaller one that was had an unaffected p99 of 7.6 s.
+
+Where the scout's time went, in one process with 600,000 events/s on two ranges, and a stall of 20 s. The machine was busy, and an engine took 420 to 580 ns an event beside it.
+
+| ns an event | Before | After |
+|---|---|---|
+| Unpacking and sorting | 180 | 140 |
+| Hashing, and choosing routes | 210 | 60 |
+| Threading | 300 | 160 |
+| Ruling events out by lists and rows | 450 | 130 |
+| Replays | 300 | 260 |
+| Deadlines | 170 | 70 |
+| **All** | **1,650** | **850** |
+
+The floor is about what an engine takes, since the scout makes the same look-ups. Both versions found the same violations.
+
+| Change | ns an event after it |
+|---|---|
+| Events are parted by type, and each stage is a loop over one type. The index of the rings says which state a row is in, so most rows are not read | About 1,300 |
+| Rows are fetched by hashes that are known already. A due row whose list shows that its timer has ended is not replayed. Lists' heads are at most half full, which takes 106 bytes an event in place of 92 | 850 |
+
+Linking a type at a time broke the order of the lists, on which freeing them relied: [N6954](bugs/N6954-scout-forgets-a-newer-event.md). The scout's own tests passed with that, and had never run behind a sieve.
+
+A scout that steps a fresh engine in the sieve was weighed again. It would cost about half of this, but a failure still needs its binding's history, and so the lists.
+
+### Where an unaffected alert's time goes
+
+330,000 events/s from 2,000 sources, on two nodes that share two cores, at 8c1e37cf. That is the target's load for each core. One run of three cut-offs, with every verdict right, on a busy machine.
+
+| Alerts | Took | They waited for |
+|---|---|---|
+| The typical one | 0.83 s | Frames, which come every 0.5 s, and the lanes' tick |
+| Just before a pause of 1 s, or at the start of a cut-off | 1.5 to 2 s | The source, or the scout's 0.7 s and its first read |
+| About 130, nearly all of the running total | Up to 14 s | The engine's catch-up, since the scout skips them |
+| About 20 others | Up to 21 s | The same. Seven were just before a cut-off, and the rest were not traced |
+
+The rule of the late ones is known from a second, shorter run.
+
+**The total's alerts alone put p99 over 2 s.** The benchmark's story has amounts of 5 × 10^14. The scout takes every step to race with a million unseen events from before the cut, so it finds that sum too near an overflow.
+Only a step within reach of the cut can race with those. With this change, the scout found 319 such violations in one process, where it had found none. **It came too late to be tested, and is not in the code.**
+To finish it, give `ScoutTest` error bounds, which it lacks, with large sums on both sides of the cut, and run the seeds.
+
+```diff
+--- a/engine/src/main/java/io/slicewatch/engine/races/EarlyJudge.java
++++ b/engine/src/main/java/io/slicewatch/engine/races/EarlyJudge.java
+@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
+ 
+ /** Tells the scout, which reads ahead of the rows, whether no race can affect a failure. */
+ public final class EarlyJudge {
+-  /** How many events from before the cut a step is taken to race with. */
++  /** How many events from before the cut a step near it is taken to race with. */
+   private static final int UNSEEN = 1 << 20;
+ 
+   private final EngineCore engine;
+@@ -93,14 +93,16 @@ public final class EarlyJudge {
+       SliceEvent event = events.get(i);
+       trace = steps.reachAsRows(trace, event.timeNs());
+       Scenario after = steps.asRows(trace, event);
+-      if (steps.isLarge(event, steps.met(trace), 2L * events.size() + UNSEEN) && reachNs() > 0) {
++      boolean reachesCut = event.span().firstNs() - reachNs() <= engine.cutNs(rule);
++      long racers = 2L * events.size() + (reachesCut ? UNSEEN : 0);
++      if (steps.isLarge(event, steps.met(trace), racers) && reachNs() > 0) {
+         return false;
+       } else if (after.hasFailed()) {
+         // Sums from before the cut may race with this one, and are not shown.
+         boolean isNearCut =
+             event.errorNs() > 0
+                 && steps.commutation.testsVariables(event.trigger())
+-                && event.span().firstNs() - reachNs() <= engine.cutNs(rule);
++                && reachesCut;
+         Margins.Ruling ruling = margins.judge(i, steps.met(trace), crossing, null);
+         crossing = ruling.crossing() != null ? ruling.crossing() : crossing;
+         if (isNearCut || !ruling.stands() || margins.mayMeetOverflow(i, steps.met(trace))) {
+```
+
+### On 12 cores
+
+2M events/s from 40,000 sources. **Both runs were cut off with their verdicts unchecked.**
+
+| Commit | Holds cut off at 20 s | Settlements cut off at 80 s |
+|---|---|---|
+| 20094df7 | The scout kept up for 14 s, with alerts within 2.3 s and its busiest thread at 0.7 of a core. But a range was [split](bugs/N6651-the-balancer-cuts-in-a-stall.md), and lanes [fell behind](bugs/N6653-spills-went-to-the-device.md). Alerts were up to 21 s late until 70 s | From 94 s, one range fell behind by a second each second |
+| a63be05f | Shows nothing: the host withheld 1,100 CPU-s, most of it then. No range was cut | With little withheld, all ranges fell behind from 87 s, and one was 48 s behind at 136 s |
+
+**What stands in the way** is that last column, which was not traced. A thread is full, shards take 4.7 cores, and even the rule that waits for nobody stands nearly still, on both twins. It does not happen at a sixth of the size.
+Before the scout was in columns, it kept up in that stall, so **a regression is not ruled out**. Profile that stall first. Suspects are rows in tiles, for which the index says nothing, and a shard's input being on disk.
+
 ## What is left
 
 - The scout does not look again at later steps of a binding that a returned event changes. Those alerts wait for the catch-up.
@@ -187,12 +315,14 @@ The scout goes on until one twin has caught up. It reports each violation under 
 What the scout skips is reported when the rule has caught up:
 
 - a binding with over 64 events in the stall, or over 8 where such bindings are common;
+- a binding with a sum that a million events like its own would overflow;
 - an event that matches over 4,096 instances, and failures past about 6,000 a second for a rule in one shard;
 - a computed deadline that starts in the stall, and a failure that the overdue events cause at a later step;
+- a failure that hangs on the engine's row of a key that was opened again in the stall, by an event that only the first state takes;
 - a binding that is in doubt, or whose instance an overdue event could change at all, even if it would fail either way;
 - while its type waits for posts, or all of its rule's types are overdue, a failing event of a rule that keeps state or reads the time, since it may be a post's retry or repeat;
 - everything after a drop or a new gap, until the rule has reached it;
 - everything while the whole cluster is over 5 s behind, since catching up needs the cores;
-- the first 5 s of a stall, while its copy or node is short of CPU, or a lane has just failed over;
+- the first 5 s of a stall, while its copy has a backlog, or a lane has just failed over, or the overdue types could change every failure;
 - the rest of a stall for which it has no memory. It takes about 150 bytes an event, from what the rows leave free and
   about 7% of `--memory` more, and the node logs when that runs out.

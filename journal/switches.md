@@ -33,6 +33,7 @@ A default is the choice that cannot give a wrong verdict, lose data or hide a fa
 | One team cannot take the cluster's memory or CPU | The [quotas](teams.md) `instances` and `steps` | A rule that is suspended loses alerts |
 | Fewer sockets and handshakes | `sharedConnection()` | One connection's trouble holds up every source on it |
 | Finding a leaked buffer | Netty's leak detection | Stack traces on the event path |
+| [An alert's delay by stage](where-the-time-goes.md) | The logger `stages` | 40 lines a second for each lane and copy |
 | `jps` and `jstat` | The JVM's counters | A mapped file whose write-back can pause the JVM |
 
 The rest are for one task each, and would get in the way of any other: `node --local`, `rules test --strict`, `KILL_AFTER`, `DOUBLE_AFTER`, `-DupdateDocs`, `-DwriteFolder`, and the Maven profiles

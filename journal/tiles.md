@@ -1,7 +1,5 @@
 # Tiles: one file format for cold state, checkpoints and moves
 
-**This is not in the product yet.** [The patch](tiles/rings-in-tiles.patch) comes after [that of N6101](bugs/N6101-suspect-with-another-message.md).
-
 ## The problem
 
 Rings could not go to disk. When memory was full their rows became the engine's, at three times the size, and a hit read a whole page in two blocking reads. Each checkpoint rewrote all state: 951 MB at 40M instances, with a restart of 35 s. A prototype of sorted, immutable files took a fifth of tuned RocksDB's CPU.
@@ -10,11 +8,11 @@ Rings could not go to disk. When memory was full their rows became the engine's,
 
 Package `tiles` knows rows as a hash, a kind, a due time, parents' hashes and any bytes. `rings.ColdRings` is its first user. A ring's row and `RowImage` are unchanged: the judge of doubt keeps its history beside the rings.
 
-The choices below were reasoned. Only those with a figure were measured.
+The choices below were reasoned. [The runs on real nodes](tiles-measured.md) came later.
 
 | Choice | Instead of | Why |
 |---|---|---|
-| 16 bits of each row's hash, in blocks of a dozen rows | A Bloom filter, as in the prototype | It names the row, so a key whose row has left causes no read. With a filter, a busy key that was once cold asks the disk in every pass |
+| 16 bits of each row's hash, in blocks of two dozen rows, one cache line each | A Bloom filter, as in the prototype | It names the row, so a key whose row has left causes no read. With a filter, a busy key that was once cold asks the disk in every pass |
 | Sorted by the hash of the row's own keys | By position | Hashes are even, so no cuts at quantiles are needed, and a counting sort will do. For one key the two orders agree. With several, each piece of a split gets every tile |
 | Timed rows are stored again, by due time | Rewriting tiles as their deadlines near | No background job has to finish in time for an alert to be on time. It costs twice the disk and the writes |
 | Rows stay in the rings under a claim until their tile is read back | A sorted table in memory | A slow or full disk needs no other mechanism, and busy rows escape by being appended anew |
@@ -28,14 +26,28 @@ The choices below were reasoned. Only those with a figure were measured.
 
 - A snapshot of part of an engine sends whole tiles. The first restore kept their rows outside that part, and would have taken the whole engine's sums. `TiersAreInvisibleTest.withRingsInTiles` showed doubled instances in 23 of 100 seeds. Such a snapshot now says that it is a part.
 - Judged by uses alone, a page one second old went to disk. Pages under 3 s now stay unless memory is tight.
-- With background jobs starved, a test reached 64 layers. Nothing holds new tiles back while folds lag, so keys then ask more tiles.
+- With background jobs starved, a test reached 64 layers. New tiles now wait at 48.
+
+## The engine's own rows
+
+RocksDB kept the engine's idle pages, with windows, look-ups and doubt among them. Three ways to be rid of it were weighed, and only the last was built.
+
+| Way | Catch |
+|---|---|
+| The engine's rows as rows of tiles | A parent moves its children in fixed time through a group in memory, and rules have several levels. Both would have to reach into tiles, in the engine's most delicate code |
+| Each page as one row of a tile | A page is freed as soon as it is read, so most of each tile would be gone before its first fold. Every page would be written at least twice, synced and read back |
+| Slots of 4 KiB in plain files, through the tiles' disk interface | The frozen index and cold pages stay, and each checkpoint still writes those rows |
+
+`PageFiles` has 150 lines, keeps its checksums in memory, and deletes a file once it is empty. The simulator now drives it, and its first seeds found that a copy's report of its load did not recover from a damaged page. It was not timed against RocksDB. A tester, which is a model, found rules with windows and look-ups no slower than in 0.3.0 on small nodes.
+
+## Memory for moves
+
+A split, merge or move starts only if two nodes that may be twins could each hold all of it. That is stricter than needed, but then any order of choosing the pieces' nodes finds room. Repairs and drains prefer a node with room, and go ahead without. With no exception, `BalancerTest` left a range of twice a node's memory on two nodes while two stood empty. So a range that fits on no node is cut if some node is mostly free.
 
 ## Left
 
-- It has not run on real processes. `pile-up`, `long-lived`, `timers`, the main job's CPU and a restart at 100M instances are not measured.
-- No split or move checks the memory of each node that receives it. Copies now report the memory that they need. Disk room is not weighed either.
-- The engine's rows, windows, look-ups and doubt still use cold pages and RocksDB. `Archive` maps directly onto `TileSet`. The hard part is a parent with more cold children in the engine than fit in memory.
-- The copy by due time could wait until a deadline is near, which would halve the writes of rules that wait for days.
-- A listing by age reads every tile of a wanted state. Bounds of each tile's times would spare most.
-- The simulator's seeds have no fault aimed at tiles. `TilesTest` has them as cases.
+- Some targets are missed. See [the runs](tiles-measured.md).
+- The engine's rows, windows, look-ups and doubt are not in tiles, so the frozen index and cold pages remain. Without the frozen index, each such row on disk would keep a whole entry of the hash index in memory.
+- A receiver's disk is not weighed. A transfer that finds no room fails, and is tried again.
 - Rows that are due return for all of a family's rules. If one rule stalls for long, its rows stay in memory.
+- A piece of a split reads each of its tiles on its shard's thread.

@@ -14,7 +14,7 @@ Nobody had checked whether each was needed. The three scenarios were run again a
 **The checker was at fault.** Its workload sends a login and its use from two processes at once, with no tag, about once a second. The faults play no part in most: the first comes at the start, before any.
 
 The last row looked like a bug, since the race was about another user. In each case the racing step came within the look-up's duration of a changed rule's past, or of a reported gap.
-The match could then have been anyone's, and [every binding is in doubt](../docs/semantics.md#look-ups), as the manual says. A gap that follows renews that doubt: one lasted 32 s after its race, through 16 s of gaps.
+The match could then have been anyone's, and [every binding is in doubt](../docs/reference/semantics.md#look-ups), as the manual says. A gap that follows renews that doubt: one lasted 32 s after its race, through 16 s of gaps.
 
 Two things are less exact than they could be. Neither gives a wrong verdict.
 

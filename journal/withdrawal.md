@@ -30,7 +30,7 @@ A violation is a candidate if it is in the event's slice, is no earlier, and was
 |---|---|
 | The type can change an instance | A late `close`, or a `reopen` from before the `close`, would withdraw a true violation |
 | Replay the evidence with the event added | Unsound: evidence omits ignored events, which the added event may bring to life |
-| **Follow two runs, with and without the event, through every history that fits the evidence** | Chosen (`Aversion`, `TwoRuns`). It follows states, and only whether values and deadlines are equal |
+| **Follow two runs, with and without the event, through every history that fits the evidence** | Chosen (`AvertingSearch`, `TwoRuns`). It follows states, and only whether values and deadlines are equal |
 
 Rules with parent instances get the first test, since the search would have to pair whole chains of instances.
 

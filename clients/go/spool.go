@@ -23,7 +23,7 @@ const (
 	agentLifetimeNs = int64(5 * time.Second)
 )
 
-// A spool is the files of one incarnation of a source, which docs/protocol.md describes. It is for
+// A spool is the files of one incarnation of a source, which docs/contributing/protocol.md describes. It is for
 // one call at a time.
 type spool struct {
 	incarnation       uint64

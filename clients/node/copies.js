@@ -1,5 +1,5 @@
 // Copies of unsent events, from which an emitter without an agent finishes a dead one's work.
-// docs/protocol.md describes the files, which the Python emitter shares.
+// docs/contributing/protocol.md describes the files, which the Python emitter shares.
 'use strict';
 
 const crypto = require('node:crypto');

@@ -229,7 +229,7 @@ class Emitter {
     if (problem) {
       json = `${json.slice(0, -1)},"@lost":true}`;
     }
-    this._lastNs = latest(nowNs, this._lastNs + 1n, isFuture ? 0n : cause.timeNs + 1n);
+    this._lastNs = latest(nowNs, latest(this._lastNs, isFuture ? 0n : cause.timeNs) + 1n);
     this._lastEventNs = this._lastNs;
     if (!this._spool.append(momentNs, this._lastNs, json)) {
       this._spool.drop(momentNs, event);

@@ -1,4 +1,4 @@
-// The files that an emitter writes and the agent reads. docs/protocol.md describes them.
+// The files that an emitter writes and the agent reads. docs/contributing/protocol.md describes them.
 'use strict';
 
 const crypto = require('node:crypto');

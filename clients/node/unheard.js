@@ -1,5 +1,5 @@
 // Notes by which emitters without an agent speak for one that died before its first answer.
-// docs/protocol.md describes the files, which the Python emitter shares.
+// docs/contributing/protocol.md describes the files, which the Python emitter shares.
 'use strict';
 
 const crypto = require('node:crypto');

@@ -12,7 +12,7 @@ No violation was false.
 - Millions of holds have then lost their captures, and their deadlines are judged in doubt too. The emitters rest meanwhile, so time passes in which no event is checked.
 
 **Fix.** A backlog now waits in the lanes' logs, for up to ten minutes, so a surge or a stall overflows no emitter: see [the log as the queue](../log-as-queue.md), and `BacklogTest`.
-What follows an overflow, once that bound or a low disk is reached, is as slow as before.
+What follows an overflow, once that bound or a low disk is reached, is [cheaper](../cheap-loss.md), but still [misses its target](../log-as-queue.md#a-second-look). [N6250](N6250-a-wait-for-room-repeats-a-failed-pass.md) and [N6251](N6251-copying-a-backlog-fills-the-disks.md) were two ways in which it never ended.
 
 **An earlier fix,** of the first cause, since deleted with its tests. The window was as many bytes as the shards have lately been seen to take in 5 s, and at least 2 s of event time (`Backlog`). A steady load keeps its 5 s even while the shards stand still, and so does a backlog of under 8 MiB.
 
@@ -53,3 +53,30 @@ No alert was false or missing. **The target is still missed, and the worst stret
 With 2,000 sources the same run was 74 s behind some 25 s after the load's end, and still losing ground. It was stopped there, so its alerts were not checked.
 
 Those marks and deadlines have since gone, and a cluster with few sources recovers. [The overload's journal](../overload.md) has the causes, the figures and what is left.
+
+## Where it stands
+
+**Both targets are missed.** Each row is one run, with a surge of 60 s. Checked rates on 8 cores are worked out from the slowest range's lag.
+Capacity was not searched for. On 8 cores it is taken as 2.8M events/s, since 1.5M took 4 cores, and as 2.1M with a node lost.
+
+| Nodes and load | Checked in the surge | Afterwards | Verdicts |
+|---|---|---|---|
+| 4 of 2 cores, 6M events/s, at 20094df7 | 1.8M/s, or 64%. The one disk that they share gave about 450 MB/s, lanes pushed back for it, and emitters dropped events | About 0.9M/s, on 3.7 cores. Then a range of 44M rows was cut in five, and under 0.5M/s were checked | Cut off unchecked |
+| The same with disks of 14 GB in memory, buffers of 8 MiB, and a kill | 2.5M/s until the kill, or 90%. None for 9 s, and then 1.5M/s, or 70% | 1.7M/s. Nothing was accepted from 86 s to the run's end at 195 s | Cut off unchecked |
+| 3 on 2 cores, 1.1M/s, disks of 4.5 GB, a kill | 454,000/s | 13.5M dropped | Right |
+| The same, disks of 6.5 GB | 641,000/s | 1.8M dropped. Level 110 s after the surge | Right |
+| The same after [N6650](N6650-a-lost-nodes-copies-pin-the-log.md), on a crowded machine | 762,000/s | 2.6M dropped. Level after 95 s | One called false, [wrongly](N6654-bench-called-an-owed-violation-false.md) |
+
+Where the cores went in the second run, before the kill: 2.5 on shards, 2.5 on lanes, 0.5 on disks, 0.8 on compilers and collectors, 0.7 on the rest, and 1 idle. So taking in twice the capacity leaves checking a third of the cores.
+
+What stands in the way:
+
+- **Trimming frees little in this workload.** An event takes about 45 bytes in a copy of the log. Once judged, it takes about 25 in a checkpoint for three minutes, and 18 more in the room that is kept for the next.
+  So a disk that cannot hold a surge's log can hardly hold its instances. In the second run, 34 s of the surge were judged while no room came free.
+- **A kill calls in the twins' debt.** Leading copies check up to twice the capacity while twins rest. A range that loses its leader goes back by the 10 to 30 s that its twin trailed, and checks nothing new meanwhile. In the last run a twin that trailed by a minute also held the log.
+- **An event under a mass loss costs about four times as much,** and the balancer then takes its range for hot, and cuts it. That is the likeliest cause of the [earlier run](../log-as-queue.md#a-second-look) that checked almost nothing after its load had ended. It was seen again, but not profiled.
+
+| Weighed | Why not |
+|---|---|
+| On low disks, take events at the shards' pace | It gains only the last 1.75 GB, which the copies of a lost node's lanes and the growing state used up in every run |
+| On low disks, a trailing twin takes its leader's state | A leader gives it only at the end of the log, and the twin would drop its own state to ask |

@@ -32,3 +32,5 @@ The longer rest has no test, since simulated turns take no time.
 **Left.** The cut now ends, but alerts wait for one reading of the shard's idle rows: 30 s for 330 MB there, so the first script, which allows 15 s, still fails. Until the widest piece has its state, only the donor covers those positions,
 and it still takes the hot key's events too. It would have to drop the positions of pieces that are live, which means a copy whose range changes, in its timers, checkpoints, digests and the map.
 `SlowTransferTest.aDonorIsRelievedOfOnePieceWhileAnotherStillFetches` shows that, and is expected to fail.
+
+[Tiles](../tiles.md) do not help the first script, whose rules keep texts and so stay with the engine. At `c961117a` it fails on eight cores, beside two other clusters on the same disk: 202 of 400 probes were reported, the latest after 57 s. The hot key was never cut out, and two copies showed as busy. That is worse than the 30 s above, and why was not traced. Since then the idle pages have left RocksDB, and the balancer has changed. Its control ran only on three crowded cores, where it failed too.

@@ -10,7 +10,7 @@ State: fixed
 
 | Cause | Fix |
 |---|---|
-| Each event was compared with every other in its bounds | With L7 and V2, the search passes over runs of events that cannot race (`Rivals`) |
+| Each event was compared with every other in its bounds | With L7 and V2, the search passes over runs of events that cannot race (`RaceCandidates`) |
 | Each child of a racing parent was replayed alone | Children that are alike share a replay |
 | Nothing capped the scenarios of a slice | A slice with too many becomes unknown |
 | After a large race a timer may fire at any moment. If it starts itself, each round seemed able to end later than the last, so every event used up its 200,000 steps and was then left untried | A timer that fired before an event started the next by then. Such events are now tried, and those seeds take seconds |

@@ -4,7 +4,7 @@ State: partly fixed
 
 **How it showed.** A late event that is looked up withdrew the true violation of another user, with another login. And `inspect` listed no gap for a key whose count rests on a match that a gap may have changed.
 
-**Cause.** Such a late event is [a gap with unknown keys](../../docs/semantics.md#look-ups), and its news withdrew for every key.
+**Cause.** Such a late event is [a gap with unknown keys](../../docs/reference/semantics.md#look-ups), and its news withdrew for every key.
 
 **Fix.** `inspect` [lists that doubt](N2814-window-doubt-survives-dismissal.md). The gap stays, but `LateSlices` gives its news keys. A late origin moves the events that ask from the slices of their old match to its own, so only those two sets are withdrawn. A late event that asks withdraws for its possible matches.
 

@@ -56,3 +56,18 @@ whose bound of 1 s spans the deadline. An engine with no sieve makes the same su
 
 Of 300 new seeds from 161000000, 298 passed. In 161000002 a scout's violation is the engine's suspect, under a `died` gap whose types only read in that state. 161000052 has a `clock` gap that no fault allows.
 The first is [N1240](N1240-harmless-race-inside-a-harmless-gap.md). The second has the cause of [N1022](N1022-a-vote-with-a-negative-trip.md), and passes on the same commit once a vote with a negative trip is refused. No verdict was false in either.
+
+**Four later seeds** are explained. Only the third had a wrong verdict, from a bug that level 2 fixes.
+
+| Seed | At | Cause |
+|---|---|---|
+| 12720010118 | `131b461c` | The oracle. After several losses of power a leader rightly guessed the time, at 27.040 s, and lost power 3 ms later, before any answer. It had saved the guess, which the cluster heard of at 37.5 s. The oracle asked what faults explained it then. It now also asks when the guess is made |
+| 12720008107 | `bfb054c0` | The simulator. A fake disk prices an operation when it is asked for. 13 s after a slow spell had ended, one kept file still had 50 operations worth 7 s, and the backtest's read waited behind them. It is [N6952](N6952-backtest-reads-behind-a-slow-disk.md) |
+| 10610000024 | `276d07ae` | [N2806](N2806-forms-take-two-bindings-in-the-wrong-order.md), at level 1. Under `no e4(a = other) after e4`, one event with equal `a` and `other` both starts the instance and fails it, at 9.9 s. The cluster left level 1 at 12.3 s. Five later commits pass, with another history |
+| 62000310 | A patch of `a6363de1` | [N1323](N1323-guess-without-a-loss-of-power.md), which is fixed. It is in `seeds.csv` with no excuse, and was not replayed at that patch |
+
+**Seed 6700112 is open,** at `00940112`. It has a needless `clock` gap and no false verdict. Node 0 takes the time over a link that is 42 ms slower one way, and then leads. 0.4 s after that delay ends, the other nodes report that its answers push them ahead,
+and `ClockKeeper.hearPushed` makes that a guess. That the push is the 21 ms by which the delay had shifted the time is inferred, and was not measured.
+The guess is at 18.6 s, but its gap starts at 9.2 s, since such a guess does not say when the time was last sure. So failures from then on stay suspects, which breaks `HELD_BACK_IS_RELEASED` too. Its line in `seeds.csv` excuses both, for suspects that name that gap.
+
+At 00940112, seed 6820001108 has `window:` suspects of a line that fails whatever the windows hold, with bounds of 0.2 s. It was not traced.

@@ -19,4 +19,4 @@ The second cause comes from reading the code and its history: the logs hold no s
 
 **What remains.** A piece that is still too hot is cut again only once its new copies have reported. Copies that have a backlog and get little CPU still count at CPU time over event time.
 
-**Tests.** In `FeedbackTest`: `rangesThatOnlyWaitForALateLaneAreNotCut`, `amongManyNodesASurgeOfDearStepsIsCutAtOnce` and `eveningOutWaitsUntilTheClusterHasCaughtUp`.
+**Tests.** In `RepeatedAssignmentsTest`: `rangesThatOnlyWaitForALateLaneAreNotCut`, `amongManyNodesASurgeOfDearStepsIsCutAtOnce` and `eveningOutWaitsUntilTheClusterHasCaughtUp`.

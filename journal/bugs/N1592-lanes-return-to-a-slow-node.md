@@ -15,4 +15,4 @@ No lane with sources is moved to even the nodes out while some range is over a s
 
 **What remains.** A new leader forgets which nodes had been slow. Nodes do not report the CPU time that their host withholds. Lanes that a failover has piled up stay so until the cluster has caught up, even if they are why it is late.
 
-**Tests.** In `FeedbackTest`: `aNodeThatWasSlowGetsNoWorkBackForMinutesAndTwiceAsLongTheNextTime` and `aNodeThatWasSlowTakesTheCopiesThatNoOtherCan`.
+**Tests.** In `RepeatedAssignmentsTest`: `aNodeThatWasSlowGetsNoWorkBackForMinutesAndTwiceAsLongTheNextTime` and `aNodeThatWasSlowTakesTheCopiesThatNoOtherCan`.

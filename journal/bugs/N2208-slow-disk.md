@@ -22,4 +22,5 @@ The test first ended by wanting a log back on the recovered disk. That failed af
 
 **Cost.** The balancer avoids such a node for shards too.
 
-**Left.** A disk that is slow only under a log's load passes the probe.
+**Left.** A disk that is slow only under a log's load passes the probe. `SlowAnswersTest.logsStayOffADiskThatIsSlowOnlyUnderThem` is expected to fail.
+Distrusting a disk for longer after each relapse would close it. That was not built, since under full load any disk fails a probe at times, and distrust moves shards too.

@@ -1,6 +1,6 @@
 # N2901: small nodes that fell behind ran out of heap, and `pile-up` does not finish
 
-State: partly fixed
+State: fixed
 
 **Found by** a tester, which is a model, with `finds/pressure/falling_behind_fills_the_heap.py`.
 
@@ -47,7 +47,7 @@ The budget of moves knew this, but asked for memory only while the cluster was b
 | Before | 1 for rows | 5.1M | 22 s | 0 | 0 |
 | After | 0 | 1.1M | 0.7 s | 0 | 0 |
 
-Other work loaded the machine unevenly, so the rows are only roughly comparable. The second run kept up until 8 million instances. Then the rows in use no longer fitted, and it went at 5,000 to 30,000 events/s, with a profile of reads and writes of idle rows. It ended by itself, with alerts up to 213 s late. That is the [stated limit](../../docs/engine.md#when-instances-do-not-fit-in-memory).
+Other work loaded the machine unevenly, so the rows are only roughly comparable. The second run kept up until 8 million instances. Then the rows in use no longer fitted, and it went at 5,000 to 30,000 events/s, with a profile of reads and writes of idle rows. It ended by itself, with alerts up to 213 s late. That is the [stated limit](../../docs/contributing/engine.md#when-instances-do-not-fit-in-memory).
 
 **A run that shows nothing.** The script's own load, run to its end on those cores, killed no node and was judged to its end. But the generator fell 61 s behind its plan, which is twice the rules' deadline. `bench` counted 640,467 timeouts as false, and said that the load may have caused them. They were not checked one by one.
 
@@ -56,4 +56,8 @@ The script passed once: no node stopped in its 180 s, though `bench` had not fin
 
 **Cost.** Shards whose rows are on disk grow larger, so a rebuild or a move copies more at once.
 
-**Left.** `bench/targets pile-up --seed 4301` ran three times at its full size, at a7cce519, on 32 idle cores. None had ended after the 840 s that a run was allowed, so no verdict was checked. The logs had no error, and no want of memory. At the end of the load, at 230 s, alerts were about 160 s late and the cluster applied backpressure. Whether it would have caught up is not known.
+Before tiles, `bench/targets pile-up --seed 4301` ran three times with memory for a tenth, at a7cce519. None had ended after 840 s, and at the end of the load alerts were about 160 s late.
+
+With [tiles](../tiles-measured.md), `pile-up` ends with every verdict right. The script passes, and its `bench` now ends too. `SmallNodesTest` passed three times of three on crowded cores, and has lost its mark.
+
+**Left.** With memory for a tenth, alerts are minutes late, and no run at full size has been let end. That is now part of [N6701](N6701-new-copies-with-tiles-slow-busy-nodes.md).

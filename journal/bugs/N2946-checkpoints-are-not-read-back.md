@@ -18,6 +18,6 @@ State: fixed
 
 **Test.** `ShardTest.checkpointsThatCannotBeReadBackReplaceNoOthersAndLetNoLogGo` and `SnapshotCheckTest`. The engine's property tests check every whole snapshot that they take, which shows that a sound one is never refused.
 
-**Cost.** Each checkpoint is read and decoded once.
+**Cost.** Each checkpoint is read and decoded once, which takes [1.4 times what encoding it does](../event-path.md#reading-checkpoints-back).
 
 **Left.** Evidence, doubt, races, windows and look-ups are decoded but not compared. Unpublished verdicts have only their checksums checked.

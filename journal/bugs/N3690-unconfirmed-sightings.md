@@ -27,7 +27,7 @@ A tester of gaps and dismissals saw these, and confirmed none:
 | 4 needless suspects and 48 `silent` verdicts in `new-turnover`, which ended 260 s behind | Once, on starved cores | Not traced |
 | `old-and-empty-disks` was 109 s behind, 90 s after its faults. `new-shrinking` did not end in six minutes | Once each | Shared cores |
 | A look-up gives `unsure` for drops, though the manual says that no event is missing | Not counted | See N3993 |
-| `Aversion` takes a `delayed` or `clock` gap that is told late for added events, not moved ones, and takes a timer's full length though it may be shorter | From reading | No effect was shown |
+| `AvertingSearch` takes a `delayed` or `clock` gap that is told late for added events, not moved ones, and takes a timer's full length though it may be shorter | From reading | No effect was shown |
 
 Two checks in `finds/dismissals` were loosened after they failed, and neither change has been reviewed. `random_rules.py` no longer
 wants a verdict for each true failure under `mixed` or `bad` error bounds. `gap_probes.py` lets rules with look-ups lose true

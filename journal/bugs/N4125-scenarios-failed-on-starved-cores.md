@@ -35,11 +35,27 @@ So the earlier alerts were very likely late and not lost. That cannot be proved 
 
 `overload-kill`, seed 730916, had overflowed an emitter whose events the disks had room for. That was a needless loss, in reported gaps, and the log as the queue is its cure. With it the scenario passed, in one run on four crowded cores: 8.4 million events, and 2,059 drops, in a scenario with a source that is built to overflow.
 
-**Left.** Both scenarios still fail on starved cores, for doubt that the checker calls needless. None of it is traced.
+## The needless doubt, traced
 
-| Scenario | What the checker reported |
-|---|---|
-| `born-in-outage` | Two sources that started in the outage had bounds of over 1 s. Their `clock` gaps withdrew 27 true violations, and made 371 verdicts inconclusive |
-| `new-silence` | 79 true violations withdrawn, in a run with 1,509 late events. Eight suspects that no gap seems to touch, and 22 `unsure`. It was 4.6 s behind 90 s after the faults |
+Each scenario ran twice more with seed 41207, and its records were read. The first pair shared four cores, and was 100 s behind. The second ran alone on them. No run had a false violation that stood, or an undelivered one.
 
-**Test.** `BacklogTest`, for the overflow.
+| What the checker reported | Cause | Whose fault |
+|---|---|---|
+| `born-in-outage`: `clock` gaps, which withdrew 28 true violations | A process that was born and died in the outage had no reading of the cluster's clock. Its adopter allowed for the fastest slew over the whole wait: [a tenth of it](V16-suspension-without-agent.md#while-nothing-watches), or up to 5 s. The gaps' widths fell by a tenth of the time between them | The product's: see the fix |
+| The same, in the starved run: `silent` and `late` gaps | Newborns waited over 10 s for any answer, and spools were adopted a minute late. An adopter that itself lives for seconds may announce a spool and exit | Starvation. Not in the run that was alone |
+| `new-silence`: 10 withdrawals "without a late post" | All came from five late events of the source that acts once accepted, which had been paused for over the source wait. [Late events are a gap](../pods-that-die.md#sources-that-act-once-an-event-is-accepted) for such a source too | The checker's. It allows those late events, but looks for the cause of a withdrawal only among posts |
+| Two `race:` suspects | An event missed its deadline by 174 ms, and the checker takes bounds to be 150 ms. That the starved agent's bounds were wider was not read from the log | Likely the checker's |
+| Suspects of `B only after A` that no gap touches | An A that comes within the timer's length after a gap starts that timer anew, and yet its failure is a suspect | The product's, and open: [V25](V25-required-violations-were-suspects.md) |
+| About 45 `unsure` suspects a run | Most came while a silent source's gap was open, when an unsure match may be any binding's. The checker ends that gap where it later proves empty, and the engine does not take such doubt back. Five came up to 3 s later than the checker's bound on lasting doubt, and were not traced | The product's, and open: like [N4085](N4085-look-up-just-before-a-gap.md) |
+
+**Fix.** Only time in which neither process watched the clock now counts for a tenth. The dead process leaves what it saw even without a reading, an adopter with no sources watches too, and one that is young lets an older one try first, for 3 s.
+
+With a first form of that, which counted the adopter's own slew twice, `born-in-outage` had no withdrawal, but still nine `clock` gaps with bounds of 1 to 2 s. With the final form it passed, in one run. `new-silence` was not run again, and still fails for the suspects above.
+
+**Left.** The two kinds of needless suspect above. And a JVM without native access measures the clock's rate by spinning, which on crowded cores sees slews that are not there.
+
+**Test.** `BacklogTest`, for the overflow. `ErrorBoundTest.aProcessThatIsBornAndDiesInAnOutageLeavesNoGap`, whose five cases failed before. Only the scenario has two adopters. `DelayedGapsTest.soIsOneThatStartsJustAfterIt` is expected to fail.
+
+## At the release
+
+V25's case is fixed, and so is [N6951](N6951-late-event-cancels-later-failures.md). `new-silence` still fails at a63be05f, for needless suspects alone: see [the last check](../promises-checked-for-0.4.0.md#the-last-check).

@@ -10,7 +10,7 @@ State: fixed
 only a node that was cut off, so its retries came after that. The other orders of that moment were probably spared because their openings were in the filter.
 
 **A second form,** also in one run of two. Clients could not reach one node, which its peers could. One post to it timed out and went to another node, and four timeouts were false violations. No node saw any trouble, so there was no gap.
-That is time on the network, which [the manual](../../docs/http.md) leaves out of a post's bound. Emitters that take a detour show such a fault, so it is not always unknowable.
+That is time on the network, which [the manual](../../docs/reference/http.md) leaves out of a post's bound. Emitters that take a detour show such a fault, so it is not always unknowable.
 
 **Weighed at first.** Not narrowing while a member is down would cover it, but would blind rules for every key whenever a node is lost for good. The node that turned the posts away could report that when it returns, but by then violations may be out.
 

@@ -1,6 +1,6 @@
 # N4141: a large post before `upgrade finalize` stops checking, and `status` does not say why
 
-State: partly fixed
+State: fixed
 
 **Found by** a tester, which is a model, at commit 83d57ff5, with `finds/levels/large_post_before_finalize.py`. This is its
 account. It showed in three runs of three, with 24 or 18 shards, the last at 8cc4bb32. The control passed with 18.
@@ -18,13 +18,9 @@ That case was not run.
 **Cause.** Below level 2, `Feed.route` holds back an entry whose batches take over a sixteenth of the memory, which is
 less than 0.2.0 can survive. `Feed.awaitSecondLevel` tells only the node's log.
 
-**Fix.** Such an entry goes whole to as many ranges as fit, and to the others a second later. That needs no new message.
+**Fix.** Entries go in pieces at every level, since [no node of 0.2.0 runs beside this release](../no-work-beside-0.2.0.md).
 
-**Test.** `EntryPiecesTest.oneThatDoesNotGoesToAFewRangesAtATime` replaces a case that demanded the wait. The script and
-its control pass.
+In 0.3.0, such an entry went whole to as many ranges as fit, and to the others a second later. One whose batch for a
+single range took a sixteenth of the memory still waited for `upgrade finalize`.
 
-**Cost.** Only below level 2: the entry is routed again for each halving of the ranges, and checking falls behind by a
-second for each sixteenth of the memory.
-
-**Left.** An entry whose batch for one range alone takes a sixteenth of the memory still waits. `status` names `upgrade finalize`.
-That takes a post of megabytes that many declarations each copy.
+**Test.** `EntryPiecesTest.oneThatDoesNotGoesInPieces`, at level 1.

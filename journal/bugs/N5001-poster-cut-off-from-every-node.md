@@ -1,6 +1,6 @@
 # N5001: a client that was cut off from every node was blamed
 
-State: partly fixed
+State: fixed
 
 **Found by** a tester, which is a model, with a checker that is not in this repository. A client that posts without times was cut off for 22 s. It got 30 false violations, which that checker counts and excuses.
 
@@ -26,5 +26,6 @@ the first try, by the same path as a post that the node kept out, and it withdra
 
 **Cost.** One probe a second for each idle connection that has carried such a post, and five system calls. A client's host that loses power is a gap of about two minutes. The cut is noticed 1.2 s after the host's last answer, and by then up to 0.8 s of it may be judged. Violations of that stretch are withdrawn.
 
-**Left.** Nothing that a node could decide, so the manual lists these as limits. A client that says nothing, and has no open connection or has a proxy in between, is still blamed. So is one whose cut lasts under 2.2 s, or outlasts the probes.
+**Left, as limits in the manual.** A client that says nothing, and has no open connection or has a proxy in between, is still blamed. No node can decide that, and by the definition of an event without a time the violation is true. A model that wrote none of this checked the argument.
+A client whose cut lasts under 2.2 s, or outlasts the probes, is blamed too. The kernel does see those: they are chosen thresholds.
 One that does say `waited_ms` is blamed until that post arrives, and only then is the violation withdrawn.

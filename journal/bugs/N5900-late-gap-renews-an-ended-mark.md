@@ -12,4 +12,4 @@ State: fixed
 
 **Test.** Those two seeds of `lateEventsWithdrawEveryFalseViolationHoweverTheLogIsCut`, which failed without the fix.
 
-**Left.** Windows have the same fault, which is [N5902](N5902-late-gap-renews-a-windows-doubt.md).
+Windows had the same fault: [N5902](N5902-late-gap-renews-a-windows-doubt.md).

@@ -122,7 +122,7 @@ read only by its author.
 | [V34](V34-live-hosts.md) | fixed | `sources retire --live-hosts` retired sources of live hosts |
 | [V35](V35-sources-not-awaited.md) | fixed | nobody waited for a source that backpressure turned away, or for a new type of a source of all types |
 | [V36](V36-two-clusters-one-group.md) | fixed | two clusters on one topic each judged half of it |
-| [V37](V37-handing-keys-to-a-new-text.md) | partly fixed | an edit blamed a child, left hosts unwatched, or never reached a busy key |
+| [V37](V37-handing-keys-to-a-new-text.md) | fixed | an edit blamed a child, left hosts unwatched, or never reached a busy key |
 | [V38](V38-old-past-and-old-keys.md) | fixed | an old text blinded other rules, and a rule with a cycle never got over its past |
 | [V39](V39-reboot-withdraws.md) | fixed | a reboot with spools on disk withdrew true violations |
 | [V40](V40-gap-kept-after-new-type.md) | fixed | a source that returned kept its gap, and `--types` never narrowed one |
@@ -150,7 +150,7 @@ read only by its author.
 | [S3](S3-twins-differ-for-nothing.md) | fixed | "twins differ" when nothing was wrong |
 | [S4](S4-console.md) | fixed | the console showed health, rates and steps that were not so |
 | [S5](S5-loosened-oracles.md) | partly fixed | oracles that were loosened after they failed |
-| [S6](S6-pages-that-disagreed.md) | partly fixed | pages contradicted the product, or each other |
+| [S6](S6-pages-that-disagreed.md) | fixed | pages contradicted the product, or each other |
 | [S7](S7-troubles-and-false-losses.md) | fixed | destinations were told wrong things about troubles and losses |
 | [S8](S8-inspect-and-dry-run.md) | fixed | `inspect` hid instances after an edit, `--dry-run` was wrong about the past, and undeclared events were late |
 | [S9](S9-speeds-not-met.md) | open | speeds that were aimed for, and are not met |
@@ -555,7 +555,7 @@ read only by its author.
 | [N2816](N2816-window-ignores-new-key.md) | fixed | a window ignored `new key` |
 | [N2817](N2817-wrong-values-in-alerts.md) | fixed | alerts stated values that were not known |
 | [N2818](N2818-check-with-drop-and-long-timer.md) | fixed | one drop costs `check` a second for each day of a timer |
-| [N2901](N2901-small-nodes-that-fall-behind.md) | partly fixed | small nodes that fell behind ran out of heap, and `pile-up` does not finish |
+| [N2901](N2901-small-nodes-that-fall-behind.md) | fixed | small nodes that fell behind ran out of heap, and `pile-up` does not finish |
 | [N2911](N2911-another-match-overflows.md) | fixed | a violation of an instance that the true match had stopped by an overflow |
 | [N2912](N2912-suspect-with-another-failures-message.md) | fixed | a look-up's suspect had the message of another failure |
 | [N2921](N2921-suspended-rule-seems-judged.md) | fixed | `inspect` and the console call a suspended rule judged |
@@ -620,7 +620,7 @@ read only by its author.
 | [N3993](N3993-dismissing-a-race-forgets-a-drop.md) | fixed | dismissing a race's `unsure` gap also ends the doubt from drops that nobody dismissed |
 | [N4020](N4020-retried-batch-repeats-its-gap.md) | fixed | A retried batch repeats its gap |
 | [N4060](N4060-rename-requires-an-added-field.md) | fixed | renaming an event made its added fields required |
-| [N4080](N4080-count-after-a-delayed-gap.md) | open | after a `delayed` gap, a count gives only suspects, even for a key that breaks it afterwards |
+| [N4080](N4080-count-after-a-delayed-gap.md) | fixed | after a `delayed` gap, a count gives only suspects, even for a key that breaks it afterwards |
 | [N4081](N4081-post-to-a-node-that-was-long-cut-off.md) | fixed | a post without a time is blamed if it reached only a node that was long cut off, and that node is then lost |
 | [N4082](N4082-new-node-withdraws-all-the-past.md) | fixed | a new node that reboots before it is ready withdraws every violation on posted types |
 | [N4083](N4083-feed-went-on-past-a-cut-entry.md) | fixed | below level 2, a feed with almost no memory skipped the rest of an entry |
@@ -638,16 +638,16 @@ read only by its author.
 | [N4120](N4120-lone-secured-node-names-no-others.md) | fixed | a secured node that is cut off names no other nodes |
 | [N4121](N4121-trace-that-starts-with-null.md) | fixed | `check` refuses a trace whose first line is `null` |
 | [N4122](N4122-mistyped-gap-is-dismissed.md) | fixed | dismissing a mistyped gap exits with 0 while a rule waits for a stated delay |
-| [N4123](N4123-replaced-node-exits-with-3.md) | partly fixed | a replaced node exits with 3 while its successor runs |
+| [N4123](N4123-replaced-node-exits-with-3.md) | fixed | a replaced node exits with 3 while its successor runs |
 | [N4124](N4124-suspension-forgets-held-violations.md) | open | a suspension forgets the violations that a gap held back |
 | [N4125](N4125-scenarios-failed-on-starved-cores.md) | partly fixed | four fault scenarios failed on starved cores |
-| [N4141](N4141-large-post-before-finalize.md) | partly fixed | a large post before `upgrade finalize` stops checking, and `status` does not say why |
+| [N4141](N4141-large-post-before-finalize.md) | fixed | a large post before `upgrade finalize` stops checking, and `status` does not say why |
 | [N4160](N4160-unread-field-becomes-required.md) | fixed | a second case makes an unread field required |
 | [N4161](N4161-moved-start-ignores-a-bound.md) | fixed | an event just before a `clock` gap was ignored, though its bound reached into the gap |
 | [N4162](N4162-old-text-keeps-a-dead-spelling.md) | fixed | an old text keeps a spelling that senders have left |
 | [N4163](N4163-resumed-rule-without-keys.md) | fixed | a resumed rule without keys calls its gap judged |
 | [N4164](N4164-dismissal-releases-a-lookups-suspect.md) | fixed | dismissing a late match reports a look-up's suspect as a violation |
-| [N4165](N4165-drain-beside-a-slow-disk.md) | open | a drain does not end if a node that stays has a slow disk |
+| [N4165](N4165-drain-beside-a-slow-disk.md) | fixed | a drain does not end if a node that stays has a slow disk |
 | [N4180](N4180-whole-second-hides-later-failures.md) | fixed | One precise change on a whole second hides later failures |
 | [N4181](N4181-shared-topic-hides-a-transaction.md) | fixed | A second connector in a topic hides a transaction |
 | [N4182](N4182-files-take-whole-seconds-for-exact.md) | fixed | A file's changes in whole seconds are taken for exact |
@@ -655,18 +655,67 @@ read only by its author.
 | [N4184](N4184-one-wrong-clock-founds-the-time.md) | fixed | one wrong wall clock founded the cluster's time |
 | [N4200](N4200-a-pause-between-two-clocks-shifts-cluster-time.md) | fixed | a pause between the readings of two clocks shifted cluster time |
 | [N4201](N4201-a-filter-kept-two-verdicts.md) | open | the console's filter once kept a verdict too many |
-| [N6050](N6050-restore-repeats-a-violation-as-a-suspect.md) | open | after a restore, a step that is a violation comes again as a suspect |
+| [N6050](N6050-restore-repeats-a-violation-as-a-suspect.md) | fixed | after a restore, a step that is a violation comes again as a suspect |
 | [N6051](N6051-untimed-replay-counts-twice.md) | fixed | records with no time count twice if they are replayed from beyond the window |
-| [N6052](N6052-gateway-adds-an-attribute.md) | partly fixed | a log counts twice if two routes add different attributes to it |
+| [N6052](N6052-gateway-adds-an-attribute.md) | fixed | a log counts twice if two routes add different attributes to it |
 | [N6053](N6053-old-publication-hides-a-partitioned-table.md) | fixed | with a publication from before, changes of a partitioned table are ignored |
 | [N6054](N6054-zero-date-reads-as-the-default.md) | fixed | a zero date of MySQL reads as its column's default |
 | [N6100](N6100-relays-heap-grows.md) | fixed | a busy relay's heap grows to half of the machine's memory |
 | [N6055](N6055-lost-answer-blames-a-poster.md) | fixed | a client whose answer was lost is blamed for the events that waited behind it |
-| [N6056](N6056-post-waits-in-a-suspended-node.md) | open | posts that wait in a suspended node are dated late, with no gap |
-| [N6057](N6057-empty-log-file-is-written-and-emptied.md) | open | an empty log file that is written and emptied between two looks loses its lines with no gap |
-| [N6058](N6058-pages-skip-a-lagging-shards-instances.md) | open | the pages of a list skip the instances of a shard that is behind |
+| [N6056](N6056-post-waits-in-a-suspended-node.md) | fixed | posts that wait in a suspended node are dated late, with no gap |
+| [N6057](N6057-empty-log-file-is-written-and-emptied.md) | fixed | an empty log file that is written and emptied between two looks loses its lines with no gap |
+| [N6058](N6058-pages-skip-a-lagging-shards-instances.md) | fixed | the pages of a list skip the instances of a shard that is behind |
+| [N6101](N6101-suspect-with-another-message.md) | fixed | the simulator refused the message that a step has after a drop |
+| [N6300](N6300-bench-blames-the-cluster-for-a-late-load.md) | fixed | `bench` counts as false the deadlines that its own load missed |
+| [N6301](N6301-oracle-counts-a-removed-nodes-clock.md) | fixed | the simulator expects a removed node's clock to spare the cluster a guess |
+| [N6500](N6500-new-map-blocks-the-sorting-room.md) | fixed | a new map blocked a node's large windows for ever |
+| [N6250](N6250-a-wait-for-room-repeats-a-failed-pass.md) | fixed | under overload, checking stopped for good |
+| [N6251](N6251-copying-a-backlog-fills-the-disks.md) | fixed | a node lost during a backlog could fill the other disks for good |
+| [N6350](N6350-large-race-ignores-a-check.md) | fixed | in a race of over 8 events, a check with no arithmetic was not tried in other places |
+| [N6351](N6351-twins-name-other-gaps-after-a-drop.md) | fixed | twins could name different gaps in the suspect of a deadline that only a drop made |
+| [N6352](N6352-stand-in-sum-after-a-drop.md) | fixed | a racing sum stood in for a failure, though a dropped sum may have come before it |
+| [N6450](N6450-busy-primaries-are-called-slow.md) | fixed | busy primaries were called slow, and one lane moved four times in 18 s |
+| [N6451](N6451-leader-of-hundreds-is-swamped.md) | fixed | the leader of 282 small machines had no idle time, and kept being replaced |
+| [N6200](N6200-a-stopped-lane-lets-its-whole-backlog-in.md) | fixed | after a long stall, nothing was checked for 15 to 25 s |
+| [N6201](N6201-directory-readings-widen-bounds.md) | fixed | after a stall, some sources had bounds of half a second |
+| [N6202](N6202-a-twin-goes-back-to-an-old-checkpoint.md) | fixed | a trailing twin dropped its state, and fell further behind |
+| [N6353](N6353-timers-that-are-due-at-once.md) | fixed | the brute-force check does not confirm one violation of timers that are due at once |
+| [N6400](N6400-a-copy-fetches-its-state-again-and-again.md) | fixed | a copy with large tiles fetched its twin's state again and again |
+| [N6401](N6401-a-cancelled-tile-was-called-damaged.md) | fixed | a node blamed its disk for a tile that it had deleted itself |
+| [N6402](N6402-a-list-reads-every-tile.md) | fixed | a list of instances reads every tile before its first line |
+| [N6452](N6452-lane-moves-starve-the-balancer.md) | partly fixed | every alert of a large cluster waits for its most starved machine |
+| [N6550](N6550-fault-check-fails-on-starved-cores.md) | open | the fault check fell behind on starved cores, and had a gap |
+| [N6203](N6203-ranges-are-cut-during-a-catch-up.md) | fixed | the balancer cut ranges during a catch-up, and the cluster then lost ground |
+| [N7000](N7000-node-understates-a-slew.md) | fixed | the Node client measured a slew as less than it was |
+| [N6650](N6650-a-lost-nodes-copies-pin-the-log.md) | fixed | in an overload, a lost node's copies kept the lanes from being trimmed |
+| [N6651](N6651-the-balancer-cuts-in-a-stall.md) | fixed | the balancer cut ranges while rules waited for a source |
+| [N6652](N6652-lanes-sent-back-to-a-full-disk.md) | fixed | lanes were moved to and from a full disk every second |
+| [N6653](N6653-spills-went-to-the-device.md) | fixed | input that waited for a slow source was written straight to the device |
+| [N6654](N6654-bench-called-an-owed-violation-false.md) | fixed | `bench` called a violation false that stood for a dropped one |
+| [N6700](N6700-a-range-was-cut-for-rows-that-only-waited.md) | fixed | ranges were cut for rows that only waited, and the cuts stopped their alerts |
+| [N6701](N6701-new-copies-with-tiles-slow-busy-nodes.md) | open | with large tiles, alerts are late on nodes that have nothing to spare |
+| [N6750](N6750-both-sides-of-a-split-in-touch.md) | fixed | in a large cluster, both sides of a split counted as in touch |
+| [N6800](N6800-cut-inside-a-hot-total.md) | fixed | a cut inside a hot account made its shard busier |
+| [N6850](N6850-kafka-cell-with-a-late-producer.md) | fixed | a Kafka cell of `bench/shapes` failed with 13,943 inconclusive verdicts |
+| [N6900](N6900-mistakes-that-passed-in-silence.md) | fixed | common mistakes passed in silence |
+| [N6901](N6901-errors-that-misled.md) | fixed | some errors gave the wrong advice, or scrolled away |
+| [N6950](N6950-otlp-retry-after-a-failover.md) | fixed | a retried OpenTelemetry log counted twice after a failover |
+| [N6951](N6951-late-event-cancels-later-failures.md) | fixed | a late event cancels held violations that it cannot have prevented |
+| [N6952](N6952-backtest-reads-behind-a-slow-disk.md) | fixed | the simulator's backtest gave up behind a slow disk's queue |
+| [N6953](N6953-twins-list-lost-entries-differently.md) | open | twins list different gaps for one suspect after a lane has lost entries |
+| [N6954](N6954-scout-forgets-a-newer-event.md) | fixed | the scout forgot an event, and reported a false violation |
+| [N6600](N6600-a-stopped-feed-rests-for-half-of-the-stop.md) | fixed | after a pause of 60 s, checking stood still for 30 s more |
+| [N6601](N6601-a-long-collection-is-taken-for-a-failure.md) | open | in a backlog, a long garbage collection is taken for a node's failure |
+| [N6602](N6602-a-lane-moves-in-a-cold-start.md) | open | a new cluster may move a lane in the first seconds of its load |
+| [N6751](N6751-handshakes-hold-every-rule.md) | fixed | a new backup's handshakes held every rule for seconds |
+| [N6752](N6752-slow-machines-skip-their-rehearsal.md) | fixed | the slowest machines skipped their rehearsal |
+| [N6902](N6902-alerts-are-late-after-a-fast-fill.md) | open | alerts are late after a fast fill to 200M instances |
+| [N6956](N6956-twins-differ-during-the-upgrade.md) | open | twins of two releases differ, and one failure across an edit had no verdict |
+| [N6957](N6957-newcomer-turned-away-is-late.md) | open | a source that connected beside a slow link was turned away, and then was late |
+| [N6958](N6958-posts-behind-lost-packets-swap.md) | open | posts without times waited behind lost packets, and gave false violations |
+| [N7001](N7001-a-kill-takes-longer-than-in-0.3.0.md) | open | a node's kill holds events for longer than in 0.3.0 |
 | [N5000](N5000-events-behind-a-slow-answer.md) | fixed | events that waited behind a slow answer were blamed |
-| [N5001](N5001-poster-cut-off-from-every-node.md) | partly fixed | a client that was cut off from every node was blamed |
+| [N5001](N5001-poster-cut-off-from-every-node.md) | fixed | a client that was cut off from every node was blamed |
 | [N5002](N5002-stated-delay-is-called-a-trouble.md) | fixed | a delay that a sender had stated was called a trouble |
 | [N5003](N5003-oracle-dates-a-newcomers-drop-before-the-guess.md) | fixed | the oracle dated one end of a newcomer's drop by the time before a guess |
 | [N5050](N5050-path-into-a-string-is-absent.md) | fixed | A path into a string or an array passed for an absent field |
@@ -709,9 +758,8 @@ read only by its author.
 | [N5602](N5602-withdrawn-just-before-a-gap.md) | fixed | a true violation just before a `delayed` gap was withdrawn |
 | [N5650](N5650-delete-without-its-old-row.md) | fixed | a delete without its old row has null or 0 in the other columns |
 | [N5900](N5900-late-gap-renews-an-ended-mark.md) | fixed | after two late events in a rule with look-ups, twins could differ on a suspect |
-| [N5901](N5901-partly-late-event-passes-for-one-more.md) | partly fixed | a partly late event could give a false violation |
-| [N5902](N5902-late-gap-renews-a-windows-doubt.md) | open | after a late gap in a rule that windows steer, twins can differ on a suspect |
+| [N5901](N5901-partly-late-event-passes-for-one-more.md) | fixed | a partly late event could give a false violation |
+| [N5902](N5902-late-gap-renews-a-windows-doubt.md) | fixed | after a late gap in a rule that windows steer, twins could differ on a suspect |
 | [N5950](N5950-overlapping-moves-stop-trimming.md) | fixed | overlapping moves stopped the trimming of lanes |
 | [N5951](N5951-every-copy-scans-the-verdict-log.md) | fixed | after a late gap, every copy was sent the whole verdict log |
-| [N5952](N5952-posts-use-only-founding-lanes.md) | open | posts and bridges use only the lanes that a cluster began with |
-| [N6101](N6101-suspect-with-another-message.md) | open | a true failure has only a suspect with another message |
+| [N5952](N5952-posts-use-only-founding-lanes.md) | partly fixed | posts and bridges use only the lanes that a cluster began with |

@@ -12,7 +12,7 @@ State: fixed
 | The rule was changed with `--fresh` | The new text ignored the event, and the old one had retired | The news is passed on if the rule had an earlier text |
 | The rule was renamed | A rename is a removal, so nothing got the event | A late event, or a gap that is announced late, also goes to the versions that have stopped since its time |
 | Another event has a bound over 50 ms | No verdict keeps the bounds of its evidence | The worst bound that the shard has met since stands for them |
-| The binding also had a dropped event | `Aversion` trusts the row's evidence, which the drop had made untrue | The evidence shows the drop, and then only the failing step is trusted |
+| The binding also had a dropped event | `AvertingSearch` trusts the row's evidence, which the drop had made untrue | The evidence shows the drop, and then only the failing step is trusted |
 
 **Tests.** `SplitKeyWithdrawalTest`, `WithdrawalTest`, `WithdrawalHolesTest`.
 
@@ -27,7 +27,7 @@ A version that has stopped has forgotten its gaps. So the late events of a sourc
 The evidence does not show a drop whose effect had ended by the failure, nor a gap. If a late event mattered only in the history with that loss, the violation stood.
 
 **Fix.** The shard remembers what the violation cannot (`Sidetracks`): when the rule had any doubt, and the keys of its latest 1,000 drops. Late news says from when a drop of its slice, or a gap, may have led the
-true instance away from the row. For a violation after that, `Aversion` trusts the events of the evidence, but not their states ([N280](N280-two-late-events-withdraw-a-true-violation.md)). It does so too if the rule has had a race on that shard since, as the late event may have met what another order left. A late event counts as a drop, so two that avert only together are covered too.
+true instance away from the row. For a violation after that, `AvertingSearch` trusts the events of the evidence, but not their states ([N280](N280-two-late-events-withdraw-a-true-violation.md)). It does so too if the rule has had a race on that shard since, as the late event may have met what another order left. A late event counts as a drop, so two that avert only together are covered too.
 
 **Not used.** Finding the drop's own verdict means reading the log from the start of the key's life, for each late event. Keeping 4,096 hashes of keys in the snapshot's head made that 98 KB. Keeping every key for a minute added a third to a drop's memory.
 

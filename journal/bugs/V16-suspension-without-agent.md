@@ -67,7 +67,8 @@ A slew could be done and undone between two agents, or between the death of an e
 | Node | The lead that the agent last wrote down, and how far its measures of the rate say that it may have moved since | About 12 ms wider. Up to 150 ms in the first 1.5 s, before it measures |
 | Java | In its spool's header, at each tick: its last reading, the slew that it has seen, and when it last looked (`ClockNote`) | Up to 25 ms wider, for events after the last tick |
 | Python and Node without an agent | Only their last reading, as before | A tenth of the time from it: up to about 100 ms if the cluster was in reach |
-| Clients of 0.3.0, a Java process that never reached its cluster, or a Node process that never saw an agent | Nothing | A tenth of the wait, so a gap after 10 s |
+| A Java process that never reached its cluster | The slew that it has seen, and when it last looked | A tenth of the time in which neither it nor its adopter ran: see [N4125](N4125-scenarios-failed-on-starved-cores.md) |
+| Clients of 0.3.0, or a Node process that never saw an agent | Nothing | A tenth of the wait, so a gap after 10 s |
 
 | Option | Why not |
 |---|---|

@@ -34,14 +34,14 @@ The claim only hid the suspect. With no scout the step was still a suspect, so i
 
 | Cause | Now | Test |
 |---|---|---|
-| A `clock` or `delayed` gap put every binding in any state | It moves only its own events. If those cannot change the instance, and the failing one is not among them, the failure stands (`Unmoved`). That is the scout's own test | `ScoutAndClockGapTest.andItIsTheSameWithNoScout`, `GapScenariosTest.aWrongClockMovesOnlyItsOwnSourcesEvents` |
+| A `clock` or `delayed` gap put every binding in any state | It moves only its own events. If those cannot change the instance, and the failing one is not among them, the failure stands (`OrderFreeFailures`). That is the scout's own test | `ScoutAndClockGapTest.andItIsTheSameWithNoScout`, `GapScenariosTest.aWrongClockMovesOnlyItsOwnSourcesEvents` |
 | A gap that started within the bound of an earlier step made the binding anything, whatever its types. Seeds 83003595, 83001170 and 82003377 showed this or the next | Its events are tried before that step | `GapsAndOtherOrdersTest.aGapInAnEventsBoundCountsOnlyIfItsTypesMatterThere` |
 | The engine widens a gap by the bounds of the binding's steps, and the scout did not | The scout does | Those seeds |
 
 `GapScenariosTest.movingEventsThatOnlyReadLeavesLaterStepsExact` demanded a suspect for an event inside a `clock` gap, but gave the gap to another source. It now gives it to the event's own.
 
 **The oracle.** `SCOUT_AGREES` is strict again, and stricter than at first: no copy may publish a suspect of a step that a scout has called a violation, in either order and whatever the gap. That found four old seeds, three of which were
-holes in the first form of `Unmoved`: two steps in one nanosecond, a gap that starts within a deadline's bound, and a `delayed` gap, which it had taken to hold every type. None of 750 new seeds had shown any.
+holes in the first form of `OrderFreeFailures`: two steps in one nanosecond, a gap that starts within a deadline's bound, and a `delayed` gap, which it had taken to hold every type. None of 750 new seeds had shown any.
 
 Three tests had put only `hold` in a `delayed` gap, and demanded suspects of failures that no hold can change. Their gaps now hold `capture`, or their `close` lies in the gap, and they expect what they did.
 
@@ -51,7 +51,7 @@ A run of 10,000 seeds had 23 such failures. Eight were traced, and in each the s
 
 | Cause | Now | Test |
 |---|---|---|
-| A moved event has a bound of 1 s, and so races with most steps near it. Any race kept the doubt | A race counts only if both of its events can change the row in its life (`Leeway.isTangled`) | `GapsAndOtherOrdersTest.aMovedEventThatCanChangeNothingSavesNothingThoughItRaces` |
+| A moved event has a bound of 1 s, and so races with most steps near it. Any race kept the doubt | A race counts only if both of its events can change the row in its life (`StepErrors.isTangled`) | `GapsAndOtherOrdersTest.aMovedEventThatCanChangeNothingSavesNothingThoughItRaces` |
 | Other events raced, under a gap that moved only events that read | Such a gap changes no order's instance | `norDoesARaceCountWhereOnlyEventsThatReadWereMoved` |
 | The failing event's type was held for posts, and the rule's other types were not | The scout waits, which is [N360](N360-scout-and-a-retried-post.md) | There |
 
@@ -62,14 +62,14 @@ A mended form was not tested enough to keep.
 
 ## A drop under a wrong clock
 
-In seed 6000011104 an event was dropped that could change nothing in the row's life. It was blamed all the same, since the `clock` gap's worlds differed from the row, and a drop keeps `Unmoved` from ruling. Such a drop is no longer blamed. It waits for [level 2](../doubt-and-levels.md).
+In seed 6000011104 an event was dropped that could change nothing in the row's life. It was blamed all the same, since the `clock` gap's worlds differed from the row, and a drop keeps `OrderFreeFailures` from ruling. Such a drop is no longer blamed. It waits for [level 2](../doubt-and-levels.md).
 `OneVerdictTest.aDropThatTheRowIgnoresAddsNoDoubtToAWrongClocks` and the seed failed before.
 
 ## An instance that opens under a wrong clock
 
 In seed 91002578, with crowded lanes, a hold opened while another source of holds had a `clock` gap. Its account closed, and it timed out. A moved hold could only have started the same instance earlier, as the scout knew.
 
-This is the form that failed above, with what it lacked. At level 2, `Unmoved` lets such a failure stand only if all of these hold:
+This is the form that failed above, with what it lacked. At level 2, `OrderFreeFailures` lets such a failure stand only if all of these hold:
 
 - The gaps' events only start instances, and the first state cannot have timed out since the gaps began.
 - The row's first event is of another source, so it was not moved itself.

@@ -31,6 +31,10 @@ The first kind reported a timeout twice after an edit, which is [N172](N172-time
 
 **Since [W21](W21-certain-violations-under-a-gap.md)** each world counts its failures. That replaced `EarlierStarts` and the count for drops, and covers a gap that only hastens in a rule with parents.
 
+**A timer that starts just after a gap.** Under `b only after a within 3s`, an `a` in the first second after a gap left a mark when its timer ran out, so a later `b` was a suspect. A tester met it after an edit of the rule.
+The stay counted as free of the gap only from a second after it, which is the widest bound that there is. The row's own bound now decides. After a `delayed` gap any state is possible, but none outlasts a row that has the longest wait, and had no step since.
+`DelayedGapsTest.soIsOneThatStartsJustAfterIt` was a known bug, and `orWithinASecondOfAGapThatHidesEvents` is new.
+
 **Left.** These are still suspects:
 
 - A minted key after its instance has ended, which is the known bug `aKeyMintedAfterAGapStaysExactWhenItsInstanceHasEnded`. A `capture` of a key that was minted and voided must be a violation, and one of a key that

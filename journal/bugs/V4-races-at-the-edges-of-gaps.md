@@ -16,7 +16,7 @@ another order spared alone.
 - It looks ahead in the ledger for gaps that start within its bound (`Edges`). They hold it back, so it follows if they prove empty.
 - Its replay widens each gap by the worst bound that the row remembers (`Timeline.widened`).
 - If it has a racer, or meets another instance in some order, any gap that bears on its binding holds it back.
-- A case that dropped events have made stray from the rows is kept until nothing can race with its last such step (`Straying`).
+- A case that dropped events have made stray from the rows is kept until nothing can race with its last such step (`DropDivergence`).
 - A merge of shards that were cut inside a key keeps both sides' lists of the held-back failures that race. One list replaced the other, so a gap that proved empty released false violations. A tester found this by reading.
 - An observer is tried before a deadline by the race judge of V2, and in every order with a dropped event that another writer may follow.
 

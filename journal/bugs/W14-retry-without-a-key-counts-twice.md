@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** A `delayed` gap was taken only to move events. So a post failed for certain if its instance had stood still since before the gap, though its own first try had put it there. And a retry that came before the lane had heard of the 503 was in no gap.
 
-**Fix.** A 503 is a [gap](../post-leases.md) from the first try's arrival. In it, a posted event's failure is a suspect unless all the gap's types only read (`Unmoved`). The scout leaves such failures to the engine.
+**Fix.** A 503 is a [gap](../post-leases.md) from the first try's arrival. In it, a posted event's failure is a suspect unless all the gap's types only read (`OrderFreeFailures`). The scout leaves such failures to the engine.
 
 | Weighed | Why not |
 |---|---|

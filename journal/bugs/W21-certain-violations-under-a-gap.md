@@ -8,7 +8,7 @@ State: partly fixed
 Under `a followed by b within 30s`, a timeout was a suspect if one gap of both types had ended before its instance opened and another of `a` came later.
 
 **Cause.** A step was a violation only if every world failed *at that step*, with the same message. A hidden release fails earlier and ends the instance, so in its world the accepted release
-does nothing. Three special cases each knew of one kind of earlier failure: `Hastening`, `EarlierStarts`, and a count for dropped events.
+does nothing. Three special cases each knew of one kind of earlier failure: `FailureAdvancingTypes`, `EarlierStarts`, and a count for dropped events.
 
 **Fix.** In a rule without variables, each `World` counts its failures that have had no violation, up to 2. A step is a violation if every world fails there or has such a failure.
 That replaces `EarlierStarts` and the count for drops. What keeps the count from being too high:
@@ -36,8 +36,8 @@ That replaces `EarlierStarts` and the count for drops. What keeps the count from
 
 | Option | All | Why not |
 |---|---|---|
-| Delete the proof in `Hastening` | 88.9% | It needs no history, so it holds for busy rows and in races. Forms under an open gap fell to 90.4%, below where they began |
-| A suspect takes nothing from the counts | 91.5% | A violation that is held back and later released, or one that `Hastening` allows, could then use a failure twice |
+| Delete the proof in `FailureAdvancingTypes` | 88.9% | It needs no history, so it holds for busy rows and in races. Forms under an open gap fell to 90.4%, below where they began |
+| A suspect takes nothing from the counts | 91.5% | A violation that is held back and later released, or one that `FailureAdvancingTypes` allows, could then use a failure twice |
 
 Following a binding with a case from its first ignored event was weighed on paper. A case takes microseconds for each event, and on a large fleet some gap is always open.
 

@@ -18,4 +18,4 @@ No alert is false or missing: the first test also demands the deadline's verdict
 
 Since [N4184](N4184-one-wrong-clock-founds-the-time.md), one fast clock no longer brings this about. It takes most of them, as in these tests, and then no founding can know better.
 
-**Meanwhile.** Check the clocks before founding a cluster, or [reset cluster time](../../docs/operations.md#cluster-time).
+**Meanwhile.** Check the clocks before founding a cluster, or [reset cluster time](../../docs/reference/operations.md#cluster-time).

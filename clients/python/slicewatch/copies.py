@@ -1,6 +1,6 @@
 """Copies of unsent events, from which an emitter without an agent finishes a dead one's work.
 
-docs/protocol.md describes the files, which the Node emitter shares.
+docs/contributing/protocol.md describes the files, which the Node emitter shares.
 """
 
 from __future__ import annotations

@@ -1,4 +1,4 @@
-"""The files that an emitter writes and the agent reads. docs/protocol.md describes them."""
+"""The files that an emitter writes and the agent reads. See docs/contributing/protocol.md."""
 
 from __future__ import annotations
 
@@ -62,7 +62,7 @@ class SpoolFolder:
         self._parent: Spool | None = None
         self._failure = ""
         # The first and last moment at which each type was dropped, and no agent could be told.
-        self._untold: dict[str, tuple[int, int]] = {}
+        self.untold: dict[str, tuple[int, int]] = {}
 
     def subfolder(self, name: str) -> Path:
         """Makes a folder in this one. No other user may own the default."""
@@ -86,20 +86,20 @@ class SpoolFolder:
         return spool
 
     def tell_of_drops(self, drop: Callable[[int, str], None]) -> None:
-        for moment_ns, event in sorted((ns, e) for e, ends in self._untold.items() for ns in ends):
+        for moment_ns, event in sorted((ns, e) for e, ends in self.untold.items() for ns in ends):
             drop(moment_ns, event)
-        self._untold = {}
+        self.untold = {}
 
     def forked_from(self, parent: Spool | None) -> None:
         """Keeps the parent's source open until the child has its own, to tell of drops there."""
         self._parent = parent or self._parent
-        self._untold = {}
+        self.untold = {}
 
     def forget_parent(self) -> None:
         self._parent = None
 
     def problem(self) -> str:
-        return "has dropped events, and had no spool to tell of it" if self._untold else ""
+        return "has dropped events, and had no spool to tell of it" if self.untold else ""
 
     def failure(self) -> str:
         """Says why the last spool could not be made, if it could not."""
@@ -108,8 +108,8 @@ class SpoolFolder:
     def drop_without_spool(self, event: str) -> None:
         moment_ns = time.monotonic_ns()
         if not (self._parent and self._parent.mark_loss(moment_ns, event)):
-            first_ns, _ = self._untold.get(str(event), (moment_ns, 0))
-            self._untold[str(event)] = (first_ns, moment_ns)
+            first_ns, _ = self.untold.get(str(event), (moment_ns, 0))
+            self.untold[str(event)] = (first_ns, moment_ns)
 
 
 class File:
@@ -243,7 +243,7 @@ class Spool:
         if self._unwritten_drops:
             line = b"gap %d %d\n" % self._unwritten_drops + line
         try:
-            if self._has_room():
+            if self._segment_bytes < SEGMENT_BYTES or self._start_segment():
                 written = os.write(self._log.descriptor, line)
                 if written == len(line):
                     self._segment_bytes += written
@@ -292,9 +292,7 @@ class Spool:
             return False
         return True
 
-    def _has_room(self) -> bool:
-        if self._segment_bytes < SEGMENT_BYTES:
-            return True
+    def _start_segment(self) -> bool:
         following = self._segment + 1
         if os.path.exists(f"{self._folder}/{following - self._most_segments}.log"):
             return False

@@ -7,6 +7,7 @@ from datetime import datetime
 from typing import NamedTuple
 
 _MASK = (1 << 64) - 1
+_HEX = re.compile("[0-9a-fA-F]{20}(?:[0-9a-fA-F]{16})?")
 _RFC_3339 = re.compile(r"([\d-]{10}[T ][\d:]{8})(?:\.(\d{1,9}))?(Z|[+-]\d\d:\d\d)", re.ASCII)
 
 
@@ -27,8 +28,14 @@ def one_event_of(incarnation: int) -> int:
 
 def to_text(tag: Tag) -> str:
     """Gives hex digits: 16 of the time, 16 of the giver if there is one, and 4 to detect damage."""
-    giver = f"{tag.giver:016x}" if tag.giver else ""
-    return f"{tag.time_ns:016x}{giver}{(tag.time_ns + tag.giver) % 65521 + 1:04x}"
+    time_ns, giver = tag
+    if giver:
+        return "%036x" % (time_ns << 80 | giver << 16 | _check(time_ns, giver))
+    return "%020x" % (time_ns << 16 | _check(time_ns, giver))
+
+
+def _check(time_ns: int, giver: int) -> int:
+    return (time_ns + giver) % 65521 + 1
 
 
 def parse(text: object) -> Tag:
@@ -37,9 +44,10 @@ def parse(text: object) -> Tag:
         text = text.decode("utf-8", "replace")
     if not isinstance(text, str):
         return NONE
-    if re.fullmatch("[0-9a-fA-F]{20}|[0-9a-fA-F]{36}", text):
-        tag = Tag(int(text[:16], 16), int(text[16:-4] or "0", 16))
-        return tag if to_text(tag)[-4:] == text[-4:].lower() else NONE
+    if _HEX.fullmatch(text):
+        bits = int(text, 16)
+        time_ns, giver = (bits >> 16, 0) if len(text) == 20 else (bits >> 80, bits >> 16 & _MASK)
+        return Tag(time_ns, giver) if _check(time_ns, giver) == bits & 0xFFFF else NONE
     time, mark, name = text.partition("@")
     time_ns = _parse_time(time)
     if not time_ns or (mark and not name):

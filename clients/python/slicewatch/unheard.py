@@ -1,6 +1,6 @@
 """Notes by which emitters without an agent speak for one that died before its first answer.
 
-docs/protocol.md describes the files, which the Node emitter shares.
+docs/contributing/protocol.md describes the files, which the Node emitter shares.
 """
 
 from __future__ import annotations

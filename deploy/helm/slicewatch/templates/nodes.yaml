@@ -92,7 +92,7 @@ spec:
           livenessProbe:
             tcpSocket: {port: https}
             periodSeconds: 10
-            failureThreshold: 12
+            failureThreshold: 18
           resources:
             requests: {cpu: {{ quote .Values.node.cores }}, memory: {{ .Values.node.memory }}}
             limits: {memory: {{ .Values.node.memory }}}

@@ -30,6 +30,12 @@ public enum BenchShape {
   PER_ALL,
   /** At most three values in any 10 s. */
   DISTINCT,
+  /** A timer that starts another. */
+  ESCALATION,
+  /** A total with a limit, which a third event reads. */
+  STOCK,
+  /** A sliding maximum, which moves an instance. */
+  PEAKS,
   /** Twenty rules on one type of event. */
   TWENTY_RULES;
 

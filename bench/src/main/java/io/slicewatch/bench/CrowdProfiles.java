@@ -2,6 +2,7 @@ package io.slicewatch.bench;
 
 import static io.slicewatch.bench.Workload.SECOND_NS;
 
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 
 /** Writes the profiles that are made of very many like events into a player's script. */
@@ -56,7 +57,7 @@ record CrowdProfiles(
     }
 
     private void close(long closeNs) {
-      EffectiveTime deadline = story.close().plus(10 * SECOND_NS);
+      EffectiveTime deadline = story.close().plus(Team.CLOSING_NS);
       script.once(
           closeNs + (violates ? 13 : 1) * SECOND_NS,
           () -> !violates || payments.isWellPast(deadline.latestNs()),
@@ -67,13 +68,14 @@ record CrowdProfiles(
 
     /** Each violation is written down with its late release, so that no one step is long. */
     private void release(int index, EffectiveTime deadline, long closeNs) {
-      story.aside(() -> story.release(firstHold + index));
+      LongConsumer release = violates ? story::releaseOverdue : story::release;
+      story.aside(() -> release.accept(firstHold + index));
       if (violates) {
         story.expect(
             Alert.FANOUT,
             "holds_end_with_account",
             story.ofBoth(firstHold + index),
-            "still open after the account closed",
+            Team.STILL_OPEN,
             deadline,
             closeNs + 10 * SECOND_NS);
       }

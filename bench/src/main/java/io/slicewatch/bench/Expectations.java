@@ -1,10 +1,13 @@
 package io.slicewatch.bench;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
@@ -21,7 +24,11 @@ final class Expectations {
    *
    * @param binding {@code name=value} for each parameter, sorted and joined by commas
    */
-  record Identity(String rule, String binding, String message) {}
+  record Identity(String rule, String binding, String message) {
+    boolean isOfSameSlice(Identity other) {
+      return rule.equals(other.rule) && binding.equals(other.binding);
+    }
+  }
 
   private record Arrival(Identity identity, long timeNs, long arrivedNs) {}
 
@@ -60,8 +67,10 @@ final class Expectations {
   private final List<Doubt> doubts = new ArrayList<>();
   private final Map<Identity, Expected> awaited = new HashMap<>();
   private final Map<Identity, Arrival> unexpected = new HashMap<>();
+  private final Map<Identity, String> unexpectedTexts = new HashMap<>();
   private final Map<String, Arrival> seenIds = new HashMap<>();
   private final Fingerprints doubted = new Fingerprints();
+  private final Fingerprints lateHolds = new Fingerprints();
   private final Map<String, Long> mostLost = new HashMap<>();
   private final Map<String, Long> massLossFromNs = new HashMap<>();
   private final Map<Integer, Long> longestMsBySecond = new HashMap<>();
@@ -71,6 +80,7 @@ final class Expectations {
   private long alerts;
   private long inconclusive;
   private long misstated;
+  private long lateSettlements;
   private long suspects;
   private long latestNs;
   private long clusterStartNs;
@@ -116,6 +126,17 @@ final class Expectations {
     return expected;
   }
 
+  /**
+   * Takes a hold that a load behind its plan has settled near or after a deadline. The deadline's
+   * violation is then not false, and one that was planted for a later step need not come.
+   *
+   * @param binding {@code hold=} and its ID
+   */
+  synchronized void settledLate(String binding) {
+    lateHolds.add(binding);
+    lateSettlements++;
+  }
+
   /** Takes a violation. The same one may come again, but only under the same ID. */
   synchronized void violation(String id, Identity identity, long timeNs, long arrivedNs) {
     Arrival arrival = new Arrival(identity, timeNs, arrivedNs);
@@ -133,6 +154,16 @@ final class Expectations {
       matched(expected, arrival);
     } else if (unexpected.put(identity, arrival) != null) {
       misstated++;
+    }
+  }
+
+  /** Keeps the whole text of the first false alerts, since a run's cluster ends with it. */
+  synchronized void keepIfUnexpected(Identity identity, Supplier<String> text) {
+    if (unexpected.containsKey(identity)) {
+      unexpectedTexts.keySet().retainAll(unexpected.keySet());
+      if (unexpectedTexts.size() < EXAMPLES) {
+        unexpectedTexts.put(identity, text.get());
+      }
     }
   }
 
@@ -186,7 +217,8 @@ final class Expectations {
   synchronized void addTo(PartTally tally, long judgedNs) {
     long lost = lost(judgedNs).count();
     tally.add(PartTally.Count.ALERTS, alerts);
-    tally.add(PartTally.Count.FALSE_ALERTS, unexpected.size() + misstated);
+    tally.add(PartTally.Count.FALSE_ALERTS, falseAlerts().count() + misstated);
+    tally.add(PartTally.Count.LATE_SETTLEMENTS, lateSettlements);
     tally.add(PartTally.Count.MISSING_ALERTS, lost);
     tally.add(PartTally.Count.UNJUDGED_ALERTS, outstanding() - lost);
     tally.add(PartTally.Count.SUSPECTS, suspects);
@@ -207,12 +239,42 @@ final class Expectations {
   /** A few of the things that were wrong or doubtful, for a person to read. */
   synchronized List<String> examples(long judgedNs) {
     List<String> examples = new ArrayList<>(oddities);
-    unexpected.keySet().stream().limit(EXAMPLES).forEach(each -> examples.add("false: " + each));
+    falseAlerts().limit(EXAMPLES).forEach(each -> examples.add("false: " + each));
+    unexpectedTexts.keySet().retainAll(unexpected.keySet());
+    unexpectedTexts.values().forEach(text -> examples.add("false, in full: " + text));
     lost(judgedNs).limit(EXAMPLES).forEach(each -> examples.add("missing: " + each));
     if (losses.events() > 0) {
       unexplained().limit(EXAMPLES).forEach(each -> examples.add("unexplained: " + each));
     }
     return examples;
+  }
+
+  private Stream<Identity> falseAlerts() {
+    return unexpected.keySet().stream()
+        .filter(each -> !isDeadlineThatTheLoadMissed(each) && !standsForAnEarlierOne(each));
+  }
+
+  /**
+   * A failing event that was dropped raises no violation. Its slice is broken all the same, so the
+   * rule may report a later step of it instead, such as the deadline that the event would have
+   * ended. That is allowed once.
+   */
+  private boolean standsForAnEarlierOne(Identity identity) {
+    long timeNs = requireNonNull(unexpected.get(identity)).timeNs;
+    return awaited.entrySet().stream()
+            .filter(each -> each.getKey().isOfSameSlice(identity))
+            .map(Map.Entry::getValue)
+            .anyMatch(planted -> planted.excused && planted.time.earliestNs() <= timeNs)
+        && unexpected.keySet().stream().filter(identity::isOfSameSlice).count() == 1;
+  }
+
+  private boolean isDeadlineThatTheLoadMissed(Identity identity) {
+    return Team.isDeadline(identity.message) && wasSettledLate(identity);
+  }
+
+  private boolean wasSettledLate(Identity identity) {
+    int hold = identity.binding.indexOf("hold=");
+    return hold >= 0 && lateHolds.contains(identity.binding.substring(hold));
   }
 
   private Stream<Doubt> unexplained() {
@@ -226,6 +288,9 @@ final class Expectations {
    */
   private boolean isExplained(Doubt doubt) {
     Identity identity = doubt.identity;
+    if (doubt.suspect && wasSettledLate(identity)) {
+      return true;
+    }
     Expected planted = doubt.suspect ? awaited.get(identity) : null;
     if (planted == null
         ? healthyStepsRace && (doubt.suspect || doubt.matchRaced)
@@ -250,6 +315,7 @@ final class Expectations {
 
   private boolean mustCome(Identity identity, Expected expected) {
     return !expected.excused
+        && (Team.isDeadline(identity.message) || !wasSettledLate(identity))
         && !losses.mayHaveTouched(identity.binding)
         && !doubted.contains(identity.rule() + " " + identity.binding())
         && (mostLost.getOrDefault(identity.rule(), 0L) < LEAST_SAMPLED_LOSS

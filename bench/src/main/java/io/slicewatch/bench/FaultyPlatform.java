@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The real platform of one source, which can be stalled, or stopped as if its process had died. */
-final class FaultyPlatform implements Platform {
+public final class FaultyPlatform implements Platform {
   private final Platform real;
   private final Set<Connection> sockets = new HashSet<>();
   private final List<Runnable> heldTraffic = new ArrayList<>();
@@ -20,12 +20,12 @@ final class FaultyPlatform implements Platform {
   private int stalls;
   private boolean dead;
 
-  FaultyPlatform(Platform real) {
+  public FaultyPlatform(Platform real) {
     this.real = real;
   }
 
   /** Lets nothing pass to or from the source for a while. Any thread. */
-  void stall(long lengthNs) {
+  public void stall(long lengthNs) {
     real.execute(() -> {
       stalls++;
       real.schedule(lengthNs, this::release);

@@ -22,6 +22,8 @@ public final class PartTally {
     REFUSED,
     ALERTS,
     FALSE_ALERTS,
+    /** Holds that the load, being behind its plan, settled near or after a deadline. */
+    LATE_SETTLEMENTS,
     /** Absent, though the cluster said that it had judged past their time. */
     MISSING_ALERTS,
     /** Absent, and the cluster had not judged that far when the run gave up. */

@@ -70,6 +70,11 @@ final class Payments {
     return clusterTimeNs() - timeNs > SAFE_SPACING_NS;
   }
 
+  /** Whether an event at this time may be after a deadline, given any two clocks' bounds. */
+  static boolean mayMiss(long deadlineNs, long timeNs) {
+    return deadlineNs - timeNs < SAFE_SPACING_NS;
+  }
+
   /** Plays one event, and tells when it was by the clock of its own source. */
   EffectiveTime timed(LongSupplier event) {
     timesNext = true;

@@ -1,5 +1,7 @@
 package io.slicewatch.bench;
 
+import static io.slicewatch.bench.Team.CLOSING_NS;
+import static io.slicewatch.bench.Team.HOLD_NS;
 import static io.slicewatch.bench.Workload.MILLISECOND_NS;
 import static io.slicewatch.bench.Workload.SECOND_NS;
 
@@ -14,8 +16,6 @@ final class Planter {
   private static final double STORIES_PER_SECOND = 100;
   private static final double MAX_STORIES_PER_EVENT = 0.005;
   private static final double CLOSING_SHARE = 0.2;
-  private static final long HOLD_NS = 30 * SECOND_NS;
-  private static final long CLOSING_NS = 10 * SECOND_NS;
 
   /** A run shorter than a hold's deadline still waits for a few of them. */
   private static final long LATEST_DEADLINE_OF_SHORT_RUN_NS = 31 * SECOND_NS;
@@ -81,7 +81,7 @@ final class Planter {
                   Alert.DEADLINE,
                   "hold_settled_once",
                   story.ofHold(hold),
-                  "neither captured nor released",
+                  Team.NOT_SETTLED,
                   story.hold(hold).plus(HOLD_NS),
                   now + HOLD_NS));
     } else if (kind == 1 && workload.hasTotal()) {
@@ -167,13 +167,13 @@ final class Planter {
                 Alert.DEADLINE,
                 "holds_end_with_account",
                 story.ofBoth(hold + 1),
-                "still open after the account closed",
+                Team.STILL_OPEN,
                 deadline,
                 now + CLOSING_NS);
             script.once(
                 closeNs + CLOSING_NS + 4 * SECOND_NS,
                 () -> payments.isWellPast(deadline.latestNs()),
-                _ -> story.release(hold + 1));
+                _ -> story.releaseOverdue(hold + 1));
           });
       return;
     }

@@ -39,6 +39,7 @@ final class Player implements LoadPlayer {
   private final Workload workload;
   private final int index;
   private final Payments payments;
+  private final Expectations expectations;
   private final RandomGenerator random;
   private final Accounts accounts;
   private final PlayerScript script = new PlayerScript();
@@ -64,6 +65,7 @@ final class Player implements LoadPlayer {
       Consumer<String> log) {
     this.workload = workload;
     this.index = index;
+    this.expectations = expectations;
     this.random = new SplittableRandom(Ids.mix(workload.seed()) + index).split();
     this.payments = new Payments(workload, fleet, teams, ids, random, index);
     this.accounts = new Accounts(workload);
@@ -149,10 +151,13 @@ final class Player implements LoadPlayer {
           open.heldAtNs == CausalTag.NONE
               ? CausalTag.parse(tagByHold.remove(open.hold))
               : open.heldAtNs;
-      if (random.nextDouble() < CAPTURED_SHARE) {
-        payments.capture(open.team, open.account, open.hold, Payments.amountOf(open.hold), tag);
-      } else {
-        payments.release(open.team, open.account, open.hold, tag);
+      long settledNs =
+          random.nextDouble() < CAPTURED_SHARE
+              ? payments.capture(
+                  open.team, open.account, open.hold, Payments.amountOf(open.hold), tag)
+              : payments.release(open.team, open.account, open.hold, tag);
+      if (Payments.mayMiss(tag + Team.HOLD_NS, settledNs)) {
+        expectations.settledLate("hold=" + payments.ids().uuid(open.hold));
       }
     } else if (!ending) {
       long hold = old == null ? payments.fresh(1) : old.add(slotNs);

@@ -17,19 +17,14 @@ public record Result(Workload workload, PartTally tally) {
   private static final int WINDOW_SECONDS = 10;
   private static final long PROMPT_MS = 2000;
 
-  /** A closed account's holds are planned to be released this long before their deadline. */
-  private static final long SAFE_LOAD_LAG_MS = 8000;
-
   /** Why the run failed. It passed if there is no reason. */
   public List<String> failures() {
     List<String> failures = errors();
-    long loadLagMs = tally.get(Count.MAX_PLAYER_LAG_MS);
-    if (!failures.isEmpty() && loadLagMs > SAFE_LOAD_LAG_MS) {
-      failures.add(
-          "the load fell "
-              + loadLagMs
-              + " ms behind its plan, and may itself have missed deadlines");
-    }
+    check(
+        failures,
+        tally.get(Count.LATE_SETTLEMENTS),
+        "holds were settled late, since the load fell %d ms behind its plan"
+            .formatted(tally.get(Count.MAX_PLAYER_LAG_MS)));
     if (tally.get(Count.GAVE_UP) > 0) {
       long behindMs = tally.get(Count.MAX_BEHIND_MS);
       failures.add(
@@ -122,6 +117,7 @@ public record Result(Workload workload, PartTally tally) {
         "load_cpu_s_per_million", rounded(ratio(tally.get(Count.EMITTER_CPU_MS) * 1000, measured)));
     json.put("load_memory_bytes", tally.get(Count.EMITTER_MEMORY_BYTES));
     json.put("load_lag_max_ms", tally.get(Count.MAX_PLAYER_LAG_MS));
+    json.put("late_settlements", tally.get(Count.LATE_SETTLEMENTS));
     json.put("clock_error_p50_us", tally.get(Count.MAX_MEDIAN_CLOCK_ERROR_US));
     json.put("clock_error_max_us", tally.get(Count.MAX_CLOCK_ERROR_US));
     json.put("rate", workload.rate())

@@ -71,6 +71,15 @@ record ShapeTraffic(
       case HAND_OFFS -> handOffs();
       case PER_ALL -> perAll();
       case DISTINCT -> distinct(client);
+      case ESCALATION ->
+          timingOut(
+              List.of(50, 100, 300, 700, 1500, 2500, 4000, 6000),
+              "is_solved",
+              "not solved",
+              step("raised", 0, 0, id("ticket"), uneven("team")),
+              step("solved", 1, 1, id("ticket")));
+      case STOCK -> stock();
+      case PEAKS -> peaks();
       case TWENTY_RULES -> twentyRules(client);
     };
   }
@@ -202,6 +211,21 @@ record ShapeTraffic(
             credit.with("wallet", ShapeTraffic::ownKey).with("amount", _ -> 525 * CENT),
             debit.with("wallet", ShapeTraffic::ownKey).with("amount", _ -> 725 * CENT));
     return new ShapeTraffic(true, STAGES, List.of(credit, debit), List.of(overdrawn));
+  }
+
+  private static ShapeTraffic stock() {
+    ShapeStep restocked = step("restocked", 0, 0, uneven("item"), amount("units"));
+    ShapeStep sold = step("sold", 1, 1, uneven("item"), number("units", s -> amountOf(s) - 50));
+    ShapeStep counted = step("counted", 2, 2, uneven("item")).when(s -> pick(s, 5, 10) == 0);
+    Broken oversold =
+        atOnce("never_oversold", "item", "oversold", sold.with("item", ShapeTraffic::ownKey));
+    return new ShapeTraffic(true, STAGES, List.of(restocked, sold, counted), List.of(oversold));
+  }
+
+  private static ShapeTraffic peaks() {
+    ShapeStep measured = step("measured", 0, 0, uneven("sensor"), amount("level"));
+    ShapeStep high = measured.with("sensor", ShapeTraffic::ownKey).with("level", _ -> 2_000_000L);
+    return single(measured, atOnce("stays_low", "sensor", "too high", high));
   }
 
   private static ShapeTraffic wide() {

@@ -47,6 +47,14 @@ record Team(
   /** The message of the audit at the end, when an account's events were not all applied once. */
   static final String WRONG_TOTAL = "the total is not what was sent";
 
+  static final long HOLD_NS = 30 * Workload.SECOND_NS;
+  static final long CLOSING_NS = 10 * Workload.SECOND_NS;
+
+  /** The messages of those two deadlines. */
+  static final String NOT_SETTLED = "neither captured nor released";
+
+  static final String STILL_OPEN = "still open after the account closed";
+
   private static final int MANY = 300;
 
   private static final String HOLD_RULES =
@@ -147,6 +155,10 @@ record Team(
                        after MINUTESm -> done }
       }
       """;
+
+  static boolean isDeadline(String message) {
+    return message.equals(NOT_SETTLED) || message.equals(STILL_OPEN);
+  }
 
   static List<Team> all(Workload workload) {
     List<Team> teams = new ArrayList<>();

@@ -100,11 +100,9 @@ final class VerdictSubscriber implements AutoCloseable {
         keys.entrySet().stream().map(Object::toString).collect(Collectors.joining(","));
     if (verdict.required("verdict").asString().equals("violation")) {
       String message = verdict.required("message").asString();
-      expectations.violation(
-          verdict.required("id").asString(),
-          new Expectations.Identity(rule, binding, message),
-          timeNs,
-          arrivedNs);
+      Expectations.Identity identity = new Expectations.Identity(rule, binding, message);
+      expectations.violation(verdict.required("id").asString(), identity, timeNs, arrivedNs);
+      expectations.keepIfUnexpected(identity, verdict::toString);
     } else {
       boolean suspect = verdict.path("suspect").asBoolean(false);
       expectations.inconclusive(

@@ -38,6 +38,22 @@ class ExpectationsTest {
   }
 
   @Test
+  void oneLaterViolationOfItsSliceMayStandForAPlantedOneWhoseEventWasDropped() {
+    Identity later = new Identity("rule", "hold=a", "too late");
+    expectations.violation("1", later, 30, 100);
+    assertThat(failures()).as("with no drop").contains("1 alerts were false");
+
+    expectations.expect(PLANTED, new EffectiveTime(40, 50), Alert.EVENT, 0, 0).excuse();
+    assertThat(failures()).as("before the planted one").contains("1 alerts were false");
+
+    expectations.expect(PLANTED, new EffectiveTime(10, 20), Alert.EVENT, 0, 0).excuse();
+    assertThat(failures()).isEmpty();
+
+    expectations.violation("2", PLANTED, 15, 100);
+    assertThat(failures()).as("beside the planted one").contains("1 alerts were false");
+  }
+
+  @Test
   void repeatUnderTheSameIdIsRight() {
     expectations.violation("1", PLANTED, 15, 100);
     expectations.violation("1", PLANTED, 15, 200);
@@ -65,7 +81,10 @@ class ExpectationsTest {
 
   @Test
   void rightCountWithTheWrongKeyIsFalseAndMissing() {
-    expectations.violation("1", new Identity("rule", "hold=b", "broken"), 15, 100);
+    Identity other = new Identity("rule", "hold=b", "broken");
+    expectations.violation("1", other, 15, 100);
+    expectations.keepIfUnexpected(other, () -> "its evidence");
+    assertThat(expectations.examples(0)).contains("false, in full: its evidence");
     assertThat(failures()).containsExactly("1 alerts were false", "1 alerts never came");
   }
 

@@ -10,13 +10,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 class PlayerTest {
   private final List<Sent> sent = new ArrayList<>();
+  private final Expectations expectations = new Expectations(0, Stalls.NONE, List.of());
   private double clockNs = 1;
+
+  /** When the load's process stops for 20 s. */
+  private long stopAtNs = Long.MAX_VALUE;
 
   @ParameterizedTest
   @CsvSource({
@@ -83,6 +88,44 @@ class PlayerTest {
     assertThat(agesInSeconds).anyMatch(age -> age > 90);
   }
 
+  @Test
+  void deadlineThatAStoppedLoadMissedIsNoFalseAlert() {
+    stopAtNs = 25 * SECOND_NS;
+    play(new Workload(200, 3, 60, 0, 1, Set.of(), 1));
+
+    Map<String, Long> heldAtNs = new HashMap<>();
+    List<String> late = new ArrayList<>();
+    List<String> settledBeforeTheStop = new ArrayList<>();
+    for (Sent event : sent) {
+      String hold = event.keys().getOrDefault("hold", "");
+      if (event.type().equals("hold")) {
+        heldAtNs.put(hold, event.tag());
+      } else if (heldAtNs.containsKey(hold)) {
+        if (event.tag() - heldAtNs.remove(hold) > Team.HOLD_NS) {
+          late.add(hold);
+        } else if (event.tag() < 25 * SECOND_NS) {
+          settledBeforeTheStop.add(hold);
+        }
+      }
+    }
+    assertThat(late).isNotEmpty();
+    assertThat(falseAlertsAfterDeadlinesOf(late)).isZero();
+    assertThat(falseAlertsAfterDeadlinesOf(settledBeforeTheStop))
+        .isPositive()
+        .isEqualTo(settledBeforeTheStop.size());
+  }
+
+  private long falseAlertsAfterDeadlinesOf(List<String> holds) {
+    String rule = "hold_settled_once" + Workload.SUFFIX;
+    for (String hold : holds) {
+      var identity = new Expectations.Identity(rule, "hold=" + hold, Team.NOT_SETTLED);
+      expectations.violation(hold, identity, 0, 0);
+    }
+    PartTally tally = new PartTally();
+    expectations.addTo(tally, 0);
+    return tally.get(PartTally.Count.FALSE_ALERTS);
+  }
+
   /** Plays a run that is long overdue, so with no waits, on a clock that each event moves on. */
   private void play(Workload workload) {
     Target target =
@@ -92,10 +135,13 @@ class PlayerTest {
                 event -> {
                   sent.add(event);
                   clockNs += workload.periodNs((long) clockNs);
+                  if (clockNs > stopAtNs) {
+                    clockNs += 20 * SECOND_NS;
+                    stopAtNs = Long.MAX_VALUE;
+                  }
                 }));
     List<Team> teams = Team.all(workload);
     Fleet fleet = new Fleet(workload, teams, 0, target::source);
-    Expectations expectations = new Expectations(0, Stalls.NONE, List.of());
     new Player(workload, 0, fleet, teams, new Ids(1, 0, 1), expectations, target, _ -> {})
         .play(System.nanoTime() - 3600 * SECOND_NS, 0);
   }

@@ -31,7 +31,8 @@ final class BenchTarget implements Target {
       @Nullable String through) {
     ClusterEndpoint cluster = ClusterEndpoint.of(String.join(",", endpoints), credentials, null);
     this.launcher = new Launcher(workload, cluster, bufferBytes);
-    this.control = new ClusterClient(endpoints, credentials);
+    // The node that gathers a large cluster's status would be slow to pass alerts on.
+    this.control = new ClusterClient(endpoints.reversed(), credentials);
     this.following = new VerdictPages(new ClusterClient(endpoints, credentials), Map.of(), false);
     this.sources =
         through == null

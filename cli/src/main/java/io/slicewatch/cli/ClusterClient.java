@@ -167,7 +167,7 @@ final class ClusterClient {
                 key.clientFile(
                     new AccessToken(Role.ADMIN, AccessToken.KEYS_ID, "", "", List.of())));
     Login login = own == null ? null : new Login(() -> own);
-    return new ClusterClient(endpoints, login, Duration.ofMinutes(1));
+    return new ClusterClient(endpoints, login, NodeCommand.LONGEST_REHEARSAL.plusMinutes(1));
   }
 
   /**

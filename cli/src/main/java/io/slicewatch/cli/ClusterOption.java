@@ -33,7 +33,8 @@ final class ClusterOption {
   /** The nodes, each as {@code host:port}. */
   List<String> endpoints() {
     if (cluster == null) {
-      throw CommandFailure.badInput("name a node of the cluster with --cluster HOST:PORT");
+      throw CommandFailure.badInput(
+          "name a node of the cluster with --cluster HOST:PORT, or in SLICEWATCH_CLUSTER");
     }
     return parse(cluster);
   }
@@ -49,7 +50,10 @@ final class ClusterOption {
   /** The same, for an order that may need the cluster's key: the file may be a node's. */
   ClusterClient clientThatMayHaveKey() {
     try {
-      return credentials != null && Files.isReadable(credentials) && ClusterKey.isIn(credentials)
+      return credentials != null
+              && Files.isReadable(credentials)
+              && !Files.isDirectory(credentials)
+              && ClusterKey.isIn(credentials)
           ? ClusterClient.ofNode(endpoints(), ClusterKey.read(credentials))
           : client();
     } catch (IOException e) {

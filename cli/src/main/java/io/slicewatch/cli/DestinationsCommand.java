@@ -9,22 +9,28 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** The commands about where notifications go. */
 @Command(
     name = "destinations",
-    description = "Send notifications to webhooks and Alertmanager.",
+    description = "Send notifications to Slack, PagerDuty, Alertmanager and webhooks.",
     synopsisSubcommandLabel = "COMMAND",
     subcommands = DestinationsCommand.Add.class)
 final class DestinationsCommand {
   static final String ADD = "/v1/destinations/add";
+
+  /** A node waits 10 s for a receiver, and a webhook may be tried with two signatures. */
+  private static final int TEST_MS = 25_000;
 
   @Command(name = "list", description = "Show each destination, and why it fails if it does.")
   void list(
@@ -58,6 +64,24 @@ final class DestinationsCommand {
     cluster.client().order(team.on("/v1/destinations/remove"), Map.of("name", name));
   }
 
+  @Command(
+      name = "test",
+      description = "Have a node send a destination a test. It pages, as a violation would.")
+  void test(
+      @Mixin ClusterOption cluster,
+      @Mixin TeamOption team,
+      @Parameters(paramLabel = "NAME", description = "The destination.") String name) {
+    byte[] body = JsonMapper.shared().writeValueAsBytes(Map.of("name", name));
+    JsonNode answer =
+        JsonMapper.shared()
+            .readTree(cluster.client().bytes(team.on("/v1/destinations/test"), body, TEST_MS));
+    String message = Terminal.text(answer.path("message"));
+    if (!answer.path("accepted").asBoolean()) {
+      throw CommandFailure.unfinished(message);
+    }
+    Terminal.println(message);
+  }
+
   private static String joined(JsonNode texts) {
     return texts.isEmpty()
         ? "any"
@@ -70,8 +94,28 @@ final class DestinationsCommand {
           "Add a destination for what happens from now on, or replace one, keeping its place.",
       sortOptions = false)
   static final class Add implements Callable<Integer> {
+    private static final String PAGERDUTY_URL = "https://events.pagerduty.com/v2/enqueue";
+
     @Parameters(paramLabel = "NAME", description = "A name for it.")
     String name;
+
+    @Option(
+        names = "--slack",
+        paramLabel = "URL",
+        description = "A Slack incoming webhook. Its URL is secret, so give @FILE.")
+    @Nullable String slack;
+
+    @Option(
+        names = "--pagerduty",
+        paramLabel = "KEY",
+        description = "The key of an Events API v2 integration. It is secret, so give @FILE.")
+    @Nullable String pagerDutyKey;
+
+    @Option(
+        names = "--pagerduty-url",
+        paramLabel = "URL",
+        description = "Where that takes events. Default: " + PAGERDUTY_URL)
+    @Nullable String pagerDutyUrl;
 
     @Option(
         names = "--webhook",
@@ -103,7 +147,8 @@ final class DestinationsCommand {
     // earlier release knows no such topic. Use it if yours does. See journal/alerts-that-end.md.
     @Option(
         names = "--endings",
-        description = "Also tell it when a violation is resolved or acknowledged.")
+        description =
+            "Also tell it when a violation is resolved or acknowledged. PagerDuty always is.")
     boolean endings;
 
     @Option(
@@ -137,8 +182,12 @@ final class DestinationsCommand {
 
     @Override
     public Integer call() throws IOException {
-      if ((webhook == null) == alertmanagers.isEmpty()) {
-        throw CommandFailure.badInput("give either --webhook or --alertmanager");
+      long kinds = Stream.of(slack, pagerDutyKey, webhook).filter(Objects::nonNull).count();
+      if (kinds + (alertmanagers.isEmpty() ? 0 : 1) != 1) {
+        throw CommandFailure.badInput(
+            "give one of --slack, --pagerduty, --alertmanager and --webhook");
+      } else if (pagerDutyUrl != null && pagerDutyKey == null) {
+        throw CommandFailure.badInput("--pagerduty-url goes with --pagerduty");
       }
       Map<String, Object> body =
           new HashMap<>(
@@ -150,16 +199,21 @@ final class DestinationsCommand {
       if (authorizationFile != null) {
         body.put("authorization", read(authorizationFile));
       }
-      if (webhook == null) {
+      if (slack != null) {
+        body.putAll(Map.of("kind", Destination.Kind.SLACK, "urls", List.of(secretIn(slack))));
+      } else if (pagerDutyKey != null) {
+        body.put("kind", Destination.Kind.PAGERDUTY);
+        body.put("urls", List.of(Objects.requireNonNullElse(pagerDutyUrl, PAGERDUTY_URL)));
+        body.put("secret", secretIn(pagerDutyKey));
+      } else if (webhook == null) {
         body.putAll(Map.of("kind", Destination.Kind.ALERTMANAGER, "urls", alertmanagers));
       } else {
-        String url = webhook.startsWith("@") ? read(Path.of(webhook.substring(1))) : webhook;
         body.putAll(
             Map.of(
                 "kind",
                 Destination.Kind.WEBHOOK,
                 "urls",
-                List.of(url),
+                List.of(secretIn(webhook)),
                 "secret",
                 secretFile == null ? SigningKeys.newSecret() : read(secretFile)));
       }
@@ -170,8 +224,12 @@ final class DestinationsCommand {
       return 0;
     }
 
+    private static String secretIn(String argument) throws IOException {
+      return argument.startsWith("@") ? read(Path.of(argument.substring(1))) : argument;
+    }
+
     private static String read(Path file) throws IOException {
-      return Files.readString(file).strip();
+      return Files.readString(file).replace("\uFEFF", "").strip();
     }
   }
 }

@@ -141,7 +141,7 @@ final class InspectCommand implements Callable<Integer> {
                     text(page.path("as_of")),
                     page.has("next") ? " There are more: raise --limit, or give --all." : "",
                     isInDoubt
-                        ? " Events may be missing, and so may instances: see 'slicewatch gaps'."
+                        ? " Events may be missing, and so may instances: see 'slicewatch gaps list'."
                         : "")
             : "The rule has judged nothing yet.");
     return 0;

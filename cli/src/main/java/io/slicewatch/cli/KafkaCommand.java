@@ -5,12 +5,10 @@ import io.slicewatch.feeds.kafka.KafkaProblem;
 import io.slicewatch.feeds.kafka.KafkaRelay;
 import io.slicewatch.feeds.kafka.KafkaSettings;
 import io.slicewatch.feeds.kafka.TopicFormat;
-import io.slicewatch.traces.TimeParser;
 import io.slicewatch.traces.TraceOptions;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
-import java.time.ZoneId;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -151,60 +149,21 @@ final class KafkaCommand implements Callable<Integer> {
           "How many offsets back a repeat is recognized. A record that may repeat an earlier one is a gap. Default: 100000.")
   int idWindow = 100_000;
 
-  @Option(
-      names = "--event-column",
-      paramLabel = "NAME",
-      description = "The member with the event's type. Default: event.")
-  String eventColumn = TraceOptions.DEFAULT.eventColumn();
-
-  @Option(
-      names = "--time-column",
-      paramLabel = "NAME",
-      description = "The member with the time. Default: time, or else the record's timestamp.")
-  String timeColumn = TraceOptions.DEFAULT.timeColumn();
-
-  @Option(
-      names = "--source-column",
-      paramLabel = "NAME",
-      description =
-          "The member with the source, or none. Default: source, in Slicewatch's own JSON.")
-  @Nullable String sourceColumn;
-
-  @Option(
-      names = "--after-column",
-      paramLabel = "NAME",
-      description = "The same for the causal tag, whose default is after.")
-  @Nullable String afterColumn;
-
-  @Option(
-      names = "--lost-column",
-      paramLabel = "NAME",
-      description = "The same for the mark of a drop, whose default is lost.")
-  @Nullable String lostColumn;
-
-  @Option(
-      names = "--time-unit",
-      paramLabel = "s|ms|us|ns",
-      description = "The unit of times that are numbers. Default: the one that gives 1990 to 2200.")
-  TimeParser.@Nullable Unit timeUnit;
-
-  @Option(
-      names = "--zone",
-      paramLabel = "ZONE",
-      description = "The zone of times that give none, such as UTC. Default: refuse them.")
-  @Nullable ZoneId zone;
+  @Mixin LayoutOptions.WithSources columns = new LayoutOptions.WithSources();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     TraceOptions layout =
         new TraceOptions(
-            eventColumn,
-            timeColumn,
-            sourceColumn == null && wrapping.isDebezium ? "source.name" : sourceColumn,
-            afterColumn,
-            lostColumn,
-            timeUnit,
-            zone,
+            columns.eventColumn,
+            columns.timeColumn,
+            columns.sourceColumn == null && wrapping.isDebezium
+                ? "source.name"
+                : columns.sourceColumn,
+            columns.afterColumn,
+            columns.lostColumn,
+            columns.timeUnit,
+            columns.zone,
             false,
             null,
             wrapping.eventsIn,
@@ -274,7 +233,12 @@ final class KafkaCommand implements Callable<Integer> {
     }
     boolean eventsUseMetadata =
         addsMetadata
-            || Stream.of(eventColumn, timeColumn, sourceColumn, afterColumn, lostColumn)
+            || Stream.of(
+                    columns.eventColumn,
+                    columns.timeColumn,
+                    columns.sourceColumn,
+                    columns.afterColumn,
+                    columns.lostColumn)
                 .anyMatch(TopicFormat::isMetadata);
     if (idWindow < 0) {
       throw CommandFailure.badInput("--id-window is a number of offsets, or 0 to keep repeats");

@@ -9,10 +9,14 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.security.Security;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
 
 /** The {@code slicewatch} command. */
 @Command(
@@ -99,6 +103,10 @@ public final class Main {
 
   /** Runs a command, and returns its exit status. */
   static int run(String... args) {
+    if (args.length > 0 && args[0].equals("help")) {
+      return run(
+          Stream.concat(Stream.of(args).skip(1), Stream.of("--help")).toArray(String[]::new));
+    }
     CheckCommand plain = CheckCommand.ofPlainWords(args);
     if (plain == null) {
       return commandLine(args).execute(args);
@@ -123,7 +131,29 @@ public final class Main {
     }
     return line.setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
+        .setParameterExceptionHandler((mistake, _) -> reportUsage(mistake))
         .setExecutionExceptionHandler((thrown, failed, _) -> report(thrown, failed.getErr()));
+  }
+
+  /** A command's whole help would push the mistake off the screen. */
+  private static int reportUsage(ParameterException mistake) {
+    CommandLine line = mistake.getCommandLine();
+    PrintWriter errors = line.getErr();
+    errors.println(mistake.getMessage());
+    if (mistake instanceof UnmatchedArgumentException extra
+        && !extra.printSuggestions(errors)
+        && line.getParseResult().hasMatchedOption("--tail")) {
+      errors.println("Quote the pattern of --tail, so that the shell leaves it alone.");
+    }
+    if (line.getSubcommands().isEmpty()
+        || line.getCommand() instanceof Callable
+        || mistake instanceof UnmatchedArgumentException) {
+      errors.printf("See '%s --help'.%n", line.getCommandSpec().qualifiedName());
+    } else {
+      line.usage(errors);
+    }
+    errors.flush();
+    return CommandLine.ExitCode.USAGE;
   }
 
   private static int report(Exception thrown, PrintWriter errors) {

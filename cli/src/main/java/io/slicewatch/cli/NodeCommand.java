@@ -61,7 +61,7 @@ final class NodeCommand implements Callable<Integer> {
   private static final long LEAST_BYTES_TO_REHEARSE = 3L << 29;
 
   /** A node that joins waits a minute for the first, which may still be rehearsing. */
-  private static final Duration LONGEST_REHEARSAL = Duration.ofSeconds(45);
+  static final Duration LONGEST_REHEARSAL = Duration.ofSeconds(90);
 
   @Option(names = "--data", paramLabel = "DIR", description = "The node's folder.")
   @Nullable Path data;
@@ -152,7 +152,7 @@ final class NodeCommand implements Callable<Integer> {
       names = "--rehearse",
       negatable = true,
       description =
-          "Play load through a private cluster first, for up to 45 s, so that real load finds compiled code. Default: at the first start of a node that has a machine to itself, or --memory of 8g or more.")
+          "Play load through a private cluster first, for up to 90 s, so that real load finds compiled code. Default: at the first start of a node that has a machine to itself, or --memory of 8g or more.")
   @Nullable Boolean rehearse;
 
   @Mixin FoundingOptions foundingOptions;
@@ -224,14 +224,14 @@ final class NodeCommand implements Callable<Integer> {
       throws IOException {
     Long memory = settings.memoryBytes();
     boolean isLarge = local == null && memory != null && memory >= LARGE_BYTES;
-    if (isLarge) {
-      HeapWarmUp.startInBackground();
-    }
     boolean hasAMachine =
         key != null
             && settings.isReachable()
             && Objects.requireNonNullElse(settings.cores(), Integer.MAX_VALUE) >= Machine.cores()
             && Objects.requireNonNullElse(memory, Machine.memoryBytes()) >= LEAST_BYTES_TO_REHEARSE;
+    if (isLarge || hasAMachine) {
+      HeapWarmUp.startInBackground();
+    }
     if (rehearse != null ? rehearse : isNew && (isLarge || hasAMachine)) {
       NodeRehearsal.runIn(folder.path().resolve("rehearsal"), key != null, LONGEST_REHEARSAL);
     }

@@ -97,6 +97,15 @@ final class RehearsalCluster implements AutoCloseable {
     }
   }
 
+  /** Whether every node would let a source in. */
+  boolean isReady() {
+    return running.stream()
+        .map(Running::runtime)
+        .map(node -> ask(node, Address.agent(node.node()), new OperatorRequest.GetView()))
+        .allMatch(
+            answer -> answer instanceof OperatorReply.NodeView view && view.notReady() == null);
+  }
+
   List<String> endpoints() {
     return List.copyOf(endpoints.values());
   }

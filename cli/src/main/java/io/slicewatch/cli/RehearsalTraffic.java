@@ -1,5 +1,6 @@
 package io.slicewatch.cli;
 
+import io.slicewatch.bench.FaultyPlatform;
 import io.slicewatch.emitter.Emitter;
 import io.slicewatch.emitter.Event;
 import io.slicewatch.emitter.EventType;
@@ -17,6 +18,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Made-up jobs for a {@link NodeRehearsal}. They have a little of everything, since compiled code
@@ -74,6 +76,8 @@ final class RehearsalTraffic implements AutoCloseable {
   private static final int JOBS_A_TICK = 60;
   private static final long JOB_NS = TimeUnit.SECONDS.toNanos(1);
   private static final int JOBS_A_MISTAKE = 300;
+  private static final int TICKS_BETWEEN_STALLS = 500;
+  private static final long STALL_NS = TimeUnit.MILLISECONDS.toNanos(1500);
 
   private record Job(String owner, UUID id, long size, long tag, long dueNs) {}
 
@@ -84,6 +88,9 @@ final class RehearsalTraffic implements AutoCloseable {
   private final ClusterEndpoint cluster;
   private long ticks;
 
+  /** The last source's. Rules that wait for an overdue source take other code. */
+  private @Nullable FaultyPlatform stalling;
+
   RehearsalTraffic(ClusterEndpoint cluster) {
     this.cluster = cluster;
     this.platforms = HostSenders.separatePlatforms(cluster);
@@ -92,6 +99,7 @@ final class RehearsalTraffic implements AutoCloseable {
   /** Starts the sources, each with a connection of its own, and returns once all are watched. */
   void connect(long patienceNs) {
     while (sources.size() < SOURCES) {
+      stalling = new FaultyPlatform(platforms.get());
       sources.add(
           Emitter.builder("source-" + sources.size())
               .declare(
@@ -99,7 +107,7 @@ final class RehearsalTraffic implements AutoCloseable {
                       ? List.of(BEGIN, BLOCK, UNBLOCK)
                       : List.of(FINISH, CANCEL))
               .bufferBytes(BUFFER_BYTES)
-              .start(new Sender(platforms.get(), cluster.seeds())));
+              .start(new Sender(stalling, cluster.seeds())));
     }
     CompletableFuture.allOf(
             sources.stream().map(Emitter::connected).toArray(CompletableFuture<?>[]::new))
@@ -109,7 +117,9 @@ final class RehearsalTraffic implements AutoCloseable {
 
   /** Emits the events of 10 ms. */
   void tick() {
-    ticks++;
+    if (++ticks % TICKS_BETWEEN_STALLS == 0 && stalling != null) {
+      stalling.stall(STALL_NS);
+    }
     for (long nowNs = System.nanoTime(); !open.isEmpty() && open.element().dueNs < nowNs; ) {
       end(open.remove());
     }

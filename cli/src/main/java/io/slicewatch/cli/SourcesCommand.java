@@ -7,6 +7,7 @@ import static io.slicewatch.cli.Terminal.text;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -78,22 +79,40 @@ final class SourcesCommand implements Callable<Integer> {
             "Retire the silent sources on every host that this file does not list, one a line.")
     @Nullable Path liveHosts;
 
+    @Option(
+        names = "--host",
+        paramLabel = "HOST",
+        description = "Retire the silent sources on this host, except bridges.")
+    List<String> hosts = List.of();
+
+    @Option(
+        names = "--dead-since",
+        paramLabel = "TIME",
+        converter = Units.Moment.class,
+        description =
+            "A time, or an age, by which they were certainly dead. Suspects that only later events could have saved become violations.")
+    @Nullable Instant deadSince;
+
     @Override
     public Integer call() throws IOException {
       Map<String, Object> request = new HashMap<>(Map.of("names", names));
+      request.put("gone_hosts", hosts);
+      if (deadSince != null) {
+        request.put("dead_since", deadSince.toString());
+      }
       if (liveHosts != null) {
-        List<String> hosts =
+        List<String> live =
             Files.readAllLines(liveHosts).stream()
                 .map(line -> line.replace("\uFEFF", "").strip())
                 .filter(line -> !line.isEmpty())
                 .toList();
-        if (hosts.isEmpty()) {
+        if (live.isEmpty()) {
           throw CommandFailure.badInput(
               liveHosts + " lists no host, which would retire every silent source");
         }
-        request.put("live_hosts", hosts);
-      } else if (names.isEmpty()) {
-        throw CommandFailure.badInput("name the sources to retire, or give --live-hosts");
+        request.put("live_hosts", live);
+      } else if (names.isEmpty() && hosts.isEmpty()) {
+        throw CommandFailure.badInput("name the sources to retire, or give --host or --live-hosts");
       }
       JsonNode result = cluster.client().call("POST", "/v1/sources/retire", request);
       Set<String> missed = new TreeSet<>(names);
@@ -107,9 +126,13 @@ final class SourcesCommand implements Callable<Integer> {
               .valueStream()
               .map(JsonNode::asString)
               .collect(Collectors.toCollection(TreeSet::new));
+      String why = deadSince == null ? "still hears it" : "has heard it since that time";
       heard.forEach(name ->
-          System.err.println(
-              "Left " + Terminal.safe(name) + " alone: the cluster still hears it."));
+          System.err.println("Left " + Terminal.safe(name) + " alone: the cluster " + why + "."));
+      if (!hosts.isEmpty() && result.path("retired").isEmpty()) {
+        throw CommandFailure.badInput(
+            "no source was retired. `slicewatch sources` lists them with their hosts");
+      }
       if (!missed.isEmpty()) {
         throw CommandFailure.badInput(
             "no silent source is called " + Terminal.safe(String.join(" or ", missed)));

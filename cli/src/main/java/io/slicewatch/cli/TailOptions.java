@@ -4,13 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.emitter.host.SourceHost;
 import io.slicewatch.feeds.logs.TailSettings;
-import io.slicewatch.traces.TimeParser;
 import io.slicewatch.traces.TraceOptions;
 import java.net.URLEncoder;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.ZoneId;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -32,36 +31,7 @@ final class TailOptions {
           "The longest that a line may take from its time to its file. Alerts wait as long. Required with --tail.")
   @Nullable Duration maxDelay;
 
-  @Option(
-      names = "--event-column",
-      paramLabel = "NAME",
-      description = "The member with a line's type. Default: event.")
-  String eventColumn = TraceOptions.DEFAULT.eventColumn();
-
-  @Option(
-      names = "--time-column",
-      paramLabel = "NAME",
-      description =
-          "The member with its time. Default: time, or else the time that a container's runtime gave it.")
-  String timeColumn = TraceOptions.DEFAULT.timeColumn();
-
-  @Option(
-      names = "--after-column",
-      paramLabel = "NAME",
-      description = "The member with its causal tag. Default: none.")
-  String afterColumn = TraceOptions.NO_COLUMN;
-
-  @Option(
-      names = "--time-unit",
-      paramLabel = "s|ms|us|ns",
-      description = "The unit of times that are numbers. Default: the one that gives 1990 to 2200.")
-  TimeParser.@Nullable Unit timeUnit;
-
-  @Option(
-      names = "--zone",
-      paramLabel = "ZONE",
-      description = "The zone of times that give none, such as UTC. Default: refuse them.")
-  @Nullable ZoneId zone;
+  @Mixin LayoutOptions columns = new LayoutOptions();
 
   @Mixin TimeErrorOption timeError;
 
@@ -130,13 +100,13 @@ final class TailOptions {
         (stateFolder != null ? stateFolder : Path.of(home, "slicewatch"))
             .resolve("tail-" + URLEncoder.encode(source, UTF_8)),
         new TraceOptions(
-            eventColumn,
-            timeColumn,
+            columns.eventColumn,
+            columns.timeColumn,
             oneProducer ? TailSettings.FILE_MEMBER : TraceOptions.NO_COLUMN,
-            afterColumn,
+            Objects.requireNonNullElse(columns.afterColumn, TraceOptions.NO_COLUMN),
             TraceOptions.NO_COLUMN,
-            timeUnit,
-            zone,
+            columns.timeUnit,
+            columns.zone,
             false,
             null),
         types,

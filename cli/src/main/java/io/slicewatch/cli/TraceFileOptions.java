@@ -1,7 +1,6 @@
 package io.slicewatch.cli;
 
 import io.slicewatch.traces.Resources;
-import io.slicewatch.traces.TimeParser;
 import io.slicewatch.traces.TraceException;
 import io.slicewatch.traces.TraceOptions;
 import io.slicewatch.traces.TraceSummary;
@@ -11,49 +10,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.ZoneId;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options of the commands that read a trace. */
 final class TraceFileOptions {
-  @Option(
-      names = "--event-column",
-      paramLabel = "NAME",
-      description = "The column or member with the event's type. Default: event.")
-  String eventColumn = TraceOptions.DEFAULT.eventColumn();
-
-  @Option(
-      names = "--time-column",
-      paramLabel = "NAME",
-      description = "The column or member with the time. Default: time.")
-  String timeColumn = TraceOptions.DEFAULT.timeColumn();
-
-  // Keeps each source's rows in their order. It is off for tables because exports have ordinary
-  // columns of that name. Give it when the column means this. See journal/saved-files.md.
-  @Option(
-      names = "--source-column",
-      paramLabel = "NAME",
-      description =
-          "The column or member with the source, or none. Default: source, in Slicewatch's own JSON.")
-  @Nullable String sourceColumn;
-
-  // Orders each row after its cause. It is off for tables because exports have ordinary columns of
-  // that name. Give it when the column means this. See journal/saved-files.md.
-  @Option(
-      names = {"--after-column", "--tag-column"},
-      paramLabel = "NAME",
-      description = "The same for the causal tag, whose default is after.")
-  @Nullable String afterColumn;
-
-  // Rehearses the marked rows as drops. It is off for tables because exports have ordinary columns
-  // of that name. Give it when the column means this. See journal/saved-files.md.
-  @Option(
-      names = "--lost-column",
-      paramLabel = "NAME",
-      description = "The same for the mark of a drop, whose default is lost.")
-  @Nullable String lostColumn;
+  @Mixin LayoutOptions.WithSources columns = new LayoutOptions.WithSources();
 
   // Takes keys that look mangled by a spreadsheet. It is off because such keys usually are, and
   // would split one slice in two. Use it when they are meant as they stand. See
@@ -73,20 +36,6 @@ final class TraceFileOptions {
   @Mixin WrappingOptions wrapping = new WrappingOptions();
 
   @Option(
-      names = "--time-unit",
-      paramLabel = "s|ms|us|ns",
-      description = "The unit of times that are numbers. Default: the one that gives 1990 to 2200.")
-  TimeParser.@Nullable Unit timeUnit;
-
-  // Takes times that name no zone. It is off because a guess would shift them by hours without a
-  // word. Give it when you know the export's zone. See journal/switches.md.
-  @Option(
-      names = "--zone",
-      paramLabel = "ZONE",
-      description = "The zone of times that give none, such as UTC. Default: refuse them.")
-  @Nullable ZoneId zone;
-
-  @Option(
       names = "--temp-dir",
       paramLabel = "DIR",
       description = "Where a trace too large for memory is sorted. Default: $TMPDIR, or /tmp.")
@@ -94,13 +43,13 @@ final class TraceFileOptions {
 
   TraceOptions options() {
     return new TraceOptions(
-        eventColumn,
-        timeColumn,
-        sourceColumn,
-        afterColumn,
-        lostColumn,
-        timeUnit,
-        zone,
+        columns.eventColumn,
+        columns.timeColumn,
+        columns.sourceColumn,
+        columns.afterColumn,
+        columns.lostColumn,
+        columns.timeUnit,
+        columns.zone,
         exactKeys,
         keepOrder,
         wrapping.eventsIn,

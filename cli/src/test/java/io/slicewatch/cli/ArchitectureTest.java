@@ -192,9 +192,10 @@ class ArchitectureTest {
 
   private static List<Path> mainSources() throws IOException {
     List<Path> sources = new ArrayList<>();
-    try (Stream<Path> modules = Files.list(Path.of(".."))) {
+    try (Stream<Path> product = Files.list(Path.of(".."));
+        Stream<Path> verification = Files.list(Path.of("../verification"))) {
       for (Path root :
-          modules
+          Stream.concat(product, verification)
               .map(module -> module.resolve("src/main/java"))
               .filter(Files::isDirectory)
               .toList()) {

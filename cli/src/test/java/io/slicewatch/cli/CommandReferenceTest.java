@@ -9,9 +9,12 @@ import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
 import picocli.CommandLine;
 
-/** Keeps the reference part of {@code docs/commands.md} equal to what the commands' help says. */
+/**
+ * Keeps the reference part of {@code docs/reference/commands.md} equal to what the commands' help
+ * says.
+ */
 class CommandReferenceTest {
-  private static final Path PAGE = Path.of("../docs/commands.md");
+  private static final Path PAGE = Path.of("../docs/reference/commands.md");
   private static final String MARK =
       "<!-- CommandReferenceTest writes the rest of this page. -->\n";
   private static final int WIDTH = 100;

@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
@@ -101,9 +100,6 @@ class DoubtCommandsTest {
   }
 
   private String run(String... arguments) {
-    return Processes.slicewatch(
-            Stream.concat(Stream.of(arguments), Stream.of("--cluster", endpoints.getFirst()))
-                .toArray(String[]::new))
-        .outIfOk();
+    return Processes.at(List.of(endpoints.getFirst()), arguments).outIfOk();
   }
 }

@@ -7,11 +7,9 @@ import com.microsoft.playwright.Page;
 import com.microsoft.playwright.assertions.PlaywrightAssertions;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
 /** Violations that a rule resolves or a person acknowledges, as each kind of reader sees them. */
 class EndingsTest {
@@ -29,15 +27,23 @@ class EndingsTest {
     try (ScratchCluster scratch = new ScratchCluster(3, LocalCluster.freePorts(3));
         WebhookInbox asking = new WebhookInbox();
         WebhookInbox other = new WebhookInbox();
+        WebhookInbox chat = new WebhookInbox();
+        WebhookInbox pager = new WebhookInbox();
         Chromium chromium = new Chromium()) {
       nodes = scratch.cluster().endpoints();
       Described api = new Described(nodes.getFirst());
       new ClusterClient(nodes, null).applyRules(Map.of("shop.rules", RULES), false, false);
       run("destinations", "add", "asking", "--webhook", asking.url(), "--endings").outIfOk();
       run("destinations", "add", "other", "--webhook", other.url()).outIfOk();
+      assertThat(
+              run("destinations", "add", "deaf", "--webhook", other.url(), "--severity", "page")
+                  .outIfOk())
+          .contains("will hear of nothing");
+      addSlackAndPagerDuty(chat, pager);
       api.post("/v1/events", event("paid", "o1") + event("paid", "o2") + event("paid", "o3"));
       Map<String, String> ids =
-          eventually(() -> alerts("--open"), open -> open.size() == 3).stream()
+          eventually(() -> run("alerts", "--json", "--open").jsonIfOk(), open -> open.size() == 3)
+              .stream()
               .collect(
                   Collectors.toMap(
                       each -> each.at("/binding/order").asString(),
@@ -62,35 +68,62 @@ class EndingsTest {
       scratch.cluster().processes().getFirst().destroyForcibly().waitFor();
       eventually(
           () -> run("alerts", "ack", acknowledged, "--note", NOTE).status(), status -> status == 0);
-      assertThat(alerts("--open"))
+      assertThat(run("alerts", "--json", "--open").jsonIfOk())
           .extracting(each -> each.path("id").asString())
           .containsExactly(ids.get("o3"));
-      assertThat(alerts())
+      assertThat(run("alerts", "--json").jsonIfOk())
           .noneMatch(each -> each.has("acknowledges") || each.toString().contains("resol"));
-      assertThat(alerts("--endings"))
+      assertThat(run("alerts", "--json", "--endings").jsonIfOk())
           .extracting(each -> each.path("verdict").asString())
           .containsOnlyOnce("resolution", "acknowledgement");
       assertThat(run("alerts", "--endings").outIfOk())
           .contains("RESOLUTION ships order=o1", "resolved by shipped", "ACKNOWLEDGEMENT", NOTE);
+
+      assertThat(eventually(() -> chat.got("order=o3"), got -> got)).isTrue();
+      Set<String> wanted =
+          Set.of(
+              "resolve " + ids.get("o1"),
+              "acknowledge " + ids.get("o2"),
+              "trigger " + ids.get("o3"));
+      eventually(() -> actionsOf(pager), actions -> actions.containsAll(wanted));
+      assertThat(actionsOf(pager)).doesNotContain("resolve " + ids.get("o3"));
     }
+  }
+
+  private void addSlackAndPagerDuty(WebhookInbox chat, WebhookInbox pager) {
+    String key = "k".repeat(32);
+    run("destinations", "add", "chat", "--slack", chat.url()).outIfOk();
+    assertThat(
+            run("destinations", "add", "p", "--pagerduty", "short", "--pagerduty-url", pager.url())
+                .err())
+        .contains("32 letters and digits");
+    run("destinations", "add", "p", "--pagerduty", key, "--pagerduty-url", pager.url()).outIfOk();
+    assertThat(run("destinations", "test", "p").outIfOk()).contains("has accepted a test");
+    assertThat(pager.got(key)).isTrue();
+    chat.judge = _ -> 410;
+    Processes.Ended refused = run("destinations", "test", "chat");
+    chat.judge = _ -> 200;
+    assertThat(refused.status()).isEqualTo(CommandFailure.UNFINISHED);
+    assertThat(refused.err() + run("destinations", "list", "--json").outIfOk())
+        .contains("archived")
+        .doesNotContain(key, "secret-path");
+  }
+
+  private static List<String> actionsOf(WebhookInbox pager) {
+    return pager.letters.stream()
+        .map(WebhookInbox.Letter::json)
+        .map(event ->
+            event.path("event_action").asString()
+                + " "
+                + event.path("dedup_key").asString().replaceFirst(".*-", ""))
+        .toList();
   }
 
   private static String event(String type, String order) {
     return "{\"event\":\"%s\",\"order\":\"%s\"}\n".formatted(type, order);
   }
 
-  private List<JsonNode> alerts(String... options) {
-    return run(Stream.concat(Stream.of("alerts", "--json"), Stream.of(options))
-            .toArray(String[]::new))
-        .outIfOk()
-        .lines()
-        .map(JsonMapper.shared()::readTree)
-        .toList();
-  }
-
   private Processes.Ended run(String... words) {
-    return Processes.slicewatch(
-        Stream.concat(Stream.of(words), Stream.of("--cluster", String.join(",", nodes)))
-            .toArray(String[]::new));
+    return Processes.at(nodes, words);
   }
 }

@@ -33,6 +33,10 @@ final class Processes {
       assertThat(status).as(err).isZero();
       return out;
     }
+
+    List<JsonNode> jsonIfOk() {
+      return outIfOk().lines().map(JsonMapper.shared()::readTree).toList();
+    }
   }
 
   private Processes() {}
@@ -55,6 +59,13 @@ final class Processes {
 
   static Ended slicewatch(String... words) {
     return run(command(words), "");
+  }
+
+  /** Runs a command against some nodes. */
+  static Ended at(List<String> nodes, String... words) {
+    ProcessBuilder builder = command(words);
+    builder.command().addAll(List.of("--cluster", String.join(",", nodes)));
+    return run(builder, "");
   }
 
   static Ended run(ProcessBuilder builder, String input) {

@@ -24,7 +24,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
@@ -300,7 +299,7 @@ class RunningClusterTest {
                   + (route.role() == null ? "anyone" : route.role().word()))
           .containsExactlyInAnyOrderElementsOf(described);
     }
-    String manual = Files.readString(Path.of("../docs/http.md"));
+    String manual = Files.readString(Path.of("../docs/reference/http.md"));
     assertThat(described)
         .allSatisfy(
             route -> assertThat(manual).contains("`" + route.replaceFirst(" \\w+$", "") + "`"));
@@ -350,9 +349,7 @@ class RunningClusterTest {
   }
 
   private Processes.Ended run(String... words) {
-    return Processes.slicewatch(
-        Stream.concat(Stream.of(words), Stream.of("--cluster", endpoints.getFirst()))
-            .toArray(String[]::new));
+    return Processes.at(List.of(endpoints.getFirst()), words);
   }
 
   private static String hold(String hold, int amount) {

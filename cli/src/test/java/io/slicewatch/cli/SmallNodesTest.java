@@ -3,7 +3,6 @@ package io.slicewatch.cli;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.testing.KnownBug;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -12,7 +11,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** Three nodes of 512 MiB are offered instances that pile up, faster than they can check them. */
 class SmallNodesTest {
   @Test
-  @KnownBug(value = "N2901", always = false)
   void noNodeRunsOutOfHeap(@TempDir Path folder) throws Exception {
     LocalCluster.Plan plan =
         new LocalCluster.Plan(

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -70,9 +69,6 @@ class SuspensionCommandsTest {
   }
 
   private String run(String... words) {
-    return Processes.slicewatch(
-            Stream.concat(Stream.of(words), Stream.of("--cluster", endpoint))
-                .toArray(String[]::new))
-        .outIfOk();
+    return Processes.at(List.of(endpoint), words).outIfOk();
   }
 }

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.slicewatch.cluster.lane.PostDesk;
-import io.slicewatch.testing.KnownBug;
 import java.io.BufferedReader;
 import java.io.File;
 import java.io.IOException;
@@ -379,12 +378,12 @@ class UpAndNodeTest {
         .contains("has replaced this one")
         .doesNotContain("PeerLinks.displaced");
 
-    // As if it had died before it stored its first map. For all it knows, it is the successor.
+    // As if it had died before it stored its first map.
     Files.move(folder.resolve("old/state"), folder.resolve("aside"));
     Process mapless = startNode("old", port + 2, "--bind=127.0.0.2");
 
     assertThat(mapless.waitFor(Duration.ofSeconds(90))).isTrue();
-    assertThat(mapless.exitValue()).isEqualTo(3);
+    assertThat(mapless.exitValue()).isEqualTo(2);
     assertThat(successor.isAlive()).isTrue();
     awaitMembers(client, first, 3);
 
@@ -402,18 +401,6 @@ class UpAndNodeTest {
   @Test
   @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void aReplacedMachineThatBootsFirstAfterAnOutageDoesNotKeepItsSuccessorOut() throws Exception {
-    assertThat(exitOfAReplacedMachineThatBootsFirst()).isIn(2, 3);
-  }
-
-  @Test
-  @KnownBug(value = "N4123", always = false)
-  @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-  void andItIsNotStartedAgain() throws Exception {
-    assertThat(exitOfAReplacedMachineThatBootsFirst()).isEqualTo(2);
-  }
-
-  /** Also checks that the successor stays, and becomes a member. */
-  private int exitOfAReplacedMachineThatBootsFirst() throws Exception {
     int port = LocalCluster.freePorts(3);
     String first = "127.0.0.1:" + port;
     String join = "--join=" + first;
@@ -440,7 +427,7 @@ class UpAndNodeTest {
     eventually(() -> successor.isAlive() && returned.isAlive(), both -> !both);
     assertThat(successor.isAlive()).isTrue();
     awaitMembers(client, first, 3);
-    return returned.exitValue();
+    assertThat(returned.exitValue()).isEqualTo(2);
   }
 
   private Process startNode(String name, int port, String entry) throws IOException {

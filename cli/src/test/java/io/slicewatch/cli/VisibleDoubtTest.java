@@ -15,7 +15,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -238,9 +237,6 @@ class VisibleDoubtTest {
   }
 
   private String run(String... arguments) {
-    return Processes.slicewatch(
-            Stream.concat(Stream.of(arguments), Stream.of("--cluster", node))
-                .toArray(String[]::new))
-        .outIfOk();
+    return Processes.at(List.of(node), arguments).outIfOk();
   }
 }

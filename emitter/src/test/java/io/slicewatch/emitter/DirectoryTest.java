@@ -4,7 +4,9 @@ import static io.slicewatch.emitter.Holds.hold;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.emitter.sender.Sender;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -46,6 +48,54 @@ class DirectoryTest {
     host.run(2100);
 
     assertThat(emitter.session().stalledNs()).isGreaterThan(2000 * VirtualHost.MS);
+  }
+
+  @Test
+  void aCrowdedLanesSourceSeldomDialsWhileNoNodeAnswers() {
+    host.lane.crowded = true;
+    host.connect(Holds.source());
+    host.silent.addAll(VirtualHost.NODES);
+    host.run(5000);
+    int before = host.directoryConnections;
+
+    host.run(120_000);
+
+    assertThat(host.directoryConnections - before).isBetween(15, 35);
+  }
+
+  @Test
+  void norAtFirstWhileItsLaneAnswersButCommitsNothing() {
+    host.lane.crowded = true;
+    host.hostsAccept = true;
+    Emitter emitter = host.connect(Holds.source());
+    host.run(3000);
+    host.lane.commitsNothing = true;
+    List<Integer> dials = new ArrayList<>();
+    for (int i = 0; i < 150; i++) {
+      hold(emitter, "h" + i).emit();
+      CompletableFuture<?> unused = emitter.session().flush();
+      host.run(100);
+      dials.add(host.directoryConnections);
+    }
+
+    assertThat(dials.get(60)).isEqualTo(dials.get(0));
+    assertThat(dials.get(149)).isGreaterThan(dials.get(60));
+  }
+
+  @Test
+  void aReadingThatWaitedInANodesQueueWidensNoBound() {
+    Emitter emitter = host.connect(Holds.source());
+    host.run(3000);
+    host.silent.add(host.lane.primary);
+    hold(emitter, "h").emit();
+    host.hopNs = 300 * VirtualHost.MS;
+    host.run(10_000);
+    host.hopNs = VirtualHost.MS / 5;
+    host.silent.clear();
+    host.resetConnections();
+    host.run(5000);
+
+    assertThat(host.lane.only().records.get(0).lateNs()).isLessThan(30 * VirtualHost.MS);
   }
 
   @Test

@@ -85,6 +85,35 @@ class ErrorBoundTest {
         .allMatch(event -> Math.max(event.earlyNs(), event.lateNs()) < 2 * mostNs);
   }
 
+  /**
+   * Neither process reaches the cluster for 40 s, but one or the other watches nearly throughout.
+   */
+  @ParameterizedTest
+  @CsvSource({"0, 0, 0", "200, 0, -200", "0, 150, 0", "0, -150, 0", "-200, 0, 100"})
+  void aProcessThatIsBornAndDiesInAnOutageLeavesNoGap(int inLifeMs, int betweenMs, int afterMs) {
+    host.hasUnslewedClock = true;
+    host.silent.addAll(VirtualHost.NODES);
+    Emitter emitter = host.start(SOURCE);
+    for (int step = 0; step < 200; step++) {
+      host.slewedNs += inLifeMs * MS / 200;
+      emitEvery(emitter, 100, 1);
+    }
+    host.kill();
+    host.run(2000);
+    host.slewedNs += betweenMs * MS;
+    host.killAndAdopt();
+    for (int step = 0; step < 200; step++) {
+      host.run(100);
+      host.slewedNs += afterMs * MS / 200;
+    }
+    host.silent.clear();
+    host.resetConnections();
+    host.run(10_000);
+    assertThat(checked(host))
+        .hasSize(200)
+        .allMatch(event -> Math.max(event.earlyNs(), event.lateNs()) < 1000 * MS);
+  }
+
   /** An event gets in after the reading that shows the jump, and before the record of it. */
   @ParameterizedTest
   @ValueSource(ints = {150, 500, 900})

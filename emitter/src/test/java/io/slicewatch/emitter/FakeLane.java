@@ -75,6 +75,7 @@ final class FakeLane {
   boolean overloaded;
   boolean isBelowLevel2;
   boolean crowded;
+  boolean commitsNothing;
 
   /** Records that began more recently than this are held back. */
   long lagNs;
@@ -226,7 +227,7 @@ final class FakeLane {
       }
       assertThat(sequence).isEqualTo(frame.firstSequence() + frame.count());
       source.promiseNs = Math.max(source.promiseNs, frame.promiseNs());
-      if (!frame.wantsAck()) {
+      if (!frame.wantsAck() || commitsNothing) {
         return List.of();
       }
       acks++;

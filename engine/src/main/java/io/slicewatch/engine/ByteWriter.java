@@ -12,7 +12,12 @@ public final class ByteWriter {
   private int size;
 
   public ByteWriter(int capacity) {
-    bytes = new byte[capacity];
+    this(new byte[capacity]);
+  }
+
+  /** Writes over an array from its start. */
+  public ByteWriter(byte[] room) {
+    bytes = room;
   }
 
   public void writeByte(int value) {

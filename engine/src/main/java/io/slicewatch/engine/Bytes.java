@@ -9,6 +9,9 @@ public final class Bytes {
   private static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
+  private static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+
   private Bytes() {}
 
   public static long getLong(byte[] bytes, int offset) {
@@ -17,5 +20,13 @@ public final class Bytes {
 
   public static void putLong(byte[] bytes, int offset, long value) {
     LONG.set(bytes, offset, value);
+  }
+
+  public static int getInt(byte[] bytes, int offset) {
+    return (int) INT.get(bytes, offset);
+  }
+
+  public static void putInt(byte[] bytes, int offset, int value) {
+    INT.set(bytes, offset, value);
   }
 }

@@ -19,6 +19,9 @@ public interface GapHooks {
    */
   Interest interest(int rule);
 
+  /** Whether that would be idle if the rule had no windows. */
+  boolean isOnlyForWindows(int rule);
+
   /**
    * Returns the interest in the bindings that are not {@link #kept}, from the rule's cut until a
    * time or the next notice. It leaves out the steps that may truly have come after the start of a
@@ -31,6 +34,16 @@ public interface GapHooks {
    * for those that contain one. Call this at the rule's cut.
    */
   @Nullable KeptBindings kept(int rule);
+
+  /**
+   * Whether, from a rule's cut until a time, gaps leave the totals of each binding without a case
+   * unknown, whatever the order of its sums. The rule must {@linkplain RaceFacts#hasOnlyOpenSums
+   * only keep totals}.
+   */
+  boolean hasUnknownTotals(int rule, long untilNs);
+
+  /** Whether a binding is followed step by step, and so may be known better than the others. */
+  boolean hasCase(int rule, Binding binding);
 
   /** Whether so much was lost that only a sample of a rule's suspects is listed, at its cut. */
   boolean samplesSuspects(int rule);

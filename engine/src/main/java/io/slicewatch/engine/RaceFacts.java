@@ -38,6 +38,12 @@ public interface RaceFacts {
   /** Whether the events of some triggers only add to totals, and come to the same in any order. */
   boolean areSums(int[] triggers);
 
+  /**
+   * Whether the rule only keeps totals, which unknown events can bring to every value that another
+   * order of the known ones could.
+   */
+  boolean hasOnlyOpenSums();
+
   /** Whether a later event that can change a binding may have come before an exact deadline. */
   boolean mayBeOvertaken(Binding binding, long deadlineNs);
 

@@ -106,6 +106,17 @@ public final class Sources {
     return byId[source].hash;
   }
 
+  /** Returns the first source that has a fingerprint, or -1. */
+  public int withFingerprint(long hash) {
+    @Nullable Entry[] table = slots;
+    for (int i = (int) (hash >>> 32); ; i++) {
+      Entry entry = (Entry) SLOT.getAcquire(table, i & (table.length - 1));
+      if (entry == null || entry.hash == hash) {
+        return entry == null ? -1 : entry.id;
+      }
+    }
+  }
+
   /** Orders two sources as the trace does at equal times: by name in UTF-8, then incarnation. */
   public int compare(int source, int other) {
     if (source == other) {

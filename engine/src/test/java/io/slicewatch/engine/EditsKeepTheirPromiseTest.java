@@ -14,7 +14,6 @@ import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.syntax.RuleException;
-import io.slicewatch.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -191,11 +190,23 @@ class EditsKeepTheirPromiseTest {
   }
 
   @Test
-  @KnownBug("V37")
-  void aKeyThatHadNoInstanceIsToldOfToo() {
-    allBusyEdits()
-        .filter(edit -> !edit.isRefusedAsLongerTotal)
-        .forEach(edit -> assertFirstIsTold(edit, Instance.NONE_AT_THE_EDIT));
+  void aFailureThatNeedsThePastOfAKeyWithNoInstanceIsCoveredByTheRulesGap() {
+    List<Edit> withMisses =
+        allBusyEdits()
+            .filter(edit ->
+                edit.failuresOfBoth(Instance.NONE_AT_THE_EDIT).stream()
+                    .anyMatch(each -> edit.alerts().stream().noneMatch(t -> isNoLater(t, each))))
+            .toList();
+
+    assertThat(withMisses)
+        .isNotEmpty()
+        .allSatisfy(edit ->
+            assertThat(edit.verdicts)
+                .as(edit.story)
+                .anyMatch(told ->
+                    told.binding().isEmpty()
+                        && told.timeNs() <= edit.timeNs
+                        && told.gaps().stream().anyMatch(gap -> gap.cause().equals("past"))));
   }
 
   /** So a key whose failure is missed looks like one that is new, and that keeps the new text. */

@@ -1,7 +1,8 @@
 package io.slicewatch.engine;
 
-import io.slicewatch.engine.memory.HeapColdStore;
+import io.slicewatch.engine.memory.HeapTileFiles;
 import io.slicewatch.engine.memory.MemoryBudget;
+import io.slicewatch.engine.memory.TileFolder;
 import io.slicewatch.engine.rings.TierShuffler;
 import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.rows.RowEngine;
@@ -100,7 +101,11 @@ public final class EngineDriver implements AutoCloseable {
   }
 
   public EngineDriver limitMemory(MemoryBudget budget) {
-    engine.limitMemory(budget, HeapColdStore::new);
+    return limitMemory(budget, new HeapTileFiles().newFolder());
+  }
+
+  public EngineDriver limitMemory(MemoryBudget budget, TileFolder tiles) {
+    engine.limitMemory(budget, tiles);
     return this;
   }
 

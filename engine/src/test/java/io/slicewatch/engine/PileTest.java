@@ -2,7 +2,7 @@ package io.slicewatch.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.engine.memory.HeapColdStore;
+import io.slicewatch.engine.memory.HeapTileFiles;
 import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.engine.memory.Pages;
 import io.slicewatch.engine.memory.Slabs;
@@ -28,7 +28,7 @@ final class PileTest {
 
   @BeforeEach
   void fill() {
-    pages.useStore(HeapColdStore::new);
+    pages.spillTo(new HeapTileFiles().newFolder());
     space.limitTo(new MemoryBudget(1));
     space.budget().add(2, 2);
     IntStream.range(0, RECORDS).forEach(this::add);

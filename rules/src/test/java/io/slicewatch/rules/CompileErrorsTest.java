@@ -119,6 +119,21 @@ class CompileErrorsTest {
         });
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          event order.placed(id: key)   | from "order.placed"
+          event placed(order-id: key)   | from "order-id"
+          rule paid-once per id { }     | paid_once
+          event\u00A0placed(id: key)    | a plain space
+          event placed from “a”(id: key) | straight quotes
+          """)
+  void helpsWithNamesAndSignsFromOtherPlaces(String text, String fix) {
+    assertThat(errors(text).getFirst().fix()).contains(fix);
+  }
+
   @Test
   void showsTheLineAndMarksTheText() {
     assertThatThrownBy(() ->

@@ -125,8 +125,7 @@ final class BackupRoutes {
     Map<String, Long> longestNs = new TreeMap<>();
     boolean isKnown = answers.isEmpty();
     for (CompletableFuture<Message> answer : answers) {
-      if (ClusterAccess.await(answer) instanceof LaneMessage.Past past
-          && past.delayNsByType() != null) {
+      if (ClusterAccess.await(answer) instanceof LaneMessage.Past past) {
         isKnown = true;
         past.delayNsByType().forEach((type, ns) -> longestNs.merge(type, ns, Math::max));
       }

@@ -157,7 +157,7 @@ public final class Node {
             revocations.follow(newer);
           }
           map = newer;
-          runtime.peers().setFolders(newer.version(), newer.members());
+          runtime.peers().setFolders(newer.members());
           couriers.follow(newer);
         };
     runtime.spawn(

@@ -71,6 +71,9 @@ final class ProcessKeeper implements Actor {
       }
     } else if (message instanceof OperatorReply.NodeView view) {
       services = view.services();
+      if (services != null && revocations != null) {
+        revocations.spareInLargeClusters(services.leader()::get);
+      }
     } else if (message instanceof ControlMessage.Replaced replaced) {
       stopForGood(replaced.endpoint());
     } else if (message instanceof ProcessStatus.Query) {

@@ -3,11 +3,9 @@ package io.slicewatch.server;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.slicewatch.cluster.control.ControlMessage;
 import io.slicewatch.cluster.control.OperatorReply;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Member;
-import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.node.ProcessStatus;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.server.api.ClusterAccess;
@@ -29,6 +27,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +51,8 @@ final class Revocations {
    */
   private static final int OTHERS_ASKED = 3;
 
+  private static final int ENOUGH_TO_SPARE_ONE = 5;
+
   /** These say what is wrong with a node that hears nobody. */
   private static final Set<String> MONITORING_PATHS = Set.of("/v1/status", "/metrics");
 
@@ -68,6 +69,8 @@ final class Revocations {
   /** The last map, unless there has been none or it lacks this node. */
   private volatile @Nullable ClusterMap heard;
 
+  private volatile IntSupplier leader = () -> -1;
+
   Revocations(Guard guard, Listeners listeners, ClusterAccess cluster) {
     this.guard = guard;
     this.listeners = listeners;
@@ -82,6 +85,11 @@ final class Revocations {
   void follow(ClusterMap map) {
     learn(TokenRoutes.revokedIn(map.settings()));
     heard = map.member(cluster.node()) == null ? null : map;
+  }
+
+  /** The leader of a large cluster has packets enough, and the other voters are a majority. */
+  void spareInLargeClusters(IntSupplier theLeader) {
+    leader = theLeader;
   }
 
   private void learn(Collection<String> ids) {
@@ -103,7 +111,7 @@ final class Revocations {
         if (map != null && needsLease(map)) {
           ask(map);
         }
-        long pauseNs = ControlMessage.heartbeatPeriodNs(map == null ? 0 : map.members().size());
+        long pauseNs = ClusterMap.heartbeatPeriodNs(map == null ? 0 : map.members().size());
         // However many requests wait, the others are not asked much more often than this.
         NANOSECONDS.sleep(pauseNs / 10);
         var _ = wanted.tryAcquire(pauseNs - pauseNs / 10, NANOSECONDS);
@@ -114,9 +122,9 @@ final class Revocations {
     }
   }
 
-  /** Nodes of the release before cannot be asked. A lone voter has decided all that there is. */
+  /** A lone voter has decided all that there is. */
   private boolean needsLease(ClusterMap map) {
-    return map.level() >= Release.SECOND_LEVEL && !map.voters().equals(List.of(cluster.node()));
+    return !map.voters().equals(List.of(cluster.node()));
   }
 
   private void ask(ClusterMap map) {
@@ -143,7 +151,10 @@ final class Revocations {
                     var _ = patience.thenRun(renew);
                   });
         };
-    voters.stream().filter(node -> node != cluster.node()).forEach(askNode::accept);
+    int spared = map.isLarge() && voters.size() >= ENOUGH_TO_SPARE_ONE ? leader.getAsInt() : -1;
+    voters.stream()
+        .filter(node -> node != cluster.node() && node != spared)
+        .forEach(askNode::accept);
     var _ =
         patience.thenRun(() -> {
           if (votersDue.get() > 0) {
@@ -180,13 +191,7 @@ final class Revocations {
       } else if (!isMonitoring && !isRecovery) {
         throw HttpFailure.unavailable("this node is not ready: " + view.notReady());
       }
-      // A node of the release before joins with an ordinary token.
-      boolean mayBeOlder =
-          route.path().endsWith("/join")
-              && (view.map() == null || view.map().level() < Release.SECOND_LEVEL);
-      if (isUnchecked
-          && !mayBeOlder
-          && (token == null || !token.id().equals(AccessToken.KEYS_ID))) {
+      if (isUnchecked && (token == null || !token.id().equals(AccessToken.KEYS_ID))) {
         throw HttpFailure.unavailable(
             "the controller does not answer, so this node cannot check the token. Give the nodes' own file, with --credentials node.credentials");
       }

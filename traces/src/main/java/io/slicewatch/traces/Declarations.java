@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.EventDeclaration;
-import io.slicewatch.rules.ast.FieldPath;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.FieldType;
 import java.util.Arrays;
@@ -55,7 +54,7 @@ public final class Declarations {
   final int reservedCount;
   final FieldLayout[] layouts;
 
-  /** By type. Null unless some type of its spelling has a condition. */
+  /** By type. Null unless some type of its spelling has a condition or {@code each}. */
   final @Nullable Selector[] selectors;
 
   private final boolean[] decided = new boolean[MemberMeaning.values().length];
@@ -67,7 +66,8 @@ public final class Declarations {
   private final Set<String> names;
 
   /**
-   * The types of one spelling form a chain: by name, and then in the order in which they are tried.
+   * The types of one spelling form a chain: those with {@code each} last, by name, and then in the
+   * order in which they are tried.
    */
   private final int[] firstBySpelling;
 
@@ -121,11 +121,15 @@ public final class Declarations {
     List<Integer> byName =
         IntStream.range(0, types.size())
             .boxed()
-            .sorted(Comparator.comparing(type -> types.get(type).name()))
+            .sorted(
+                Comparator.comparing((Integer type) -> types.get(type).items() != null)
+                    .thenComparing(type -> types.get(type).name()))
             .toList();
     Set<String> conditional =
         readings.stream()
-            .filter(reading -> reading.wantedBy().stream().anyMatch(EventDeclaration::selects))
+            .filter(reading ->
+                reading.wantedBy().stream()
+                    .anyMatch(event -> event.selects() || event.items() != null))
             .map(reading -> reading.type().spelling())
             .collect(Collectors.toSet());
     for (int type : byName.reversed()) {
@@ -136,8 +140,7 @@ public final class Declarations {
     Map<Integer, MemberPart> found = new HashMap<>();
     readings.stream()
         .flatMap(reading -> Stream.concat(Stream.of(reading.type()), reading.wantedBy().stream()))
-        .flatMap(type -> type.fieldSpellings().stream())
-        .forEach(spelling -> MemberPart.note(FieldPath.of(spelling), members, found));
+        .forEach(type -> MemberPart.note(type, members, found));
     for (int type = 0; type < types.size(); type++) {
       FieldLayout layout = new FieldLayout(types.get(type), members);
       layouts[type] = layout;

@@ -23,11 +23,17 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** Gives a line's members their meaning, the same for every format. It is for one thread. */
 final class EventDecoder {
   private static final int TRACE_ID_CHARS = 2 * EventBlock.TRACE_ID_BYTES;
   private static final int TRACEPARENT_CHARS = 55;
+
+  /** The most that the events of one record's items may take, each counted with its overhead. */
+  static final int MAX_ITEM_BYTES = 1 << 20;
+
+  private static final int ITEM_OVERHEAD_BYTES = 16;
 
   final Members line;
   final Ignored ignored;
@@ -39,6 +45,14 @@ final class EventDecoder {
   long readAtNs = TypeReading.NEWEST_NS;
 
   long untimedNs;
+
+  /** What the events of all further items may take, and whether a record has needed more. */
+  long roomForItemBytes = Long.MAX_VALUE;
+
+  boolean hasLackedRoom;
+
+  /** What those of the present line take so far. */
+  private int itemBytes;
 
   private final Declarations declared;
   private final Sources sources;
@@ -76,6 +90,7 @@ final class EventDecoder {
 
   /** The same. With {@code asDropped}, only its keys are read, as if it were marked as lost. */
   void decode(int lineOffset, boolean asDropped) {
+    line.turnTo(null);
     int offset = events.reserve();
     int event = events.size;
     int name = required(declared.event, "--event-column");
@@ -117,20 +132,23 @@ final class EventDecoder {
     int first = events.size;
     boolean isLost = events.lost[first];
     int unfit = Events.UNDECLARED;
+    itemBytes = 0;
     try {
       for (int type = firstType; type >= 0; type = declared.eventAfter(type, readAtNs)) {
-        int at = events.size == first ? offset : events.reserve();
-        if (!requireNonNull(declared.selectors[type])
-            .wants(line, test -> fails(test, isLost, at))) {
+        int itemsId = requireNonNull(declared.selectors[type]).itemsId;
+        if (!isWanted(type, isLost)) {
           continue;
+        }
+        if (itemsId != Declarations.NONE) {
+          appendItems(type, itemsId, first);
         } else if (isLost && needsTime && !declared.layouts[type].isIn(line, true)) {
           // A file's rehearsed drop is whole, so it was no event whose keys it lacks.
           unfit = type;
-          continue;
+        } else {
+          appendOfLine(type, first);
         }
-        events.repeatHead(first);
-        append(type, at);
       }
+      roomForItemBytes -= itemBytes;
     } catch (TraceException wrong) {
       events.size = first;
       throw wrong;
@@ -139,6 +157,51 @@ final class EventDecoder {
       ignored.unselected++;
       append(unfit, offset);
     }
+  }
+
+  /** Before an item has been chosen, only the tests of the line's own members can fail. */
+  private boolean isWanted(int type, boolean keysOnly) {
+    int offset = events.reserve();
+    return requireNonNull(declared.selectors[type])
+        .wants(line, test -> fails(test, keysOnly, offset));
+  }
+
+  private void appendOfLine(int type, int first) {
+    int offset = events.reserve();
+    events.repeatHead(first);
+    append(type, offset);
+  }
+
+  /** Appends an event for each item of an array whose condition may hold. */
+  private void appendItems(int type, int itemsId, int first) {
+    int array = line.find(itemsId);
+    if (array == Members.ABSENT || (!line.hasValue(array) && line.kind(array) == Kind.CELL)) {
+      throw missing(itemsId, array, "; '" + declared.spelling(type) + "' declares it with 'each'");
+    }
+    long ignoredBefore = ignored.fields;
+    JsonNode items = MemberPart.OfItem.itemsOf(line, array);
+    for (int index = 0; index < items.size(); index++) {
+      line.turnTo(new Members.Item(array, items.get(index)));
+      try {
+        if (isWanted(type, events.lost[first])) {
+          appendOfLine(type, first);
+          itemBytes += events.length(events.size - 1) + ITEM_OVERHEAD_BYTES;
+        }
+      } catch (TraceException wrong) {
+        throw wrong.inItem(line.name(array), index);
+      }
+      if (itemBytes > MAX_ITEM_BYTES) {
+        throw new TraceException(
+            1, line.name(array), "has too many items: their events may take 1 MiB");
+      } else if (itemBytes > roomForItemBytes) {
+        hasLackedRoom = true;
+        throw new TraceException(
+            1, line.name(array), "has too many items, together with the records before it");
+      }
+    }
+    line.turnTo(null);
+    // Each item has counted all the record's other members, and the array itself.
+    ignored.fields = ignoredBefore;
   }
 
   /** Whether part of a condition is surely false. Of a dropped event, only keys can show that. */
@@ -268,7 +331,7 @@ final class EventDecoder {
     }
     List<String> unknown = new ArrayList<>();
     for (int other = 0; other < line.count; other++) {
-      if (line.id(other) < 0) {
+      if (line.id(other) < 0 && !line.name(other).isEmpty()) {
         unknown.add(line.name(other));
       }
     }
@@ -404,7 +467,11 @@ final class EventDecoder {
       if (layout.roles[field] == Role.OPTIONAL) {
         return write(Values.filler(type), offset);
       } else if (type != FieldType.TEXT || member < 0 || line.kind(member) != Kind.CELL) {
-        throw missing(id, member, "; '" + layout.spelling + "' declares it");
+        int whole = line.withoutPattern(id);
+        if (whole != id && line.hasValue(line.find(whole))) {
+          throw line.wrong(line.find(whole), "which does not fit its 'like'");
+        }
+        throw missing(whole, line.find(whole), "; '" + layout.spelling + "' declares it");
       }
     }
     if (type == FieldType.KEY && line.kind(member) == Kind.ARRAY) {

@@ -39,12 +39,24 @@ final class FieldLayout {
     this.ids = new int[types.length];
     this.sumPaths = new String[types.length];
     for (int field = 0; field < types.length; field++) {
-      String path = event.spelling(field);
-      int end = event.isSum(field) ? path.indexOf(EventDeclaration.EACH) : path.length();
-      ids[field] = members.add(MemberPart.nameOf(FieldPath.of(path.substring(0, end))));
-      sumPaths[field] = event.isSum(field) ? path.substring(end) : null;
+      FieldPath path = pathOf(event, field);
+      ids[field] = members.add(MemberPart.nameOf(path));
+      sumPaths[field] =
+          event.isSum(field) ? event.spelling(field).substring(path.member().length()) : null;
       roles[field] = roleOf(schema, field);
     }
+  }
+
+  /** Where a field's member is. A sum's is its first array, or else the first inside the item. */
+  static FieldPath pathOf(EventDeclaration event, int field) {
+    String path = event.spelling(field);
+    if (!event.isSum(field)) {
+      return FieldPath.of(path);
+    }
+    String rest = FieldPath.insideItem(path, event.items());
+    int from =
+        rest != null && rest.contains(EventDeclaration.EACH) ? path.length() - rest.length() : 0;
+    return FieldPath.of(path.substring(0, path.indexOf(EventDeclaration.EACH, from)));
   }
 
   private static Role roleOf(EventSchema schema, int index) {

@@ -1,11 +1,13 @@
 package io.slicewatch.traces;
 
+import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.ast.FieldPath;
 import io.slicewatch.traces.Members.Kind;
 import io.slicewatch.wire.Utf8;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** A value that lies inside a member. It becomes a member too, once it is looked for. */
@@ -24,10 +26,23 @@ sealed interface MemberPart {
     return path.pattern() == null ? path.member() : path.member() + " like " + path.pattern();
   }
 
-  /** Notes the parts that a spelling leads through, by the numbers of their names. */
-  static void note(FieldPath path, NameTable members, Map<Integer, MemberPart> parts) {
+  /** Notes the parts that an event's spellings lead through, by the numbers of their names. */
+  static void note(EventDeclaration event, NameTable members, Map<Integer, MemberPart> parts) {
+    if (event.items() != null) {
+      note(new FieldPath(event.items(), null), null, members, parts);
+    }
+    for (int field = 0; field < event.fieldSpellings().size(); field++) {
+      note(FieldLayout.pathOf(event, field), event.items(), members, parts);
+    }
+  }
+
+  private static void note(
+      FieldPath path, @Nullable String items, NameTable members, Map<Integer, MemberPart> parts) {
     String array = path.array();
-    if (array != null) {
+    String insideItem = FieldPath.insideItem(path.member(), items);
+    if (items != null && insideItem != null) {
+      parts.put(members.add(path.member()), new OfItem(members.add(items), insideItem));
+    } else if (array != null) {
       parts.put(
           members.add(path.member()),
           new Element(members.add(array), path.member().substring(array.length())));
@@ -66,18 +81,25 @@ sealed interface MemberPart {
 
     @Override
     public int take(Members line, int whole, int id) {
-      JsonNode value = treeOf(line, whole);
+      return follow(line, treeOf(line, whole), line.name(whole), path, id);
+    }
+
+    /** Adds what a path leads to from a value, which errors call by a name. */
+    private static int follow(Members line, JsonNode start, String name, String path, int id) {
+      JsonNode value = start;
       for (String rest = path; !rest.isEmpty() && !value.isNull(); ) {
-        Matcher index = FieldPath.INDEX.matcher(rest);
-        boolean isIndex = index.lookingAt();
-        if (value.equals(UnknownValue.node()) || !(isIndex ? value.isArray() : value.isObject())) {
-          throw line.wrong(
-              whole, "but %s leads into %s".formatted(rest, isIndex ? "an array" : "an object"));
+        boolean isIndex = rest.charAt(0) == '[';
+        if (isIndex ? !value.isArray() || value.equals(UnknownValue.node()) : !value.isObject()) {
+          throw new TraceException(
+              1,
+              name + path.substring(0, path.length() - rest.length()),
+              "is %s, but %s leads into %s"
+                  .formatted(describe(value), rest, isIndex ? "an array" : "an object"));
         }
-        int end = isIndex ? index.end() : endOfName(value, rest);
+        int end = isIndex ? rest.indexOf(']') + 1 : endOfName(value, rest);
         value =
             isIndex
-                ? value.path(Integer.parseInt(index.group(1)))
+                ? value.path(Integer.parseInt(rest, 1, end - 1, 10))
                 : value.path(rest.substring(1, end));
         if (value.isMissingNode()) {
           return Members.ABSENT;
@@ -86,6 +108,20 @@ sealed interface MemberPart {
       }
       return line.addPart(
           id, kindOf(value), value.isString() ? value.asString() : value.toString());
+    }
+
+    private static String describe(JsonNode value) {
+      if (value.equals(UnknownValue.node())) {
+        return UnknownValue.DESCRIPTION;
+      }
+      return switch (value.getNodeType()) {
+        case OBJECT -> "an object";
+        case ARRAY -> "an array";
+        case STRING -> "a string";
+        case NUMBER -> "a number";
+        case BOOLEAN -> value.toString();
+        default -> "no array";
+      };
     }
 
     /** The longest name that the object has counts, since a name may have dots itself. */
@@ -106,6 +142,32 @@ sealed interface MemberPart {
         case OBJECT -> Kind.OBJECT;
         default -> Kind.ARRAY;
       };
+    }
+  }
+
+  /**
+   * The item of an array that is being read as an event, or a value inside it.
+   *
+   * @param path from the item on, such as {@code .sku}
+   */
+  record OfItem(int wholeId, String path) implements MemberPart {
+    /** Gives the items of a line's array. Null has none, as Go writes an empty slice. */
+    static JsonNode itemsOf(Members line, int array) {
+      JsonNode items = Element.treeOf(line, array);
+      if (line.kind(array) != Kind.NULL
+          && (!items.isArray() || items.equals(UnknownValue.node()))) {
+        throw line.wrong(array, "but 'each' needs an array");
+      }
+      return items;
+    }
+
+    @Override
+    public int take(Members line, int whole, int id) {
+      Members.Item item = line.item();
+      if (item == null || item.array() != whole) {
+        throw new TraceException("only an event with 'each' can read the items of its array");
+      }
+      return Element.follow(line, item.value(), line.name(whole) + EventDeclaration.EACH, path, id);
     }
   }
 

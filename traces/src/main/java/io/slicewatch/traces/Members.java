@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /**
  * One line of a trace, whatever its format, as named slices of UTF-8. A scanner fills it and the
@@ -33,6 +34,9 @@ final class Members {
     /** A cell of a table, which has no type of its own. */
     CELL
   }
+
+  /** One item of the array that a member is. */
+  record Item(int array, JsonNode value) {}
 
   static final int ABSENT = -1;
   private static final Kind[] KINDS = Kind.values();
@@ -85,6 +89,16 @@ final class Members {
   /** The members that are no objects, and whose content has been added as if they were. */
   private final BitSet opened = new BitSet();
 
+  /** The item that is being read as an event, and the first member that may have come from it. */
+  private @Nullable Item item;
+
+  private int firstOfItem;
+
+  /** The array in which parts are appended, if {@link #bytes} is still that, and their end. */
+  private byte[] withParts = {};
+
+  private int partsEnd;
+
   private byte[] path = new byte[64];
   private @Nullable GeneralJson general;
 
@@ -116,6 +130,7 @@ final class Members {
     opened.clear();
     partialIds.clear();
     lacksUnsent = false;
+    item = null;
     this.count = 0;
     this.values = 0;
     this.nameBytes = nameBytes;
@@ -232,8 +247,10 @@ final class Members {
     MemberPart part = memberById[id] == ABSENT ? parts[id] : null;
     if (part != null) {
       int whole = find(part.wholeId());
-      if (hasValue(whole) || part instanceof MemberPart.Like) {
-        return hasValue(whole) ? part.take(this, whole, id) : ABSENT;
+      if (hasValue(whole) || part instanceof MemberPart.OfItem) {
+        return part.take(this, whole, id);
+      } else if (part instanceof MemberPart.Like) {
+        return ABSENT;
       }
     }
     for (int i = 0; hasPaths && memberById[id] == ABSENT && i < parentsById[id].length; i++) {
@@ -276,15 +293,53 @@ final class Members {
   }
 
   /** Adds a member whose value was part of another's, and returns it. This moves {@link #bytes}. */
+  @SuppressWarnings("ReferenceEquality") // It asks whose the array is, and not what it holds.
   int addPart(int id, Kind kind, String value) {
-    int start = copyOut().length - Pieces.PADDING;
-    bytes = Arrays.copyOf(bytes, start + 3 * value.length() + Pieces.PADDING);
+    int start = bytes == withParts ? partsEnd : copyOut().length - Pieces.PADDING;
+    int room = start + 3 * value.length() + Pieces.PADDING;
+    bytes = room > bytes.length ? Arrays.copyOf(bytes, room + room / 2) : bytes;
     nameBytes = bytes;
+    withParts = bytes;
     int end = Utf8.encode(value, bytes, start, bytes.length);
+    partsEnd = Math.max(start, end);
     int before = values;
     add(id, 0, 0, end < 0 ? Kind.BROKEN : kind, start, Math.max(start, end));
     values = before;
     return count - 1;
+  }
+
+  @Nullable Item item() {
+    return item;
+  }
+
+  /** Forgets the members that were taken from the last item, and turns to another or to none. */
+  void turnTo(@Nullable Item next) {
+    for (int member = 0; item == null && next != null && member < count; member++) {
+      if (isOfItem(ids[member])) {
+        throw new TraceException(1, name(member), "is a member of its own, and also an item's");
+      }
+    }
+    firstOfItem = item == null ? count : firstOfItem;
+    item = next;
+    for (int member = firstOfItem; member < count; member++) {
+      if (isOfItem(ids[member])) {
+        memberById[ids[member]] = ABSENT;
+        ids[member] = Declarations.NONE;
+      }
+    }
+    while (count > firstOfItem && ids[count - 1] == Declarations.NONE) {
+      unknown.clear(--count);
+    }
+  }
+
+  private boolean isOfItem(int id) {
+    MemberPart part = id < 0 ? null : parts[id];
+    return part != null && (part instanceof MemberPart.OfItem || isOfItem(part.wholeId()));
+  }
+
+  /** The name of the member that a pattern is for, or else the name itself. */
+  int withoutPattern(int id) {
+    return parts[id] instanceof MemberPart.Like like ? like.wholeId() : id;
   }
 
   private int givenOnce(int id) {
@@ -311,7 +366,7 @@ final class Members {
           1,
           names.name(wantedId),
           "cannot be read, since '%s' is %s. Dots lead only into an object, or a string that holds one as JSON"
-              .formatted(name(parent), shown(parent, "an array")));
+              .formatted(name(parent), shown(parent)));
     }
     opened.set(parent);
   }
@@ -357,18 +412,17 @@ final class Members {
             ? ". If its column is text, have the connector send the columns' types, or give --assume "
                 + Assumption.NO_NUMERIC_TEXT
             : "";
-    return new TraceException(
-        1, name(member), "is " + shown(member, "an object or an array") + ", " + problem + advice);
+    return new TraceException(1, name(member), "is " + shown(member) + ", " + problem + advice);
   }
 
-  private String shown(int member, String ifNested) {
+  private String shown(int member) {
     int length = ends[member] - starts[member];
     String text = new String(bytes, starts[member], Math.min(length, SHOWN_BYTES), UTF_8);
     text += length > SHOWN_BYTES ? "..." : "";
     return switch (kind(member)) {
       case STRING, CELL -> RuleText.quote(text);
-      case OBJECT, ARRAY ->
-          unknown.get(member) ? "a value that its feed left out or cannot read" : ifNested;
+      case OBJECT -> "an object";
+      case ARRAY -> unknown.get(member) ? UnknownValue.DESCRIPTION : "an array";
       case BROKEN -> "a string with half of a surrogate pair";
       default -> text;
     };

@@ -37,6 +37,20 @@ public final class RecordDecoder {
     this.declared = declared;
     this.decoder = new EventDecoder(declared, sources, new Ignored(false), false);
     this.scanner = new JsonScanner(decoder.line, false);
+    limitItems(EventDecoder.MAX_ITEM_BYTES);
+  }
+
+  /**
+   * Sets how many bytes the events of all further arrays' items may take. Each repeats its record's
+   * fields, so the size of the input is no bound. A record that needs more is wrong.
+   */
+  public void limitItems(long bytes) {
+    decoder.roomForItemBytes = bytes;
+  }
+
+  /** Whether a record has been refused only for that limit. */
+  public boolean hasLackedRoom() {
+    return decoder.hasLackedRoom;
   }
 
   /** A record's own time, whatever else is wrong with it, or else {@link Events#ABSENT}. */

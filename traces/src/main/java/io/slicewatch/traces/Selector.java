@@ -27,7 +27,12 @@ final class Selector {
    */
   private final int[] patternIds;
 
+  /** The member whose items are the events, or {@link Declarations#NONE}. */
+  final int itemsId;
+
   Selector(List<EventDeclaration> wantedBy, NameTable members) {
+    String items = wantedBy.getFirst().items();
+    this.itemsId = items == null ? Declarations.NONE : members.add(items);
     this.patternIds =
         wantedBy.getFirst().patterns().stream()
             .map(MemberPart::nameOf)

@@ -55,6 +55,12 @@ public final class TraceException extends RuntimeException {
     return isPlaced ? this : new TraceException(line + lines, field, problem, needsOption, false);
   }
 
+  /** The same error, with the index of the array's item that was being read in its field's name. */
+  TraceException inItem(String array, int index) {
+    String name = field.replace(array + "[]", array + "[" + index + "]");
+    return new TraceException(line, name, problem, needsOption, isPlaced);
+  }
+
   /** Whether the line may be right, and can be read once an option says how. */
   public boolean needsOption() {
     return needsOption;

@@ -20,6 +20,9 @@ public final class UnknownValue {
    */
   static final String PARTIAL = "@partial";
 
+  /** What messages call it. */
+  static final String DESCRIPTION = "a value that its feed left out or cannot read";
+
   private static final byte[] JSON = ("[\"" + TEXT + "\"]").getBytes(UTF_8);
 
   private UnknownValue() {}

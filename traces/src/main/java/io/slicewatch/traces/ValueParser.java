@@ -120,7 +120,10 @@ final class ValueParser {
     if (!NUMBER.matcher(text).matches()) {
       throw line.wrong(
           member,
-          "but " + typeName(places) + " is plain digits, with a point if any, as in 1234.5");
+          "but %s is plain digits, %s"
+              .formatted(
+                  typeName(places),
+                  places == 0 ? "as in 1234" : "with a point if any, as in 1234.5"));
     }
     BigDecimal value = new BigDecimal(text).movePointRight(places);
     if (value.stripTrailingZeros().scale() > 0) {

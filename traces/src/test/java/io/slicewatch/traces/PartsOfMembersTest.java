@@ -52,19 +52,19 @@ class PartsOfMembersTest {
       quoteCharacter = '`',
       textBlock =
           """
-          POST   ; 'other':1                                         ; is missing
+          POST   ; 'other':1                                         ; field ~url.path~ is missing
           POST   ; 'url.path':7                                      ; 'like' needs a string
           POST   ; 'url.path':'/refund/a','url.path':'/b'            ; given twice
           POST   ; 'url.path':'/shops/s/ship/x'                      ; an int is plain digits
           said   ; 'words':['order o1 is']                           ; is missing
-          moved  ; 'legs':{'n':1}                                    ; leads into an array
+          moved  ; 'legs':{'n':1}                                    ; field ~legs~ is no array, but [0]
           moved  ; 'legs':[{'to.account':7.0,'n':1}]                 ; a key is a string
-          moved  ; 'legs':[{'to.account':'a','n':1},3]               ; leads into an object
+          moved  ; 'legs':[{'to.account':'a','n':1},3]               ; field ~legs[1]~ is a number, but .n leads into an object
           moved  ; 'legs':[{'to.account':'a','n':1,'n':2}]           ; not a JSON array
           header ; 'order':['o1','o2']                               ; a key is a string
           """)
   void whatMayBeThereButCannotBeReadIsRefused(String event, String members, String message) {
-    assertThatThrownBy(() -> read(event, members)).hasMessageContaining(message);
+    assertThatThrownBy(() -> read(event, members)).hasMessageContaining(message.replace('~', '\''));
   }
 
   @ParameterizedTest

@@ -68,7 +68,7 @@ class SpellingsTest {
           "caller":[{"name":"ann"}]            | cannot be read, since 'caller' is an array
           "name":"ann"                         | is missing
           "caller":{"name":null}               | is null
-          "caller":{"name":{"first":"ann"}}    | is an object or an array
+          "caller":{"name":{"first":"ann"}}    | is an object,
           "caller":{"name":"ann","name":"bob"} | is given twice
           """)
   void errorsNameThePath(String members, String cause) {

@@ -123,7 +123,7 @@ class TraceReaderTest {
           "id":42       | "id":null                 | field 'id' is null
           "id":42       | "id":""                   | 1 to 512 bytes
           "id":42       | "id":4.0                  | a string or a whole number
-          "id":42       | "id":[42]                 | is an object or an array
+          "id":42       | "id":[42]                 | is an array,
           "id":42       | "id":"\\ud800"            | half of a surrogate pair
           "id":42       | "id":42,"id":43           | field 'id' is given twice
           "id":42       | "id":042                  | not valid JSON

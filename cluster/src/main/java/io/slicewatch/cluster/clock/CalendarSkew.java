@@ -29,7 +29,7 @@ public final class CalendarSkew {
   public static String remedy(ClusterClock clock) {
     return SkewCorrection.mends(clock.calendarSkewNs(), clock.longestDurationNs())
         ? ""
-        : "set the wall clocks if they are wrong, or else reset cluster time as docs/operations.md says";
+        : "set the wall clocks if they are wrong, or else reset cluster time as docs/reference/operations.md says";
   }
 
   public static boolean matters(long skewNs) {

@@ -41,6 +41,13 @@ public final class ClockFollower {
         clock.isSet() ? null : vote.get());
   }
 
+  /**
+   * Whether the next probe cannot wait: there is no time yet, or a lane's frontier waits for it.
+   */
+  public boolean isUnsure(long nowNs) {
+    return !clock.isSet() || clock.leapNs() > 0 || disputes || latelyPushedNs(nowNs) > 0;
+  }
+
   /** Takes the leader's answer, which has just arrived. */
   public void read(ClockMessage.Reading reading, long nowNs) {
     if (reading.bootId() != bootId || clock.wasUpsetSince(reading.sentNs())) {

@@ -1,14 +1,18 @@
 package io.slicewatch.cluster.clock;
 
+import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.runtime.Message;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** How each node measures its clock against the leader's, and the leader its own against theirs. */
 public sealed interface ClockMessage extends Message {
-  /** The time between a node's probes. The leader gets at most some 660 a second. */
+  /** How often a node looks at its clock, and in a small cluster probes the leader's. */
+  long LOOK_PERIOD_NS = Duration.ofMillis(200).toNanos();
+
+  /** The time between a node's probes. In a large cluster they share its heartbeat's packets. */
   static long probePeriodNs(int members) {
-    return Duration.ofMillis(Math.max(200, 3L * members / 2)).toNanos();
+    return ClusterMap.isLarge(members) ? ClusterMap.heartbeatPeriodNs(members) : LOOK_PERIOD_NS;
   }
 
   /**

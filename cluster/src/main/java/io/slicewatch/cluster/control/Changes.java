@@ -2,6 +2,7 @@ package io.slicewatch.cluster.control;
 
 import io.slicewatch.cluster.control.balance.Loads;
 import io.slicewatch.cluster.control.balance.MovePlan;
+import io.slicewatch.cluster.lane.HomeLanes;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Command.LaneMarked;
@@ -20,6 +21,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * since they repeat it until the map moves on.
  */
 final class Changes {
+  /** Every node that gets posts probes each such lane every second. */
+  private static final int MOST_ADDED_HOME_LANES = 64;
+
   private static final long WHOLE_HISTORY_CHARS = 256 << 10;
   private static final Pattern NEGATED_NUMBER =
       Pattern.compile("-\\s*+\\([\\s(]*+\\d[\\d._]*+\\s*+\\)");
@@ -222,9 +227,10 @@ final class Changes {
     Set<String> types = new TreeSet<>();
     pasts.values().forEach(each -> types.addAll(each.types()));
     MovePlan plan = new MovePlan(map, loads);
-    for (int i = 0; i < map.control().newLanes(); i++) {
-      plan.addLog(plan.map().lanes().size(), change.effectiveNs());
-    }
+    int first = map.lanes().size();
+    plan.addLogs(
+        IntStream.range(first, first + map.control().newLanes()).boxed().toList(),
+        change.effectiveNs());
     // Only new, changed and resumed rules have a past to ask about.
     boolean sameRules =
         RuleEdit.NONE.equals(change.edit())
@@ -232,7 +238,17 @@ final class Changes {
     Change done =
         change.putInForce(
             sameRules ? Set.of() : PastTypes.forChange(map, Collections.unmodifiableSet(types)));
-    return plan.map().with(done).withNewLanes(0);
+    return spreadHomes(plan.map()).with(done).withNewLanes(0);
+  }
+
+  /** Until a lane has had a post or a bridge, their names may choose among new lanes too. */
+  private ClusterMap spreadHomes(ClusterMap grown) {
+    int count = Math.min(grown.lanes().size(), MOST_ADDED_HOME_LANES);
+    return grown.level() >= Release.THIRD_LEVEL
+            && pasts.values().stream().allMatch(LanePast::isNobodysHome)
+            && count > HomeLanes.all(grown).size()
+        ? grown.withHomeLanes(count)
+        : grown;
   }
 
   /** The lanes whose part in the pending change's present step is missing. */

@@ -13,18 +13,12 @@ import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.cluster.runtime.MessageCodec;
 import io.slicewatch.cluster.shard.CopyCheckpointed;
 import io.slicewatch.cluster.shard.ShardLoad;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What agents and controllers say to each other. */
 public sealed interface ControlMessage extends Message {
-  /** The time between a node's heartbeats. The leader gets at most some 330 a second. */
-  static long heartbeatPeriodNs(int members) {
-    return Duration.ofMillis(Math.max(1_000, 3L * members)).toNanos();
-  }
-
   /**
    * Who leads.
    *
@@ -43,7 +37,7 @@ public sealed interface ControlMessage extends Message {
    * @param ancestry that of the newest map that it has, on disk or not
    * @param sentNs on the sender's monotonic clock
    * @param echo null if the node has had no pulse yet
-   * @param witnessSetNs when the witness of the vote in {@code clock} was last set. 0 from 0.2.0
+   * @param witnessSetNs when the witness of the vote in {@code clock} was last set
    * @param skews the wall clocks' past skews that the node knows of. Null from 0.3.0 and earlier
    * @param timerError what the node adds to its bounds. Null from 0.3.0 and earlier
    */

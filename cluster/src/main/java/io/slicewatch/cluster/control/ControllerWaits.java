@@ -126,7 +126,7 @@ final class ControllerWaits {
 
   static Wait ofParted(int node) {
     String reason =
-        "node %d runs, but knows of decisions that an override left out. See 'Two controllers' in docs/operations.md"
+        "node %d runs, but knows of decisions that an override left out. See 'Two controllers' in docs/reference/operations.md"
             .formatted(node);
     return new Wait(List.of(node), reason, "");
   }

@@ -19,7 +19,8 @@ import java.util.stream.Stream;
  * only each other slow, again and again, the link between them is, and one gives way.
  *
  * <p>If several nodes have lately been slow, the cause is a load or a network that they share. To
- * move logs among them would only add to it, so then no more are called slow.
+ * move logs among them would only add to it, so then no more are called slow. Nor is a node that
+ * has just inherited a lane from a slow one: that lane's load may be what made both slow.
  */
 final class FitnessReview {
   private static final long FRESH_NS = Duration.ofSeconds(5).toNanos();
@@ -34,6 +35,10 @@ final class FitnessReview {
   private final Map<Integer, Complaint> complaints = new HashMap<>();
   private final Map<Integer, Long> admittedNs = new HashMap<>();
   private final Map<Integer, Long> lastSlowNs = new HashMap<>();
+
+  /** When each node was last the backup of a lane whose primary was called slow. */
+  private final Map<Integer, Long> inheritedNs = new HashMap<>();
+
   private final Map<Integer, Boolean> stopping = new HashMap<>();
   private final long startNs;
   private final int leader;
@@ -70,6 +75,7 @@ final class FitnessReview {
     admittedNs.values().removeIf(atNs -> nowNs - atNs > FRESH_NS);
     stopping.keySet().removeIf(node -> before.member(node) == null);
     lastSlowNs.values().removeIf(atNs -> nowNs - atNs > LATELY_NS);
+    inheritedNs.values().removeIf(atNs -> nowNs - atNs > LATELY_NS);
     lastSlowNs.keySet().removeIf(node -> !before.isUp(node));
     before.members().stream()
         .filter(member -> member.up() && member.fitness() == Fitness.SLOW)
@@ -84,6 +90,9 @@ final class FitnessReview {
         map = map.with(member.withFitness(found));
         if (found == Fitness.SLOW) {
           lastSlowNs.put(member.id(), nowNs);
+          map.lanes().stream()
+              .filter(lane -> lane.primary().node() == member.id() && lane.candidates().size() > 1)
+              .forEach(lane -> inheritedNs.put(lane.candidates().get(1), nowNs));
         }
       }
     }
@@ -138,7 +147,8 @@ final class FitnessReview {
 
   private boolean standsOut(Member member, ClusterMap map) {
     long others = lastSlowNs.keySet().stream().filter(node -> node != member.id()).count();
-    return others <= map.members().size() / MEMBERS_A_FURTHER_SLOW_NODE;
+    return !inheritedNs.containsKey(member.id())
+        && others <= map.members().size() / MEMBERS_A_FURTHER_SLOW_NODE;
   }
 
   private boolean isComplainedOf(int node, long nowNs) {

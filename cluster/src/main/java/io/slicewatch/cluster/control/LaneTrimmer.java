@@ -2,6 +2,7 @@ package io.slicewatch.cluster.control;
 
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.map.LogPlacement;
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.shard.CopyCheckpointed;
 import io.slicewatch.engine.PositionRange;
@@ -14,7 +15,8 @@ import java.util.stream.Stream;
 
 /**
  * Trims the lanes below what every shard copy has on disk. Reports are not replicated: a new leader
- * trims nothing until it has heard from every copy.
+ * trims nothing until it has heard from every copy, but for those that are {@linkplain #isReplaced
+ * replaced}.
  */
 final class LaneTrimmer {
   /** While disks are low, a copy checkpoints every 15 s. */
@@ -84,7 +86,10 @@ final class LaneTrimmer {
     reports.keySet().removeIf(id -> map.shard(id) == null);
     pins.keySet().removeIf(id -> map.shard(id) == null);
     missed.keySet().removeIf(id -> map.shard(id) == null);
-    lastHeld = map.shards().stream().collect(Collectors.toMap(copy -> copy, this::offsetsOf));
+    lastHeld =
+        map.shards().stream()
+            .filter(copy -> !isReplaced(map, copy))
+            .collect(Collectors.toMap(copy -> copy, this::offsetsOf));
     firstCopyAfterLastTrim = map.control().nextCopy();
     Map<Integer, Long> floor = least(lastHeld.values().stream());
     ClusterMap trimmed = map;
@@ -92,6 +97,24 @@ final class LaneTrimmer {
       trimmed = trimmed.with(lane.trimmedTo(floor.getOrDefault(lane.id(), 0L)));
     }
     return trimmed;
+  }
+
+  /**
+   * Whether a copy is down, and a pair of others have checkpoints of all its positions. It stays in
+   * the map until both have caught up, which in an overload may be after the disks have filled. If
+   * it returns, it takes the state of one of them.
+   */
+  private boolean isReplaced(ClusterMap map, ShardCopy copy) {
+    if (map.isUp(copy.node())) {
+      return false;
+    }
+    List<Integer> others =
+        map.shards().stream()
+            .filter(other -> map.isUp(other.node()) && reports.containsKey(other.id()))
+            .filter(other -> positionsOf(other).contains(positionsOf(copy)))
+            .map(ShardCopy::node)
+            .toList();
+    return others.size() > 1 && new LogPlacement(map.members()).pairAmong(others).isPresent();
   }
 
   private Map<Integer, Long> offsetsOf(ShardCopy copy) {

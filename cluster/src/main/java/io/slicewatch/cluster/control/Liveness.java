@@ -29,7 +29,7 @@ final class Liveness {
   Liveness(ClusterMap map, long nowNs) {
     this.listeningSinceNs = nowNs;
     this.nowNs = nowNs;
-    this.periodNs = ControlMessage.heartbeatPeriodNs(map.members().size());
+    this.periodNs = ClusterMap.heartbeatPeriodNs(map.members().size());
   }
 
   void heard(int node, long atNs) {
@@ -54,7 +54,7 @@ final class Liveness {
       listeningSinceNs = atNs;
     }
     nowNs = atNs;
-    periodNs = ControlMessage.heartbeatPeriodNs(map.members().size());
+    periodNs = ClusterMap.heartbeatPeriodNs(map.members().size());
     ClusterMap reviewed = map;
     for (Member member : map.members()) {
       if (member.up() && isSilent(member.id())) {

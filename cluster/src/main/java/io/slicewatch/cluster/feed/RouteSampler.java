@@ -8,7 +8,9 @@ import java.util.concurrent.TimeUnit;
 /** Makes a feed's {@link RouteSample}s. */
 final class RouteSampler {
   private static final long PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(350);
-  private static final long BACKLOG_NS = TimeUnit.SECONDS.toNanos(2);
+
+  /** Sources hold events for different times, so those of one period span this much more. */
+  private static final long USUAL_SPREAD_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** The lanes share this out, so the leader's work does not grow with their number. */
   private static final int EVENTS_OF_ALL_LANES = 4_096;
@@ -20,13 +22,13 @@ final class RouteSampler {
   /** If no lane has its share of this, no range can be in trouble. */
   private static final double QUIET_STEPS_PER_SECOND = 100_000;
 
+  private record Event(long timeNs, List<SampledStep> steps) {}
+
   private final Context context;
   private final int lane;
-  private final EventSample<List<SampledStep>> sample;
+  private final EventSample<Event> sample;
   private long events;
   private long sinceNs;
-  private long lagAtStartNs;
-  private double promptStepsPerSecond;
 
   RouteSampler(Context context, int lane) {
     this.context = context;
@@ -41,43 +43,40 @@ final class RouteSampler {
     return sample.skip(1) == 0;
   }
 
-  void add(List<SampledStep> steps) {
-    sample.add(steps);
+  void add(long timeNs, List<SampledStep> steps) {
+    sample.add(new Event(timeNs, steps));
   }
 
-  /**
-   * Reports, if it is time to.
-   *
-   * @param lagNs how far the frontier of what has been routed is behind the clock
-   */
-  void report(int lanes, long lagNs) {
+  /** Reports, if it is time to. */
+  void report(int lanes) {
     long elapsedNs = context.monotonicNs() - sinceNs;
     if (elapsedNs < PERIOD_NS) {
       return;
     }
-    List<List<SampledStep>> taken =
+    List<Event> taken =
         sample.take(Math.clamp(EVENTS_OF_ALL_LANES / lanes, LEAST_EVENTS, MOST_EVENTS));
-    long steps = taken.stream().mapToLong(List::size).sum();
-    double stepsPerSecond = events * 1e9 / (double) elapsedNs * steps / Math.max(1, taken.size());
+    long steps = taken.stream().mapToLong(event -> event.steps.size()).sum();
     // A backlog goes by at several times the load's rate, which is no jump in the load.
-    if (Math.max(lagNs, lagAtStartNs) < BACKLOG_NS) {
-      promptStepsPerSecond = stepsPerSecond;
-    } else if (promptStepsPerSecond * lanes >= QUIET_STEPS_PER_SECOND) {
-      stepsPerSecond = Math.min(stepsPerSecond, promptStepsPerSecond);
-    }
-    lagAtStartNs = lagNs;
+    long coveredNs = Math.max(elapsedNs, spanNs(taken) - USUAL_SPREAD_NS);
+    double stepsPerSecond = events * 1e9 / (double) coveredNs * steps / Math.max(1, taken.size());
     events = 0;
     sinceNs += elapsedNs;
     if (stepsPerSecond * lanes >= QUIET_STEPS_PER_SECOND) {
       double kept = (double) MOST_STEPS / steps;
       long[] positions =
           taken.stream()
-              .flatMap(List::stream)
+              .flatMap(event -> event.steps.stream())
               .filter(_ -> kept >= 1 || context.random().nextDouble() < kept)
               .mapToLong(SampledStep::first)
               .toArray();
       context.send(
           Address.agent(context.self().node()), new RouteSample(lane, stepsPerSecond, positions));
     }
+  }
+
+  /** The event time that some events cover, apart from those of a few stragglers. */
+  private static long spanNs(List<Event> events) {
+    long[] timesNs = events.stream().mapToLong(Event::timeNs).sorted().toArray();
+    return timesNs.length == 0 ? 0 : timesNs[timesNs.length - 1] - timesNs[timesNs.length / 20];
   }
 }

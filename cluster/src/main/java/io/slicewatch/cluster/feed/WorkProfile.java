@@ -100,6 +100,33 @@ public final class WorkProfile {
     return List.copyOf(cuts);
   }
 
+  /**
+   * Moves each cut that is inside a leading key to that key's nearer end, unless the key has more
+   * than a piece's share of the work. Both sides of a cut inside a key get many of its events, and
+   * must place each exactly. See journal/where-the-time-goes.md.
+   */
+  public List<Long> besideLightKeys(List<Long> cuts) {
+    double share = weight() / (cuts.size() + 1);
+    return cuts.stream().map(cut -> besideKey(cut, share)).distinct().toList();
+  }
+
+  private long besideKey(long cut, double mostWeight) {
+    double lower = 0;
+    double upper = 0;
+    for (int i = 0; i < positions.length; i++) {
+      double weight = positions[i] >>> 32 == cut >>> 32 ? before[i + 1] - before[i] : 0;
+      if (Long.compareUnsigned(positions[i], cut) <= 0) {
+        lower += weight;
+      } else {
+        upper += weight;
+      }
+    }
+    if (lower == 0 || upper == 0 || lower + upper > mostWeight) {
+      return cut;
+    }
+    return lower < upper ? (cut & ~LOW_HALF) - 1 : cut | LOW_HALF;
+  }
+
   private List<Long> cutsByWeight(int from, int to, double pieceWeight) {
     return cuts(from, to, (int) Math.round((before[to] - before[from]) / pieceWeight));
   }

@@ -151,7 +151,7 @@ public final class EventKeeper implements Actor {
 
   /** Whether a drain hands kept events on, and so must wait until the node has none. */
   public static boolean handsOn(ClusterMap map) {
-    return map.level() >= Release.SECOND_LEVEL && EventRetention.of(map.settings()).isOn();
+    return EventRetention.of(map.settings()).isOn();
   }
 
   private boolean isLeaving() {

@@ -12,8 +12,10 @@ import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.cluster.services.Programs;
+import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Renames;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -65,7 +67,10 @@ final class ChangeMarks {
 
   /** The event types that the newest change declares. */
   Set<String> newestTypes(ClusterMap map) {
-    return programs.latest(map).latest().events().keySet();
+    RuleSet rules = programs.latest(map).latest();
+    Set<String> types = new LinkedHashSet<>(rules.events().keySet());
+    types.removeAll(rules.loadedEvents());
+    return types;
   }
 
   Renames renames(ClusterMap map) {
@@ -87,7 +92,7 @@ final class ChangeMarks {
   }
 
   /** Tells the controller what it is waiting for, once that is committed. */
-  void report(ClusterMap map, LaneState committed) {
+  void report(ClusterMap map, LaneState committed, LaneState draft) {
     Change change = map.changes().getLast();
     LaneFrontier frontier = committed.frontier();
     if (change.inForce() || frontier.change() != change.number()) {
@@ -123,7 +128,7 @@ final class ChangeMarks {
     if (!unsettled || clock.nowNs() > beforeNs + PATIENCE_NS) {
       Program program = programs.latest(map);
       Set<String> types = PastTypes.of(used, program, program.latest());
-      send(new Command.LanePast(lane, change.number(), types));
+      send(new Command.LanePast(lane, change.number(), types, HomeLanes.isNobodysHome(map, draft)));
     }
   }
 

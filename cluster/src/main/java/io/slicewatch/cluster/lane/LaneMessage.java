@@ -3,6 +3,7 @@ package io.slicewatch.cluster.lane;
 import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.engine.gaps.Gap;
+import io.slicewatch.wire.Protocol;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,11 +25,30 @@ public interface LaneMessage extends Message {
    * @param liveHosts if given, the sources on all other hosts are retired too, but none whose host
    *     is not known
    * @param goneHosts so are the sources on these, except bridges, whose events go on without them
+   * @param deadSinceNs if given, the operator's word that they had no event after this time
    */
-  record Retire(Set<String> names, @Nullable Set<String> liveHosts, Set<String> goneHosts)
+  record Retire(
+      Set<String> names,
+      @Nullable Set<String> liveHosts,
+      Set<String> goneHosts,
+      @Nullable Long deadSinceNs)
       implements LaneMessage {
     public Retire(Set<String> names, @Nullable Set<String> liveHosts) {
       this(names, liveHosts, Set.of());
+    }
+
+    public Retire(Set<String> names, @Nullable Set<String> liveHosts, Set<String> goneHosts) {
+      this(names, liveHosts, goneHosts, null);
+    }
+
+    /**
+     * The latest time that a source can have given an event, or null if that is not stated. The
+     * death of a bridge's host says nothing of its events.
+     */
+    @Nullable Long lastEventNs(Source source) {
+      return deadSinceNs != null && (source.countsBack() || names.contains(source.info.name()))
+          ? deadSinceNs + Protocol.MAX_ERROR_NS
+          : null;
     }
 
     boolean chooses(Source source) {
@@ -42,7 +62,8 @@ public interface LaneMessage extends Message {
   /**
    * The retirement is committed.
    *
-   * @param stillHeard the chosen sources that were left alone, because they are not silent
+   * @param stillHeard the chosen sources that were left alone, because they are not silent, or have
+   *     been heard since their stated death
    */
   record Retired(List<String> retired, List<String> stillHeard) implements LaneMessage {}
 
@@ -95,8 +116,8 @@ public interface LaneMessage extends Message {
   /**
    * When a lane first logged each name of an event type.
    *
-   * @param delayNsByType the delays that senders have stated. A lane of release 0.2.0 tells none
+   * @param delayNsByType the delays that senders have stated
    */
-  record Past(int lane, Map<String, Long> firstUseNs, @Nullable Map<String, Long> delayNsByType)
+  record Past(int lane, Map<String, Long> firstUseNs, Map<String, Long> delayNsByType)
       implements LaneMessage {}
 }

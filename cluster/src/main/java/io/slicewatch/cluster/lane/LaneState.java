@@ -252,6 +252,11 @@ final class LaneState implements RecordSink {
     return postedNs;
   }
 
+  /** Whether a post has ever left anything here. It never becomes false again. */
+  boolean hasHadPosts() {
+    return lastPostedRef != 0 || !postedNs.isEmpty();
+  }
+
   /** By node, the process that holds a {@link Note.Lease}. */
   Map<Integer, Long> leases() {
     return leases;

@@ -31,7 +31,7 @@ import tools.jackson.databind.util.StdConverter;
  *     of credit
  * @param sources the least promise first, and unless all were asked for, only {@link #MAX_SOURCES}
  *     and those that show more types
- * @param awaitsFinalize whether it has an entry that it can send only at the next level
+ * @param awaitsFinalize unused. Release 0.3.0 expects it in this message
  * @param statedDelayNsByType how long senders and relayed logs say that they may hold events
  */
 public record LaneStatus(

@@ -289,6 +289,11 @@ public record Post(
       return (int) (tagGiver >> 1) & 1;
     }
 
+    /** Whether its ID was made from its content, which a retry's route may have added to. */
+    boolean lacksIdentity() {
+      return idVersion() == 0 && (tagGiver & 4) != 0;
+    }
+
     boolean hasId() {
       return tagNs <= Tags.NONE && tagGiver != Tags.NOBODY;
     }

@@ -2,7 +2,6 @@ package io.slicewatch.cluster.lane;
 
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
-import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.rules.ast.Rule;
@@ -58,13 +57,18 @@ final class PostAnnouncer {
       return;
     }
     announcedDelaysNs.putAll(longer);
-    Unconfirmed news = new Unconfirmed(types, longer);
+    tellAll(new Unconfirmed(types, longer));
+  }
+
+  /** Call this when more lanes take posts. */
+  void tellNewLanes() {
+    tellAll(new Unconfirmed(withPartners(announced), announcedDelaysNs));
+  }
+
+  private void tellAll(Unconfirmed news) {
     for (LogChain lane : HomeLanes.all(map.get())) {
       send(lane, news);
-      // A lane of release 0.2.0 never answers.
-      if (map.get().level() >= Release.SECOND_LEVEL) {
-        keep(lane.id(), news);
-      }
+      keep(lane.id(), news);
     }
   }
 
@@ -72,6 +76,10 @@ final class PostAnnouncer {
   private Set<String> withPartnersIfNew(List<EventSchema> schemas) {
     Set<String> fresh = new HashSet<>();
     schemas.stream().map(EventSchema::name).filter(announced::add).forEach(fresh::add);
+    return withPartners(fresh);
+  }
+
+  private Set<String> withPartners(Set<String> fresh) {
     Set<String> types = new TreeSet<>();
     if (!fresh.isEmpty()) {
       for (Rule rule : services.programs().latest(map.get()).latest().rules()) {

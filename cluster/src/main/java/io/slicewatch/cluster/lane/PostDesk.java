@@ -161,6 +161,9 @@ public final class PostDesk implements Actor {
   /** A post on its way to its lane, with the desk's number for it. */
   public record Forward(long id, Post post, boolean refused, int change) implements LaneMessage {}
 
+  /** A post whose lane was chosen by a map with so many home lanes, if that is not 0. Level 3. */
+  public record AmongHomes(int homeLanes, Forward forward) implements LaneMessage {}
+
   /** A lane's answer to a {@link Forward}. Without any of the four, it is {@link Post.Noted}. */
   record Return(
       long id,
@@ -189,10 +192,11 @@ public final class PostDesk implements Actor {
   /** A post that its lane has not answered yet. */
   private static final class Open {
     final Address caller;
-    final int lane;
+    final long homeHash;
     final long earliestNs;
     final long submittedNs;
     Forward forward;
+    int lane;
     long epoch;
     long pauseNs;
     int unansweredCopies;
@@ -202,10 +206,10 @@ public final class PostDesk implements Actor {
 
     Context.@Nullable Timer resending;
 
-    Open(Address caller, Forward forward, int lane, long earliestNs, long submittedNs) {
+    Open(Address caller, Forward forward, long homeHash, long earliestNs, long submittedNs) {
       this.caller = caller;
       this.forward = forward;
-      this.lane = lane;
+      this.homeHash = homeHash;
       this.earliestNs = earliestNs;
       this.submittedNs = submittedNs;
     }
@@ -225,6 +229,7 @@ public final class PostDesk implements Actor {
   private long nextId;
   private long leaseEndNs;
   private long lastPostNs;
+  private long receivedNs;
   private @Nullable Swept swept;
 
   public PostDesk(Context context, NodeServices services, ClusterMap map) {
@@ -237,6 +242,7 @@ public final class PostDesk implements Actor {
     this.slowUploads = new SlowUploads(context, services, unlogged);
     this.announcer = new PostAnnouncer(context, services, () -> this.map);
     this.leaseEndNs = context.monotonicNs();
+    this.receivedNs = context.monotonicNs();
     // A late answer to an earlier process must find no post.
     this.nextId = context.random().nextLong();
   }
@@ -252,6 +258,7 @@ public final class PostDesk implements Actor {
 
   @Override
   public void receive(Address from, Message message) {
+    noteSuspension();
     switch (message) {
       case Submit submit -> submit(from, submit);
       case Return answer -> answered(answer);
@@ -273,6 +280,14 @@ public final class PostDesk implements Actor {
       case MapUpdate update -> follow(update.map());
       default -> {}
     }
+  }
+
+  /** Answers are timed by the monotonic clock, which does not count a machine's suspension. */
+  private void noteSuspension() {
+    if (hasLease() && clock.steppedSinceNs(receivedNs) > Protocol.MAX_ERROR_NS - LAST_ANSWER_NS) {
+      unlogged.add(new KeptOut(startAt(receivedNs) - LAST_ANSWER_NS, clock.nowNs(), true));
+    }
+    receivedNs = context.monotonicNs();
   }
 
   private void swept(Swept newer) {
@@ -317,7 +332,8 @@ public final class PostDesk implements Actor {
             earliestAt(submit.earliestNs()), submit.readNs() + offsetNs, clock.errorNs());
     List<Post.Part> parts = submit.post().parts();
     Post.Part first = parts.getFirst();
-    int lane = laneOf(Post.hash(Objects.requireNonNullElse(submit.home(), first.source()))).id();
+    long homeHash = Post.hash(Objects.requireNonNullElse(submit.home(), first.source()));
+    int lane = laneOf(homeHash).id();
     Open before = submit.again() == null ? null : rereading.remove(submit.again().id());
     if (submit.again() != null && before == null) {
       context.send(caller, new Unanswered(lane));
@@ -355,7 +371,7 @@ public final class PostDesk implements Actor {
         new Open(
             caller,
             new Forward(nextId++, post, submit.refused(), submit.change()),
-            lane,
+            homeHash,
             timedByArrival ? arrival.earliestNs() - arrival.errorNs() : Long.MAX_VALUE,
             context.monotonicNs());
     sent.mayBeTaken = before != null && (before.mayBeTaken || before.unansweredCopies > 1);
@@ -394,11 +410,14 @@ public final class PostDesk implements Actor {
   }
 
   private void send(Open post, long pauseNs) {
-    LogChain lane = map.log(post.lane);
+    LogChain lane = laneOf(post.homeHash);
+    int homeLanes = map.control().homeLanes();
+    post.lane = lane.id();
     post.epoch = lane.open().epoch();
     post.pauseNs = pauseNs;
     post.unansweredCopies++;
-    context.send(lane.primary(), post.forward);
+    context.send(
+        lane.primary(), homeLanes == 0 ? post.forward : new AmongHomes(homeLanes, post.forward));
     long workNs = RESEND_NS_PER_BYTE * post.forward.post().values().length;
     post.resending = context.schedule(pauseNs + workNs, () -> resend(post));
   }
@@ -422,7 +441,13 @@ public final class PostDesk implements Actor {
   private void follow(ClusterMap newer) {
     List<LogChain> before = postLanes();
     boolean hadLease = hasLease();
+    boolean hasNewHomes = newer.control().homeLanes() != map.control().homeLanes();
     map = newer;
+    if (hasNewHomes) {
+      announcer.tellNewLanes();
+      // No lane has taken or answered any post yet.
+      open.values().forEach(post -> post.unansweredCopies = 0);
+    }
     if (hadLease && !hasLease()) {
       reportToWatchers();
     }
@@ -430,7 +455,7 @@ public final class PostDesk implements Actor {
         .filter(lane -> map.log(lane.id()).open().epoch() != lane.open().epoch())
         .forEach(lane -> reach.trust(lane.id()));
     for (Open post : open.values()) {
-      if (map.log(post.lane).open().epoch() != post.epoch) {
+      if (hasNewHomes || map.log(post.lane).open().epoch() != post.epoch) {
         requireNonNull(post.resending).cancel();
         send(post, FIRST_RESEND_NS);
       }

@@ -123,6 +123,10 @@ final class Receipts {
     size = batches.stream().mapToInt(batch -> batch.ids.length).sum();
   }
 
+  boolean isEmpty() {
+    return batches.isEmpty() && !hasDropped;
+  }
+
   Stored stored() {
     return new Stored(List.copyOf(batches), hasDropped);
   }

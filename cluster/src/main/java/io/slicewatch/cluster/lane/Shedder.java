@@ -27,7 +27,12 @@ final class Shedder {
 
   private static final long FRAME_COST_NS = 8_000;
   private static final long NS_BETWEEN_MOVES = 2_500_000;
-  private static final int MOST_MOVES_AT_ONCE = 40;
+
+  /** Slower, for the reason that {@link StandbyRoll} gives. */
+  private static final long NS_BETWEEN_MOVES_AMONG_MANY = 25_000_000;
+
+  /** Moves that were due longer ago than this are not made up for. */
+  private static final long LONGEST_SAVED_NS = 100_000_000;
 
   /** A source that has just moved here stays for this long, so that none goes back and forth. */
   private static final long SETTLING_NS = Duration.ofSeconds(10).toNanos();
@@ -52,6 +57,7 @@ final class Shedder {
   private final LaneState state;
   private final ClusterClock clock;
   private final SequencedMap<Source, Integer> leaving = new LinkedHashMap<>();
+  private long measuredUpToNs;
   private long plannedNs;
   private long advisedNs;
 
@@ -60,8 +66,16 @@ final class Shedder {
     this.clock = clock;
   }
 
-  /** Gives the cores that the lane's sources have taken since the last call. */
-  double measure(long elapsedNs) {
+  /**
+   * Gives the cores that the lane's sources have needed since the last call. A backlog comes in at
+   * several times their rate, so it counts for as long as its events took to happen. Otherwise each
+   * stall would add lanes, which are never removed.
+   */
+  double measure(long periodNs) {
+    long frontierNs = state.frontier().commonNs();
+    boolean hadBacklog = measuredUpToNs > 0 && measuredUpToNs < clock.nowNs() - 2 * periodNs;
+    long elapsedNs = hadBacklog ? Math.max(periodNs, frontierNs - measuredUpToNs) : periodNs;
+    measuredUpToNs = frontierNs;
     double cores = 0;
     for (Source source : state.sources()) {
       long costNs = source.events * EVENT_COST_NS + source.frames * FRAME_COST_NS;
@@ -135,9 +149,11 @@ final class Shedder {
   }
 
   /** Names the sources whose turn has come, each with its new lane. */
-  void advise(ObjIntConsumer<Source> mover) {
+  void advise(ClusterMap map, ObjIntConsumer<Source> mover) {
     long nowNs = clock.nowNs();
-    long turns = Math.min((nowNs - advisedNs) / NS_BETWEEN_MOVES, MOST_MOVES_AT_ONCE);
+    long turns =
+        Math.min(nowNs - advisedNs, LONGEST_SAVED_NS)
+            / (map.isLarge() ? NS_BETWEEN_MOVES_AMONG_MANY : NS_BETWEEN_MOVES);
     advisedNs = nowNs;
     for (; turns > 0 && !leaving.isEmpty(); turns--) {
       Map.Entry<Source, Integer> next = leaving.pollFirstEntry();

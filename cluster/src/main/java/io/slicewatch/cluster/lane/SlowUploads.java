@@ -1,7 +1,6 @@
 package io.slicewatch.cluster.lane;
 
 import io.slicewatch.cluster.map.ClusterMap;
-import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.wire.Protocol;
@@ -37,10 +36,6 @@ public final class SlowUploads {
   /** Takes a token's types, and cluster times. */
   void add(List<String> allowed, long beganNs, long fromNs, ClusterMap map) {
     long nowNs = Math.max(fromNs, services.clock().nowNs());
-    if (map.level() < Release.SECOND_LEVEL) {
-      unlogged.add(new KeptOut(fromNs, nowNs));
-      return;
-    }
     var program = services.programs().latest(map);
     Stream<String> declared =
         program.latest().events().keySet().stream()

@@ -301,6 +301,21 @@ final class SourceGaps {
   }
 
   /**
+   * Retires a source that had no event after a time. What lies before that is a gap of its own. So
+   * its open gap ends as if it had returned, which reports the violations that only this held back.
+   */
+  void closeDead(Source source, long lastEventNs) {
+    long fromNs = source.hasOpenGap() ? source.sinceNs : source.promiseNs + 1;
+    if (source.phase != Note.Phase.DISMISSED && !source.actsOnceAccepted) {
+      stretch(source, source.awaitedTypes(), fromNs, lastEventNs, Gap.Reason.DIED);
+    }
+    if (source.hasOpenGap()) {
+      endKnown(source);
+    }
+    end(source, Note.Phase.RETIRED);
+  }
+
+  /**
    * Dismisses one gap, or all so far. A later gap may yet be placed anywhere after {@code logged},
    * so those that are there already are dismissed by their IDs.
    */

@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.lane;
 
-import io.slicewatch.cluster.map.Release;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.wire.EventSchema;
 import io.slicewatch.wire.Protocol;
@@ -11,7 +10,6 @@ import io.slicewatch.wire.SourceKind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Lets sources into a lane, and out of it. */
@@ -29,17 +27,10 @@ final class SourceRegistry {
   private final SourceGaps gaps;
   private final Bridges bridges;
   private final StandIns standIns;
-  private final IntSupplier level;
   private final long termStartNs;
 
   SourceRegistry(
-      EntryDraft draft,
-      SourceWatch watch,
-      SourceGaps gaps,
-      Bridges bridges,
-      StandIns standIns,
-      IntSupplier level) {
-    this.level = level;
+      EntryDraft draft, SourceWatch watch, SourceGaps gaps, Bridges bridges, StandIns standIns) {
     this.standIns = standIns;
     this.draft = draft;
     this.watch = watch;
@@ -61,6 +52,7 @@ final class SourceRegistry {
       return known.declarations.schemas.equals(schemas) ? null : objectionToChange(known, hello);
     }
     if (!bringsNothingOld(hello)
+        && !hello.kind().hasHomeLane()
         && hello.firstSequence() == 0
         && hello.earliestNs() < state.beganNs()) {
       // Those events would be late here, and an older lane may still be waiting for it.
@@ -86,7 +78,6 @@ final class SourceRegistry {
     List<EventSchema> now = hello.source().schemas();
     int common = Math.min(before.size(), now.size());
     if (hello.kind() != SourceKind.BRIDGE_OF_ANY_TYPE
-        || level.getAsInt() < Release.SECOND_LEVEL
         || !before.subList(0, common).equals(now.subList(0, common))) {
       return new Reply.Rejected(
           hello.handle(),
@@ -267,11 +258,17 @@ final class SourceRegistry {
       if (source.ended() || !request.chooses(source)) {
         continue;
       }
-      if (source.holdsFrontier && watch.silentForNs(source) < MIN_SILENCE_TO_RETIRE_NS) {
+      Long lastEventNs = request.lastEventNs(source);
+      if ((source.holdsFrontier && watch.silentForNs(source) < MIN_SILENCE_TO_RETIRE_NS)
+          || (lastEventNs != null && lastEventNs < Math.max(source.promiseNs, source.lastNs))) {
         alive.add(source.info.name());
       } else {
         bridges.endPause(source);
-        gaps.closeUnknown(source, Note.Phase.RETIRED);
+        if (lastEventNs == null) {
+          gaps.closeUnknown(source, Note.Phase.RETIRED);
+        } else {
+          gaps.closeDead(source, lastEventNs);
+        }
         retired.add(source.info.name());
       }
     }

@@ -19,7 +19,17 @@ import java.util.Set;
  */
 final class StandbyRoll {
   private static final long NS_BETWEEN_INVITATIONS = 2_000_000;
-  private static final int MOST_INVITATIONS_AT_ONCE = 60;
+
+  /**
+   * For each core of the backup. A handshake that waits for a second holds every rule, and in a
+   * large cluster some backup's machine is always slow. Its lanes are small, so they still end
+   * soon.
+   */
+  private static final long NS_BETWEEN_INVITATIONS_AMONG_MANY = 60_000_000;
+
+  /** Invitations that were due longer ago than this are not made up for. */
+  private static final long LONGEST_SAVED_NS = 120_000_000;
+
   private static final int MOST_NOTICES_AT_ONCE = 300;
 
   /** A tick uses one such part of the backup's room, which is stale and shared with other lanes. */
@@ -43,6 +53,7 @@ final class StandbyRoll {
   private long epoch = Segment.FOUNDING;
   private long changedNs;
   private long invitedNs;
+  private long betweenNs = NS_BETWEEN_INVITATIONS;
 
   StandbyRoll(Context context, ClusterMap map, int lane, Log log) {
     this.log = log;
@@ -63,6 +74,8 @@ final class StandbyRoll {
         parked.clear();
       }
       backup = member.endpoint();
+      long amongManyNs = NS_BETWEEN_INVITATIONS_AMONG_MANY / member.cores();
+      betweenNs = Math.max(NS_BETWEEN_INVITATIONS, map.isLarge() ? amongManyNs : 0);
       isMoveDue = false;
       untold.addAll(willing);
       untold.removeAll(parked);
@@ -104,8 +117,8 @@ final class StandbyRoll {
     tell(untold, MOST_NOTICES_AT_ONCE, false);
     long nowNs = context.monotonicNs();
     if (isMoveDue || nowNs - changedNs >= FIRST_INVITATION_NS) {
-      long turns = Math.min((nowNs - invitedNs) / NS_BETWEEN_INVITATIONS, MOST_INVITATIONS_AT_ONCE);
-      invitedNs = nowNs;
+      long turns = Math.min(nowNs - invitedNs, LONGEST_SAVED_NS) / betweenNs;
+      invitedNs = nowNs - (nowNs - invitedNs) % betweenNs;
       boolean ignoresRoom = isMoveDue && !isComplete();
       tell(
           uninvited,
@@ -134,7 +147,6 @@ final class StandbyRoll {
   /** Whether nearly all connections stand by at the backup, or have had the time to. */
   boolean isComplete() {
     return 100L * parked.size() >= 99L * willing.size()
-        || context.monotonicNs() - changedNs
-            > PATIENCE_NS + 2 * NS_BETWEEN_INVITATIONS * willing.size();
+        || context.monotonicNs() - changedNs > PATIENCE_NS + 2 * betweenNs * willing.size();
   }
 }

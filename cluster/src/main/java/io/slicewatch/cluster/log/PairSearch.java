@@ -8,10 +8,10 @@ import io.slicewatch.cluster.log.LogMessage.Probe;
 import io.slicewatch.cluster.map.LogPlacement;
 import io.slicewatch.cluster.map.Member;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -41,7 +41,10 @@ final class PairSearch {
 
   private final LogSite site;
   private final Wish wish;
-  private final Set<Integer> able = new HashSet<>();
+
+  /** The nodes that will do, each with how long its first answer took. */
+  private final Map<Integer, Long> able = new HashMap<>();
+
   private final long startNs;
   private long roundNs = FIRST_ROUND_NS;
   private long nextRoundNs;
@@ -71,7 +74,7 @@ final class PairSearch {
 
   /** A copy that has been syncing needs no probe, and a slow one must not cost it its place. */
   void trustOwnDisk() {
-    able.add(site.node());
+    able.put(site.node(), 0L);
   }
 
   Wish wish() {
@@ -85,7 +88,7 @@ final class PairSearch {
       nextRoundNs = nowNs + roundNs;
       roundNs = Math.min(2 * roundNs, LONGEST_ROUND_NS);
       wish.nodes().stream()
-          .filter(node -> !able.contains(node))
+          .filter(node -> !able.containsKey(node))
           .forEach(node -> site.send(node, new Probe(nowNs, site.chain().releases())));
     }
   }
@@ -94,8 +97,13 @@ final class PairSearch {
     long tookNs = site.context().monotonicNs() - answer.round();
     boolean current = answer.round() - startNs >= 0 && tookNs >= 0;
     if (current && tookNs <= wish.withinNs() && answer.freeBytes() >= wish.leastFreeBytes()) {
-      able.add(node);
+      able.putIfAbsent(node, tookNs);
     }
+  }
+
+  /** How long the slower node of a pair that was found took to sync a probe and answer. */
+  long answerNs(List<Integer> pair) {
+    return pair.stream().mapToLong(node -> able.getOrDefault(node, 0L)).max().orElse(0);
   }
 
   Optional<List<Integer>> found() {
@@ -104,7 +112,7 @@ final class PairSearch {
     }
     LogPlacement placement = new LogPlacement(site.map().members());
     Optional<List<Integer>> pair =
-        placement.pairAmong(wish.nodes().stream().filter(able::contains).toList());
+        placement.pairAmong(wish.nodes().stream().filter(able::containsKey).toList());
     boolean patient = site.context().monotonicNs() - startNs < PATIENCE_NS;
     return patient && !pair.equals(placement.pairAmong(wish.nodes())) ? Optional.empty() : pair;
   }

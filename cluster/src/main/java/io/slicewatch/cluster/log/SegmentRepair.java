@@ -186,7 +186,7 @@ final class SegmentRepair {
       return;
     }
     ranges.put(turn.getKey(), range);
-    if (segment.joining().contains(site.node()) && lacksRoomForVerdicts()) {
+    if (segment.joining().contains(site.node()) && lacksRoomToCopy()) {
       pause(RETRY_NS);
       return;
     }
@@ -213,11 +213,16 @@ final class SegmentRepair {
         });
   }
 
-  /** A node that took on more than its share would have them deleted, on every node. */
-  private boolean lacksRoomForVerdicts() {
+  /**
+   * A node that took on more than its share of verdicts would have them deleted, on every node. One
+   * that filled up with a lane's backlog could write no checkpoint, and so never trim it.
+   */
+  private boolean lacksRoomToCopy() {
+    if (site.chain().id() != LogChain.VERDICTS) {
+      return site.roomBytes() < DiskBudget.COPY_RESERVE_BYTES;
+    }
     long heldBytes = site.folder().sizeBytes();
-    return site.chain().id() == LogChain.VERDICTS
-        && heldBytes > DiskBudget.shareOfVerdicts(heldBytes, site.roomBytes());
+    return heldBytes > DiskBudget.shareOfVerdicts(heldBytes, site.roomBytes());
   }
 
   private void repair(Segment segment, Range range, long offset, List<byte[]> entries) {

@@ -5,6 +5,7 @@ import static io.slicewatch.cluster.map.SortedById.LOGS;
 import static io.slicewatch.cluster.map.SortedById.MEMBERS;
 import static io.slicewatch.cluster.map.SortedById.SHARDS;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -42,6 +43,8 @@ public record ClusterMap(
    * @param standby while there are only two seats, the process that had the third. With either of
    *     the two it can start the controller again
    * @param newLanes how many lanes the pending change adds
+   * @param homeLanes how many of the first lanes take posts and bridges, or 0 for those that the
+   *     cluster began with
    */
   public record Control(
       List<VoterSeat> seats,
@@ -49,7 +52,8 @@ public record ClusterMap(
       Lineage lineage,
       int nextNode,
       long nextCopy,
-      int newLanes) {
+      int newLanes,
+      int homeLanes) {
     /** Earlier releases stored no lineage. */
     public Control {
       lineage = Objects.requireNonNullElse(lineage, Lineage.FIRST);
@@ -60,17 +64,17 @@ public record ClusterMap(
     }
 
     Control seating(List<VoterSeat> newSeats, @Nullable VoterSeat newStandby) {
-      return new Control(newSeats, newStandby, lineage, nextNode, nextCopy, newLanes);
+      return new Control(newSeats, newStandby, lineage, nextNode, nextCopy, newLanes, homeLanes);
     }
 
     Control counting(int nodes, long copies, int lanes) {
-      return new Control(seats, standby, lineage, nodes, copies, lanes);
+      return new Control(seats, standby, lineage, nodes, copies, lanes, homeLanes);
     }
   }
 
   /** A map with nothing in it. */
   public static ClusterMap empty(Settings settings) {
-    Control control = new Control(List.of(), null, Lineage.FIRST, 0, 0, 0);
+    Control control = new Control(List.of(), null, Lineage.FIRST, 0, 0, 0, 0);
     return new ClusterMap(0, settings, control, List.of(), List.of(), List.of(), List.of());
   }
 
@@ -92,9 +96,18 @@ public record ClusterMap(
     return control.seats().stream().map(VoterSeat::node).toList();
   }
 
-  /** Whether nodes are so many that voters do nothing else, and a lane may have one to itself. */
+  /** Whether nodes are so many that voters do nothing else, and lanes have nodes to themselves. */
   public boolean isLarge() {
-    return members.size() >= MANY_NODES;
+    return isLarge(members.size());
+  }
+
+  public static boolean isLarge(int members) {
+    return members >= MANY_NODES;
+  }
+
+  /** The time between a node's heartbeats. The leader gets at most some 330 a second. */
+  public static long heartbeatPeriodNs(int members) {
+    return Duration.ofMillis(Math.max(1_000, 3L * members)).toNanos();
   }
 
   /** Whether a node is kept free of shards and logs, so that no load can cause an election. */
@@ -192,7 +205,20 @@ public record ClusterMap(
             lineage,
             control.nextNode,
             control.nextCopy,
-            control.newLanes));
+            control.newLanes,
+            control.homeLanes));
+  }
+
+  public ClusterMap withHomeLanes(int count) {
+    return with(
+        new Control(
+            control.seats,
+            control.standby,
+            control.lineage,
+            control.nextNode,
+            control.nextCopy,
+            control.newLanes,
+            count));
   }
 
   public ClusterMap withNewLanes(int count) {

@@ -7,6 +7,9 @@ import io.slicewatch.cluster.runtime.Message;
  * two, for the balancer.
  *
  * @param cpuCores CPU time divided by elapsed time
+ * @param kernelShare the share of the node's cores that all its packets take outside the process,
+ *     or 0 from an earlier release
  */
-public record LaneLoad(int lane, double cpuCores, double eventsPerSecond, int connections)
+public record LaneLoad(
+    int lane, double cpuCores, double eventsPerSecond, int connections, double kernelShare)
     implements Message {}

@@ -1,6 +1,7 @@
 package io.slicewatch.cluster.map;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -56,18 +57,29 @@ public final class LogPlacement {
    * @param usable the members that may hold a log, also those that have only just gone down
    */
   public static LogChain tend(LogChain chain, List<Member> usable, List<Member> members) {
-    return tend(chain, usable, members, Set.of());
+    return tend(chain, usable, members, Set.of(), Set.of());
   }
 
-  /** The same, but these nodes are asked to copy a sealed segment only if no other can. */
+  /**
+   * The same, with some nodes as the last resort.
+   *
+   * @param cramped for copying a sealed segment
+   * @param occupied for becoming a spare
+   */
   public static LogChain tend(
-      LogChain chain, List<Member> usable, List<Member> members, Set<Integer> cramped) {
+      LogChain chain,
+      List<Member> usable,
+      List<Member> members,
+      Set<Integer> cramped,
+      Set<Integer> occupied) {
     LogPlacement placement = new LogPlacement(members);
     List<Integer> ranked =
         usable.stream()
             .filter(member -> member.fitness() == Member.Fitness.FIT)
             .map(Member::id)
-            .sorted(Comparator.comparingLong(node -> rank(chain.id(), node)))
+            .sorted(
+                Comparator.<Integer, Boolean>comparing(occupied::contains)
+                    .thenComparingLong(node -> rank(chain.id(), node)))
             .toList();
     List<Integer> preferred =
         Stream.concat(chain.candidates().stream().filter(ranked::contains), ranked.stream())
@@ -93,6 +105,27 @@ public final class LogPlacement {
     }
     segments.add(chain.open());
     return chain.with(chain.trimOffset(), segments, candidates, chain.voucher());
+  }
+
+  /**
+   * Whether a log has its pair, its spares and its sealed copies on sound nodes. Tending it could
+   * then only exchange one spare for another, at the price of ranking every member.
+   */
+  public boolean isSound(LogChain chain, Set<Integer> sound, Set<Integer> occupied) {
+    List<Integer> candidates = chain.candidates();
+    return candidates.size() == 2 + SPARES
+        && sound.containsAll(candidates)
+        && isPair(candidates.subList(0, 2))
+        && Collections.disjoint(occupied, candidates.subList(2, candidates.size()))
+        && chain.segments().subList(0, chain.segments().size() - 1).stream()
+            .allMatch(sealed ->
+                sound.containsAll(sealed.holders())
+                    && isPair(sealed.holders())
+                    && sealed.joining().isEmpty());
+  }
+
+  private boolean isPair(List<Integer> nodes) {
+    return nodes.size() == 2 && canPair(nodes.getFirst(), nodes.getLast());
   }
 
   private Segment tend(

@@ -1,6 +1,8 @@
 package io.slicewatch.cluster.map;
 
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * A node of the cluster. A node that comes back on an empty folder keeps its ID: an empty disk is
@@ -16,6 +18,8 @@ import java.util.Objects;
  * @param up whether the controller hears from it
  * @param draining whether its work is moving away, after which it stops being a member
  * @param shunned whether its work goes to other nodes although it is up, because it cannot do it
+ * @param replacedFolders the last few folders that had this ID before, newest first. Empty below
+ *     level 3
  */
 public record Member(
     int id,
@@ -30,9 +34,12 @@ public record Member(
     boolean draining,
     boolean shunned,
     Fitness fitness,
-    Abilities abilities) {
+    Abilities abilities,
+    List<Long> replacedFolders) {
 
   public static final long NO_BOOT = 0;
+
+  private static final int MOST_REPLACED_FOLDERS = 8;
 
   /** Starts the name of a machine that is known by its running kernel, until it next boots. */
   public static final String KERNEL_PREFIX = "kernel-";
@@ -66,11 +73,12 @@ public record Member(
     }
   }
 
-  /** Maps that older releases stored have no zone, fitness or abilities. */
+  /** Maps that older releases stored have no zone, fitness, abilities or replaced folders. */
   public Member {
     zone = Objects.requireNonNullElse(zone, "");
     fitness = Objects.requireNonNullElse(fitness, Fitness.FIT);
     abilities = Objects.requireNonNullElse(abilities, Abilities.UNKNOWN);
+    replacedFolders = Objects.requireNonNullElse(replacedFolders, List.of());
   }
 
   /** A member that is up and takes work. */
@@ -88,27 +96,38 @@ public record Member(
         false,
         false,
         Fitness.FIT,
-        Abilities.UNKNOWN);
+        Abilities.UNKNOWN,
+        List.of());
   }
 
   public Member withState(boolean isUp, boolean isDraining) {
-    return withStanding(isUp, isDraining, shunned, fitness);
+    return withStanding(isUp, isDraining, shunned, fitness, replacedFolders);
   }
 
   public Member withShunned(boolean now) {
-    return withStanding(up, draining, now, fitness);
+    return withStanding(up, draining, now, fitness, replacedFolders);
   }
 
   public Member withFitness(Fitness now) {
-    return withStanding(up, draining, shunned, now);
+    return withStanding(up, draining, shunned, now, replacedFolders);
   }
 
   /** This node as it describes itself, with what the controller has decided about a member. */
-  public Member heardAs(Member known) {
-    return withStanding(true, known.draining, known.shunned, known.fitness);
+  public Member heardAs(Member known, int level) {
+    Stream<Long> latest =
+        level >= Release.THIRD_LEVEL && hasOtherFolderThan(known)
+            ? Stream.of(known.folderId)
+            : Stream.empty();
+    List<Long> replaced =
+        Stream.concat(latest, known.replacedFolders.stream())
+            .filter(folder -> folder != folderId)
+            .limit(MOST_REPLACED_FOLDERS)
+            .toList();
+    return withStanding(true, known.draining, known.shunned, known.fitness, replaced);
   }
 
-  private Member withStanding(boolean isUp, boolean isDraining, boolean isShunned, Fitness fit) {
+  private Member withStanding(
+      boolean isUp, boolean isDraining, boolean isShunned, Fitness fit, List<Long> replaced) {
     return new Member(
         id,
         endpoint,
@@ -122,7 +141,8 @@ public record Member(
         isDraining,
         isShunned,
         fit,
-        abilities);
+        abilities,
+        replaced);
   }
 
   public Member withBoot(long newBootId) {
@@ -159,7 +179,8 @@ public record Member(
         draining,
         shunned,
         fitness,
-        able);
+        able,
+        replacedFolders);
   }
 
   /**

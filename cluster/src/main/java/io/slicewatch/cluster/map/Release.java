@@ -83,6 +83,20 @@ public final class Release {
     }
   }
 
+  /**
+   * Why this release must run nothing by a map, or null if it may. It opens the folders of release
+   * 0.2.0, but sends and stores what a node of that release cannot read.
+   */
+  public static @Nullable String whyNotBeside(ClusterMap map) {
+    return map.members().stream()
+        .filter(member -> member.up() && member.abilities().level() == FIRST_LEVEL)
+        .map(member ->
+            "this node does no work while node %d runs release 0.2.0. Restart every node on this release, or go back and upgrade through 0.3.0"
+                .formatted(member.id()))
+        .findFirst()
+        .orElse(null);
+  }
+
   private static String readName() {
     Properties build = new Properties();
     try (InputStream in = requireNonNull(Release.class.getResourceAsStream("release.properties"))) {

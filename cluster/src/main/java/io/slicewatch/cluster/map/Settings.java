@@ -35,10 +35,13 @@ public record Settings(
         clusterId, Duration.ofSeconds(30).toNanos(), Duration.ofDays(30).toNanos(), Map.of());
   }
 
-  /** With this many sources their frames are most of a lane's cost, so it asks for fewer. */
-  public int crowd() {
+  /**
+   * With this many sources their frames are most of a lane's cost, so it asks for fewer. A large
+   * cluster has many small lanes, whose nodes have packets enough from its shards.
+   */
+  public int crowd(boolean isLarge) {
     String value = values.getOrDefault(CROWD, "");
-    return value.matches("\\d{1,6}") ? Integer.parseInt(value) : 200;
+    return value.matches("\\d{1,6}") ? Integer.parseInt(value) : isLarge ? 25 : 200;
   }
 
   /** One of the values as a number. One that is missing or is no number stops no node. */

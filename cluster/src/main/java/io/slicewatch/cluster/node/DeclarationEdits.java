@@ -38,6 +38,7 @@ final class DeclarationEdits {
         checkRenamedFields(old, event);
       }
       if (!event.equals(old)) {
+        checkItems(event, present);
         checkRoom(event, next);
       }
     }
@@ -82,6 +83,18 @@ final class DeclarationEdits {
     return schema.declaredFields().stream()
         .filter(field -> !schema.isOptional(schema.indexOf(field.name())))
         .filter(field -> !type.dispensableFields().contains(field.name()));
+  }
+
+  /** A running rule that counts on one event for a record would get many, or the reverse. */
+  private static void checkItems(EventDeclaration event, Program present) {
+    if (present.typesNamed(event.name()).stream()
+        .filter(type -> type.mayApplyAt(Long.MAX_VALUE - 1))
+        .anyMatch(type -> (type.declaration().items() == null) != (event.items() == null))) {
+      throw new RuleFileMerge.BadRequest(
+          ("nothing was changed: adding or removing 'each' would change how many %s a record is,"
+                  + " for rules that are running.\nGive the event a new name.")
+              .formatted(event.name()));
+    }
   }
 
   /** A line is logged once, with the fields of every declaration that a rule still follows. */

@@ -1,10 +1,10 @@
 package io.slicewatch.cluster.node;
 
-import io.slicewatch.cluster.control.ControlMessage;
 import io.slicewatch.cluster.control.ControlMessage.Heartbeat;
 import io.slicewatch.cluster.control.ControlMessage.Leadership;
 import io.slicewatch.cluster.control.ControlMessage.Redirect;
 import io.slicewatch.cluster.control.consensus.Consensus;
+import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Command;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
@@ -142,6 +142,6 @@ final class LeaderLink {
   }
 
   private long periodNs() {
-    return ControlMessage.heartbeatPeriodNs(peers.count());
+    return ClusterMap.heartbeatPeriodNs(peers.count());
   }
 }

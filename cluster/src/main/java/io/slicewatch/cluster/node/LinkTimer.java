@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * all of its links are late, and only one of its partner's. A node takes the blame only if its
  * answers are late again and again, so one long pause, which is a failover's business, condemns
  * nobody. Nor do short waits for a core, at either end: they hardly delay an alert, and to move a
- * busy node's logs would only make the next node as busy.
+ * busy node's logs would only make the next node as busy. On a machine with no idle time, packets
+ * wait for a core even while this process is prompt.
  */
 final class LinkTimer {
   private static final long ROUND_NS = Duration.ofMillis(100).toNanos();
@@ -131,9 +132,10 @@ final class LinkTimer {
   }
 
   private boolean wasHeldUpSince(long earlierRound) {
-    return timer != null
-        && (lastHeldUpRound >= earlierRound
-            || context.monotonicNs() - tickedNs > LONGEST_PROMPT_ROUND_NS);
+    return context.coreUse().isSaturated()
+        || (timer != null
+            && (lastHeldUpRound >= earlierRound
+                || context.monotonicNs() - tickedNs > LONGEST_PROMPT_ROUND_NS));
   }
 
   void answered(int node, Pong pong) {

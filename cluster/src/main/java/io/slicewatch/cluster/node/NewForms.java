@@ -16,15 +16,18 @@ final class NewForms {
       return;
     }
     for (EventDeclaration event : rules.declarations().values()) {
-      if (event.fieldSpellings().stream()
-          .map(FieldPath::of)
-          .anyMatch(path -> path.pattern() != null || path.array() != null)) {
+      if (event.items() != null
+          || event.fieldSpellings().stream()
+              .map(FieldPath::of)
+              .anyMatch(path -> path.pattern() != null || path.array() != null)) {
         throw refusal("event " + event.name() + " reads a part of a text or of an array");
       }
     }
     for (Rule rule : rules.rules()) {
       if (rule.states().stream().anyMatch(State::resolves)) {
         throw refusal("rule " + rule.name() + " says what resolves it");
+      } else if (!rule.info().loads().isEmpty()) {
+        throw refusal("rule " + rule.name() + " loads instances");
       }
     }
   }

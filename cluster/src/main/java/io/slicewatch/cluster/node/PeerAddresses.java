@@ -92,8 +92,7 @@ final class PeerAddresses {
     if (before != null && before.members().equals(map.members())) {
       return;
     }
-    context.presumeFolders(
-        map.version(), map.members().stream().collect(toMap(Member::id, Member::folderId)));
+    context.presumeFolders(map.members().stream().collect(toMap(Member::id, Member::folderId)));
     Member self = map.member(context.self().node());
     if (before == null && self != null && !self.endpoint().equals(endpoints.get(self.id()))) {
       map.members().stream()

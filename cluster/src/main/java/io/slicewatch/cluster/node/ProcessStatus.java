@@ -29,13 +29,6 @@ public record ProcessStatus(
     long droppedMessages,
     long mapVersion)
     implements Message {
-  /**
-   * Whether its couriers go by a map of this version or a later one. Release 0.2.0 does not say.
-   */
-  public boolean hasMap(long version) {
-    return mapVersion == 0 || mapVersion >= version;
-  }
-
   /** Asks a node about its process. */
   public record Query() implements Message {}
 

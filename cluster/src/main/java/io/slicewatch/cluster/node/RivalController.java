@@ -63,7 +63,7 @@ final class RivalController {
             : "node %d leads a second controller, which has parted from this node's at an override or a restored disk";
     return new Wait(
         List.of(rival.node()),
-        reason.formatted(rival.node()) + ". See 'Two controllers' in docs/operations.md",
+        reason.formatted(rival.node()) + ". See 'Two controllers' in docs/reference/operations.md",
         "");
   }
 }

@@ -68,6 +68,17 @@ final class SourceNotes {
           "JSON must now call event %s %s. Under its old name it is ignored."
               .formatted(event.name(), RuleText.quote(event.spelling())));
     }
+    if (event.items() != null && !event.items().equals(before.declaration().items())) {
+      notes.add(
+          "JSON must now have the items of %s in %s. A record that does not is refused."
+              .formatted(event.name(), RuleText.quote(event.items())));
+    }
+    event.patterns().stream()
+        .filter(path -> !before.declaration().patterns().contains(path))
+        .forEach(path ->
+            notes.add(
+                "A record is now a %s only if it fits %s. Others are ignored."
+                    .formatted(event.name(), path)));
     List<EventSchema.Field> fields = after.schema().fields();
     for (int i = 0; i < fields.size(); i++) {
       EventSchema.Field field = fields.get(i);
@@ -84,7 +95,8 @@ final class SourceNotes {
         notes.add(
             "Every %s must now have the %s field %s. One that lacks it is refused, and is a gap for every rule that uses %1$s."
                 .formatted(event.name(), field.type().keyword(), field.name()));
-      } else if (!event.spelling(i).equals(before.declaration().spelling(old))) {
+      } else if (!event.spelling(i).equals(before.declaration().spelling(old))
+          && !event.patterns().contains(FieldPath.of(event.spelling(i)))) {
         notes.add(
             "JSON must now call the field %s of %s %s. %s."
                 .formatted(

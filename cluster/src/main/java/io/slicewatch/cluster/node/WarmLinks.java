@@ -52,9 +52,17 @@ public final class WarmLinks {
 
   /** The few nodes that one compares its other links with. Each serves equally few others. */
   static List<Integer> neighboursOf(int node, ClusterMap map) {
+    return firstOf(ringAfter(node, map));
+  }
+
+  private static List<Integer> ringAfter(int node, ClusterMap map) {
     List<Integer> up = map.members().stream().filter(Member::up).map(Member::id).toList();
     List<Integer> ring = new ArrayList<>(up.stream().filter(other -> other > node).toList());
     ring.addAll(up.stream().filter(other -> other < node).toList());
+    return ring;
+  }
+
+  private static List<Integer> firstOf(List<Integer> ring) {
     return ring.subList(0, Math.min(NEIGHBOURS, ring.size()));
   }
 
@@ -80,7 +88,9 @@ public final class WarmLinks {
     List<Integer> members = map.members().stream().map(Member::id).toList();
     List<Integer> withCopies = map.shards().stream().map(ShardCopy::node).toList();
     between(map.voters(), members, Purpose.CONTROL, Purpose.CONTROL);
-    add(neighboursOf(self, map), Purpose.CONTROL);
+    List<Integer> ring = ringAfter(self, map);
+    add(firstOf(ring), Purpose.CONTROL);
+    add(firstOf(ring.reversed()), Purpose.CONTROL);
     for (LogChain log : map.logs()) {
       List<Integer> holders = log.open().holders();
       between(holders, log.candidates(), Purpose.LOG, Purpose.LOG);

@@ -28,6 +28,11 @@ public interface Context {
   /** CPU time that the calling thread has used, for measuring load. Never affects a verdict. */
   long cpuNs();
 
+  /** How busy this node's cores have lately been. Never affects a verdict. */
+  default CoreUse coreUse() {
+    return CoreUse.IDLE;
+  }
+
   RandomGenerator random();
 
   /**
@@ -59,7 +64,7 @@ public interface Context {
   void setPeers(Map<Integer, String> endpoints);
 
   /** Tells the transport each member's folder, by ID, from a map that may be out of date. */
-  void presumeFolders(long mapVersion, Map<Integer, Long> folders);
+  void presumeFolders(Map<Integer, Long> folders);
 
   /**
    * Tells the transport which branch of the map's lineage this node is on. Between nodes of two

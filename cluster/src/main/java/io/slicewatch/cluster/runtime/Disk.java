@@ -1,6 +1,6 @@
 package io.slicewatch.cluster.runtime;
 
-import io.slicewatch.engine.memory.ColdStore;
+import io.slicewatch.engine.memory.TileFiles;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +15,14 @@ public interface Disk {
   /** Opens a file, creating it if needed. Its name is durable after its first sync. */
   DiskFile open(String path);
 
+  /**
+   * Opens a file that is never synced, and is soon read back and deleted. Its bytes stay in the
+   * system's cache if that has room, and so take none of the device's time from the logs.
+   */
+  default DiskFile openScratch(String path) {
+    return open(path);
+  }
+
   /** The sorted names in a folder, or none if it does not exist. */
   List<String> list(String folder);
 
@@ -28,10 +36,10 @@ public interface Disk {
   void readAll(String path, Consumer<byte @Nullable []> done);
 
   /**
-   * Makes a place for one engine's idle rows, which lasts no longer than the process. Unlike the
-   * rest of the disk it answers at once, and so may make the actor wait.
+   * Returns the tiles in a folder. Unlike the rest of the disk they answer at once, and so may make
+   * the actor wait.
    */
-  ColdStore newColdStore();
+  TileFiles tiles(String folder);
 
   /**
    * Runs a job on another thread, and then calls back. The job may touch nothing that the actor

@@ -19,6 +19,11 @@ public interface DiskFile {
   /** Reads up to {@code length} bytes: fewer only at the end of the file. */
   void read(long position, int length, Consumer<byte[]> done);
 
+  /** Reads what will not be wanted again soon, and so need not be cached. */
+  default void readOnce(long position, int length, Consumer<byte[]> done) {
+    read(position, length, done);
+  }
+
   void truncate(long size);
 
   /** Closes the file after the operations asked so far. */

@@ -1,14 +1,16 @@
 package io.slicewatch.cluster.services;
 
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Shares a node's cores among its copies. Any of the node's threads may call it.
  *
  * <p>There is one rule. A copy that alerts wait for <em>leads</em>, and all other work is
- * <em>spare</em>: a trailing twin, a new copy, a checkpoint, a scout, and reading the log for any
- * of those. While a leading copy has a backlog and less than a core, spare work rests. A thread's
- * priority cannot do this, since it could not be raised again when a copy takes the lead. See
+ * <em>spare</em>: a trailing twin, a new copy, a checkpoint, and reading the log for any of those.
+ * While a leading copy has a backlog and less than a core, spare work rests. A thread's priority
+ * cannot do this, since it could not be raised again when a copy takes the lead. See
  * journal/one-scheduler.md.
  */
 public final class CpuPriority {
@@ -26,6 +28,7 @@ public final class CpuPriority {
 
   private static final long LONGEST_REST_NS = TimeUnit.SECONDS.toNanos(2);
 
+  private final Set<Object> idleCopies = ConcurrentHashMap.newKeySet();
   private volatile boolean wasEverShort;
   private volatile long shortNs;
 
@@ -35,6 +38,19 @@ public final class CpuPriority {
       shortNs = nowNs;
       wasEverShort = true;
     }
+  }
+
+  /** Says whether a copy has stopped for its leader's sake, and holds next to no input. */
+  public void setIdle(Object copy, boolean isIdle) {
+    if (isIdle) {
+      idleCopies.add(copy);
+    } else {
+      idleCopies.remove(copy);
+    }
+  }
+
+  public int idleCopies() {
+    return idleCopies.size();
   }
 
   /** Whether a leading copy has just been short of CPU. */

@@ -16,11 +16,17 @@ public final class DiskBudget {
    */
   public static final long LOW_BYTES = 2L << 30;
 
+  /** With less room than this, a log moves to a pair of disks that have more, if there is one. */
+  public static final long NEARLY_FULL_BYTES = 1L << 30;
+
   /** What verdicts leave free in any case: twice what lanes need to accept events. */
   public static final long VERDICT_RESERVE_BYTES = 512L << 20;
 
   /** What verdicts may take of any disk. */
   public static final long LEAST_VERDICT_BYTES = 32L << 20;
+
+  /** What copies of a lost node's lanes leave free. New events leave more, so they wait first. */
+  public static final long COPY_RESERVE_BYTES = 128L << 20;
 
   /** Left for frontiers and for the controller, which must be able to record a trim. */
   private static final long LAST_BYTES = 64L << 20;

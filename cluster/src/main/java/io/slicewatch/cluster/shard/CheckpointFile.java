@@ -3,8 +3,11 @@ package io.slicewatch.cluster.shard;
 import io.slicewatch.cluster.runtime.Disk;
 import io.slicewatch.cluster.runtime.DiskFile;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
@@ -25,9 +28,26 @@ final class CheckpointFile {
   /** A damaged length could ask for more than the heap, so a longer chunk is checked first. */
   private static final int TRUSTED_BYTES = 1 << 20;
 
+  /** Reading back takes as many chunks at a time as fit in this, and at least one. */
+  private static final int READ_BACK_BYTES = 3 << 19;
+
+  /** Some chunks as the disk gave them back. Any thread may check them. */
+  interface Stretch {
+    /** Gives the chunks, or null if any is damaged. */
+    @Nullable List<byte[]> chunks();
+  }
+
   private final long copy;
   private final long number;
   private final DiskFile file;
+
+  /** The lengths of the chunks that have been appended and not read back. */
+  private final Queue<Integer> unreadLengths = new ArrayDeque<>();
+
+  /** The head that follows the last chunk that was read. It is asked for before that chunk. */
+  private byte[] nextHead = {};
+
+  private long readBackBytes;
   private long position;
   private boolean closed;
 
@@ -78,9 +98,8 @@ final class CheckpointFile {
   }
 
   void append(byte[] chunk) {
-    ByteBuffer head = ByteBuffer.allocate(HEAD_BYTES);
-    head.putInt(chunk.length).putInt(checksum(chunk));
-    file.write(position, head.array(), 0, HEAD_BYTES);
+    unreadLengths.add(chunk.length);
+    file.write(position, headOf(chunk, position), 0, HEAD_BYTES);
     file.write(position + HEAD_BYTES, chunk, 0, chunk.length);
     position += HEAD_BYTES + chunk.length;
   }
@@ -89,42 +108,98 @@ final class CheckpointFile {
     append(new byte[0]);
   }
 
-  void rewind() {
-    position = 0;
+  boolean isReadBack() {
+    return unreadLengths.isEmpty();
+  }
+
+  /** Reads the next few of the chunks that this object has appended. */
+  void readBack(Consumer<Stretch> done) {
+    long from = readBackBytes;
+    List<Integer> lengths = new ArrayList<>();
+    do {
+      lengths.add(unreadLengths.remove());
+      readBackBytes += HEAD_BYTES + lengths.getLast();
+    } while (!isReadBack() && readBackBytes - from + unreadLengths.element() <= READ_BACK_BYTES);
+    file.readOnce(
+        from,
+        (int) (readBackBytes - from),
+        bytes -> done.accept(() -> split(from, bytes, lengths)));
+  }
+
+  private @Nullable List<byte[]> split(long from, byte[] bytes, List<Integer> lengths) {
+    List<byte[]> chunks = new ArrayList<>();
+    int at = 0;
+    for (int length : lengths) {
+      int start = at + HEAD_BYTES;
+      if (length > bytes.length - start) {
+        return null;
+      }
+      chunks.add(Arrays.copyOfRange(bytes, start, start + length));
+      if (!Arrays.equals(bytes, at, start, headOf(chunks.getLast(), from + at), 0, HEAD_BYTES)) {
+        return null;
+      }
+      at = start + length;
+    }
+    return chunks;
   }
 
   void sync(Runnable done) {
     file.sync(done);
   }
 
-  /** Reads the next chunk: an empty one at the end, or null if the file is damaged or cut short. */
+  /** Tells whether the file ends with the empty chunk. The others may still be damaged. */
+  void checkEnd(Consumer<Boolean> done) {
+    long at = Math.max(0, file.size() - HEAD_BYTES);
+    file.read(at, HEAD_BYTES, last -> done.accept(Arrays.equals(last, headOf(new byte[0], at))));
+  }
+
+  /**
+   * Reads the next chunk: an empty one at the end, or null if the file is damaged or cut short. It
+   * never calls back at once.
+   */
   void read(Consumer<byte @Nullable []> done) {
+    if (fits(nextHead)) {
+      readAfter(nextHead, done);
+      return;
+    }
     file.read(
         position,
         HEAD_BYTES,
         head -> {
-          int length = head.length < HEAD_BYTES ? -1 : ByteBuffer.wrap(head).getInt();
-          if (closed || length < 0 || length > file.size() - position - HEAD_BYTES) {
+          if (closed || !fits(head)) {
             done.accept(null);
-            return;
+          } else {
+            readAfter(head, done);
           }
-          Runnable readChunk =
-              () -> file.read(position + HEAD_BYTES, length, all -> done.accept(verify(head, all)));
-          if (length <= TRUSTED_BYTES) {
+        });
+  }
+
+  private boolean fits(byte[] head) {
+    int length = head.length < HEAD_BYTES ? -1 : ByteBuffer.wrap(head).getInt();
+    return length >= 0 && length <= file.size() - position - HEAD_BYTES;
+  }
+
+  private void readAfter(byte[] head, Consumer<byte @Nullable []> done) {
+    int length = ByteBuffer.wrap(head).getInt();
+    Runnable readChunk =
+        () -> {
+          file.read(position + HEAD_BYTES + length, HEAD_BYTES, next -> nextHead = next);
+          file.read(position + HEAD_BYTES, length, all -> done.accept(verify(head, all)));
+        };
+    if (length <= TRUSTED_BYTES) {
+      readChunk.run();
+      return;
+    }
+    int expected = ByteBuffer.wrap(head).getInt(Integer.BYTES);
+    sum(
+        newChecksum(),
+        position + HEAD_BYTES,
+        length,
+        found -> {
+          if (found == expected && !closed) {
             readChunk.run();
           } else {
-            int expected = ByteBuffer.wrap(head).getInt(Integer.BYTES);
-            sum(
-                newChecksum(),
-                position + HEAD_BYTES,
-                length,
-                found -> {
-                  if (found == expected && !closed) {
-                    readChunk.run();
-                  } else {
-                    done.accept(null);
-                  }
-                });
+            done.accept(null);
           }
         });
   }
@@ -146,16 +221,18 @@ final class CheckpointFile {
   }
 
   private byte @Nullable [] verify(byte[] head, byte[] chunk) {
-    ByteBuffer expected = ByteBuffer.allocate(HEAD_BYTES);
-    expected.putInt(chunk.length).putInt(checksum(chunk));
+    byte[] expected = headOf(chunk, position);
     position += HEAD_BYTES + chunk.length;
-    return Arrays.equals(head, expected.array()) ? chunk : null;
+    return Arrays.equals(head, expected) ? chunk : null;
   }
 
-  private int checksum(byte[] chunk) {
-    CRC32C crc = newChecksum();
+  private byte[] headOf(byte[] chunk, long at) {
+    CRC32C crc = newChecksum(copy, number, at);
     crc.update(chunk);
-    return (int) crc.getValue();
+    return ByteBuffer.allocate(HEAD_BYTES)
+        .putInt(chunk.length)
+        .putInt((int) crc.getValue())
+        .array();
   }
 
   private CRC32C newChecksum() {

@@ -56,6 +56,12 @@ final class Frontiers {
     return overdue;
   }
 
+  /** How far the earliest of those is before it, or 0. */
+  long overdueNs() {
+    long leastNs = overdue.values().stream().reduce(commonNs, Math::min);
+    return Math.max(0, commonNs) - Math.max(0, leastNs);
+  }
+
   long ofRule(int rule) {
     Wait wait = waitOf(rule);
     return wait == null ? commonNs : wait.frontierNs;

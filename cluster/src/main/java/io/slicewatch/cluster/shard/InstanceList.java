@@ -72,6 +72,18 @@ public record InstanceList(
     }
   }
 
+  /**
+   * Leaves out what comes after {@code asOfNs}. There a range that lags has yet to get instances,
+   * which a cursor would pass for good.
+   */
+  public InstanceList judgedPart() {
+    return new InstanceList(
+        entries.stream().filter(entry -> entry.place.sinceNs <= asOfNs).toList(),
+        reached != null && reached.sinceNs <= asOfNs ? reached : null,
+        asOfNs,
+        isInDoubt);
+  }
+
   /** Joins the answers of copies that cover all positions, and that may overlap. */
   public static InstanceList merge(Collection<InstanceList> answers, int limit) {
     Place reached =

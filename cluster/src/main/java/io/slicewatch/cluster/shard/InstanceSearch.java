@@ -7,6 +7,7 @@ import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.rows.AgeScan;
 import io.slicewatch.engine.rows.Engine;
+import io.slicewatch.rules.ast.RuleInfo;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -31,6 +32,10 @@ final class InstanceSearch implements AgeFilter, AutoCloseable {
 
   private final TreeSet<Place> first = new TreeSet<>();
   private final AgeScan scan;
+
+  /** From its start, since the scan may miss an instance that comes while it runs. */
+  private final long asOfNs;
+
   private long latestNs;
   private @Nullable InstanceList result;
 
@@ -42,11 +47,23 @@ final class InstanceSearch implements AgeFilter, AutoCloseable {
     for (RuleVersion rule : engine.program().rulesNamed(query.rule())) {
       BitSet wanted = new BitSet();
       for (int state = 0; state < rule.stateCount(); state++) {
-        wanted.set(state, query.state() == null || query.state().equals(rule.stateName(state)));
+        wanted.set(state, isAskedFor(rule.stateName(state)));
       }
       states.put(rule.index(), wanted);
     }
+    List<RuleVersion> versions = engine.program().rulesNamed(query.rule());
+    this.asOfNs =
+        versions.stream()
+            .filter(rule -> rule.untilNs() == Long.MAX_VALUE || rule.equals(versions.getLast()))
+            .mapToLong(rule -> engine.cutNs(rule.index()))
+            .min()
+            .orElseThrow();
     this.scan = engine.scanByAge(this);
+  }
+
+  private boolean isAskedFor(String state) {
+    String asked = query.state();
+    return asked == null || state.equals(asked) || state.equals(asked + RuleInfo.LOADED);
   }
 
   /** Reads about so many more rows, and gives the answer once there is one. */
@@ -103,9 +120,7 @@ final class InstanceSearch implements AgeFilter, AutoCloseable {
     List<Entry> entries = new ArrayList<>();
     for (Place place : first) {
       Instance now = engine.find(place.version(), place.binding());
-      if (now != null
-          && now.sinceNs() == place.sinceNs()
-          && (query.state() == null || query.state().equals(now.stateName()))) {
+      if (now != null && now.sinceNs() == place.sinceNs() && isAskedFor(now.stateName())) {
         entries.add(new Entry(place, Inspection.describe(now, engine)));
       }
     }
@@ -113,11 +128,7 @@ final class InstanceSearch implements AgeFilter, AutoCloseable {
     return new InstanceList(
         entries,
         first.size() == room ? first.last() : null,
-        versions.stream()
-            .filter(rule -> rule.untilNs() == Long.MAX_VALUE || rule.equals(versions.getLast()))
-            .mapToLong(rule -> engine.cutNs(rule.index()))
-            .min()
-            .orElseThrow(),
+        asOfNs,
         versions.stream().anyMatch(rule -> !engine.gaps().holdsNothing(rule.index())));
   }
 

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * Works out whether a copy leads the other copies of its positions, so that alerts wait for it. It
@@ -15,6 +16,9 @@ import java.util.concurrent.TimeUnit;
 final class Lead {
   /** What another copy said counts for this long after it last got further. */
   private static final long HEEDED_NS = TimeUnit.MILLISECONDS.toNanos(900);
+
+  /** A copy that is asked answers between two turns, and a backlog's turns are long. */
+  private static final long ANSWERS_NS = TimeUnit.MILLISECONDS.toNanos(1500);
 
   /** Copies that are closer than this are level. What is heard is always a little old. */
   private static final long LEVEL_NS = TimeUnit.MILLISECONDS.toNanos(700);
@@ -32,13 +36,13 @@ final class Lead {
    */
   record Relation(boolean covers, boolean live, boolean winsTies) {}
 
-  private record Other(long reachedNs, long advancedNs, Relation relation) {}
+  private record Other(long reachedNs, long advancedNs, long heardNs, Relation relation) {}
 
   private final Map<Long, Other> others = new TreeMap<>();
   private boolean everAsked;
   private long askedNs;
 
-  /** Picks one of two copies, so that each node leads about half of its ranges. */
+  /** Picks one of two copies, as if at random. */
   static boolean winsTies(long copy, long other) {
     return copy * 0x9E37_79B9_7F4A_7C15L < other * 0x9E37_79B9_7F4A_7C15L;
   }
@@ -47,8 +51,8 @@ final class Lead {
     Other before = others.get(copy);
     boolean advanced = before == null || standing.reachedNs() > before.reachedNs;
     long advancedNs = before == null || advanced ? nowNs : before.advancedNs;
-    others.put(copy, new Other(standing.reachedNs(), advancedNs, relation));
-    others.values().removeIf(other -> nowNs - other.advancedNs > FORGOTTEN_NS);
+    others.put(copy, new Other(standing.reachedNs(), advancedNs, nowNs, relation));
+    others.values().removeIf(other -> nowNs - other.heardNs > FORGOTTEN_NS);
     if (standing.asks()) {
       everAsked = true;
       askedNs = nowNs;
@@ -70,9 +74,34 @@ final class Lead {
     return leaderNs(reachedNs, nowNs).stream().anyMatch(ns -> ns - reachedNs < MOST_TRAIL_NS);
   }
 
-  private OptionalLong leaderNs(long reachedNs, long nowNs) {
-    return advancing(nowNs).stream()
-        .filter(other -> other.relation.covers)
+  /** How far the copy that leads this one has got. */
+  OptionalLong leaderNs(long reachedNs, long nowNs) {
+    return furthestNs(advancing(nowNs).stream(), reachedNs);
+  }
+
+  /**
+   * The same for a live twin that answers, even if it is waiting for input, unless this copy trails
+   * it too far to be spare.
+   */
+  OptionalLong liveLeaderNs(long reachedNs, long nowNs) {
+    return furthestNs(
+        others.values().stream()
+            .filter(other -> other.relation.live && nowNs - other.heardNs < ANSWERS_NS)
+            .filter(other -> other.reachedNs - reachedNs < MOST_TRAIL_NS),
+        reachedNs);
+  }
+
+  /** How far the furthest live twin was when it was last heard. */
+  long furthestLiveNs() {
+    return others.values().stream()
+        .filter(other -> other.relation.covers && other.relation.live)
+        .mapToLong(Other::reachedNs)
+        .max()
+        .orElse(Long.MIN_VALUE);
+  }
+
+  private static OptionalLong furthestNs(Stream<Other> some, long reachedNs) {
+    return some.filter(other -> other.relation.covers)
         .filter(
             other -> other.reachedNs - reachedNs > (other.relation.winsTies ? -LEVEL_NS : LEVEL_NS))
         .mapToLong(Other::reachedNs)

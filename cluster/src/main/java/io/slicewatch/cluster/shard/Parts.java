@@ -2,6 +2,7 @@ package io.slicewatch.cluster.shard;
 
 import io.slicewatch.engine.Restore;
 import io.slicewatch.engine.Snapshot;
+import io.slicewatch.engine.TileCarriage;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.order.Crowds;
@@ -39,7 +40,7 @@ final class Parts {
     Pouring(Engine whole, List<Engine> parts) {
       this.whole = whole;
       this.restore = whole.restore();
-      parts.forEach(part -> snapshots.add(part.snapshot(part.range())));
+      parts.forEach(part -> snapshots.add(part.snapshot(part.range(), TileCarriage.NAMES)));
     }
   }
 
@@ -203,7 +204,19 @@ final class Parts {
     return engines.stream().mapToLong(Engine::bytes).sum();
   }
 
-  /** The size of all the state, in memory or not. */
+  long tileBytes() {
+    return engines.stream().mapToLong(Engine::tileBytes).sum();
+  }
+
+  long heldRows() {
+    return engines.stream().mapToLong(Engine::heldRows).sum();
+  }
+
+  long neededBytes() {
+    return engines.stream().mapToLong(Engine::neededBytes).sum();
+  }
+
+  /** The size of the state that is not in tiles, in memory or not. */
   long stateBytes() {
     return bytes() + engines.stream().mapToLong(Engine::coldBytes).sum();
   }

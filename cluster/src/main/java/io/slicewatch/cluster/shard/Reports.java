@@ -33,6 +33,7 @@ final class Reports {
   private long lastCpuNs;
   private long lastEvents;
   private long lastLagNs;
+  private long lastOverdueNs;
   private long lastBackloggedNs;
   private List<HotKey> hotKeys = List.of();
 
@@ -57,6 +58,10 @@ final class Reports {
     if (lastEvents > 0) {
       meanSpeed += WEIGHT_OF_LAST_SPEED * (Math.max(0, speed) - meanSpeed);
     }
+    // Work that waits for a source is only put off, so its range must not look idle meanwhile.
+    long overdueNs = checker.intake().frontiers().overdueNs();
+    speed -= (overdueNs - lastOverdueNs) / elapsedNs;
+    lastOverdueNs = overdueNs;
     double backlogShare = (checker.pace().backloggedNs() - lastBackloggedNs) / elapsedNs;
     lastLagNs = lagNs;
     lastBackloggedNs = checker.pace().backloggedNs();
@@ -72,7 +77,7 @@ final class Reports {
         cores,
         eventsPerSecond,
         parts.rows(),
-        parts.stateBytes(),
+        parts.neededBytes(),
         lagNs,
         speed,
         backlogShare,
@@ -94,7 +99,9 @@ final class Reports {
         parts.isWhole()
             ? checker.shares().useByRule(parts.whole(), site.map().settings())
             : Map.of(),
-        parts.givenUpRule().isPresent());
+        parts.givenUpRule().isPresent(),
+        Math.max(1, parts.heldRows()),
+        parts.tileBytes());
   }
 
   /** A slow copy takes in only what it can hold, so most of its backlog is still in the lanes. */

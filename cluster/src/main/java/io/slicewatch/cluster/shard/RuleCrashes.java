@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.shard;
 
+import io.slicewatch.engine.memory.DamagedTileException;
 import io.slicewatch.engine.memory.TableFullException;
 import io.slicewatch.engine.rows.Engine;
 import java.io.UncheckedIOException;
@@ -65,6 +66,7 @@ final class RuleCrashes {
     } catch (RuntimeException | StackOverflowError e) {
       if (e instanceof UncheckedIOException
           || e instanceof TableFullException
+          || e instanceof DamagedTileException
           || (current.rules.isEmpty() && !isScouting)) {
         throw e;
       }

@@ -1,7 +1,20 @@
 package io.slicewatch.cluster.shard;
 
+import static java.util.Comparator.comparingInt;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.shard.ShardMessage.Progress;
+import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.scout.Scout;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -28,6 +41,21 @@ final class ScoutDuty {
   private long heardNs;
   private long heardCutNs;
 
+  /** Chooses a copy of each range, so that the nodes have about as many each. */
+  static Set<Long> choose(List<ShardCopy> working) {
+    Map<PositionRange, List<ShardCopy>> twinsByRange =
+        working.stream().collect(groupingBy(ShardSite::rangeOf, LinkedHashMap::new, toList()));
+    Map<Integer, Integer> chosenByNode = new HashMap<>();
+    Set<Long> chosen = new HashSet<>();
+    for (List<ShardCopy> twins : twinsByRange.values()) {
+      ShardCopy copy =
+          Collections.min(twins, comparingInt(twin -> chosenByNode.getOrDefault(twin.node(), 0)));
+      chosenByNode.merge(copy.node(), 1, Integer::sum);
+      chosen.add(copy.id());
+    }
+    return chosen;
+  }
+
   void hear(Progress twin, long ownCutNs, long nowNs) {
     long untilNs = nowNs + HEEDED_NS;
     if (twin.isScouting()) {
@@ -51,12 +79,13 @@ final class ScoutDuty {
   }
 
   /**
-   * Whether scouting is worth its CPU, which is several times the engine's. In a short stall it
-   * gets only what nothing else needs.
+   * Whether scouting is worth its CPU, which is several times the engine's. After a long stall it
+   * always is, since the alerts that follow would wait for the whole backlog.
    *
    * @param overdueNs how far the latest source is behind the others
    * @param isOut whether the scout is at work already
-   * @param isBusy whether this copy, or one that alerts wait for, has input to work off
+   * @param isBusy whether the copy has other work, or a short stall can hold up no alert that the
+   *     scout could prove
    */
   boolean isAffordable(long overdueNs, boolean isOut, boolean isBusy, long nowNs) {
     isStallLong = overdueNs > LONG_STALL_NS || (isStallLong && isOut);

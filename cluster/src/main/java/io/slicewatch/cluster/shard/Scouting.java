@@ -10,11 +10,9 @@ import io.slicewatch.engine.order.Inbox;
 import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.scout.Scout;
 import io.slicewatch.rules.program.RuleVersion;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +28,9 @@ final class Scouting {
    */
   private static final long MAX_INPUT_AGE_NS = TimeUnit.SECONDS.toNanos(5);
 
+  /** A scout that is further behind its input is losing ground, and an engine is faster. */
+  private static final long MOST_BEHIND_NS = TimeUnit.SECONDS.toNanos(8);
+
   private final ShardSite site;
   private final ScoutDuty duty = new ScoutDuty();
   private List<Address> primaries = List.of();
@@ -37,6 +38,7 @@ final class Scouting {
   private @Nullable Inbox inbox;
   private boolean isChosen;
   private boolean hasRoomToWait;
+  private boolean hasMoreToRead;
   private boolean isWaiting;
   private boolean toldOfStall;
   private long toldNs;
@@ -53,13 +55,11 @@ final class Scouting {
     if (before.size() == primaries.size() && !before.equals(primaries)) {
       duty.laneMoved(site.context.monotonicNs());
     }
-    Stream<ShardCopy> me = site.map().shards().stream().filter(c -> c.id() == site.copy.id());
-    isChosen =
-        Stream.concat(me, site.twins().stream())
+    List<ShardCopy> working =
+        site.map().shards().stream()
             .filter(copy -> copy.live() && site.map().isUp(copy.node()))
-            .min(Comparator.comparingLong(copy -> copy.id() * 0x9E37_79B9_7F4A_7C15L))
-            .filter(copy -> copy.id() == site.copy.id())
-            .isPresent();
+            .toList();
+    isChosen = ScoutDuty.choose(working).contains(site.copy.id());
   }
 
   /** Ends a scout whose rule has rows beyond the cut that it reads from. Call it in every turn. */
@@ -79,10 +79,13 @@ final class Scouting {
   boolean turn(Parts parts, Inbox current, Frontiers frontiers, boolean isBehind) {
     long nowNs = site.context.monotonicNs();
     boolean isWorthIt = frontiers.commonNs() > site.services.clock().nowNs() - MAX_INPUT_AGE_NS;
-    long leastNs = frontiers.overdue().values().stream().reduce(frontiers.commonNs(), Math::min);
-    boolean isBusy = isBehind || site.services.cpuPriority().isShortOfCpu(nowNs);
+    // Among a large cluster's sources some are nearly always a little overdue.
+    boolean isBusy =
+        isBehind
+            || site.map().isLarge()
+            || !(isOut() || Scout.mayFindAny(site.program(), frontiers.overdue().keySet()));
     boolean mayScout =
-        duty.isAffordable(frontiers.commonNs() - leastNs, isOut(), isBusy, nowNs)
+        duty.isAffordable(frontiers.overdueNs(), isOut(), isBusy, nowNs)
             && isWorthIt
             && site.crashes.mayScout()
             && parts.isWhole()
@@ -99,7 +102,12 @@ final class Scouting {
       current.setLatecomers(scout);
     }
     site.crashes.scoutAtWork();
-    return scout != null && scout.advance(current, frontiers.commonNs(), frontiers.overdue());
+    Scout out = scout;
+    hasMoreToRead =
+        out != null
+            && site.unmeasured(
+                () -> out.advance(current, frontiers.commonNs(), frontiers.overdue()));
+    return hasMoreToRead;
   }
 
   /**
@@ -120,7 +128,9 @@ final class Scouting {
   /** Tells the twin how a stall is going, and once that it is over. */
   void turned(long leastCutNs, long commonNs, boolean isCatchingUp) {
     long nowNs = site.context.monotonicNs();
-    isWaiting = hasRoomToWait && duty.isTwinGaining(nowNs);
+    // The engine shares the scout's thread, and its backlog is spare work, as the twin's is.
+    boolean scoutNeedsCpu = hasMoreToRead || site.services.cpuPriority().isShortOfCpu(nowNs);
+    isWaiting = hasRoomToWait && (duty.isTwinGaining(nowNs) || (scoutNeedsCpu && leads(commonNs)));
     boolean isStalled = leastCutNs < commonNs - Scout.PATIENCE_NS;
     if (isStalled ? nowNs - toldNs >= PROGRESS_PERIOD_NS : toldOfStall) {
       toldNs = nowNs;
@@ -141,7 +151,7 @@ final class Scouting {
     }
   }
 
-  /** Whether a rule should leave its backlog for later, since the twin is working it off. */
+  /** Whether a rule should leave its backlog for later, for the scout or the twin. */
   boolean defers(int rule) {
     return isWaiting && isOutFor(rule);
   }
@@ -159,6 +169,11 @@ final class Scouting {
       Shard.LOG.info("{} has no memory to look further ahead of an overdue source", site);
     }
     return spareBytes >= 0;
+  }
+
+  /** Whether alerts wait for the scout, which then needs input and CPU before any engine does. */
+  boolean leads(long commonNs) {
+    return scout != null && scout.isOut() && commonNs - scout.passedNs() < MOST_BEHIND_NS;
   }
 
   /** Whether the scout is ahead of some rule. */

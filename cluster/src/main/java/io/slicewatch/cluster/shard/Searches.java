@@ -19,14 +19,21 @@ final class Searches {
 
   private static final int MAX_LISTS = 8;
 
-  /** A search is kept this long after it was last asked for, so that a retry finds it. */
+  /** A search is kept this long after it last did any work, so that a retry finds it. */
   private static final long KEPT_NS = TimeUnit.SECONDS.toNanos(10);
+
+  /**
+   * Scrapes drive the search for the oldest. While it is open, the tiles that it has yet to read
+   * stay on disk.
+   */
+  private static final long OLDEST_KEPT_NS = TimeUnit.MINUTES.toNanos(6);
 
   private record Kept(InstanceSearch search, long askedNs) {}
 
   private final Context context;
   private final Map<InstanceList.Query, Kept> lists = new LinkedHashMap<>();
   private @Nullable OldestSearch oldest;
+  private long oldestAskedNs;
   private Map<String, Map<String, Long>> agesNs = Map.of();
 
   Searches(Context context) {
@@ -43,7 +50,9 @@ final class Searches {
       return new InstanceList.Unfinished();
     }
     InstanceSearch search = kept != null ? kept.search : new InstanceSearch(engine, query);
-    lists.put(query, new Kept(search, context.monotonicNs()));
+    if (!search.isFinished()) {
+      lists.put(query, new Kept(search, context.monotonicNs()));
+    }
     InstanceList list = search.proceed(SLICE_ROWS);
     return list != null ? list : new InstanceList.Unfinished();
   }
@@ -51,6 +60,7 @@ final class Searches {
   OldestInstances oldest(Engine engine) {
     OldestSearch search = oldest != null ? oldest : new OldestSearch(engine);
     oldest = search;
+    oldestAskedNs = context.monotonicNs();
     Map<String, Map<String, Long>> found = search.proceed(SLICE_ROWS);
     if (found != null) {
       search.close();
@@ -77,5 +87,9 @@ final class Searches {
         .filter(kept -> nowNs - kept.askedNs > KEPT_NS)
         .forEach(kept -> kept.search.close());
     lists.values().removeIf(kept -> nowNs - kept.askedNs > KEPT_NS);
+    if (oldest != null && nowNs - oldestAskedNs > OLDEST_KEPT_NS) {
+      oldest.close();
+      oldest = null;
+    }
   }
 }

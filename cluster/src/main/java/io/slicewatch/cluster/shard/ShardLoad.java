@@ -10,7 +10,8 @@ import java.util.Map;
  * <p>A split at position p makes the ranges [first, p] and [p + 1, last].
  *
  * @param cores the share of one core that the copy used since its last report
- * @param bytes the size of its state, idle rows on disk included
+ * @param bytes the memory that it needs to keep up: its state, less the rows that are in tiles or
+ *     could be
  * @param lagNs how far the copy is behind the lanes, apart from waiting for sources
  * @param speed the seconds of events that it got through in a second, so 1 if it kept pace
  * @param backlogShare the share of that time in which it had work waiting
@@ -23,6 +24,7 @@ import java.util.Map;
  * @param rulesToSuspend each with its reason. See {@link RuleShares}
  * @param useByRule what each rule uses whose team has a quota of instances or steps
  * @param hasGivenUp whether it has abandoned a rule that is in force. See {@link RuleCrashes}
+ * @param heldRows see {@code Engine.heldRows}. It is 0 only from releases before 0.4.0
  */
 public record ShardLoad(
     long copy,
@@ -41,7 +43,9 @@ public record ShardLoad(
     int change,
     Map<String, String> rulesToSuspend,
     Map<String, RuleUse> useByRule,
-    boolean hasGivenUp)
+    boolean hasGivenUp,
+    long heldRows,
+    long tileBytes)
     implements Message {
   /** What a rule uses, in all its versions. */
   public record RuleUse(long instances, long stepsPerSecond) {
@@ -66,6 +70,11 @@ public record ShardLoad(
   /** Whether it lost time with a mostly idle thread, and so waited for a lane or another shard. */
   public boolean isHeldUp() {
     return speed < 0.8 && cores < 0.5 && !isBacklogged();
+  }
+
+  /** Whether it lost time with a thread to itself, which no backlog can explain. */
+  public boolean needsMoreThanAThread() {
+    return speed < 1 && cores > 0.75;
   }
 
   /** Whether it nearly always had work waiting. */

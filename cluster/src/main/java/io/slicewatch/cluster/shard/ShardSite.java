@@ -2,19 +2,23 @@ package io.slicewatch.cluster.shard;
 
 import io.slicewatch.cluster.clock.CalendarSkew;
 import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.services.HeapShare;
 import io.slicewatch.cluster.services.NodeServices;
+import io.slicewatch.cluster.services.StageLog;
 import io.slicewatch.cluster.verdicts.VerdictPublisher;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Sources;
+import io.slicewatch.engine.TileCarriage;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.Verdicts;
 import io.slicewatch.engine.gaps.Skews;
+import io.slicewatch.engine.memory.TileFolder;
 import io.slicewatch.engine.order.InputSources;
 import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.rules.program.Program;
@@ -22,6 +26,7 @@ import io.slicewatch.rules.program.RoutedType;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +43,11 @@ final class ShardSite implements VerdictSink {
   final VerdictPublisher publisher;
   final Withdrawals withdrawals = new Withdrawals(this);
   final RuleCrashes crashes = new RuleCrashes(this);
+  final TileFolder tiles;
+
+  /** The tiles that the checkpoints on disk may name. */
+  private TileFolder.Hold checkpointedTiles;
+
   Sources sources;
 
   /**
@@ -61,6 +71,8 @@ final class ShardSite implements VerdictSink {
     this.inputSources = services.sources().join(copy.id());
     this.sources = inputSources.sources();
     this.publisher = new VerdictPublisher(context);
+    this.tiles = new TileFolder(context.disk().tiles(folder() + "/tiles"), context.random());
+    this.checkpointedTiles = tiles.hold(tiles.files.names());
     limitVerdicts();
   }
 
@@ -121,11 +133,26 @@ final class ShardSite implements VerdictSink {
   /** Makes an empty engine whose verdicts are published. */
   Engine newEngine(PositionRange part) {
     Engine engine = Engine.create(program(), part, sources, this);
-    engine.limitMemory(services.rowBudget(), context.disk()::newColdStore);
+    engine.limitMemory(services.rowBudget(), tiles);
     engine.useSieve().limitPasses(HAND_OVERS_IN_A_TURN);
     engine.gaps().keepSkewsIn(skews);
     engine.gaps().onLateNews(withdrawals::add);
     return engine;
+  }
+
+  /**
+   * Returns one way to carry tiles, or while the cluster may have older nodes, the way that they
+   * read.
+   */
+  TileCarriage carriage(TileCarriage wanted) {
+    return map.level() >= Release.THIRD_LEVEL ? wanted : TileCarriage.ROWS;
+  }
+
+  /** Hears that the only checkpoint on disk names just some tiles. */
+  void checkpointed(TileFolder.Hold named) {
+    checkpointedTiles.close();
+    checkpointedTiles = named;
+    tiles.deleteStrays();
   }
 
   private void limitVerdicts() {
@@ -168,7 +195,12 @@ final class ShardSite implements VerdictSink {
 
   /** Takes a verdict that may also stand for a later one, which has another ID. */
   void accept(Verdict verdict, @Nullable VerdictId claimed) {
+    reached(StageLog.RAISED, verdict.timeNs());
     publisher.publish(CalendarSkew.judge(verdict, program, skews), claimed);
+  }
+
+  void reached(StageLog stage, long timeNs) {
+    stage.reached(copy.id(), services.clock(), timeNs);
   }
 
   /** Whether so much waits for the verdict log that the copy must take no more input. */
@@ -194,6 +226,14 @@ final class ShardSite implements VerdictSink {
     long startNs = context.cpuNs();
     task.run();
     cpuNs += context.cpuNs() - startNs;
+  }
+
+  /** Leaves part of a measured task out, since the twin does not do it and no move would end it. */
+  boolean unmeasured(BooleanSupplier part) {
+    long startNs = context.cpuNs();
+    boolean result = part.getAsBoolean();
+    cpuNs -= context.cpuNs() - startNs;
+    return result;
   }
 
   long cpuNs() {

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.shard;
 
+import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.runtime.Codec;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param inputBytesPerSecond what the copy was receiving, which says how long a replay would take
  * @param upgrade names the last upgrade from an older format that the state stems from, or is 0
  * @param clusterId 0 in what earlier releases stored
+ * @param frontiers by lane, that of the entry before its offset, where that is known
+ * @param tileBytes the size of the tiles that the state names
  */
 public record StateHeader(
     int version,
@@ -24,7 +27,9 @@ public record StateHeader(
     int verdictBatches,
     long inputBytesPerSecond,
     long upgrade,
-    long clusterId) {
+    long clusterId,
+    @Nullable Map<Integer, LaneFrontier> frontiers,
+    long tileBytes) {
   static final int VERSION = 1;
 
   /**

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.shard;
 
+import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.map.Loss;
 import io.slicewatch.cluster.runtime.Codec;
 import io.slicewatch.engine.NewerFormatException;
@@ -7,6 +8,7 @@ import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Restore;
 import io.slicewatch.engine.rows.Engine;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,9 +21,13 @@ final class StateReader {
    *
    * @param upgrade see {@link StateHeader}
    */
-  record Part(Engine engine, Map<Integer, Long> offsets, long upgrade) {
+  record Part(
+      Engine engine,
+      Map<Integer, Long> offsets,
+      long upgrade,
+      Map<Integer, LaneFrontier> frontiers) {
     Part(Engine engine, Map<Integer, Long> offsets) {
-      this(engine, offsets, 0);
+      this(engine, offsets, 0, Map.of());
     }
   }
 
@@ -87,6 +93,10 @@ final class StateReader {
             * header.inputBytesPerSecond();
   }
 
+  long tileBytes() {
+    return header == null ? 0 : header.tileBytes();
+  }
+
   /** Where the lanes must be read from, once the first chunk has said so. */
   Map<Integer, Long> offsets() {
     return header == null ? Map.of() : header.offsets();
@@ -112,7 +122,10 @@ final class StateReader {
     }
     restore.finish();
     return new Part(
-        engine, header.offsets(), isOfOlderFormat() ? site.copy.id() + 1 : header.upgrade());
+        engine,
+        header.offsets(),
+        isOfOlderFormat() ? site.copy.id() + 1 : header.upgrade(),
+        Objects.requireNonNullElse(header.frontiers(), Map.of()));
   }
 
   /** Gives up before {@link #finish} has returned. */

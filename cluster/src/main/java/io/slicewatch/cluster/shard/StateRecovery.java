@@ -12,6 +12,7 @@ import io.slicewatch.cluster.shard.ShardMessage.StatePage;
 import io.slicewatch.cluster.shard.ShardMessage.StateRefused;
 import io.slicewatch.cluster.shard.StateReader.Part;
 import io.slicewatch.engine.PositionRange;
+import io.slicewatch.engine.memory.DamagedTileException;
 import io.slicewatch.engine.rows.Engine;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -78,6 +79,10 @@ final class StateRecovery {
   private int failures;
   private boolean triedTwin;
   private boolean hasNoCheckpoint;
+  private boolean closed;
+
+  /** A twin that has only just caught up refuses now and then, so it is asked for some seconds. */
+  private boolean awaitsTwin;
 
   /** The checkpoints to go back to if the twin does not come through. */
   private List<Long> fallback = List.of();
@@ -110,6 +115,7 @@ final class StateRecovery {
   /** Starts with a twin's state, and goes back to its own checkpoint only if that fails. */
   void startFrom(ShardCopy twin, Map<Integer, Long> reported) {
     ownOffsets = reported;
+    awaitsTwin = true;
     triedTwin = true;
     fallback = CheckpointFile.list(site);
     fetch(twin, site.range);
@@ -132,20 +138,34 @@ final class StateRecovery {
     }
     phase = "loading its checkpoint";
     CheckpointFile file = new CheckpointFile(site, numbers.getLast());
-    loading = new StateReader(site, site.range);
-    loadRest(file, loading, numbers);
+    // A crash may have cut the newest short, which its rows would show only after seconds.
+    file.checkEnd(hasEnd -> {
+      if (closed) {
+        file.close();
+      } else if (hasEnd || numbers.size() == 1) {
+        loading = new StateReader(site, site.range);
+        loadRest(file, loading, numbers);
+      } else {
+        file.close();
+        load(numbers.subList(0, numbers.size() - 1));
+      }
+    });
   }
 
   private void loadRest(CheckpointFile file, StateReader reader, List<Long> numbers) {
     file.read(chunk -> {
+      if (closed || !reader.equals(loading)) {
+        file.close();
+        return;
+      }
       try {
         if (chunk == null) {
           throw new IllegalArgumentException("it is damaged or unfinished");
         } else if (chunk.length > 0) {
+          // The disk reads the next chunk meanwhile.
+          loadRest(file, reader, numbers);
           reader.add(chunk);
-          if (!switchToTwin(file, reader, numbers)) {
-            loadRest(file, reader, numbers);
-          }
+          switchIfTwinIsBetter(file, reader, numbers);
           return;
         }
         parts.add(reader.finish());
@@ -168,19 +188,19 @@ final class StateRecovery {
 
   /** A state that meets a bug as it is read is of no more use than a damaged one. */
   private String whyUnusable(RuntimeException thrown) {
-    if (!(thrown instanceof IllegalArgumentException)) {
+    if (!(thrown instanceof IllegalArgumentException || thrown instanceof DamagedTileException)) {
       Bugs.survive(site.context, thrown);
     }
     return String.valueOf(thrown.getMessage());
   }
 
-  private boolean switchToTwin(CheckpointFile file, StateReader reader, List<Long> numbers) {
+  private void switchIfTwinIsBetter(CheckpointFile file, StateReader reader, List<Long> numbers) {
     ShardCopy twin =
         site.twins().stream().filter(each -> each.live() && isUp(each)).findFirst().orElse(null);
     boolean isBetter = !triedTwin && (isTwinCheaper(file, reader) || reader.lacksLostEntries());
     triedTwin = true;
     if (twin == null || !(isBetter || awaitsUpgradeOf(twin, reader))) {
-      return false;
+      return;
     }
     ownOffsets = reader.offsets();
     reader.close();
@@ -188,15 +208,16 @@ final class StateRecovery {
     loading = null;
     fallback = numbers;
     fetch(twin, site.range);
-    return true;
   }
 
   /**
-   * Replaying an event costs about twice what copying a row does, and makes every lane work too.
+   * Replaying an event costs about twice what copying a row does, and makes every lane work too. A
+   * byte of a tile costs about what one of input does.
    */
   private boolean isTwinCheaper(CheckpointFile file, StateReader reader) {
     long shortBytes = site.services.memoryBytes() / SHORT_REPLAY_MEMORY_PARTS;
-    return reader.bytesToReplay() >= (double) Math.max(shortBytes, file.totalBytes() / 2);
+    return reader.bytesToReplay()
+        >= (double) Math.max(shortBytes, file.totalBytes() / 2 + reader.tileBytes());
   }
 
   /**
@@ -315,10 +336,13 @@ final class StateRecovery {
     after(RETRY_NS, () -> ask(current));
   }
 
-  /** A new twin gives way to live checking. The piece of a split may be what ends an overload. */
+  /** A new copy gives way to live checking, but see {@link TurnSchedule#isQuickToCut}. */
   private void requestNext(Transfer current, long nowNs) {
     long restNs = site.services.cpuPriority().restNs(current.lastPageTookNs, nowNs);
-    if (restNs > 0 && ShardSite.rangeOf(current.donor).equals(current.range)) {
+    boolean isQuickPiece =
+        !ShardSite.rangeOf(current.donor).equals(current.range)
+            && TurnSchedule.isQuickToCut(current.reader.tileBytes());
+    if (restNs > 0 && !isQuickPiece) {
       after(restNs, () -> request(current));
     } else {
       request(current);
@@ -352,7 +376,9 @@ final class StateRecovery {
       } else {
         emptyDonors.remove(current.donor.id());
       }
-      fail(current, "it has none to give");
+      if (!awaitsTwin || refused.hasNone() || current.page > 0) {
+        fail(current, "it has none to give");
+      }
     } else if (message instanceof StatePage page
         && page.transfer() == current.id
         && page.page() == current.page) {
@@ -407,6 +433,7 @@ final class StateRecovery {
   }
 
   private void fail(Transfer current, String why) {
+    awaitsTwin = false;
     Shard.LOG.debug("{} got no state from copy {}: {}", site, current.donor.id(), why);
     current.reader.close();
     transfer = null;
@@ -436,6 +463,7 @@ final class StateRecovery {
 
   /** Frees what has been gathered, when the copy stops. */
   void close() {
+    closed = true;
     parts.forEach(part -> part.engine().close());
     if (loading != null) {
       loading.close();

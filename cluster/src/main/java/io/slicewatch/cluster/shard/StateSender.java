@@ -5,6 +5,7 @@ import io.slicewatch.cluster.shard.ShardMessage.FetchState;
 import io.slicewatch.cluster.shard.ShardMessage.StatePage;
 import io.slicewatch.cluster.shard.ShardMessage.StateRefused;
 import io.slicewatch.engine.PositionRange;
+import io.slicewatch.engine.TileCarriage;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -31,13 +32,13 @@ final class StateSender {
   private static final class Outgoing {
     final StateWriter state;
     final long snapshot;
-    final boolean isPiece;
+    final boolean isQuickPiece;
     @Nullable StatePage lastSent;
     long askedNs;
 
-    Outgoing(StateWriter state, long snapshot, boolean isPiece) {
+    Outgoing(StateWriter state, long snapshot, boolean isQuickPiece) {
       this.snapshot = snapshot;
-      this.isPiece = isPiece;
+      this.isQuickPiece = isQuickPiece;
       this.state = state;
     }
 
@@ -69,7 +70,9 @@ final class StateSender {
       }
       outgoing =
           new Outgoing(
-              checker.save(range), site.context.random().nextLong(), !range.equals(site.range));
+              checker.save(range, site.carriage(TileCarriage.FILES)),
+              site.context.random().nextLong(),
+              !range.equals(site.range) && TurnSchedule.isQuickToCut(checker.parts().tileBytes()));
       byTransfer.put(request.transfer(), outgoing);
     }
     outgoing.askedNs = site.context.monotonicNs();
@@ -86,7 +89,7 @@ final class StateSender {
     checker
         .pace()
         .setGivingPiece(
-            byTransfer.values().stream().anyMatch(each -> each.isOpen() && each.isPiece));
+            byTransfer.values().stream().anyMatch(each -> each.isOpen() && each.isQuickPiece));
   }
 
   /**

@@ -29,6 +29,10 @@ final class StateWriter {
     return first.isEmpty() ? snapshot.nextChunk() : first.removeFirst();
   }
 
+  List<Long> tiles() {
+    return snapshot.tiles();
+  }
+
   void close() {
     snapshot.close();
   }

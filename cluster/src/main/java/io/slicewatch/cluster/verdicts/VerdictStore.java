@@ -15,6 +15,7 @@ import io.slicewatch.cluster.runtime.Codec;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.cluster.services.NodeServices;
+import io.slicewatch.cluster.services.StageLog;
 import io.slicewatch.cluster.verdicts.VerdictMessage.End;
 import io.slicewatch.cluster.verdicts.VerdictMessage.FindEnd;
 import io.slicewatch.cluster.verdicts.VerdictMessage.FindSince;
@@ -147,6 +148,7 @@ public final class VerdictStore implements LogOwner {
       long longestNs = Math.min(LONGEST_RUN_NS, retention.ageNs() / 8);
       runs.add(VerdictRun.of(offset, entry, services.clock().nowNs()), longestNs);
       if (term != null) {
+        logStored(entry);
         term.readers().committed(offset, entry);
       }
     }
@@ -155,6 +157,14 @@ public final class VerdictStore implements LogOwner {
     }
     if (term != null) {
       term.appender().advance();
+    }
+  }
+
+  private void logStored(byte[] batch) {
+    if (StageLog.isOn()) {
+      for (VerdictBatch verdict = VerdictBatch.withEndings(batch); verdict.next(); ) {
+        StageLog.STORED.reached(LogChain.VERDICTS, services.clock(), verdict.timeNs());
+      }
     }
   }
 

@@ -11,6 +11,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SubscribersTest {
   private static final long END = 10_000;
@@ -25,6 +27,7 @@ class SubscribersTest {
   private final Map<Long, Subscription> subscriptions = new TreeMap<>();
   private long sessions;
   private long nowNs;
+  private long memoryOffset = END;
 
   /** A copy that has judged one second for each entry before its offset. */
   private Subscriber subscribe(long copy, PositionRange range, long offset, long takenNs) {
@@ -53,13 +56,13 @@ class SubscribersTest {
   private void renew(long... copies) {
     for (long copy : copies) {
       List<Subscription> one = List.of(requireNonNull(subscriptions.get(copy)));
-      subscribers.update(Address.agent(0), new FeedMessage.Subscribe(one, true), nowNs);
+      subscribers.update(Address.agent((int) copy), new FeedMessage.Subscribe(one, true), nowNs);
     }
   }
 
   private NavigableMap<Long, List<Subscriber>> ready() {
     nowNs += SECOND / 10;
-    return cursors.ready(each -> each.nextOffset() >= 100, END, END, QUEUE_BYTES, nowNs);
+    return cursors.ready(each -> each.nextOffset() >= 100, memoryOffset, END, QUEUE_BYTES, nowNs);
   }
 
   private long mostUrgent() {
@@ -106,7 +109,24 @@ class SubscribersTest {
   }
 
   @Test
-  void aGroupWaitsForAFullCopyUntilOthersHaveJudgedAllItsPositionsFurther() {
+  void aCopyIsSentNothingBeyondItsWindowAndTheRestIsQueued() {
+    Subscriber slow = subscribe(1, LOW, 500, 0);
+    for (long offset = 500; offset < 505; offset++) {
+      slow.queue(
+          new Subscriber.Span(LanePlace.before(offset), LanePlace.before(offset + 1), 0, null),
+          new byte[744]);
+      var _ = Subscribers.send(List.of(slow), END, 0);
+    }
+
+    assertThat(slow.unsentOffset()).isEqualTo(501);
+    assertThat(slow.queuedBytes()).isEqualTo(4000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 1", "true, 4"})
+  void aGroupWaitsForAFullCopyUntilOthersHaveJudgedAllItsPositionsFurther(
+      boolean isInBacklog, int seconds) {
+    memoryOffset = isInBacklog ? END : 0;
     Subscriber whole = subscribe(1, PositionRange.ALL, 500, 0);
     Subscriber low = subscribe(2, LOW, 500, 0);
     Subscriber high = subscribe(3, HIGH, 500, 0);
@@ -119,7 +139,13 @@ class SubscribersTest {
     high.judgedNs += SECOND;
     assertThat(ready()).as("it may still overtake them").isEmpty();
 
-    nowNs += SECOND;
+    nowNs += seconds * SECOND - SECOND / 2;
+    renew(1, 2, 3);
+    low.judgedNs += SECOND;
+    high.judgedNs += SECOND;
+    assertThat(ready()).isEmpty();
+
+    nowNs += SECOND / 2;
     assertThat(ready().get(500L)).containsExactly(low, high);
   }
 

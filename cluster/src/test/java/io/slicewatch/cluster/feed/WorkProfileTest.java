@@ -31,6 +31,21 @@ class WorkProfileTest {
   }
 
   @Test
+  void aCutLeavesAKeyAtItsNearerEndUnlessThatKeyOverfillsAPiece() {
+    WorkProfile work =
+        WorkProfile.of(
+            LongStream.concat(
+                    LongStream.of(1, 2, 3, 7, 8, 9).map(key -> key * KEY),
+                    LongStream.range(0, 4).map(i -> 5 * KEY + 10 * i))
+                .toArray());
+    List<Long> thirds = List.of(5 * KEY + 5, 5 * KEY + 25);
+
+    assertThat(work.besideLightKeys(List.of(5 * KEY + 5))).containsExactly(5 * KEY - 1);
+    assertThat(work.besideLightKeys(List.of(5 * KEY + 25))).containsExactly(6 * KEY - 1);
+    assertThat(work.besideLightKeys(thirds)).isEqualTo(thirds);
+  }
+
+  @Test
   void onePositionCannotBeCut() {
     WorkProfile work = WorkProfile.of(new long[] {7, 7, 7, 7});
 

@@ -43,7 +43,7 @@ class LogPlacementTest {
     int first = asked.segments().getFirst().joining().getFirst();
 
     assertThat(
-            LogPlacement.tend(asked, usable, MEMBERS, Set.of(first))
+            LogPlacement.tend(asked, usable, MEMBERS, Set.of(first), Set.of())
                 .segments()
                 .getFirst()
                 .joining())

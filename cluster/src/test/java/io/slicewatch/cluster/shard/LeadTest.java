@@ -63,6 +63,19 @@ class LeadTest {
   }
 
   @Test
+  void aTwinPausesOnlyForALiveLeaderThatAnswersThoughItMayWaitForInput() {
+    long reachedNs = CLOCK - 9000 * MS;
+    hear(5000, true, 0);
+    hear(5000, true, 3000);
+    assertThat(lead.liveLeaderNs(reachedNs, 4000 * MS)).hasValue(CLOCK - 5000 * MS);
+    assertThat(lead.liveLeaderNs(CLOCK - 200_000 * MS, 4000 * MS)).isEmpty();
+    assertThat(lead.liveLeaderNs(reachedNs, 4600 * MS)).isEmpty();
+
+    lead.hear(8, new Standing(CLOCK, true), new Lead.Relation(true, false, false), 4600 * MS);
+    assertThat(lead.liveLeaderNs(reachedNs, 4600 * MS)).isEmpty();
+  }
+
+  @Test
   void aNewCopyHasCaughtUpOnceItIsLevelWithItsTwinHoweverLateBothAre() {
     lead.hear(8, new Standing(0, true), new Lead.Relation(true, false, false), 0);
     assertThat(lead.isLevel(0, 0)).as("level with another new copy").isFalse();

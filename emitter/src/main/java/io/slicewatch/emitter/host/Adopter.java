@@ -64,6 +64,9 @@ public final class Adopter {
   /** Folders for which the cluster turned it away, and the scan at which to try each again. */
   private final Map<Path, Long> turnedAway = new HashMap<>();
 
+  /** Folders that were left once to a process that may have watched the clock for longer. */
+  private final Set<Path> offeredToOlder = new HashSet<>();
+
   private Duration patience = FIRST_PATIENCE;
   private long standsBackUntilScan;
   private long savesTimeAtScan;
@@ -139,7 +142,11 @@ public final class Adopter {
     Set<Path> folders = folders();
     boolean lookAgain = ++scans % LOOK_AGAIN.dividedBy(interval) == 0;
     passedOver.keySet().retainAll(folders);
+    offeredToOlder.retainAll(folders);
     folders.removeAll(HELD);
+    if (!folders.isEmpty()) {
+      sender.watchForSlews();
+    }
     turnedAway.values().removeIf(retryAtScan -> scans >= retryAtScan);
     folders.removeAll(turnedAway.keySet());
     if (lookAgain) {
@@ -173,10 +180,11 @@ public final class Adopter {
       if (!sender.confirmCluster()) {
         return;
       }
-      for (Path file : SpoolFiles.spoolsIn(folder)) {
+      List<Path> files = SpoolFiles.spoolsIn(folder);
+      passedOver.put(folder, sender.clusterId());
+      for (Path file : files) {
         attempt(file, () -> adopt(file, owner, closing));
       }
-      passedOver.put(folder, sender.clusterId());
     } finally {
       releaseAfter(closing, folder, lock);
     }
@@ -198,7 +206,12 @@ public final class Adopter {
   private void adopt(Path file, ProcessIdentity owner, List<CompletableFuture<?>> closing)
       throws IOException {
     Spool spool = openIfOurs(file);
-    if (spool != null) {
+    Path folder = Objects.requireNonNull(file.getParent());
+    if (spool == null || turnedAway.containsKey(folder)) {
+      return;
+    } else if (sender.wouldPlaceLoosely(spool) && offeredToOlder.add(folder)) {
+      leaveToOthers(folder);
+    } else {
       // A container may have a boot ID of its own.
       if (!owner.isOfThisBoot() && !SpoolFile.folderOf(file).isInMemory()) {
         spool.discardRecords();
@@ -206,7 +219,6 @@ public final class Adopter {
       String closed = "closed \"" + spool.source().name() + "\" of process " + owner.pid();
       LaneSession session = sender.adopt(spool);
       closing.add(session.ended().thenRun(() -> report.accept(closed)));
-      Path folder = Objects.requireNonNull(file.getParent());
       letGoIfUnanswered(session, folder, patience);
       CompletableFuture<?> unused =
           session
@@ -216,9 +228,13 @@ public final class Adopter {
   }
 
   private void leaveToOthers(LaneSession session, Path folder) {
+    leaveToOthers(folder);
+    session.abandon();
+  }
+
+  private void leaveToOthers(Path folder) {
     turnedAway.put(folder, scans + 1 + STAND_BACK.dividedBy(interval));
     passedOver.remove(folder);
-    session.abandon();
   }
 
   private void letGoIfUnanswered(LaneSession session, Path folder, Duration limit) {

@@ -1,5 +1,6 @@
 package io.slicewatch.emitter.sender;
 
+import io.slicewatch.wire.ClockReading;
 import io.slicewatch.wire.Protocol;
 import io.slicewatch.wire.Reply;
 import io.slicewatch.wire.Request;
@@ -34,6 +35,8 @@ final class DirectoryWatch {
   private static final long PATIENCE_WITH_BUSY_NODE_NS = 400_000_000;
   private static final long OLDER_IS_BELIEVED_NS = 3_000_000_000L;
   private static final long SILENT_AFTER_NS = 2_000_000_000L;
+  private static final long TURN_NS = 500_000_000;
+  private static final long LONGEST_REST_NS = 8_000_000_000L;
   private static final int ASKS_OF_ONE_NODE = 8;
   private static final int MOST_OPEN_QUERIES = 8;
 
@@ -59,6 +62,11 @@ final class DirectoryWatch {
    */
   private boolean hasMetStall;
 
+  private boolean isOneOfMany;
+
+  /** While no node answers, one of many sources starts no query before this. */
+  private long restsUntilNs;
+
   private long doubtedNs;
   private int polls;
 
@@ -73,6 +81,7 @@ final class DirectoryWatch {
     this.seeds = seeds;
     this.addresses = seeds;
     this.eagerUntilNs = platform.monotonicNs();
+    this.restsUntilNs = eagerUntilNs;
     this.nextAddress = (int) sender.randomBelow(1 << 16);
   }
 
@@ -121,16 +130,24 @@ final class DirectoryWatch {
 
   /** Polls for a short while, avoiding a node that seems to have failed. */
   void refresh(String failedAddress) {
+    refresh(failedAddress, false);
+  }
+
+  /** See {@link #refreshSlowly} for {@code oneOfMany}. */
+  void refresh(String failedAddress, boolean oneOfMany) {
     eagerUntilNs = platform.monotonicNs() + DOUBT_LASTS_NS;
-    refreshSlowly(failedAddress);
+    refreshSlowly(failedAddress, oneOfMany);
   }
 
   /**
    * The same, for a lane whose two nodes are both silent. Once a node is found stalled, it asks one
    * at a time: the whole cluster may be, and would come back to several connections from every
    * source. Hosts that are down are still sought eagerly, since they need emitters for the time.
+   *
+   * @param oneOfMany whether the lane has so many sources that a few of them will find such a host
    */
-  void refreshSlowly(String failedAddress) {
+  void refreshSlowly(String failedAddress, boolean oneOfMany) {
+    isOneOfMany = oneOfMany;
     suspect = failedAddress;
     doubtedNs = platform.monotonicNs();
     if (polls == 0) {
@@ -155,7 +172,8 @@ final class DirectoryWatch {
     long nowNs = platform.monotonicNs();
     boolean wanted = nowNs - doubtedNs < DOUBT_LASTS_NS;
     hasMetStall |= queries.stream().anyMatch(query -> query.isTaken() && !query.answered);
-    boolean isSlow = hasMetStall && doubtedNs - eagerUntilNs >= 0;
+    boolean takesTurns = isOneOfMany && isSilent();
+    boolean isSlow = takesTurns || (hasMetStall && doubtedNs - eagerUntilNs >= 0);
     if (queries.stream().anyMatch(query -> query.socket.isComputing())) {
       sender.progressed();
     }
@@ -166,6 +184,9 @@ final class DirectoryWatch {
                   || !missedLanes.isEmpty()
                   || query.asks >= Math.max(ASKS_OF_ONE_NODE, Math.min(polls, EAGER_POLLS) / 2));
       long limitNs = wanted && !isSlow && query.isTaken() ? GIVE_UP_ON_BUSY_NODE_NS : GIVE_UP_NS;
+      if (takesTurns) {
+        limitNs = query.isTaken() ? GIVE_UP_ON_BUSY_NODE_NS : TURN_NS;
+      }
       if (spent || (!wanted && isSlow) || nowNs - query.askedNs > limitNs) {
         query.close();
       }
@@ -182,8 +203,12 @@ final class DirectoryWatch {
     Optional<Query> answered = queries.stream().filter(q -> q.answered).findFirst();
     if (wanted && answered.isPresent()) {
       answered.get().ask();
+    } else if (takesTurns && !queries.isEmpty()) {
+      restsUntilNs = nowNs + sender.randomBelow(LONGEST_REST_NS);
     } else if (wanted && (!isSlow || queries.isEmpty())) {
-      askNext();
+      if (!takesTurns || nowNs - restsUntilNs >= 0) {
+        askNext();
+      }
     }
   }
 
@@ -228,7 +253,9 @@ final class DirectoryWatch {
     if (!same && directory != null) {
       sender.clusterTime().forget();
     }
-    sender.observe(heard.clock());
+    if (!isLoose(heard.clock())) {
+      sender.observe(heard.clock());
+    }
     Reply.Directory before = directory;
     if (directory == null || !same || supersedes(heard, directory)) {
       directory = heard;
@@ -248,6 +275,17 @@ final class DirectoryWatch {
         && !heard.lanes().equals(before.lanes())) {
       sender.lanesMoved();
     }
+  }
+
+  /**
+   * Whether a reading waited on its way, as in a busy node's queue of connections. It would widen
+   * the bounds of a whole backlog, since the lane's exact answers to earlier questions are of no
+   * use once it has been taken.
+   */
+  private boolean isLoose(ClockReading reading) {
+    return sender.clusterTime().isMeasured()
+        && sender.clusterTime().cameSlowly(reading)
+        && platform.monotonicNs() - reading.stampNs() > ClockHistory.SHORTEST_STOP_NS;
   }
 
   /**

@@ -79,7 +79,8 @@ final class Sealer {
     long slewedNs = history.slewedNs();
     slewedAtStartNs = slewedAtStartNs < 0 ? slewedNs : slewedAtStartNs;
     if (!time.isMeasured() || time.hasSlept()) {
-      ClockNote.erase(spool);
+      ClockNote.withoutReading(slewedNs - slewedAtStartNs, history.slewsMeasuredNs())
+          .writeTo(spool);
       return;
     }
     long readNs = history.lastAnsweredNs();
@@ -276,7 +277,7 @@ final class Sealer {
   private void sealMeasured(SpoolReader.Cursor record, long timeNs, long beganNs) {
     floorMonotonicNs = monotonicNs(record);
     history.find(floorMonotonicNs, interval);
-    long leastNs = interval.earliestNs - history.mostSlewAfterNs(floorMonotonicNs);
+    long leastNs = interval.earliestNs - history.mostSlewAfterNs(floorMonotonicNs, deadOnesNote);
     allowForUnwatchedSlewLate(floorMonotonicNs);
     if (isAnchored(floorMonotonicNs)) {
       long anchoredNs = spool.anchoredEarliestNs(floorMonotonicNs);
@@ -303,24 +304,29 @@ final class Sealer {
 
   /**
    * The clock may have been slewed between an adopted record and the adopter's next reading. So the
-   * record may be as late as the fastest slew allows, unless the dead process's note proves less.
+   * record may be as late as such a slew allows, unless the dead process's last reading proves
+   * less.
    */
   private void allowForUnwatchedSlewLate(long monotonicNs) {
     if (adopted) {
       ClockNote note = deadOnesNote;
-      long mostNs = interval.latestNs + history.mostSlewAfterNs(monotonicNs);
+      long mostNs = interval.latestNs + history.mostSlewAfterNs(monotonicNs, note);
       long provedNs =
-          note == null ? mostNs : monotonicNs + note.highNs() + movedSinceNs(note, monotonicNs);
+          note == null || !note.hasReading()
+              ? mostNs
+              : monotonicNs + note.highNs() + movedSinceNs(note, monotonicNs);
       interval.latestNs = Math.max(interval.latestNs, Math.min(provedNs, mostNs));
     }
   }
 
-  /** The same for how early it may be, where the fastest slew allows {@code leastNs}. */
+  /** The same for how early it may be, where a slew allows {@code leastNs}. */
   private void allowForUnwatchedSlewEarly(long monotonicNs, long leastNs) {
     if (adopted) {
       ClockNote note = deadOnesNote;
       long provedNs =
-          note == null ? leastNs : monotonicNs + note.lowNs() - movedSinceNs(note, monotonicNs);
+          note == null || !note.hasReading()
+              ? leastNs
+              : monotonicNs + note.lowNs() - movedSinceNs(note, monotonicNs);
       interval.earliestNs = Math.min(interval.earliestNs, Math.max(provedNs, leastNs));
       // Only a slew that was seen is reason to go back on a promise.
       interval.contradicted |= note != null && note.slewedNs() > ClockHistory.HARMLESS_SLEW_NS;

@@ -33,24 +33,46 @@ final class Slews {
   private long leadNs;
   private long totalNs;
 
+  // The latest unbroken run of calls to watch, and the total as it began.
+  private long watchedFromNs;
+  private long watchedUntilNs;
+  private long totalBeforeNs;
+
   Slews(LongSupplier monotonicNs, LongSupplier unslewedNs, IntSupplier unseenPpm) {
     this.monotonicNs = monotonicNs;
     this.unslewedNs = unslewedNs;
     this.unseenPpm = unseenPpm;
     this.readNs = monotonicNs.getAsLong();
     this.measuredNs = readNs;
+    this.watchedUntilNs = readNs - 2 * OVERDUE_NS;
   }
 
   /** Call this several times a second. */
   void watch() {
     long unused = look();
     long nowNs = monotonicNs.getAsLong();
+    if (nowNs - watchedUntilNs > OVERDUE_NS) {
+      watchedFromNs = nowNs;
+      totalBeforeNs = totalNs;
+    }
+    watchedUntilNs = nowNs;
     long sinceNs = nowNs - measuredNs;
     if (nowNs - readNs > OVERDUE_NS && sinceNs >= MEASURES_APART_NS) {
       long movedNs = (long) (unseenPpm.getAsInt() / 1e6 * sinceNs);
       totalNs += Math.max(0, movedNs - Protocol.driftNs(sinceNs) / 2);
       measuredNs = nowNs;
     }
+  }
+
+  /** Returns the most slew there was from a moment on, but for what was seen after some total. */
+  long mostSinceNs(long monotonicNs, long untilTotalNs) {
+    return ClockHistory.mostSlewNs(watchedFromNs - monotonicNs)
+        + Math.max(0, untilTotalNs - totalBeforeNs);
+  }
+
+  /** Returns the last moment at which the clock's rate was measured, or a reading came. */
+  long measuredNs() {
+    return measuredNs;
   }
 
   /** Returns the total at a reading of the cluster's clock, which has just come. */

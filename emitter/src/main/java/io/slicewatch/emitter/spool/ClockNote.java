@@ -22,6 +22,15 @@ public record ClockNote(long readNs, long lowNs, long highNs, long slewedNs, lon
   private static final int HIGH = 216;
   private static final int SLEWED = 224;
 
+  /** The note of a process that has no reading to go by, as in an outage of the cluster. */
+  public static ClockNote withoutReading(long slewedNs, long watchedUntilNs) {
+    return new ClockNote(0, Long.MIN_VALUE, Long.MAX_VALUE, slewedNs, watchedUntilNs);
+  }
+
+  public boolean hasReading() {
+    return lowNs != Long.MIN_VALUE;
+  }
+
   public static @Nullable ClockNote of(Spool spool) {
     ByteBuffer header = spool.buffer;
     long watchedUntilNs = AtomicWords.getLong(header, WATCHED_UNTIL);
@@ -35,7 +44,7 @@ public record ClockNote(long readNs, long lowNs, long highNs, long slewedNs, lon
             watchedUntilNs);
   }
 
-  public static void erase(Spool spool) {
+  private static void erase(Spool spool) {
     AtomicWords.publishLong(spool.buffer, WATCHED_UNTIL, 0);
   }
 

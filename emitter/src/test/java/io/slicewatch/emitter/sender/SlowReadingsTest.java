@@ -77,6 +77,34 @@ final class SlowReadingsTest {
   }
 
   @Test
+  void evenIfDriftCouldExplainASlowReadingAfterSoLong() {
+    read(0);
+    long eventNs = 59_000 * MILLISECOND;
+    nowNs = 60_000 * MILLISECOND;
+    read(70);
+    assertThat(readings.confirms(eventNs)).isFalse();
+    read(0);
+
+    assertThat(readings.confirms(eventNs)).isTrue();
+    assertThat(readings.find(eventNs).latestNs() - eventNs).isLessThan(5 * MILLISECOND);
+  }
+
+  @Test
+  void andAReadingThatIsOnlyALittleSlowIsRetriedSeveralTimes() {
+    read(0);
+    long eventNs = 9_000 * MILLISECOND;
+    nowNs = 10_000 * MILLISECOND;
+    read(90);
+    nowNs += 3_000 * MILLISECOND;
+    read(90);
+    assertThat(readings.confirms(eventNs)).isFalse();
+    read(0);
+
+    assertThat(readings.confirms(eventNs)).isTrue();
+    assertThat(readings.find(eventNs).latestNs() - eventNs).isLessThan(10 * MILLISECOND);
+  }
+
+  @Test
   void butNotForOverThreeSeconds() {
     read(0);
     nowNs = 2 * EVENT_NS;

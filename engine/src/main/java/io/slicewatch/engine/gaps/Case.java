@@ -78,8 +78,8 @@ final class Case {
    */
   boolean hasInexactTimes;
 
-  Straying straying = Straying.NONE;
-  Leeway leeway = Leeway.NONE;
+  DropDivergence dropDivergence = DropDivergence.NONE;
+  StepErrors stepErrors = StepErrors.NONE;
 
   /** The first deadline that the last step met, and may have ended. It is not stored. */
   private long metDeadlineNs = Timer.NEVER;
@@ -121,8 +121,8 @@ final class Case {
     Case extended = new Case(shape, longer, base.clone(), possible.clone(), nextNs);
     extended.drops = drops;
     extended.hasInexactTimes = hasInexactTimes;
-    extended.straying = straying.onlyHastened(false);
-    extended.leeway = leeway;
+    extended.dropDivergence = dropDivergence.onlyHastened(false);
+    extended.stepErrors = stepErrors;
     return extended;
   }
 
@@ -159,8 +159,9 @@ final class Case {
 
   long settledNs() {
     long racingNs =
-        Times.plus(Math.max(leeway.racingNs(), leeway.firedNs()), Protocol.MAX_ERROR_NS + 1L);
-    return drops.isEmpty() ? racingNs : Math.max(racingNs, straying.overNs());
+        Times.plus(
+            Math.max(stepErrors.racingNs(), stepErrors.firedNs()), Protocol.MAX_ERROR_NS + 1L);
+    return drops.isEmpty() ? racingNs : Math.max(racingNs, dropDivergence.overNs());
   }
 
   /** What the hidden worlds rest on, if there are any. */
@@ -176,14 +177,14 @@ final class Case {
 
   /** Lets the instances that an event with some parameters can reach be anything at all. */
   void blur(int mask, @Nullable Cause cause) {
-    leeway = leeway.tangled();
+    stepErrors = stepErrors.tangled();
     blurHiddenOrders(mask, cause);
   }
 
   /** Does the same for a race whose order matters only to instances that gaps have changed. */
   void blurHiddenOrders(int mask, @Nullable Cause cause) {
     if (cause != null && cause.fromNs() > nextNs) {
-      leeway = leeway.racingUntil(cause.untilNs());
+      stepErrors = stepErrors.racingUntil(cause.untilNs());
     }
     Belief[] anything = shape.anything.at(nextNs);
     for (int level = 0; level < possible.length; level++) {
@@ -200,16 +201,16 @@ final class Case {
    * since it may have let go of events that old.
    */
   boolean racesWithLate(Occasion.Event event) {
-    return !drops.isEmpty() && event.earliestNs() < leeway.lateNs();
+    return !drops.isEmpty() && event.earliestNs() < stepErrors.lateNs();
   }
 
   /** Notes an event that is taken while astray, or that makes it so. */
   void strayThrough(Occasion.Event event) {
-    straying = straying.until(event.latestNs());
-    leeway = leeway.withError(event.errorNs());
+    dropDivergence = dropDivergence.until(event.latestNs());
+    stepErrors = stepErrors.withError(event.errorNs());
     long reachNs = Value.later(event.timeNs(), 2L * Protocol.MAX_ERROR_NS);
     hasInexactTimes |=
-        leeway.errorNs() > 0
+        stepErrors.errorNs() > 0
             && (shape.readsTime || Math.min(metDeadlineNs, firstPlainDeadlineNs()) <= reachNs);
   }
 
@@ -231,10 +232,10 @@ final class Case {
     if (!hasFired) {
       return;
     }
-    leeway = leeway.firedAt(deadlineNs);
-    if (leeway.errorNs() > 0 || mayBeOvertaken.getAsBoolean()) {
+    stepErrors = stepErrors.firedAt(deadlineNs);
+    if (stepErrors.errorNs() > 0 || mayBeOvertaken.getAsBoolean()) {
       hasInexactTimes = true;
-      straying = straying.until(Value.later(deadlineNs, Protocol.MAX_ERROR_NS)).raced();
+      dropDivergence = dropDivergence.until(Value.later(deadlineNs, Protocol.MAX_ERROR_NS)).raced();
     }
   }
 
@@ -269,7 +270,7 @@ final class Case {
 
   /** Adds the hidden ones of those, once it has taken the event. */
   void allowFor(Cause coming, Belief[] worlds) {
-    leeway = leeway.racingUntil(coming.untilNs());
+    stepErrors = stepErrors.racingUntil(coming.untilNs());
     for (int level = 0; level < possible.length; level++) {
       List<World> hidden = worlds[level].hidden();
       hidden.replaceAll(world -> {
@@ -314,7 +315,7 @@ final class Case {
 
   void blame(Stretch drop) {
     drops = Drops.with(drops, drop);
-    leeway = leeway.tangled();
+    stepErrors = stepErrors.tangled();
   }
 
   /** Once no dropped event is left to blame, what is still uncertain gives way to the rows. */
@@ -323,7 +324,7 @@ final class Case {
       return;
     }
     drops = Drops.without(drops, covered);
-    straying = drops.isEmpty() ? Straying.NONE : straying;
+    dropDivergence = drops.isEmpty() ? DropDivergence.NONE : dropDivergence;
     for (int level = 0; level < possible.length && drops.isEmpty(); level++) {
       if (!possible[level].keeping(_ -> false).isExact()) {
         possible[level] = base[level].join(possible[level].hidden());
@@ -361,8 +362,8 @@ final class Case {
    * either side of it. The search for races tries those of the rows.
    */
   void meet(Timeline timeline, long timeNs, long errorNs, TimerListener listener) {
-    long slackNs = errorNs + leeway.errorNs();
-    leeway = leeway.withError(errorNs);
+    long slackNs = errorNs + stepErrors.errorNs();
+    stepErrors = stepErrors.withError(errorNs);
     if (slackNs == 0) {
       reach(timeline, timeNs, listener);
       return;
@@ -381,7 +382,7 @@ final class Case {
       more.addAll(firedBy(timeNs + slackNs, level));
       possible[level] = more.isEmpty() ? possible[level] : possible[level].join(more);
     }
-    if (!drops.isEmpty() && leeway.firedNs() >= timeNs - slackNs) {
+    if (!drops.isEmpty() && stepErrors.firedNs() >= timeNs - slackNs) {
       blur(0, null);
     }
     reported &= !wasKnown || hasOnePlainWorld();
@@ -436,7 +437,7 @@ final class Case {
   private void drift(Timeline timeline, long timeNs) {
     while (nextNs <= timeNs) {
       Cause segment = timeline.segmentAt(nextNs);
-      if (segment.types() != 0 && nextNs - leeway.errorNs() <= leeway.firedNs()) {
+      if (segment.types() != 0 && nextNs - stepErrors.errorNs() <= stepErrors.firedNs()) {
         // A gap may have come before a deadline that only a dropped event had started.
         blur(0, new Cause(segment.types(), nextNs, nextNs));
       }
@@ -459,14 +460,15 @@ final class Case {
   /** A world may also rest on a gap that is about to start. */
   private Predicate<Cause> possibleAt(Timeline timeline, long timeNs) {
     return cause ->
-        (timeNs <= leeway.racingNs() && cause.untilNs() >= timeNs) || timeline.allows(cause);
+        (timeNs <= stepErrors.racingNs() && cause.untilNs() >= timeNs) || timeline.allows(cause);
   }
 
   private void fire(Timeline timeline, long deadlineNs, TimerListener listener) {
     drift(timeline, deadlineNs);
     Outcome outcome = take(Step.deadline(shape, deadlineNs), true);
     if (hasFired) {
-      allowForGapsAround(timeline, deadlineNs - leeway.errorNs(), deadlineNs, leeway.errorNs());
+      allowForGapsAround(
+          timeline, deadlineNs - stepErrors.errorNs(), deadlineNs, stepErrors.errorNs());
     }
     nextNs = deadlineNs + 1;
     listener.fired(this, outcome, deadlineNs);

@@ -37,9 +37,10 @@ final class DoubtCodec {
       out.writeAll(doubt.possible[level].worlds(), DoubtCodec::writeWorld);
     }
     out.writeAll(doubt.drops, DoubtCodec::writeNotice);
-    if (!doubt.straying.equals(Straying.NONE) || !doubt.leeway.equals(Leeway.NONE)) {
-      doubt.straying.write(out, doubt.nextNs);
-      doubt.leeway.write(out, doubt.nextNs);
+    if (!doubt.dropDivergence.equals(DropDivergence.NONE)
+        || !doubt.stepErrors.equals(StepErrors.NONE)) {
+      doubt.dropDivergence.write(out, doubt.nextNs);
+      doubt.stepErrors.write(out, doubt.nextNs);
     }
     return out.toArray();
   }
@@ -59,8 +60,9 @@ final class DoubtCodec {
       doubt.possible[level] = new Belief(in.readAll(DoubtCodec::readWorld));
     }
     doubt.drops = in.readAll(DoubtCodec::readStretch);
-    doubt.straying = in.hasMore() ? Straying.read(in, doubt.nextNs) : Straying.NONE;
-    doubt.leeway = in.hasMore() ? Leeway.read(in, doubt.nextNs) : Leeway.NONE;
+    doubt.dropDivergence =
+        in.hasMore() ? DropDivergence.read(in, doubt.nextNs) : DropDivergence.NONE;
+    doubt.stepErrors = in.hasMore() ? StepErrors.read(in, doubt.nextNs) : StepErrors.NONE;
     return doubt;
   }
 

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * that nobody follows one by one, a real event that was matched against others. The search keeps
  * one <em>visit</em> for each kind of world, and widens it until no step adds anything. It ends
  * quickly because every cycle jumps to its limit at once: in time, as a state on a cycle may be met
- * until the end of the stretch, and in values, by {@link Feedback}. What is still waiting at the
- * end is the new belief.
+ * until the end of the stretch, and in values, by {@link RepeatedAssignments}. What is still
+ * waiting at the end is the new belief.
  */
 final class Drift {
   private static final int MAX_GROWTHS = 16;

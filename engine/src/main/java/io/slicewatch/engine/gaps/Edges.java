@@ -92,7 +92,7 @@ final class Edges {
 
   /**
    * A gap that unsettles the order makes every binding anything, whatever came near its start. But
-   * {@link Unmoved} may set that aside if its events only start instances.
+   * {@link OrderFreeFailures} may set that aside if its events only start instances.
    */
   private boolean hasStartToWeigh(Stretch stretch) {
     RuleShape shape = cases.shape();
@@ -156,12 +156,14 @@ final class Edges {
     Cause coming =
         join(
             own,
-            shape.isWriter(trigger) ? startWithin(event.timeNs(), doubt.leeway.startNs()) : null);
+            shape.isWriter(trigger)
+                ? startWithin(event.timeNs(), doubt.stepErrors.startNs())
+                : null);
     if (coming == null) {
       step.run();
       return;
     }
-    doubt.leeway = doubt.leeway.startingAt(coming.untilNs());
+    doubt.stepErrors = doubt.stepErrors.startingAt(coming.untilNs());
     if (shape.isFull(trigger) && doubt.drops.isEmpty() && hasOneOrder(doubt.binding, event)) {
       Belief[] after = doubt.afterEarlier(coming, event.step(shape), event);
       step.run();
@@ -258,7 +260,7 @@ final class Edges {
     boolean isAfterChilds =
         !shape.isFull(trigger)
             && shape.isWriter(trigger)
-            && event.earliestNs() < doubt.leeway.racingNs();
+            && event.earliestNs() < doubt.stepErrors.racingNs();
     if (!hasRival && !isAfterChilds) {
       step.run();
       return;
@@ -267,7 +269,7 @@ final class Edges {
     Cause cause = join(doubt.hiddenCause(), bearing);
     boolean followsDrop =
         !doubt.drops.isEmpty()
-            && (doubt.isAstray() || event.earliestNs() < doubt.straying.latestNs());
+            && (doubt.isAstray() || event.earliestNs() < doubt.dropDivergence.latestNs());
     boolean matters = cause != null || followsDrop || !hasKnownRival || !isIgnoredRace(event);
     step.run();
     cause = hasRival && matters && doubt.row().isLive() ? join(cause, sinceEarliest(event)) : cause;
@@ -280,7 +282,7 @@ final class Edges {
       doubt.blur(shape.mask(trigger), cause);
     }
     if (hasRival && (followsDrop || cause != null)) {
-      doubt.leeway = doubt.leeway.racingUntil(event.latestNs());
+      doubt.stepErrors = doubt.stepErrors.racingUntil(event.latestNs());
     }
   }
 
@@ -347,10 +349,19 @@ final class Edges {
     if (ledger.startsAnyAfter(timeNs)) {
       settled.add(binding);
     }
-    Cause cause = bearingOnOtherOrders(binding, timeNs);
+    // A case starts from unknown totals, and allows for the rivals of each step that it takes.
+    Cause cause = ordersAddNoDoubt(timeNs) ? null : bearingOnOtherOrders(binding, timeNs);
     if (cause != null) {
       blurUnder(binding, timeNs, cause, listener);
     }
+  }
+
+  /**
+   * Whether the rule only keeps totals, and no order of its sums reaches one that the gaps could
+   * not, whichever of them are dismissed.
+   */
+  boolean ordersAddNoDoubt(long timeNs) {
+    return races().hasOnlyOpenSums() && cases.haveUnknownTotals(timeNs);
   }
 
   private void blurUnder(Binding binding, long timeNs, Cause cause, Case.TimerListener listener) {
@@ -453,15 +464,18 @@ final class Edges {
     long matchedNs = Math.min(mostNs, races().matchedByNs(step.id(VIOLATION, binding)));
     long latestNs = Math.max(latestNs(binding, step), matchedNs);
     Case stored = cases.find(binding);
-    return stored == null ? latestNs : Math.max(latestNs, stored.leeway.startNs());
+    return stored == null ? latestNs : Math.max(latestNs, stored.stepErrors.startNs());
   }
 
   private long latestNs(Binding binding, Occasion step) {
     if (step instanceof Occasion.Event event) {
       return event.latestNs();
     }
+    // A deadline that only a drop has made is not the row's, and its case weighs its error.
     Instance row = cases.rowOf(binding);
-    return Value.later(step.timeNs(), row == null ? 0 : row.story().enteredErrorNs());
+    return row == null || row.deadlineNs() > step.timeNs()
+        ? step.timeNs()
+        : Value.later(step.timeNs(), row.story().enteredErrorNs());
   }
 
   /** The gaps that start in a stretch, and whose events can do more than hasten a failure. */

@@ -150,7 +150,7 @@ final class LateNewsMaker {
 
   /** For how long a deadline can have the bound of the event that led to it. */
   private static long timedForNs(RuleVersion rule) {
-    long[] staysNs = Stays.longestNs(rule.rule());
+    long[] staysNs = StateWaits.longestNs(rule.rule());
     long longestNs = 0;
     for (int state = 0; state < staysNs.length; state++) {
       Timer timer = rule.timer(state);

@@ -89,10 +89,10 @@ public final class LateSuspects {
   /** Every variable and field is unknown, and so shows as {@code ?}. */
   private static String show(List<Expr> message, Rule rule, long eventNs) {
     Value[] unknown = rule.variables().stream().map(v -> Value.any(v.type())).toArray(Value[]::new);
-    Reckoner.Facts facts = new Reckoner.Facts(unknown, Map.of());
-    Reckoner reckoner = new Reckoner(Value.of(eventNs));
+    IntervalEvaluator.Facts facts = new IntervalEvaluator.Facts(unknown, Map.of());
+    IntervalEvaluator intervalEvaluator = new IntervalEvaluator(Value.of(eventNs));
     return message.stream()
-        .map(part -> Objects.requireNonNull(reckoner.value(part, facts)).show(part.type()))
+        .map(part -> Objects.requireNonNull(intervalEvaluator.value(part, facts)).show(part.type()))
         .collect(Collectors.joining());
   }
 

@@ -81,7 +81,7 @@ final class Losses {
     Cause coming = edges.startWithin(event.timeNs(), event.latestNs());
     if (coming != null && cases.shape().isWriter(step.trigger())) {
       doubt.blur(cases.shape().mask(step.trigger()), coming);
-      doubt.straying = doubt.straying.raced();
+      doubt.dropDivergence = doubt.dropDivergence.raced();
     }
     keep(doubt, event);
   }
@@ -141,9 +141,9 @@ final class Losses {
   /** Call this before a case takes a lost or late event. */
   private void noteWhetherHastening(Case doubt, Occasion.Event event) {
     RuleShape shape = cases.shape();
-    doubt.straying =
-        doubt.straying.onlyHastened(
-            (doubt.straying.isOnlyHastened() || (doubt.drops.isEmpty() && !doubt.isAstray()))
+    doubt.dropDivergence =
+        doubt.dropDivergence.onlyHastened(
+            (doubt.dropDivergence.isOnlyHastened() || (doubt.drops.isEmpty() && !doubt.isAstray()))
                 && (shape.typeBit(event.route().trigger()) & shape.savingTypes()) == 0);
   }
 
@@ -151,17 +151,8 @@ final class Losses {
   void allowForLateEventsAround(Case doubt, Occasion.Event event) {
     if (doubt.racesWithLate(event)) {
       admit(doubt, cases.shape().mask(event.route().trigger()), false);
-      if (!onlyCounts(cases.shape())) {
-        // The late one may be this very event, which is then not one more but in another place.
-        doubt.straying = doubt.straying.onlyHastened(false);
-      }
+      judge.noteWhetherMoved(doubt, event);
     }
-  }
-
-  /** Whether no order of a rule's events and deadlines spares it a failure. */
-  private static boolean onlyCounts(RuleShape shape) {
-    return shape.version.rule().isCountingForm()
-        || (shape.writers.length == 1 && shape.longestStayNs() == 0);
   }
 
   /** Takes an event with known keys whose time has already been judged. */
@@ -174,7 +165,9 @@ final class Losses {
         latestNs <= event.timeNs()
             && cases.presumption.allowsFor(new Cause(shape.typeBit(trigger), eventNs, eventNs));
     if (shape.isWriter(trigger)) {
-      judge.heldBack.forget(event.binding(), Drops.span(event, drop).gap().fromNs());
+      Stretch span = Drops.span(event, drop);
+      judge.heldBack.forget(
+          event.binding(), new Cause(shape.typeBit(trigger), span.gap().fromNs(), span.untilNs()));
     }
     boolean pins = shape.isWriter(trigger) && !shape.isScope(shape.mask(trigger));
     String possible = LateSuspects.failure(event.route(), eventNs);
@@ -188,8 +181,8 @@ final class Losses {
             noteWhetherHastening(doubt, event);
             doubt.strayThrough(event);
             // The gap's worlds know nothing of the instances that only other orders have.
-            admit(doubt, shape.mask(trigger), wasAllowedFor && doubt.leeway.errorNs() == 0);
-            doubt.leeway = doubt.leeway.lateUntil(latestNs);
+            admit(doubt, shape.mask(trigger), wasAllowedFor && doubt.stepErrors.errorNs() == 0);
+            doubt.stepErrors = doubt.stepErrors.lateUntil(latestNs);
             doubt.blame(drop);
           }
           Instance row = cases.rowOf(doubt.binding);

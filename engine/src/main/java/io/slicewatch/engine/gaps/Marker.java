@@ -60,7 +60,16 @@ final class Marker {
   }
 
   boolean hasMarks() {
-    return marks.hasAny() || deferredPart != null || !deferred.isEmpty();
+    return marks.hasAny() || hasDeferred();
+  }
+
+  private boolean hasDeferred() {
+    return deferredPart != null || !deferred.isEmpty();
+  }
+
+  /** Returns false only if the whole binding with this hash has no mark, and is to get none. */
+  boolean mayHaveMark(int hash) {
+    return hasDeferred() || marks.map().mayConcern(cases.shape().version.fullMask(), hash);
   }
 
   /** Whether a trigger's events, or deadlines, may need a mark up to a time. */
@@ -106,8 +115,7 @@ final class Marker {
 
   /** Whether a step that has failed is the one last shown here. A deadline has no route. */
   boolean isUnderWay(@Nullable Route route, long timeNs) {
-    boolean hasDeferred = deferredPart != null || !deferred.isEmpty();
-    return hasDeferred && deferredNs == timeNs && Objects.equals(deferredRoute, route);
+    return hasDeferred() && deferredNs == timeNs && Objects.equals(deferredRoute, route);
   }
 
   /** Call this before anything else, but for the failures of a step that is under way. */
@@ -213,7 +221,7 @@ final class Marker {
   void replace(Case doubt) {
     RuleShape shape = cases.shape();
     if (doubt.binding.mask() != shape.version.fullMask()) {
-      notePart(doubt.binding, TIMER, doubt.nextNs - 1, doubt.leeway.errorNs());
+      notePart(doubt.binding, TIMER, doubt.nextNs - 1, doubt.stepErrors.errorNs());
       return;
     }
     long states = 0;
@@ -224,7 +232,7 @@ final class Marker {
       fromNs = cause == null ? fromNs : Math.min(fromNs, cause.fromNs());
     }
     long timeNs = doubt.nextNs - 1;
-    put(doubt.binding, Mark.at(timeNs, fromNs, World.ABSENT, states, doubt.leeway.errorNs()));
+    put(doubt.binding, Mark.at(timeNs, fromNs, World.ABSENT, states, doubt.stepErrors.errorNs()));
   }
 
   private void notePart(Binding part, int trigger, long timeNs, long errorNs) {
@@ -260,7 +268,7 @@ final class Marker {
     boolean listsUnseen = cases.shape().marksEveryEnd && timeNs <= presumption.unseenUntilNs();
     long states =
         trigger == TIMER
-            ? deviations.afterTimer(state, presumption.isQuietBy(timeNs))
+            ? outliving(Objects.requireNonNull(row), standing, timeNs)
                 | (listsUnseen ? presumption.unmarked(timeNs).at(World.ABSENT) : 0)
             : deviations.afterUntraced(state, trigger, ends);
     worstNs = Math.max(worstNs, standing.mark() == null ? 0 : standing.mark().errorNs());
@@ -271,6 +279,22 @@ final class Marker {
     } else {
       put(binding, left);
     }
+  }
+
+  /** The states in which the true instance may outlive a row that its timer ends. */
+  private long outliving(Instance row, Standing standing, long deadlineNs) {
+    Instance.Story story = row.story();
+    boolean enteredAfterGaps =
+        story.enteredNs() - story.worstErrorNs() > presumption.lastHiddenNs();
+    // With no mark and no parent, the step that entered its state was the last of its slice.
+    return enteredAfterGaps
+            && standing.mark() == null
+            && cases.shape().masks.length == 1
+            && standing.deviations().outwaitsAll(row.state())
+        ? 0
+        : standing
+            .deviations()
+            .afterTimer(row.state(), enteredAfterGaps || presumption.isQuietBy(deadlineNs));
   }
 
   private void put(Binding binding, Mark left) {

@@ -173,6 +173,13 @@ final class Presumption {
     return Value.later(reach().lastHiddenNs, reach().memoryNs);
   }
 
+  /** Whether a binding that had no row at a time is exact from then on, unless it has a mark. */
+  boolean hasPassedBy(long rowlessNs) {
+    // A row rounds the error of its steps up, to a little over the largest that there is.
+    return sharedUntilNs == Long.MIN_VALUE
+        && Times.plus(rowlessNs, -2L * Protocol.MAX_ERROR_NS) > unseenUntilNs();
+  }
+
   /** Whether no window reaches into the stay of a row whose fixed deadline is at this time. */
   boolean isQuietBy(long timeNs) {
     return timeNs > reach().quietAfterNs;

@@ -64,8 +64,7 @@ final class QuietKeys {
     for (int trigger : cases.shape().writers) {
       events[trigger] = true;
     }
-    return new Interest(
-        events, own.untraced(), own.timers(), Interest.ByKey.ALL, own.expectsTimeouts());
+    return new Interest(events, own.untraced(), own.timers(), own.expectsTimeouts());
   }
 
   void accepted(Occasion.Event event) {

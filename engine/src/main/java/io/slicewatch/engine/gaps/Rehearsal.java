@@ -106,7 +106,8 @@ public final class Rehearsal {
 
   /**
    * A post without times may yet prove to be a retry, whose event happened at any time since its
-   * type's frontier, or has been applied before. {@link Unmoved} then leaves its failure in doubt.
+   * type's frontier, or has been applied before. {@link OrderFreeFailures} then leaves its failure
+   * in doubt.
    */
   private boolean mayHaveMetAnotherState(Question question, Map<String, Long> overdue) {
     long timeNs = question.timeNs;

@@ -103,7 +103,7 @@ final class Replay {
             && items.stream().allMatch(item -> item.timeNs + stepsErrorNs < timeNs - errorNs);
     Timeline wide = exact.widened(marginNs);
     timeline = isLast ? exact.widened(stepsErrorNs) : wide;
-    walk.leeway = Leeway.NONE.withError(isLast ? stepsErrorNs : marginNs);
+    walk.stepErrors = StepErrors.NONE.withError(isLast ? stepsErrorNs : marginNs);
     Belief[] beliefs = beliefsAt(timeNs, marginNs);
     boolean hasFailed =
         beats.stream()
@@ -116,7 +116,7 @@ final class Replay {
     }
     Arrays.setAll(
         presumed.possible, level -> beliefs[level].keeping(wide::allows).widened(marginNs));
-    presumed.leeway = presumed.leeway.withError(marginNs);
+    presumed.stepErrors = presumed.stepErrors.withError(marginNs);
   }
 
   private Belief[] beliefsAt(long timeNs, long errorNs) {
@@ -164,7 +164,7 @@ final class Replay {
     boolean isInOrder = instant.size() == 1 || instant.stream().allMatch(item -> item.beat != null);
     for (Item item : instant) {
       if (timeNs >= standing.fromNs()) {
-        reach(timeNs, walk.leeway.errorNs());
+        reach(timeNs, walk.stepErrors.errorNs());
       }
       if (item.beat != null) {
         take(item.beat, isInOrder && timeNs >= standing.fromNs());
@@ -266,7 +266,7 @@ final class Replay {
    * An instance with no variables can differ from its row only by an arrow since the doubt began.
    */
   private List<World> enteredInDoubt(long timeNs) {
-    long firstNs = Standing.earlier(Math.min(timeNs, standing.fromNs()), walk.leeway.errorNs());
+    long firstNs = Standing.earlier(Math.min(timeNs, standing.fromNs()), walk.stepErrors.errorNs());
     List<World> worlds = shape.anything.in(shape.states(true).all, timeNs, causeAt(timeNs));
     worlds.replaceAll(world -> world.enteredAt(Value.between(firstNs, timeNs), shape.version));
     return worlds;
@@ -275,7 +275,7 @@ final class Replay {
   /** What any events at all may have made of the true instance since the row opened. */
   private List<World> sinceOpening(Instance.Story story, long timeNs) {
     long openedNs = story.openedNs();
-    long slackNs = 2 * walk.leeway.errorNs();
+    long slackNs = 2 * walk.stepErrors.errorNs();
     Case any = new Case(shape, binding, Case.nothing(shape), Case.nothing(shape), openedNs);
     any.possible[own] = new Belief(enteredInDoubt(openedNs));
     any.take(new Step(shape, story.openedTrigger(), openedNs), false);

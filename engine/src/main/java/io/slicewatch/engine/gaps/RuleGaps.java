@@ -99,8 +99,8 @@ public final class RuleGaps {
    */
   public long renewedUntilNs(long endNs, LongUnaryOperator endAfter, long nowNs) {
     long renewedNs = endNs;
-    if (endNs <= nowNs && rule.isAtSecondLevel(endNs)) {
-      for (Cause gap : gapsOfSteps(Comparator.comparingLong(Cause::fromNs))) {
+    if (cases != null && endNs <= nowNs && rule.isAtSecondLevel(endNs)) {
+      for (Timeline.Renewal gap : cases.timeline.renewals()) {
         if (gap.fromNs() <= Math.min(renewedNs, nowNs)) {
           renewedNs = Math.max(renewedNs, endAfter.applyAsLong(Math.min(gap.untilNs(), nowNs)));
         }

@@ -33,9 +33,9 @@ public final class RuleShape {
   final RuleVersion version;
   final int[] levels;
   final World fresh;
-  final Feedback feedback;
+  final RepeatedAssignments repeatedAssignments;
   final Anything anything;
-  final Preludes preludes;
+  final RequiredPredecessors requiredPredecessors;
 
   /**
    * The triggers that can change an instance or a window. Missing any other event causes no doubt.
@@ -95,7 +95,7 @@ public final class RuleShape {
     Rule rule = version.rule();
     this.version = version;
     this.levels = version.levels();
-    this.feedback = new Feedback(rule);
+    this.repeatedAssignments = new RepeatedAssignments(rule);
     Value[] initial =
         rule.variables().stream().map(v -> Value.of(v.initial())).toArray(Value[]::new);
     this.fresh = new World(0, initial, World.NO_DEADLINE, null);
@@ -128,10 +128,10 @@ public final class RuleShape {
     this.partMasks = Arrays.stream(masks).filter(mask -> mask != version.fullMask()).toArray();
     this.mintingRoutes = version.routes().stream().filter(route -> mintedMask(route) != 0).toList();
     this.keepsTotals =
-        !feedback.resetsATotal()
+        !repeatedAssignments.resetsATotal()
             && !mayEnd(Step.TIMER)
             && Arrays.stream(writers).noneMatch(this::mayEnd);
-    this.staysNs = Stays.longestNs(rule);
+    this.staysNs = StateWaits.longestNs(rule);
     this.allArrows = new Arrows(version, staysNs, _ -> true);
     this.timerArrows = new Arrows(version, staysNs, _ -> false);
     this.staysInFirstState = setsInPlace(0) || allArrows.enters(0);
@@ -145,7 +145,7 @@ public final class RuleShape {
         isFlat()
             && Arrays.stream(writers).allMatch(this::isFull)
             && triggersWith(line -> line.state() == 0 && line.fails()).findAny().isPresent();
-    this.preludes = new Preludes(this);
+    this.requiredPredecessors = new RequiredPredecessors(this);
     this.lifetimeNs = longestLifeNs(arrows(Cause.ALL_TYPES));
     this.quietLifetimeNs = longestLifeNs(arrows(0));
     this.quietNs = quietLifetimeNs == Timer.NEVER ? longestLifeNs(timerArrows) : Timer.NEVER;
@@ -428,11 +428,11 @@ public final class RuleShape {
 
   /**
    * Returns the bits of the types whose events may spare a binding a failure: see {@link
-   * Hastening}.
+   * FailureAdvancingTypes}.
    */
   long savingTypes() {
     if (savingTypes == null) {
-      savingTypes = ~Hastening.types(this);
+      savingTypes = ~FailureAdvancingTypes.types(this);
     }
     return savingTypes;
   }
@@ -440,7 +440,7 @@ public final class RuleShape {
   /** Whether a world has lost track of a running total. */
   boolean hasLostTotal(World world) {
     return IntStream.range(0, world.variables().length)
-        .anyMatch(i -> feedback.isTotal(i) && world.variables()[i].isUnbounded());
+        .anyMatch(i -> repeatedAssignments.isTotal(i) && world.variables()[i].isUnbounded());
   }
 
   /**

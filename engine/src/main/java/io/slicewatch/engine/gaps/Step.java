@@ -1,8 +1,8 @@
 package io.slicewatch.engine.gaps;
 
 import io.slicewatch.engine.EventBlock;
-import io.slicewatch.engine.gaps.Reckoner.Branches;
-import io.slicewatch.engine.gaps.Reckoner.Facts;
+import io.slicewatch.engine.gaps.IntervalEvaluator.Branches;
+import io.slicewatch.engine.gaps.IntervalEvaluator.Facts;
 import io.slicewatch.rules.ast.Deadline;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Transition;
@@ -122,14 +122,14 @@ record Step(
   private void moveLive(World world, List<Move> moves) {
     int state = world.state();
     Line[] lines = shape.lines(trigger, state);
-    Reckoner reckoner = new Reckoner(timeNs);
+    IntervalEvaluator intervalEvaluator = new IntervalEvaluator(timeNs);
     Facts untaken = new Facts(world.variables(), fields);
     for (int i = 0; i < lines.length && untaken != null; i++) {
       Expr guard = lines[i].source().guard();
       Branches branches =
-          guard == null ? new Branches(untaken, null) : reckoner.test(guard, untaken);
+          guard == null ? new Branches(untaken, null) : intervalEvaluator.test(guard, untaken);
       Facts facts = branches.ifTrue();
-      Move move = facts == null ? null : take(lines[i], world, facts, reckoner);
+      Move move = facts == null ? null : take(lines[i], world, facts, intervalEvaluator);
       if (move != null) {
         moves.add(move);
       }
@@ -139,7 +139,7 @@ record Step(
       moves.add(
           Move.staying(new World(state, untaken.variables(), world.deadlineNs(), world.cause())));
     }
-    if (reckoner.mayOverflow()) {
+    if (intervalEvaluator.mayOverflow()) {
       moves.add(
           new Move(
               state,
@@ -152,18 +152,21 @@ record Step(
   }
 
   /** Returns the move along a line, or null if it must overflow. */
-  private @Nullable Move take(Line line, World world, Facts facts, Reckoner reckoner) {
+  private @Nullable Move take(
+      Line line, World world, Facts facts, IntervalEvaluator intervalEvaluator) {
     Value[] variables = line.sets() ? facts.variables().clone() : facts.variables();
     for (Transition.Assignment assignment : line.source().assignments()) {
-      Value value = reckoner.valueAs(assignment.variable().type(), assignment.value(), facts);
+      Value value =
+          intervalEvaluator.valueAs(assignment.variable().type(), assignment.value(), facts);
       if (value == null) {
         return null;
       }
       variables[assignment.variable().index()] =
-          repeats ? shape.feedback.repeated(assignment, value) : value;
+          repeats ? shape.repeatedAssignments.repeated(assignment, value) : value;
     }
     int target = line.target();
-    Value deadlineNs = target >= 0 ? deadlineNs(target, variables, reckoner) : world.deadlineNs();
+    Value deadlineNs =
+        target >= 0 ? deadlineNs(target, variables, intervalEvaluator) : world.deadlineNs();
     if (deadlineNs == null) {
       return null;
     }
@@ -174,7 +177,7 @@ record Step(
     List<Expr> failure = line.source().failure();
     Value[] message = failure == null ? Move.NO_MESSAGE : new Value[failure.size()];
     for (int i = 0; failure != null && i < message.length; i++) {
-      message[i] = Objects.requireNonNull(reckoner.value(failure.get(i), facts));
+      message[i] = Objects.requireNonNull(intervalEvaluator.value(failure.get(i), facts));
     }
     return new Move(
         world.state(),
@@ -185,12 +188,13 @@ record Step(
         false);
   }
 
-  private @Nullable Value deadlineNs(int state, Value[] variables, Reckoner reckoner) {
+  private @Nullable Value deadlineNs(
+      int state, Value[] variables, IntervalEvaluator intervalEvaluator) {
     return switch (shape.version.rule().states().get(state).deadline()) {
       case null -> World.NO_DEADLINE;
       case Deadline.After after -> after(after.durationNs());
       case Deadline.At at -> {
-        Value computed = reckoner.value(at.timeNs(), new Facts(variables, Map.of()));
+        Value computed = intervalEvaluator.value(at.timeNs(), new Facts(variables, Map.of()));
         Value least = after(trigger == TIMER ? Deadline.MIN_WAIT_AFTER_TIMER_NS : 0);
         yield computed == null
             ? null

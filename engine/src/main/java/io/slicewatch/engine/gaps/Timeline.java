@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
@@ -32,8 +33,21 @@ final class Timeline {
   private static final int MAX_WINDOWS = 8;
   private static final int MAX_PARTS = 1024;
 
-  /** A gap, and the events that it may hold, of the types that can change an instance. */
-  private record Entry(Stretch stretch, Cause reach) {
+  /**
+   * What a gap's hidden events may renew: the effect of any step that lasts until {@code fromNs}.
+   *
+   * @param fromNs the gap's start. For one that reached back into judged time it is when that was
+   *     told: what had ended by then may be forgotten, and the gap left every binding in any state
+   */
+  record Renewal(long fromNs, long untilNs) {}
+
+  /**
+   * A gap, and the events that it may hold, of the types that can change an instance.
+   *
+   * @param wasTooLate whether it reached back to steps that were judged without allowing for it.
+   *     False for a joined gap, which only adds doubt
+   */
+  private record Entry(Stretch stretch, Cause reach, boolean wasTooLate) {
     static final Comparator<Entry> BY_START =
         Comparator.<Entry>comparingLong(entry -> entry.reach.fromNs()).thenComparingLong(Entry::id);
     static final Comparator<Entry> BY_END =
@@ -42,6 +56,10 @@ final class Timeline {
 
     long id() {
       return stretch.gapId();
+    }
+
+    Renewal renewal() {
+      return new Renewal(wasTooLate ? stretch.atNs() : reach.fromNs(), reach.untilNs());
     }
 
     /** A joined gap has lost the reasons of its parts. */
@@ -90,8 +108,9 @@ final class Timeline {
   }
 
   /** Adds a gap, which is open if it lasts until {@link #OPEN}, without a window. */
-  void add(Stretch stretch, long types) {
-    Entry entry = new Entry(stretch, new Cause(types, stretch.gap().fromNs(), stretch.untilNs()));
+  void add(Stretch stretch, long types, boolean wasTooLate) {
+    Entry entry =
+        new Entry(stretch, new Cause(types, stretch.gap().fromNs(), stretch.untilNs()), wasTooLate);
     if (stretch.untilNs() == OPEN) {
       open.put(entry.id(), entry);
       openByTypes.computeIfAbsent(types, _ -> new TreeSet<>(Entry.BY_START)).add(entry);
@@ -147,7 +166,7 @@ final class Timeline {
             ? Math.max(first.stretch.lostEvents(), second.stretch.lostEvents())
             : 0;
     long atNs = Math.max(first.stretch.atNs(), second.stretch.atNs());
-    return new Entry(new Stretch(atNs, both, reach.untilNs(), lostEvents, parts), reach);
+    return new Entry(new Stretch(atNs, both, reach.untilNs(), lostEvents, parts), reach, false);
   }
 
   /** Gives an open gap an end. */
@@ -155,7 +174,10 @@ final class Timeline {
     Entry entry = removeOpen(gapId, Math.max(atNs, untilNs));
     if (entry != null && untilNs >= entry.reach.fromNs()) {
       addWindow(new Cause(entry.reach.types(), atNs, untilNs));
-      add(new Stretch(entry.stretch.atNs(), entry.stretch.gap(), untilNs), entry.reach.types());
+      add(
+          new Stretch(entry.stretch.atNs(), entry.stretch.gap(), untilNs),
+          entry.reach.types(),
+          entry.wasTooLate);
     }
   }
 
@@ -173,7 +195,7 @@ final class Timeline {
     for (Entry entry : before) {
       Stretch left = Joined.without(entry.stretch, covered);
       if (left != null) {
-        closed.add(new Entry(left, entry.reach));
+        closed.add(new Entry(left, entry.reach, entry.wasTooLate));
       }
     }
   }
@@ -302,6 +324,18 @@ final class Timeline {
                 && reach.overlaps(new Cause(Cause.ALL_TYPES, fromNs, untilNs)));
   }
 
+  /**
+   * Whether there are gaps, and each ended before a time and may hold events of all these types.
+   */
+  boolean eachHides(long types, long beforeNs) {
+    for (Entry entry : closed) {
+      if ((types & ~entry.reach.types()) != 0 || entry.reach.untilNs() >= beforeNs) {
+        return false;
+      }
+    }
+    return open.isEmpty() && !closed.isEmpty();
+  }
+
   boolean hasOpenGapBefore(long timeNs) {
     return openByTypes.values().stream().anyMatch(same -> same.first().reach.fromNs() < timeNs);
   }
@@ -370,6 +404,43 @@ final class Timeline {
     return Stream.concat(closed.stream(), openByTypes.values().stream().map(TreeSet::first))
         .map(Entry::reach)
         .toList();
+  }
+
+  /**
+   * Of the open gaps with the same types, the first that was told in time covers all later ones.
+   */
+  List<Renewal> renewals() {
+    List<Renewal> renewals = new ArrayList<>();
+    closed.forEach(entry -> renewals.add(entry.renewal()));
+    for (TreeSet<Entry> sameTypes : openByTypes.values()) {
+      for (Entry entry : sameTypes) {
+        renewals.add(entry.renewal());
+        if (!entry.wasTooLate) {
+          break;
+        }
+      }
+    }
+    renewals.sort(Comparator.comparingLong(Renewal::fromNs));
+    return renewals;
+  }
+
+  /** The IDs of the gaps that were told too late. {@link #write} leaves that out. */
+  List<Long> toldTooLate() {
+    return Stream.concat(closed.stream(), openByTypes.values().stream().flatMap(TreeSet::stream))
+        .filter(Entry::wasTooLate)
+        .map(Entry::id)
+        .toList();
+  }
+
+  /** Restores one of {@link #toldTooLate}. */
+  void markTooLate(long gapId) {
+    closed.replaceAll(
+        entry -> entry.id() == gapId ? new Entry(entry.stretch, entry.reach, true) : entry);
+    Entry entry = open.get(gapId);
+    if (entry != null) {
+      Objects.requireNonNull(openByTypes.get(entry.reach.types())).remove(entry);
+      add(entry.stretch, entry.reach.types(), true);
+    }
   }
 
   void addWindow(Cause window) {
@@ -472,7 +543,7 @@ final class Timeline {
   void read(ByteReader in, RuleShape shape) {
     for (GapNotice notice : in.readAll(DoubtCodec::readNotice)) {
       if (notice instanceof Stretch stretch && !has(stretch.gapId())) {
-        add(stretch, shape.hiddenBy(stretch.gap()));
+        add(stretch, shape.hiddenBy(stretch.gap()), false);
       }
     }
     in.readAll(DoubtCodec::readCause).stream()

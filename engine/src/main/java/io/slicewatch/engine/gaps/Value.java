@@ -96,7 +96,7 @@ public record Value(long low, long high, String text) {
   }
 
   /** Returns the least that covers both. */
-  Value join(Value other) {
+  public Value join(Value other) {
     if (covers(other)) {
       return this;
     }

@@ -37,7 +37,7 @@ public final class Withdrawer {
   private final Map<Slice, List<LateNews>> newsBySlice = new HashMap<>();
   private final Map<String, Set<Set<String>>> parameterSetsByRule = new HashMap<>();
   private final Set<Slice> failed = new HashSet<>();
-  private final Map<Aversion, Boolean> answers = new HashMap<>();
+  private final Map<AvertingSearch, Boolean> answers = new HashMap<>();
 
   /**
    * Looks only at the violations of bindings that reach into a range. Each shard of a key that is
@@ -88,7 +88,7 @@ public final class Withdrawer {
     for (LateNews news : verdict.isViolation() ? earlier : List.<LateNews>of()) {
       if (verdict.decidedNs() <= news.stretch().atNs()
           && news.stretch().untilNs() >= rule.fromNs()
-          && (isPossible(Aversion.of(rule, verdict, news, mayHaveFailedBefore))
+          && (isPossible(AvertingSearch.of(rule, verdict, news, mayHaveFailedBefore))
               || indirect.couldSpare(rule, news.stretch(), verdict.timeNs()))) {
         String why = Explanations.withdrawal(news.stretch());
         Verdict withdrawal = Verdicts.withdrawal(verdict, why, List.of());
@@ -124,10 +124,10 @@ public final class Withdrawer {
   }
 
   /** The violations of a storm tell one story, and so share the search. */
-  private boolean isPossible(Aversion aversion) {
+  private boolean isPossible(AvertingSearch avertingSearch) {
     if (answers.size() == REMEMBERED_ANSWERS) {
       answers.clear();
     }
-    return answers.computeIfAbsent(aversion, Aversion::isPossible);
+    return answers.computeIfAbsent(avertingSearch, AvertingSearch::isPossible);
   }
 }

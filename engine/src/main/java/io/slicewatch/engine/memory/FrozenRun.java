@@ -3,8 +3,8 @@ package io.slicewatch.engine.memory;
 import java.util.Arrays;
 
 /**
- * Hashes and their values, written once and in order to pages that go straight to the cold store.
- * Only each page's first hash stays in memory. Hashes are unsigned here, in longs.
+ * Hashes and their values, written once and in order to pages that go straight to disk. Only each
+ * page's first hash stays in memory. Hashes are unsigned here, in longs.
  */
 final class FrozenRun {
   private static final int PAGE_PAIRS = Slabs.BLOCK_BYTES / Long.BYTES;

@@ -7,10 +7,10 @@ import java.lang.invoke.MethodHandle;
 import java.lang.ref.Cleaner;
 
 /**
- * The memory of a page that is larger than a block. It comes from the C library, since closing an
- * arena stops every thread, and the collector would free one only after the memory has run out.
+ * Zeroed memory that is larger than a block. It comes from the C library, since closing an arena
+ * stops every thread, and the collector would free one only after the memory has run out.
  */
-final class LargePage {
+public final class LargePage {
   private static final Cleaner CLEANER = Cleaner.create();
   private static final MethodHandle CALLOC =
       Libc.link("calloc", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG));
@@ -19,11 +19,11 @@ final class LargePage {
   final int bytes;
 
   /** Aligned like a block. */
-  final long address;
+  public final long address;
 
   private final Cleaner.Cleanable cleanable;
 
-  LargePage(int bytes) {
+  public LargePage(int bytes) {
     long start = allocate((long) bytes + Slabs.BLOCK_BYTES);
     this.bytes = bytes;
     this.address = (start + Slabs.BLOCK_BYTES - 1) & -Slabs.BLOCK_BYTES;
@@ -31,11 +31,11 @@ final class LargePage {
   }
 
   /** What it takes from the system. */
-  long heldBytes() {
+  public long heldBytes() {
     return (long) bytes + Slabs.BLOCK_BYTES;
   }
 
-  void free() {
+  public void free() {
     cleanable.clean();
   }
 

@@ -1,14 +1,16 @@
 package io.slicewatch.engine.memory;
 
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The memory that several engines, on any threads, may use together.
  *
  * <p>While all their state fits, none is limited. After that each may keep the same fraction of its
- * own in memory, and sends idle rows to its {@link ColdStore}. Their hashes cannot go there. When
- * what must stay no longer fits, nothing is dropped: the budget is {@linkplain #isExhausted
- * exhausted}, and the owner should stop taking events.
+ * own in memory, and sends idle rows to disk. Their hashes cannot go there. When what must stay no
+ * longer fits, nothing is dropped: the budget is {@linkplain #isExhausted exhausted}, and the owner
+ * should stop taking events.
  */
 public final class MemoryBudget {
   /** Engines report in steps and spill a little at a time, so they may be this far over. */
@@ -17,6 +19,11 @@ public final class MemoryBudget {
   /** A smaller batch of frozen index entries would save less than the blocks that it starts. */
   private static final int MIN_FROZEN_BATCH = 2048;
 
+  private static final int LEAST_TILE_BYTES = 4 << 10;
+  private static final int MOST_TILE_BYTES = 7 << 20;
+  private static final int LARGE_ARRAY_BYTES = 3 << 19;
+  private static final int MOST_SPARE_ARRAYS = 4;
+
   private final long bytes;
   private final long mostHeapBytes;
   private final AtomicLong heapBytes = new AtomicLong();
@@ -24,6 +31,9 @@ public final class MemoryBudget {
   private final AtomicLong residentBytes = new AtomicLong();
   private final AtomicLong lentBytes = new AtomicLong();
   private final AtomicLong thaws = new AtomicLong();
+  private final AtomicLong tileBytes = new AtomicLong();
+  private final AtomicLong batchBytes = new AtomicLong();
+  private final Queue<byte[]> spareArrays = new ArrayBlockingQueue<>(MOST_SPARE_ARRAYS);
 
   public MemoryBudget(long bytes) {
     this(bytes, Long.MAX_VALUE / 2);
@@ -95,11 +105,53 @@ public final class MemoryBudget {
     return Math.clamp(bytes / 1024, 1, MIN_FROZEN_BATCH);
   }
 
+  /** Returns about how many bytes of rows make a tile. They pass through the heap together. */
+  public int bytesInATile() {
+    return Math.clamp(bytes / 64, LEAST_TILE_BYTES, MOST_TILE_BYTES);
+  }
+
+  /** Takes room on the heap for rows on their way to a tile, and tells whether there was any. */
+  public boolean startBatch() {
+    long most = Math.max(bytes / 16, 16L * LEAST_TILE_BYTES);
+    if (batchBytes.addAndGet(bytesInATile()) <= most) {
+      return true;
+    }
+    endBatch();
+    return false;
+  }
+
+  public void endBatch() {
+    batchBytes.addAndGet(-bytesInATile());
+  }
+
+  /**
+   * Returns an array for a batch, with any contents. Large ones are used again, since each new one
+   * would have the collector go over the whole heap.
+   */
+  public byte[] takeBatchArray(int expectedBytes) {
+    if (expectedBytes < LARGE_ARRAY_BYTES) {
+      return new byte[expectedBytes];
+    }
+    byte[] spare = spareArrays.poll();
+    return spare != null ? spare : new byte[Math.max(expectedBytes, bytesInATile() / 8 * 9)];
+  }
+
+  public void giveBatchArray(byte[] array) {
+    if (array.length >= LARGE_ARRAY_BYTES) {
+      spareArrays.offer(array);
+    }
+  }
+
+  /** Records a change in the size of the tiles' files. */
+  public void addTiles(long change) {
+    tileBytes.addAndGet(change);
+  }
+
   public void addThaws(int count) {
     thaws.addAndGet(count);
   }
 
-  /** Returns how many look-ups have read an index entry from a cold store. */
+  /** Returns how many look-ups have read an index entry from disk. */
   public long thaws() {
     return thaws.get();
   }
@@ -116,8 +168,8 @@ public final class MemoryBudget {
     return lentBytes.get();
   }
 
-  /** Returns the size of the rows that are in cold stores. */
+  /** Returns the size of the rows that are on disk. */
   public long coldBytes() {
-    return Math.max(0, stateBytes.get() - residentBytes.get());
+    return Math.max(0, stateBytes.get() - residentBytes.get()) + tileBytes.get();
   }
 }

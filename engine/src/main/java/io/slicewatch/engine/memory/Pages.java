@@ -10,11 +10,10 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Numbered pages whose contents can move: to another block, or out to a {@link ColdStore} and back.
+ * Numbered pages whose contents can move: to another block, or out to {@link PageFiles} and back.
  *
  * <p>This is virtual memory in small. Indexes, lists and timers name rows by page, so all of them
  * reach a cold row without knowing that it is cold: asking for its address brings the page back.
@@ -48,16 +47,14 @@ public final class Pages implements AutoCloseable {
   /** For each page: its address, or 0 if it is cold, plus its label, flags and count. */
   private long[] table = new long[8];
 
-  /** For each page in memory: its block, unless it is large. */
+  /** For each page in memory: its block, unless it is large. For each on disk: its first slot. */
   private int[] blocks = new int[8];
 
   private int lowestFree = 1;
   private int residentPages;
   private long largeBytes;
   private long coldBytes;
-  private @Nullable Supplier<ColdStore> storeOpener;
-  private @Nullable ColdStore store;
-  private byte[] transfer = {};
+  private @Nullable PageFiles files;
   private MemorySegment window = MemorySegment.NULL;
 
   public Pages(Slabs slabs) {
@@ -83,7 +80,7 @@ public final class Pages implements AutoCloseable {
 
   public void free(int page) {
     if (isCold(page)) {
-      leaveStore(page);
+      leaveDisk(page, blocks[page], bytes(page));
     } else {
       displace(page);
     }
@@ -112,7 +109,7 @@ public final class Pages implements AutoCloseable {
     if (window.byteSize() < bytes) {
       window = Arena.ofAuto().allocate(bytes);
     }
-    fetch(page, window.address(), bytes);
+    Memory.write(window.address(), requireNonNull(files).get(blocks[page], bytes), 0, bytes);
     return window.address();
   }
 
@@ -188,26 +185,24 @@ public final class Pages implements AutoCloseable {
     }
   }
 
-  /** Says how to open the store for {@link #spill}. */
-  public void useStore(Supplier<ColdStore> opener) {
-    storeOpener = opener;
+  /** Says where {@link #spill} puts pages. */
+  public void spillTo(TileFolder folder) {
+    files = new PageFiles(folder);
   }
 
   public boolean isCold(int page) {
     return addressIfNear(page) == 0;
   }
 
-  /** Moves a page that is in memory to the store, and tells whether there was room. */
+  /** Moves a page that is in memory to disk, and tells whether there was room. */
   public boolean spill(int page) {
-    if (store == null) {
-      store = requireNonNull(storeOpener).get();
-    }
     int bytes = bytes(page);
-    Memory.read(peek(page), transfer(bytes), 0, bytes);
-    if (!store.put(page, transfer)) {
+    int slot = requireNonNull(files).put(peek(page), bytes);
+    if (slot == PageFiles.NO_ROOM) {
       return false;
     }
     displace(page);
+    blocks[page] = slot;
     table[page] &= ~(ADDRESS | TOUCHED);
     coldBytes += bytes;
     if (bytes > Slabs.BLOCK_BYTES) {
@@ -224,7 +219,8 @@ public final class Pages implements AutoCloseable {
   /** Returns about what the bookkeeping takes on the heap, for pages on disk too. */
   public long heapBytes() {
     return (long) table.length * (Long.BYTES + Integer.BYTES)
-        + (long) (large.size() + coldLargeBytes.size()) * LARGE_HEAP_BYTES;
+        + (long) (large.size() + coldLargeBytes.size()) * LARGE_HEAP_BYTES
+        + (files == null ? 0 : files.heapBytes());
   }
 
   public long coldBytes() {
@@ -236,8 +232,8 @@ public final class Pages implements AutoCloseable {
     large.values().forEach(LargePage::free);
     large.clear();
     justFreed.forEach(LargePage::free);
-    if (store != null) {
-      store.close();
+    if (files != null) {
+      files.close();
     }
   }
 
@@ -251,23 +247,20 @@ public final class Pages implements AutoCloseable {
   private long touch(int page) {
     if (isCold(page)) {
       int bytes = bytes(page);
+      int slot = blocks[page];
+      byte[] read = requireNonNull(files).get(slot, bytes);
       place(page, bytes);
-      fetch(page, addressIfNear(page), bytes);
-      leaveStore(page);
+      Memory.write(addressIfNear(page), read, 0, bytes);
+      leaveDisk(page, slot, bytes);
     }
     table[page] |= TOUCHED;
     return addressIfNear(page);
   }
 
-  private void fetch(int page, long address, int bytes) {
-    requireNonNull(store).get(page, transfer(bytes));
-    Memory.write(address, transfer, 0, bytes);
-  }
-
-  private void leaveStore(int page) {
-    requireNonNull(store).delete(page);
-    Integer bytes = coldLargeBytes.remove(page);
-    coldBytes -= bytes == null ? Slabs.BLOCK_BYTES : bytes;
+  private void leaveDisk(int page, int slot, int bytes) {
+    requireNonNull(files).free(slot, bytes);
+    coldLargeBytes.remove(page);
+    coldBytes -= bytes;
   }
 
   private void place(int page, int bytes) {
@@ -297,12 +290,5 @@ public final class Pages implements AutoCloseable {
     } else {
       slabs.free(blocks[page]);
     }
-  }
-
-  private byte[] transfer(int bytes) {
-    if (transfer.length != bytes) {
-      transfer = new byte[bytes];
-    }
-    return transfer;
   }
 }

@@ -1,10 +1,14 @@
 package io.slicewatch.engine.memory;
 
+import org.jspecify.annotations.Nullable;
+
 /** One engine's pages, for what it keeps beside its rows and may send to disk with them. */
 public final class SpillSpace {
   public final Slabs slabs;
   public final Pages pages;
   private MemoryBudget budget = new MemoryBudget(Long.MAX_VALUE / 2);
+
+  private @Nullable TileFolder tiles;
 
   public SpillSpace(Slabs slabs, Pages pages) {
     this.slabs = slabs;
@@ -14,6 +18,15 @@ public final class SpillSpace {
   /** Sets the limit. The pages must have a store by now. */
   public void limitTo(MemoryBudget shared) {
     budget = shared;
+  }
+
+  /** Gives the engine a place for tiles. With none, what would go there stays in memory. */
+  public void keepTilesIn(TileFolder folder) {
+    tiles = folder;
+  }
+
+  public @Nullable TileFolder tiles() {
+    return tiles;
   }
 
   public MemoryBudget budget() {

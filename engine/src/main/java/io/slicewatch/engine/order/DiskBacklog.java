@@ -1,10 +1,12 @@
 package io.slicewatch.engine.order;
 
+import io.slicewatch.engine.Times;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * about one page of each run in memory, in whatever order the sources returned. Reading the log
  * again would not do: after an outage it holds each source's whole backlog in one piece, so every
  * stretch that fits in memory would cost a pass over all of it.
+ *
+ * <p>Batches are sorted already, so those that follow one another in time make a run as they are.
+ * That is all a stall needs, and spares copying each event.
  */
 final class DiskBacklog {
   private static final int MOST_PAGE_BYTES = 64 << 10;
@@ -24,16 +29,23 @@ final class DiskBacklog {
   /** A page of every run may be in memory at once, so a short run has small pages. */
   private static final int PAGES_PER_RUN = 64;
 
+  /** Each look at a stretch of time searches every run. */
+  private static final int MOST_RUNS_OF_BATCHES = 256;
+
   /** A batch on disk. */
   static final class Page {
     final long minNs;
     final long maxNs;
+
+    /** None of its events is before the first place, or after the last. */
     final TracePlace first;
+
     final TracePlace last;
     final TypeTally tally;
     final int length;
     private final long handle;
     private final int checksum;
+    private final Function<byte[], Batch> reader;
     @Nullable Batch loaded;
     private boolean loading;
     private boolean freed;
@@ -47,6 +59,7 @@ final class DiskBacklog {
       this.handle = handle;
       this.length = batch.bytes.length;
       this.checksum = checksum(batch.bytes);
+      this.reader = batch.reader();
     }
 
     Batch batch() {
@@ -56,11 +69,47 @@ final class DiskBacklog {
 
   private final Spill spill;
   private final List<List<Page>> runs = new ArrayList<>();
+
+  /** Those of the runs that are made of whole batches. */
+  private final List<List<Page>> runsOfBatches = new ArrayList<>();
+
   private long sizeBytes;
   private boolean damaged;
 
   DiskBacklog(Spill spill) {
     this.spill = spill;
+  }
+
+  /**
+   * Writes a batch as it is, and tells whether it could. It must follow a run of such batches, or
+   * there must be room for one more.
+   *
+   * @param roomBytes for a page of each such run
+   */
+  boolean addWhole(Batch batch, long roomBytes) {
+    List<Page> best = null;
+    long pageBytes = batch.bytes.length;
+    for (List<Page> run : runsOfBatches) {
+      long endNs = run.getLast().maxNs;
+      if (endNs < batch.minNs && (best == null || endNs > best.getLast().maxNs)) {
+        best = run;
+      }
+      pageBytes += endNs < batch.minNs ? 0 : run.get(firstAfter(run, batch.minNs - 1)).length;
+    }
+    if (batch.count < LEAST_PAGE_EVENTS
+        || pageBytes > roomBytes
+        || (best == null && runsOfBatches.size() >= MOST_RUNS_OF_BATCHES)) {
+      return false;
+    } else if (best == null) {
+      best = new ArrayList<>();
+      runs.add(best);
+      runsOfBatches.add(best);
+    }
+    TracePlace before = new TracePlace(Times.plus(batch.minNs, -1), 0, 0);
+    TracePlace after = new TracePlace(Times.plus(batch.maxNs, 1), 0, 0);
+    best.add(new Page(batch, before, after, spill.write(batch.bytes)));
+    sizeBytes += batch.bytes.length;
+    return true;
   }
 
   /** Writes a sorted window as a new run. */
@@ -135,7 +184,7 @@ final class DiskBacklog {
     }
     if (bytes.length == page.length && checksum(bytes) == page.checksum) {
       page.loading = false;
-      page.loaded = new Batch(bytes, null);
+      page.loaded = page.reader.apply(bytes);
     } else {
       damaged = true;
     }
@@ -162,6 +211,7 @@ final class DiskBacklog {
       passed.clear();
     }
     runs.removeIf(List::isEmpty);
+    runsOfBatches.removeIf(List::isEmpty);
   }
 
   boolean isEmpty() {

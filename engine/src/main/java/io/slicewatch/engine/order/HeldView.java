@@ -38,23 +38,18 @@ final class HeldView {
     this.types = types;
   }
 
-  /** Returns the last time up to {@code untilNs} that passes a test which only later ones fail. */
+  /**
+   * Returns nearly the last time up to {@code untilNs} that passes a test which only later ones
+   * fail. Each test looks at every batch, so it stops within a sixteenth of the way.
+   */
   static long lastTime(long passingNs, long untilNs, LongPredicate test) {
-    return lastTime(passingNs, untilNs, test, true);
-  }
-
-  /** Returns a time that passes and is nearly that far. Each test looks at every batch. */
-  static long nearlyLastTime(long passingNs, long untilNs, LongPredicate test) {
-    return lastTime(passingNs, untilNs, test, false);
-  }
-
-  private static long lastTime(long passingNs, long untilNs, LongPredicate test, boolean isExact) {
     if (test.test(untilNs)) {
       return untilNs;
     }
     long lowNs = passingNs;
     for (long highNs = untilNs; lowNs + 1 < highNs; ) {
-      if (!isExact && highNs - lowNs < (lowNs - passingNs) / ROUGH_PARTS) {
+      // A rule that has yet to start has a cut so low that a sixteenth of the way is ages.
+      if (passingNs > 0 && highNs - lowNs < (lowNs - passingNs) / ROUGH_PARTS) {
         break;
       }
       long middleNs = lowNs + ((highNs - lowNs) >>> 1);
@@ -166,7 +161,7 @@ final class HeldView {
 
   /** Returns how far a stretch can go towards a time, with at most so many events in memory. */
   long lastWithAtMost(int events, long afterNs, long untilNs) {
-    return nearlyLastTime(afterNs, untilNs, ns -> count(batches, afterNs, ns) <= events);
+    return lastTime(afterNs, untilNs, ns -> count(batches, afterNs, ns) <= events);
   }
 
   private long count(List<Batch> some, long afterNs, long untilNs) {
@@ -263,7 +258,7 @@ final class HeldView {
     long counted = 0;
     for (Page page : left) {
       counted += weight(page, 1);
-      if (counted >= bytes && page.maxNs == timeNs) {
+      if (counted >= bytes && page.last.timeNs() == timeNs) {
         List<Page> needed =
             left.stream().filter(each -> order.compare(each.first, page.last) <= 0).toList();
         return new Piece(timeNs, needed, reached, page.last, order);

@@ -5,6 +5,7 @@ import static io.slicewatch.rules.program.ColumnFrame.MOST;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.order.KeyHasher.KeyField;
+import io.slicewatch.rules.program.KeyHash;
 import io.slicewatch.wire.FieldType;
 import io.slicewatch.wire.Keys;
 import java.util.Arrays;

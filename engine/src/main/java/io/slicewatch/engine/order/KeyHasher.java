@@ -1,5 +1,6 @@
 package io.slicewatch.engine.order;
 
+import io.slicewatch.rules.program.KeyHash;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.wire.FieldType;
 import io.slicewatch.wire.Keys;

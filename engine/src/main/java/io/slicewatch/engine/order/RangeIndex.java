@@ -11,6 +11,7 @@ import java.util.TreeSet;
  */
 final class RangeIndex {
   static final int SEVERAL_OR_NONE = -1;
+  private static final long LOW_HALF = 0xFFFF_FFFFL;
 
   /** Where each piece starts, with the top bit flipped so that signed order is position order. */
   private final long[] starts;
@@ -69,10 +70,10 @@ final class RangeIndex {
     return search(position, firstPiece[top], firstPiece[top + 1]);
   }
 
-  /** The piece of all positions with the same top half as this one, or -1 if that is not sure. */
+  /** The piece of all positions with the same top half as this one, or -1 if a cut parts them. */
   int pieceAround(long position) {
-    int top = (int) (position >>> shift);
-    return firstPiece[top] == firstPiece[top + 1] ? firstPiece[top] : -1;
+    int piece = pieceOf(position | LOW_HALF);
+    return starts[piece] <= ((position & ~LOW_HALF) ^ Long.MIN_VALUE) ? piece : -1;
   }
 
   /** Indexes in the list of ranges. The caller must not change the array. */

@@ -2,13 +2,21 @@ package io.slicewatch.engine.order;
 
 /** What one inbox has of a {@link SharedRoom}: some of its parts, or a place in its queue. */
 final class RoomClaim {
-  private final SharedRoom room;
+  private SharedRoom room;
   private int parts;
   private boolean isWaiting;
   private boolean wasRefusedInRound;
 
   RoomClaim(SharedRoom room) {
     this.room = room;
+  }
+
+  /** A place that was left behind in a queue would block that room for ever. */
+  void moveTo(SharedRoom other) {
+    if (!other.equals(room)) {
+      leave();
+      room = other;
+    }
   }
 
   /** Takes parts until {@link #giveBack}, or else joins the queue and returns false. */

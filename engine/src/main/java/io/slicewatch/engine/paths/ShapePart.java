@@ -29,6 +29,11 @@ public record ShapePart(
     int[] numberByVariable) {
   public static final int NONE = -1;
 
+  /** Returns the stamp since which the instance has been in its state. */
+  public int since() {
+    return entered != NONE ? entered : opened;
+  }
+
   @Override
   public boolean equals(Object other) {
     return other instanceof ShapePart that

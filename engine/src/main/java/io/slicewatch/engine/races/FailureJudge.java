@@ -48,6 +48,10 @@ final class FailureJudge {
   private final Map<Key, Slice> longSlices = new HashMap<>();
   final long cutNs;
   private int rememberedEvents;
+
+  /** One step asks about its slice several times in a row. */
+  private Map.@Nullable Entry<Key, Slice> lastSlice;
+
   private @Nullable PartlyLate partlyLate;
 
   FailureJudge(EngineCore engine, Slices slices, long cutNs) {
@@ -184,9 +188,13 @@ final class FailureJudge {
 
   private Slice slice(RuleRaces races, Binding binding) {
     Key key = new Key(races.rule().index(), binding);
-    Slice slice = longSlices.get(key);
+    Slice slice =
+        lastSlice != null && lastSlice.getKey().equals(key)
+            ? lastSlice.getValue()
+            : longSlices.get(key);
     if (slice == null) {
-      List<Match> matches = slices.after(races.rule(), binding, Long.MIN_VALUE);
+      List<Match> matches =
+          slices.after(races, binding, slices.exactly(races.rule(), binding), Long.MIN_VALUE);
       List<SliceEvent> events = races.storedTimes().mark(binding, slices.events(matches), cutNs);
       slice =
           new Slice(
@@ -200,6 +208,8 @@ final class FailureJudge {
           rememberedEvents = matches.size();
         }
         longSlices.put(key, slice);
+      } else {
+        lastSlice = Map.entry(key, slice);
       }
     }
     return slice;

@@ -111,6 +111,15 @@ final class Formulas {
         : null;
   }
 
+  /** Whether an assignment adds one field of its variable's type to that, or takes it away. */
+  static boolean addsOneField(Transition.Assignment assignment) {
+    List<Term> terms = increment(assignment, false);
+    return terms != null
+        && terms.size() == 1
+        && terms.getFirst().value instanceof Expr.FieldRef field
+        && field.type() == assignment.variable().type();
+  }
+
   private static void addTerms(Expr expr, boolean isAdded, List<Term> terms) {
     if (expr instanceof Binary sum && isSum(sum)) {
       addTerms(sum.left(), isAdded, terms);

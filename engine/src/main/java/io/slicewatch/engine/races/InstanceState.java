@@ -147,6 +147,11 @@ record InstanceState(int state, byte @Nullable [] variables, Moment deadline) {
         && due().overlaps(other.due());
   }
 
+  /** Whether both are known, and equal. */
+  boolean isSameAs(InstanceState other) {
+    return variables != null && hasValuesOf(other) && deadline.equals(other.deadline);
+  }
+
   private boolean hasValuesOf(InstanceState other) {
     return state == other.state && Arrays.equals(variables, other.variables);
   }

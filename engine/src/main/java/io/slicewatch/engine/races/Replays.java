@@ -10,6 +10,7 @@ import io.slicewatch.engine.races.SliceReplay.Matched;
 import io.slicewatch.engine.races.SliceReplay.Step;
 import io.slicewatch.engine.races.SliceReplay.Stretch;
 import io.slicewatch.engine.races.SliceReplay.Tried;
+import io.slicewatch.engine.races.Slices.Match;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -93,32 +94,56 @@ final class Replays {
   /** Stores where the next replays start. Parents go first, since children take after them. */
   void keep() {
     for (int level : races.rule().levels()) {
-      races.replayed.forEach((binding, kept, _) -> {
-        if (binding.mask() == level) {
+      races.replayed.forEach((binding, kept, dueNs) -> {
+        if (binding.mask() != level) {
+          return;
+        } else if (kept.length == 0) {
+          races.raced.remove(binding);
+        } else if (dueNs == Long.MAX_VALUE) {
           races.keep(binding, kept, stretch.untilNs());
+        } else {
+          races.raced.put(binding, kept, dueNs);
         }
       });
     }
-    races.replayed.clear();
+    races.replayed.empty();
   }
 
   /** Tells whether it has finished. If not, another call goes on where this one has stopped. */
   private boolean replay(Binding binding) {
     RacedBinding start = races.start(engine, binding);
-    List<Binding> parts = partsThatMatter(binding);
-    if (parts.contains(binding)) {
-      Result result = play(start, events(binding));
+    List<Match> own = slices.exactly(races.rule(), binding);
+    if (!own.isEmpty() || races.storedTimes().has(binding)) {
+      List<SliceEvent> events = events(binding, own);
+      Result result = postpone(binding, start, events) ? null : play(start, events);
       if (result != null) {
         note(binding, result, result.kept);
       }
-      return result != null;
+      return unfinished == null;
+    }
+    List<Binding> parts = partsThatMatter(binding);
+    if (parts.isEmpty() && postpone(binding, start, List.of())) {
+      return true;
     }
     if (shared.size() == MOST_SHARED_SLICES && !shared.containsKey(parts)) {
       shared.clear();
     }
-    SharedSlice slice = shared.computeIfAbsent(parts, _ -> share(events(binding)));
+    SharedSlice slice = shared.computeIfAbsent(parts, _ -> share(events(binding, own)));
     return (ignores(start.trace().own(), slice) && !races.raced.has(binding))
         || replayShared(binding, start, slice);
+  }
+
+  private boolean postpone(Binding binding, RacedBinding start, List<SliceEvent> events) {
+    Postponement postponement = races.postponement();
+    Postponement.Outcome outcome =
+        postponement == null || binding.mask() != races.rule().fullMask()
+            ? null
+            : postponement.take(start, events, stretch);
+    if (outcome != null) {
+      RacedBinding kept = outcome.kept();
+      races.replayed.put(binding, kept == null ? new byte[0] : kept.toBytes(), outcome.dueNs());
+    }
+    return outcome != null;
   }
 
   private boolean replayShared(Binding binding, RacedBinding start, SharedSlice slice) {
@@ -140,11 +165,11 @@ final class Replays {
     return result != null;
   }
 
-  /** The parts of a binding that have events in the block, or a badly timed stored time. */
+  /** The smaller parts of a binding that have events in the block, or a badly timed stored time. */
   private List<Binding> partsThatMatter(Binding binding) {
     List<Binding> parts = new ArrayList<>(2);
     for (int mask : races.masks()) {
-      if ((mask & ~binding.mask()) == 0) {
+      if ((mask & ~binding.mask()) == 0 && mask != binding.mask()) {
         Binding part = binding.project(mask);
         if (races.storedTimes().has(part) || !slices.exactly(races.rule(), part).isEmpty()) {
           parts.add(part);
@@ -154,13 +179,10 @@ final class Replays {
     return parts;
   }
 
-  private List<SliceEvent> events(Binding binding) {
-    return races
-        .storedTimes()
-        .mark(
-            binding,
-            slices.events(slices.after(races.rule(), binding, stretch.cutNs())),
-            stretch.cutNs());
+  /** A binding's slice after the cut, given the events that bind exactly its keys. */
+  private List<SliceEvent> events(Binding binding, List<Match> own) {
+    List<Match> matches = slices.after(races, binding, own, stretch.cutNs());
+    return races.storedTimes().mark(binding, slices.events(matches), stretch.cutNs());
   }
 
   private SharedSlice share(List<SliceEvent> events) {
@@ -191,7 +213,12 @@ final class Replays {
     SliceReplay replay =
         unfinished != null && unfinished.start.equals(ByteBuffer.wrap(start.toBytes()))
             ? unfinished.replay
-            : new SliceReplay(races.steps(), start, events, stretch, races.mayMeetGaps);
+            : new SliceReplay(
+                races.steps(),
+                start,
+                events,
+                stretch,
+                races.mayMeetGaps && !races.hasUnknownTotals);
     if (!replay.play(mostWork)) {
       unfinished = new Unfinished(ByteBuffer.wrap(start.toBytes()), replay);
       return null;

@@ -67,6 +67,11 @@ final class RuleRaceFacts implements RaceFacts {
   }
 
   @Override
+  public boolean hasOnlyOpenSums() {
+    return races != null && races.commutation().hasOnlyOpenSums();
+  }
+
+  @Override
   public boolean mayBeOvertaken(Binding binding, long deadlineNs) {
     return races != null && judge != null && judge.mayBeOvertaken(races, binding, deadlineNs);
   }

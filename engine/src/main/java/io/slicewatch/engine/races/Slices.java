@@ -74,18 +74,23 @@ final class Slices {
     return matches;
   }
 
-  /** Returns a binding's slice from after a time, in the trace's order. */
-  List<Match> after(RuleVersion rule, Binding binding, long afterNs) {
-    EventBlock block = chains.block();
-    return rule.routes().stream()
-        .mapToInt(Route::mask)
-        .filter(mask -> (mask & ~binding.mask()) == 0)
-        .distinct()
-        .boxed()
-        .flatMap(mask -> exactly(rule, binding.project(mask)).stream())
-        .filter(match -> block.timeNs(match.event) > afterNs)
-        .sorted(Match.TRACE_ORDER)
-        .toList();
+  /**
+   * Returns a binding's slice from after a time, in the trace's order.
+   *
+   * @param own what {@link #exactly} gives for it
+   */
+  List<Match> after(RuleRaces races, Binding binding, List<Match> own, long afterNs) {
+    List<Match> matches = new ArrayList<>(own);
+    for (int mask : races.masks()) {
+      if ((mask & ~binding.mask()) == 0 && mask != binding.mask()) {
+        matches.addAll(exactly(races.rule(), binding.project(mask)));
+      }
+    }
+    if (matches.size() > own.size()) {
+      matches.sort(Match.TRACE_ORDER);
+    }
+    matches.removeIf(match -> chains.block().timeNs(match.event) <= afterNs);
+    return matches;
   }
 
   /** Visits the steps that some rules take in a stretch. */
@@ -102,9 +107,11 @@ final class Slices {
   }
 
   List<SliceEvent> events(List<Match> matches) {
-    return matches.stream()
-        .map(match -> SliceEvent.of(match.route, sources, chains.block(), match.event))
-        .toList();
+    List<SliceEvent> events = new ArrayList<>(matches.size());
+    for (Match match : matches) {
+      events.add(SliceEvent.of(match.route, sources, chains.block(), match.event));
+    }
+    return events;
   }
 
   Binding bindingOf(Match match) {

@@ -1,6 +1,7 @@
 package io.slicewatch.engine.races;
 
 import io.slicewatch.engine.Binding;
+import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.ErrorGrade;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Times;
@@ -22,6 +23,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -40,6 +42,8 @@ import java.util.stream.Stream;
 final class StoredTimes {
   static final int USUAL_ERROR_NS = 1 << 22;
 
+  private static final int ENTRY_BYTES = Integer.BYTES + Long.BYTES;
+  private static final byte[] NO_ENTRIES = {};
   private static final long DAY_NS = 86_400_000_000_000L;
 
   private final RuleVersion rule;
@@ -250,26 +254,59 @@ final class StoredTimes {
     return !storing.isEmpty();
   }
 
-  /** Takes note of an event that the rule's rows have been given, after a cut. */
-  void note(Route route, EventBlock block, int event, long cutNs) {
-    int errorNs = ErrorGrade.errorNs(block.errorGrade(event));
-    if (notes(errorNs) && storing.get(route.trigger()) && !block.isOutOfPlace(event)) {
-      note(Binding.of(route, block, event), errorNs, block.timeNs(event), cutNs);
+  /** Takes note of the events of a stretch that the rule's rows have been given. */
+  void note(EngineCore engine, EventBlock block, SliceReplay.Stretch stretch) {
+    List<Binding> bindings = new ArrayList<>();
+    List<Integer> events = new ArrayList<>();
+    List<Route> routes =
+        rule.routes().stream().filter(each -> storing.get(each.trigger())).toList();
+    for (int event = 0; event < block.size(); event++) {
+      for (Route route : routes) {
+        Binding binding =
+            isNoted(route, block, event, stretch) ? Binding.of(route, block, event) : null;
+        if (binding != null && engine.range().overlaps(binding.range(engine.program(), rule))) {
+          bindings.add(binding);
+          events.add(event);
+        }
+      }
     }
+    map.forEachWarmed(
+        bindings,
+        i -> {
+          int errorNs = ErrorGrade.errorNs(block.errorGrade(events.get(i)));
+          note(bindings.get(i), errorNs, block.timeNs(events.get(i)), stretch.cutNs());
+        });
+  }
+
+  private boolean isNoted(Route route, EventBlock block, int event, SliceReplay.Stretch stretch) {
+    return route.type().index() == block.type(event)
+        && stretch.holds(block.timeNs(event))
+        && route.appliesAt(block.timeNs(event))
+        && notes(ErrorGrade.errorNs(block.errorGrade(event)))
+        && !block.isOutOfPlace(event);
   }
 
   private void note(Binding binding, int errorNs, long timeNs, long cutNs) {
-    Map<Integer, Long> old = new TreeMap<>();
-    Map<Integer, Long> latest = new TreeMap<>();
-    read(binding, cutNs, old);
-    read(binding, Long.MAX_VALUE, latest);
-    (timeNs > cutNs ? latest : old).put(errorNs, timeNs);
-    latest.values().removeIf(lastNs -> lastNs <= cutNs);
-    ByteBuffer out =
-        ByteBuffer.allocate((old.size() + latest.size()) * (Integer.BYTES + Long.BYTES));
-    old.forEach((error, lastNs) -> out.putInt(error).putLong(lastNs));
-    latest.forEach((error, lastNs) -> out.putInt(error).putLong(lastNs));
-    map.put(binding, out.array(), Times.plus(timeNs, memoryNs));
+    byte[] stored = Objects.requireNonNullElse(map.get(binding), NO_ENTRIES);
+    ByteBuffer out = ByteBuffer.allocate(stored.length + ENTRY_BYTES);
+    long oldNs = Long.MIN_VALUE;
+    long lastNs = timeNs;
+    for (ByteBuffer in = ByteBuffer.wrap(stored); in.hasRemaining(); ) {
+      int otherErrorNs = in.getInt();
+      long otherNs = in.getLong();
+      if (otherErrorNs != errorNs) {
+        out.putInt(otherErrorNs).putLong(otherNs);
+      } else if (otherNs <= cutNs) {
+        oldNs = Math.max(oldNs, otherNs);
+      } else {
+        lastNs = Math.max(lastNs, otherNs);
+      }
+    }
+    if (oldNs != Long.MIN_VALUE) {
+      out.putInt(errorNs).putLong(oldNs);
+    }
+    out.putInt(errorNs).putLong(lastNs);
+    map.put(binding, Arrays.copyOf(out.array(), out.position()), Times.plus(lastNs, memoryNs));
   }
 
   /** Returns a binding's events, each with the worst error of a time that it may meet. */
@@ -334,7 +371,7 @@ final class StoredTimes {
     for (long byNs = Long.MIN_VALUE; byNs < cutNs && map.size() > 0; ) {
       List<Binding> due = new ArrayList<>();
       byNs = map.forEachDue(byNs, cutNs, due::add);
-      due.forEach(map::remove);
+      map.forEachWarmed(due, i -> map.remove(due.get(i)));
     }
     map.trim();
   }

@@ -1,6 +1,7 @@
 package io.slicewatch.engine.rings;
 
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 
 /**
  * Hands over rows that were found by reading pages. They wait here until there are enough for the
@@ -17,6 +18,7 @@ final class HandOverQueue {
   private final int[] wideHashes = new int[MOST];
   private long members;
   private int count;
+  private int rowsLeft;
 
   HandOverQueue(RingStore store) {
     this.store = store;
@@ -50,5 +52,44 @@ final class HandOverQueue {
       store.handOver(hashes[i], Integer.toUnsignedLong(refs[i]), members);
     }
     count = 0;
+  }
+
+  /**
+   * Hands over a rule's due instances, but for those that stay. Returns false after {@code
+   * mostRows}.
+   */
+  boolean handOverDue(
+      int rule,
+      long afterNs,
+      long untilNs,
+      IntPredicate states,
+      ExpiryFilter<RingPart> stays,
+      int mostRows) {
+    store.recallDue(rule, untilNs, Integer.MAX_VALUE);
+    rowsLeft = mostRows;
+    for (RingPart part : store.partsOf(rule)) {
+      if (part.ring.rows > 0 && part.hasTimer() && states.test(part.part.state())) {
+        boolean isDone =
+            part.forEachDue(
+                afterNs,
+                untilNs,
+                (page, number) ->
+                    stays.test(part, page.address(number))
+                        || handOverIfAllowed(page, number, part.bit));
+        flush();
+        if (!isDone) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private boolean handOverIfAllowed(RingPage page, int number, long members) {
+    if (rowsLeft-- <= 0) {
+      return false;
+    }
+    add(page, number, members);
+    return true;
   }
 }

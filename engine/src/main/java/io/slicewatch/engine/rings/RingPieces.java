@@ -14,15 +14,19 @@ import org.jspecify.annotations.Nullable;
 public abstract class RingPieces {
   /** Where the values of one word are in a piece. */
   private record Column(long least, int width, int at) {
-    long get(byte[] bytes, int row) {
+    void read(byte[] bytes, int first, int count, long[] into) {
       long mask = width == 0 ? 0 : -1L >>> (Long.SIZE - width * Byte.SIZE);
-      return least + (Bytes.getLong(bytes, at + row * width) & mask);
+      for (int i = 0, from = at + first * width; i < count; i++, from += width) {
+        into[i] = least + (Bytes.getLong(bytes, from) & mask);
+      }
     }
   }
 
   final EngineCore engine;
   final Program program;
-  final RowImage image = new RowImage();
+
+  /** By word of a {@link RowImage}, its value in each row of a batch, with the saved slots. */
+  long[][] words = {};
 
   /** For each row of a batch, the hash of its own keys with no salt, and where its keys are. */
   final long[] hashes = new long[RingFetcher.MOST];
@@ -41,8 +45,8 @@ public abstract class RingPieces {
   /** Hears of the shape of the rows that follow. */
   abstract void start(SavedShape saved);
 
-  /** Takes a batch of rows, which follow so many others in the columns. */
-  abstract void take(SavedShape saved, byte[] bytes, int first, int count);
+  /** Takes a batch of rows, whose keys are in some bytes. */
+  abstract void take(SavedShape saved, byte[] bytes, int count);
 
   /** Takes a piece. A word may be read past its end. */
   public void read(ByteReader in) {
@@ -51,6 +55,9 @@ public abstract class RingPieces {
         case RingSnapshot.SHAPE -> {
           shape = SavedShape.read(in, engine);
           columns = new Column[shape.words()];
+          if (words.length < columns.length) {
+            words = new long[columns.length][hashes.length];
+          }
           start(shape);
         }
         case RingSnapshot.SOURCE -> readSource(in);
@@ -86,25 +93,27 @@ public abstract class RingPieces {
         keyStarts[i] = in.skip(RowKey.length(bytes, in.position(), saved.keyMask()));
         hashes[i] = RowKey.hash(program, bytes, keyStarts[i], saved.keyMask(), saved.ownMask());
       }
-      take(saved, bytes, first, some);
+      for (int word = 0; word < columns.length; word++) {
+        columns[word].read(bytes, first, some, words[word]);
+      }
+      for (int stamp = 0; stamp < saved.stamps(); stamp++) {
+        translateOrigins(words[2 * stamp + 1], some);
+      }
+      take(saved, bytes, some);
     }
   }
 
-  /** Reads a row of the columns into {@link #image}, with the slots that were saved. */
-  void readWords(SavedShape saved, byte[] bytes, int row) {
-    long[] words = image.words;
-    for (int word = 0; word < columns.length; word++) {
-      words[word] = columns[word].get(bytes, row);
-    }
-    for (int word = 1; word < 2 * saved.stamps(); word += 2) {
-      int origin = Integer.rotateRight((int) words[word], RingSnapshot.ORIGIN_ROTATION);
+  /** Gives saved origins this process's numbers for their sources. */
+  private void translateOrigins(long[] origins, int count) {
+    for (int i = 0; i < count; i++) {
+      int origin = Integer.rotateRight((int) origins[i], RingSnapshot.ORIGIN_ROTATION);
       int number = RowImage.source(origin);
       int source = number == RingInstance.TIMER ? number : sourceByNumber[number];
       if (source < 0) {
         throw new IllegalArgumentException(
             "a snapshot has a row from a source that it does not name");
       }
-      words[word] = RowImage.origin(source, RowImage.grade(origin), RowImage.slot(origin));
+      origins[i] = RowImage.origin(source, RowImage.grade(origin), RowImage.slot(origin));
     }
   }
 }

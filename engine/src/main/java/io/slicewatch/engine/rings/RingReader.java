@@ -17,36 +17,40 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the live instances in the rings, and changes none. An instance that it shows is good until
- * its next call.
+ * Reads the live instances in the rings and their tiles, and changes none. An instance that it
+ * shows is good until its next call.
  */
 public final class RingReader {
   /** Hears of some instances that were opened at about one time. */
   public interface Counter {
-    void add(int state, long openedNs, int instances);
+    void add(int state, long openedNs, long instances);
   }
 
   /** How many of a ring's rows are read for their ages, at most. */
   private static final int AGES_READ = 256;
 
   private final RingStore store;
+  private final ColdReader cold;
   private final RingInstance instance = new RingInstance();
   private final RowKey key = new RowKey();
   private final RowImage image = new RowImage();
-  private long[] hashes = new long[16];
+  private final long[] hashes = new long[1];
   private int[] offsets = {};
   private long[] openedByRule = {};
 
   RingReader(RingStore store) {
     this.store = store;
+    this.cold = new ColdReader(store, store.cold);
   }
 
   /** Returns the instance with exactly this binding, if it is here. */
   public @Nullable RingInstance find(int rule, Binding binding) {
+    if (binding.mask() != store.program.rule(rule).fullMask()) {
+      return null;
+    }
     List<RingPart> parts = store.partsOf(rule);
-    return parts.isEmpty() || binding.mask() != store.program.rule(rule).fullMask()
-        ? null
-        : findContaining(parts.getFirst(), binding);
+    RingInstance found = parts.isEmpty() ? null : findContaining(parts.getFirst(), binding);
+    return found != null ? found : cold.find(rule, binding);
   }
 
   /** Finds a rule's instance that contains a binding, which has the family's own keys. */
@@ -71,18 +75,18 @@ public final class RingReader {
     return null;
   }
 
-  /** Brings into the cache the rows that some events' whole bindings have in some rules. */
-  public void warm(EventBlock block, BitSet rules) {
-    int count = 0;
+  /** Names the keys of the rows that some events' whole bindings have in some rules. */
+  void listKeys(EventBlock block, BitSet rules, RingStore.KeyRun keys) {
     for (int event = 0; event < block.size(); event++) {
       for (Entrance entrance : store.families().entrances(block.type(event))) {
-        if (entrance.isWhole() && reachesAny(entrance, rules)) {
-          hashes = count < hashes.length ? hashes : Arrays.copyOf(hashes, 2 * count);
-          hashes[count++] = hash(entrance, block, event) ^ entrance.family.salt;
+        if (entrance.isWhole()
+            && store.cold.setIfAny(entrance.family) != null
+            && reachesAny(entrance, rules)) {
+          hashes[0] = hash(entrance, block, event) ^ entrance.family.salt;
+          keys.add(entrance.family, hashes, 0, 1);
         }
       }
     }
-    store.fetch(hashes, 0, count);
   }
 
   private static boolean reachesAny(Entrance entrance, BitSet rules) {
@@ -114,6 +118,7 @@ public final class RingReader {
 
   /** Visits the instances whose bindings contain one. */
   public void forEachContaining(int rule, Binding binding, Consumer<RingInstance> visitor) {
+    cold.forEachContaining(rule, binding, visitor);
     for (RingPart part : store.partsOf(rule)) {
       RowRing ring = part.ring;
       int ownMask = part.isWide ? ring.ownMask : ring.shape.family.fullMask();
@@ -135,6 +140,15 @@ public final class RingReader {
   /** Visits the instances in some states with deadlines in (afterNs, untilNs]. */
   public void forEachDue(
       int rule, long afterNs, long untilNs, IntPredicate states, Consumer<RingInstance> visitor) {
+    cold.forEachDue(
+        rule,
+        afterNs,
+        untilNs,
+        states,
+        each -> {
+          visitor.accept(each);
+          return true;
+        });
     for (RingPart part : store.partsOf(rule)) {
       if (part.hasTimer() && states.test(part.part.state())) {
         part.forEachDue(
@@ -158,7 +172,7 @@ public final class RingReader {
 
   /** Returns what a rule's instances here add to its digest. It reads only the expiring pages. */
   public long digest(int rule) {
-    long digest = 0;
+    long digest = cold.digest(rule);
     for (RingPart part : store.partsOf(rule)) {
       digest +=
           part.digest(row -> {
@@ -171,12 +185,12 @@ public final class RingReader {
   }
 
   public boolean hasInstances(int rule) {
-    return hasDue(rule, Long.MIN_VALUE, Long.MAX_VALUE);
+    return store.cold.holdsAny(rule) || hasDue(rule, Long.MIN_VALUE, Long.MAX_VALUE);
   }
 
   /** Returns how many instances there are, of all rules. */
   public long count() {
-    long count = 0;
+    long count = cold.count();
     for (RowRing ring : store.rings) {
       for (RingPart part : ring.parts) {
         count += part.count();
@@ -187,6 +201,7 @@ public final class RingReader {
 
   /** Counts a rule's instances exactly, in groups whose age is that of one row. */
   public void count(int rule, Counter counter) {
+    cold.count(rule, counter);
     for (RingPart part : store.partsOf(rule)) {
       long openedNs = 0;
       long rowsToSkip = 0;
@@ -224,6 +239,7 @@ public final class RingReader {
 
   /** Gives the first positions of one instance in every so many, some of which may have expired. */
   public void sample(long stride, LongConsumer positions) {
+    cold.sample(stride, positions);
     long toSkip = stride / 2;
     for (RowRing ring : store.rings) {
       for (RingPart part : ring.parts) {
@@ -256,11 +272,12 @@ public final class RingReader {
         return true;
       }
     }
-    return false;
+    return !cold.forEachDue(rule, afterNs, untilNs, _ -> true, _ -> false);
   }
 
-  /** Returns how many pages a search for a rule's children asks. Each has up to 256 KiB of rows. */
+  /** Returns how many pages and tiles a search for a rule's children asks. */
   public int pageCount(int rule) {
-    return store.partsOf(rule).stream().mapToInt(part -> part.ring.pages).sum();
+    return cold.tileCount(rule)
+        + store.partsOf(rule).stream().mapToInt(part -> part.ring.pages).sum();
   }
 }

@@ -3,11 +3,12 @@ package io.slicewatch.engine.rings;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.PositionRange;
-import io.slicewatch.rules.program.RuleVersion;
+import io.slicewatch.engine.paths.RowImage;
 import org.jspecify.annotations.Nullable;
 
 /** Gives an engine the rows that one {@link RingSnapshot} wrote. */
 public final class RingRestore extends RingPieces {
+  private final RowImage image = new RowImage();
   private final EngineRows engineRows;
   private final @Nullable RingStore store;
   private final PositionRange range;
@@ -51,32 +52,34 @@ public final class RingRestore extends RingPieces {
   }
 
   @Override
-  void take(SavedShape saved, byte[] bytes, int first, int count) {
-    RingStore rings = store != null && !engine.spillSpace().budget().isFull() ? store : null;
+  void take(SavedShape saved, byte[] bytes, int count) {
+    RingStore rings = store != null && store.hasRoom() ? store : null;
     if (rings != null && own != null) {
       for (int i = 0; i < count; i++) {
         salted[i] = hashes[i] ^ own.shape().family.salt;
       }
       rings.fetcher.fetchBuckets(salted, count);
     }
-    RuleVersion widest = saved.widest(program);
+
     boolean isSameRange = range.equals(engine.range());
     for (int i = 0; i < count; i++) {
       int at = keyStarts[i];
       boolean mayRepeat = overlaps;
       if (!isSameRange) {
-        PositionRange positions =
-            key.positions(program, widest.layout(), widest.fullMask(), bytes, at);
+        PositionRange positions = saved.positions(program, key, bytes, at);
         if (!engine.range().overlaps(positions)) {
           continue;
         }
         mayRepeat |= !range.contains(positions) && !range.contains(engine.range());
       }
-      readWords(saved, bytes, first + i);
+      for (int word = 0; word < saved.words(); word++) {
+        image.words[word] = words[word][i];
+      }
       if (rings == null
           || own == null
           || mayRepeat
-          || !installer.putIfNew(rings, saved, own, image, hashes[i], bytes, at)) {
+          || !installer.putIfNew(
+              rings, saved, own, image, hashes[i], bytes, at, RowRing.Inflow.STEPPED)) {
         installer.addInstances(rings, saved, image, bytes, at, mayRepeat);
       }
     }

@@ -8,11 +8,17 @@ import io.slicewatch.engine.memory.Memory;
 import io.slicewatch.engine.memory.Slabs;
 import io.slicewatch.engine.paths.RowImage;
 import io.slicewatch.engine.paths.ShapePart;
+import io.slicewatch.engine.tiles.SavedTile;
 import io.slicewatch.rules.program.Layout;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,14 +57,32 @@ public final class RingSnapshot implements AutoCloseable {
   private final RowKey key = new RowKey();
   private long[] rows = {};
   private long[] values = {};
-  private @Nullable RowRing described;
+  private final Deque<SavedTile> tiles = new ArrayDeque<>();
+  private final RowImage image = new RowImage();
+  private final Map<RowRing, SavedShape> shapes = new HashMap<>();
+  private @Nullable SavedShape described;
 
-  /** Starts on the rows in a range, or with none on all. */
-  public RingSnapshot(RingStore store, @Nullable PositionRange filter) {
+  /** Puts one word of each of some rows in {@link #values}. */
+  private interface Columns {
+    void fill(int word);
+  }
+
+  /** Some rows of one kind that have been read from a tile. */
+  private record ColdRows(List<long[]> words, ByteWriter keys) {}
+
+  /**
+   * Starts on the rows in a range, or with none on all.
+   *
+   * @param readsTiles whether it also writes the rows that are in tiles
+   */
+  public RingSnapshot(RingStore store, @Nullable PositionRange filter, boolean readsTiles) {
     this.store = store;
     this.sources = store.engine.sources();
     this.filter = filter;
     this.isNamed = new boolean[sources.size()];
+    for (int family = 0; readsTiles && family < store.families().familyCount(); family++) {
+      tiles.addAll(ColdSnapshot.save(store, store.families().family(family), filter));
+    }
     // A claimed row cannot change in place, and a claimed page cannot go.
     Comparator<RowRing> busiestFirst = Comparator.comparingLong(RingSnapshot::longestTimerNs);
     for (RowRing ring : store.rings.stream().sorted(busiestFirst).toList()) {
@@ -75,12 +99,15 @@ public final class RingSnapshot implements AutoCloseable {
   }
 
   public boolean hasMore() {
-    return !claims.isEmpty();
+    return !claims.isEmpty() || !tiles.isEmpty();
   }
 
   /** Writes the next piece, which ends once the writer has about so many bytes. */
   public void write(ByteWriter out, int bytes) {
-    for (int read = 0; hasMore() && out.size() < bytes && read < MOST_READ_BYTES; ) {
+    if (claims.isEmpty()) {
+      writeFromTile(out);
+    }
+    for (int read = 0; !claims.isEmpty() && out.size() < bytes && read < MOST_READ_BYTES; ) {
       RingPage.Claim claim = claims.removeFirst();
       int count = list(claim);
       if (count > 0) {
@@ -96,7 +123,6 @@ public final class RingSnapshot implements AutoCloseable {
     RingPage page = claim.page;
     if (rows.length < page.capacity) {
       rows = new long[page.capacity];
-      values = new long[page.capacity];
     }
     int count = 0;
     for (int number = 0; number < claim.rows; number++) {
@@ -119,39 +145,89 @@ public final class RingSnapshot implements AutoCloseable {
   }
 
   private void writeRows(ByteWriter out, RowRing ring, int count) {
-    if (!ring.equals(described)) {
-      out.writeByte(SHAPE);
-      SavedShape.of(ring, store.program).write(out);
-      described = ring;
-    }
-    for (int stamp = 0; stamp < ring.shape.stamps; stamp++) {
-      nameSources(out, ring, stamp, count);
-    }
-    out.writeByte(ROWS);
-    out.writeVarint(count);
-    for (int stamp = 0; stamp < ring.shape.stamps; stamp++) {
-      for (int i = 0; i < count; i++) {
-        values[i] = ring.timeNs(rows[i], stamp);
-      }
-      writeColumn(out, count);
-      for (int i = 0; i < count; i++) {
-        int origin = ring.origin(rows[i], stamp);
-        values[i] = Integer.toUnsignedLong(Integer.rotateLeft(origin, ORIGIN_ROTATION));
-      }
-      writeColumn(out, count);
-    }
-    for (int number = 0; number < ring.shape.numbers; number++) {
-      for (int i = 0; i < count; i++) {
-        values[i] = ring.number(rows[i], number);
-      }
-      writeColumn(out, count);
-    }
+    writeWords(
+        out,
+        shapes.computeIfAbsent(ring, _ -> SavedShape.of(ring, store.program)),
+        count,
+        word -> fill(ring, word, count));
     writeKeys(out, ring, count);
   }
 
-  private void nameSources(ByteWriter out, RowRing ring, int stamp, int count) {
+  private void fill(RowRing ring, int word, int count) {
+    if (word >= 2 * ring.stamps) {
+      for (int i = 0; i < count; i++) {
+        values[i] = ring.number(rows[i], word - 2 * ring.stamps);
+      }
+    } else if (word % 2 == 0) {
+      for (int i = 0; i < count; i++) {
+        values[i] = ring.timeNs(rows[i], word / 2);
+      }
+    } else {
+      for (int i = 0; i < count; i++) {
+        values[i] = ring.origin(rows[i], word / 2);
+      }
+    }
+  }
+
+  private void writeFromTile(ByteWriter out) {
+    Map<ColdKind, ColdRows> byKind = new LinkedHashMap<>();
+    boolean hasMore =
+        tiles
+            .getFirst()
+            .seeSome(row -> {
+              ColdKind kind = store.cold.kindOf(row);
+              int at = store.cold.codec.read(kind.saved, row, image.words);
+              if (filter == null
+                  || filter.overlaps(kind.saved.positions(store.program, key, row.bytes, at))) {
+                ColdRows some =
+                    byKind.computeIfAbsent(
+                        kind, _ -> new ColdRows(new ArrayList<>(), new ByteWriter(256)));
+                some.words.add(Arrays.copyOf(image.words, kind.saved.words()));
+                some.keys.writeRaw(row.bytes, at, row.at + row.length - at);
+              }
+            });
+    if (!hasMore) {
+      tiles.removeFirst().close();
+    }
+    byKind.forEach((kind, some) -> {
+      writeWords(
+          out,
+          kind.saved,
+          some.words.size(),
+          word -> {
+            for (int i = 0; i < some.words.size(); i++) {
+              values[i] = some.words.get(i)[word];
+            }
+          });
+      out.writeRaw(some.keys.array(), 0, some.keys.size());
+    });
+  }
+
+  private void writeWords(ByteWriter out, SavedShape shape, int count, Columns columns) {
+    values = count <= values.length ? values : new long[count];
+    if (!shape.equals(described)) {
+      out.writeByte(SHAPE);
+      shape.write(out);
+      described = shape;
+    }
+    for (int stamp = 0; stamp < shape.stamps(); stamp++) {
+      columns.fill(2 * stamp + 1);
+      nameSources(out, count);
+    }
+    out.writeByte(ROWS);
+    out.writeVarint(count);
+    for (int word = 0; word < shape.words(); word++) {
+      columns.fill(word);
+      for (int i = 0; word < 2 * shape.stamps() && word % 2 == 1 && i < count; i++) {
+        values[i] = Integer.toUnsignedLong(Integer.rotateLeft((int) values[i], ORIGIN_ROTATION));
+      }
+      writeColumn(out, count);
+    }
+  }
+
+  private void nameSources(ByteWriter out, int count) {
     for (int i = 0; i < count; i++) {
-      int source = RowImage.source(ring.origin(rows[i], stamp));
+      int source = RowImage.source((int) values[i]);
       if (source != RingInstance.TIMER && !isNamed[source]) {
         isNamed[source] = true;
         out.writeByte(SOURCE);
@@ -195,5 +271,7 @@ public final class RingSnapshot implements AutoCloseable {
   public void close() {
     claims.forEach(store.pages::release);
     claims.clear();
+    tiles.forEach(SavedTile::close);
+    tiles.clear();
   }
 }

@@ -17,7 +17,6 @@ final class RowInstaller {
   private final EngineCore engine;
   private final EngineRows engineRows;
   private final RingInstance instance = new RingInstance();
-  private final WideKeys wide = new WideKeys();
 
   RowInstaller(EngineCore engine, EngineRows engineRows) {
     this.engine = engine;
@@ -38,7 +37,8 @@ final class RowInstaller {
       RowImage row,
       long hash,
       byte[] keys,
-      int at) {
+      int at,
+      RowRing.Inflow inflow) {
     RuleFamily family = own.shape().family;
     int ownAt = RowKey.start(keys, at, saved.ownMask());
     int ownLength = RowKey.length(keys, ownAt, saved.ownMask());
@@ -53,15 +53,16 @@ final class RowInstaller {
               RowImage.source(origin), RowImage.grade(origin), own.slots()[RowImage.slot(origin)]);
     }
     int mask = saved.keyMask();
-    WideKeys all =
-        saved.ownMask() == mask
-            ? null
-            : wide.set(
-                keys,
-                at,
-                RowKey.length(keys, at, mask),
-                (int) RowKey.hash(engine.program(), keys, at, mask, mask));
-    rings.put(hash ^ family.salt, RingStore.NONE, keys, ownAt, ownLength, row, all);
+    int wideHash =
+        saved.ownMask() == mask ? 0 : (int) RowKey.hash(engine.program(), keys, at, mask, mask);
+    rings.addRow(
+        hash ^ family.salt,
+        RowSums.hashes(hash, wideHash),
+        keys,
+        at,
+        RowKey.length(keys, at, mask),
+        row,
+        inflow);
     return true;
   }
 
@@ -94,7 +95,8 @@ final class RowInstaller {
           rings != null
               && !mayRepeat
               && mayHaveRing(rings.families(), saved, each.rule())
-              && rings.add(instance, rings.rowHash(each.rule(), keys, start), keys, start, length);
+              && rings.joiner.add(
+                  instance, rings.rowHash(each.rule(), keys, start), keys, start, length);
       if (!isInRings) {
         engineRows.add(instance);
       }

@@ -32,6 +32,16 @@ final class RowRing {
 
   private static final int LEAST_KEY_BYTES = 9;
 
+  /**
+   * How rows came to a ring. Those that come back from tiles have old times, and among new ones
+   * they would have every page searched for deadlines in every pass.
+   */
+  enum Inflow {
+    STEPPED,
+    WANTED,
+    DUE
+  }
+
   /** Its number among its store's rings, from 1. */
   final int id;
 
@@ -51,6 +61,10 @@ final class RowRing {
   final int keyBytes;
   final int rowBytes;
   final boolean isFar;
+  final Inflow inflow;
+
+  /** No row lives longer. It is {@code Long.MAX_VALUE} if a part has no timer. */
+  final long longestTimerNs;
 
   /** The stamps from which timers count. */
   final int[] timedStamps;
@@ -61,7 +75,7 @@ final class RowRing {
   /** Of the rows that have not ended. */
   final RowSums sums;
 
-  /** The shape's ring for keys of another length, or for far stamps. */
+  /** The shape's ring for keys of another length, for far stamps or for another inflow. */
   final @Nullable RowRing sibling;
 
   private final int distanceBits;
@@ -85,6 +99,7 @@ final class RowRing {
       RowShape shape,
       int keyBytes,
       boolean isFar,
+      Inflow inflow,
       @Nullable RowRing sibling,
       RingCuts cuts) {
     this.id = id;
@@ -97,6 +112,12 @@ final class RowRing {
     this.keyMask = isWide ? shape.family.wideMask() : shape.family.fullMask();
     this.ownMask = isWide ? 1 << shape.family.ownParameter() : keyMask;
     this.isFar = isFar;
+    this.inflow = inflow;
+    this.longestTimerNs =
+        Arrays.stream(shape.parts)
+            .mapToLong(part -> part.durationNs() == 0 ? Long.MAX_VALUE : part.durationNs())
+            .max()
+            .orElseThrow();
     this.distanceBits = isFar ? Long.SIZE : NEAR_BITS;
     this.stampBytes = distanceBits / Byte.SIZE + Integer.BYTES;
     this.numbersAt = Long.BYTES + Integer.BYTES + (stamps - 1) * stampBytes;
@@ -110,10 +131,14 @@ final class RowRing {
             .distinct()
             .sorted()
             .toArray();
-    this.parentMasks = isWide || shape.family.wide == 0 ? shape.family.parentMasks() : new int[0];
+    this.parentMasks = parentMasks(shape);
     this.sums = new RowSums(this);
     this.parts = new RingPart[shape.parts.length];
     Arrays.setAll(parts, i -> new RingPart(this, shape.parts[i], cuts));
+  }
+
+  static int[] parentMasks(RowShape shape) {
+    return isWide(shape) || shape.family.wide == 0 ? shape.family.parentMasks() : new int[0];
   }
 
   static boolean isWide(RowShape shape) {

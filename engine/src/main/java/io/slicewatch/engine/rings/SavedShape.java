@@ -4,6 +4,7 @@ import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.DigestTerms;
 import io.slicewatch.engine.EngineCore;
+import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.paths.Families;
 import io.slicewatch.engine.paths.RowImage;
 import io.slicewatch.engine.paths.RowShape;
@@ -119,12 +120,13 @@ record SavedShape(int stamps, int numbers, int keyMask, int ownMask, List<Part> 
     return 2 * stamps + numbers;
   }
 
-  /** Returns a rule that has all the keys of these rows. */
-  RuleVersion widest(Program program) {
-    return parts.stream()
-        .map(each -> program.rule(each.rule))
-        .max(Comparator.comparingInt(RuleVersion::fullMask))
-        .orElseThrow();
+  /** Returns the positions of the row with some keys. {@code scratch} is overwritten. */
+  PositionRange positions(Program program, RowKey scratch, byte[] keys, int at) {
+    RuleVersion rule = program.rule(parts.getFirst().rule);
+    for (int i = 1; rule.fullMask() != keyMask; i++) {
+      rule = program.rule(parts.get(i).rule);
+    }
+    return scratch.positions(program, rule.layout(), keyMask, keys, at);
   }
 
   /** Returns null if the rules are not all of one family there, or that has too many shapes. */

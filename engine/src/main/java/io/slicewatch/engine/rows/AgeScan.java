@@ -1,5 +1,6 @@
 package io.slicewatch.engine.rows;
 
+import static io.slicewatch.engine.rings.RingAgeScan.COST_OF_DISK;
 import static io.slicewatch.engine.rings.RingAgeScan.COST_OF_OFFER;
 import static io.slicewatch.engine.rings.RingAgeScan.COST_OF_PAGE;
 
@@ -18,9 +19,6 @@ import org.jspecify.annotations.Nullable;
  * was in one state from the scan's start to its end. See journal/open-instances.md.
  */
 public final class AgeScan implements AutoCloseable {
-  /** What it costs, in rows read, to read a page from disk. */
-  private static final int COST_OF_DISK = 4096;
-
   private static final int MOST_DOUBLINGS = 16;
 
   private final RowEngine engine;
@@ -52,7 +50,9 @@ public final class AgeScan implements AutoCloseable {
     for (long left = (long) rows << Math.min(rounds, MOST_DOUBLINGS); left > 0; ) {
       int ringPage = rings == null ? -1 : rings.unread.nextSetBit(nextRingPage);
       int page = unread.nextSetBit(nextPage);
-      if (rings != null && ringPage >= 0) {
+      if (rings != null && rings.hasTiles()) {
+        left -= rings.readTiles();
+      } else if (rings != null && ringPage >= 0) {
         rings.unread.clear(ringPage);
         nextRingPage = ringPage + 1;
         left -= rings.read(ringPage);
@@ -96,14 +96,23 @@ public final class AgeScan implements AutoCloseable {
     return cost;
   }
 
-  /** A row's state and time of entry may change in place, but then its deadline stays as it was. */
+  /**
+   * A row's state and time of entry may change in place, but then its deadline stays as it was. On
+   * disk they change only if a parent moves its children.
+   */
   private boolean mayHaveAny(RowPage page) {
     Table table = page.table;
     long earliestNs = Math.max(filter.earliestNs(), table.shelves.earliestEntryNs(page));
     boolean needsTimer = Shelves.hasDeadlines(page) && table.movedPartial == null;
+    int states = -1;
+    if (store.pages.isCold(page.id) && table.movedPartial == null) {
+      states = page.greatestSinceNs < earliestNs ? 0 : page.states;
+      earliestNs = Math.max(earliestNs, page.leastSinceNs);
+    }
     for (int state = 0; state < table.run.rule.stateCount(); state++) {
       long latestNs = filter.latestNs(table.run.index, state);
       if (table.countByState[state] > 0
+          && (states & 1 << state) != 0
           && latestNs != AgeFilter.NONE
           && latestNs >= earliestNs
           && (!needsTimer || table.run.timerLines[state] != null)) {

@@ -18,6 +18,7 @@ import java.util.zip.CRC32C;
  * RINGS  = a piece of the rows in the rings, as in RingSnapshot
  * WINDOWS = a piece of what windows hold
  * LOOKUPS = a piece of what look-ups hold
+ * TILES  = a piece of the rings' tiles, as in ColdSnapshot. Releases before 0.4.0 cannot read it
  * END    = how many rows the ROWS had
  * </pre>
  */
@@ -31,6 +32,7 @@ final class Chunks {
   static final int WINDOWS = 7;
   static final int RINGS = 6;
   static final int LOOKUPS = 8;
+  static final int TILES = 9;
 
   static final int VERSION = 6;
 

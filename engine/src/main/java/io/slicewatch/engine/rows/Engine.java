@@ -2,19 +2,19 @@ package io.slicewatch.engine.rows;
 
 import io.slicewatch.engine.AgeFilter;
 import io.slicewatch.engine.EngineCore;
-import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Restore;
 import io.slicewatch.engine.RuleStats;
 import io.slicewatch.engine.Snapshot;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.StepDigests;
+import io.slicewatch.engine.TileCarriage;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.gaps.Doubts;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.lookups.Lookups;
-import io.slicewatch.engine.memory.ColdStore;
 import io.slicewatch.engine.memory.MemoryBudget;
+import io.slicewatch.engine.memory.TileFolder;
 import io.slicewatch.engine.races.Races;
 import io.slicewatch.engine.rings.RingStore;
 import io.slicewatch.engine.sieve.Sieve;
@@ -23,7 +23,6 @@ import io.slicewatch.rules.program.Program;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -108,8 +107,17 @@ public interface Engine extends EngineCore, AutoCloseable {
   /** Goes on with what an interrupted rule was given, for the rest of its steps in this turn. */
   void resume(int rule);
 
-  /** Brings into the cache the rows that a few hundred events match. It changes none. */
-  void warm(EventBlock block, BitSet rules);
+  /**
+   * Brings into the cache the rows inside some bindings of the parameters in a mask, by the hashes
+   * of their keys. It changes no instance.
+   */
+  void fetchRows(int rule, int mask, long[][] hashesByParameter, int count);
+
+  /**
+   * Marks those of some whole bindings that may have an instance in one of some states, by the
+   * hashes of their keys alone. It may mark others too. The rule must have one level.
+   */
+  void markRows(int rule, BitSet states, long[][] hashesByParameter, int count, boolean[] marks);
 
   @Override
   Doubts gaps();
@@ -142,7 +150,12 @@ public interface Engine extends EngineCore, AutoCloseable {
    * event given so far is at or before its rule's cut, so with no rule interrupted. Several
    * snapshots may be open at once.
    */
-  Snapshot snapshot(PositionRange part);
+  Snapshot snapshot(PositionRange part, TileCarriage carriage);
+
+  /** Does the same for a snapshot that stands by itself. */
+  default Snapshot snapshot(PositionRange part) {
+    return snapshot(part, TileCarriage.ROWS);
+  }
 
   /** Returns a check for a snapshot of the whole range that is started now. */
   SnapshotCheck newCheck();
@@ -168,15 +181,32 @@ public interface Engine extends EngineCore, AutoCloseable {
   /** Returns the memory that rows, indexes and timers take, slack included. */
   long bytes();
 
-  /** Returns the size of the pages that are in the cold store. */
+  /** Returns the size of the pages that are on disk. */
   long coldBytes();
 
+  /** Returns the size of the tiles' files. */
+  default long tileBytes() {
+    RingStore rings = rings();
+    return rings == null ? 0 : rings.tileBytes();
+  }
+
+  /** Returns how many rows must be in memory. A ring's row counts once for all its instances. */
+  default long heldRows() {
+    RingStore rings = rings();
+    return rings == null ? rows() : rows() - rings.reader().count() + rings.heldRows();
+  }
+
+  /** Returns about how much memory the engine needs to keep up, with its idle rows in tiles. */
+  default long neededBytes() {
+    RingStore rings = rings();
+    return Math.max(0, bytes() + coldBytes() - (rings == null ? 0 : rings.sparableBytes()));
+  }
+
   /**
-   * Makes the engine share a budget, and send idle rows to a cold store to stay within it. Call it
-   * once, before the first row. The store is opened when it is first needed, and closed with the
-   * engine.
+   * Makes the engine share a budget, and send idle rows to a folder to stay within it. Call it
+   * once, before the first row.
    */
-  void limitMemory(MemoryBudget budget, Supplier<ColdStore> store);
+  void limitMemory(MemoryBudget budget, TileFolder folder);
 
   /**
    * Whether verdicts wait for room in the sink. They are in no snapshot, so none can be taken until
@@ -189,6 +219,14 @@ public interface Engine extends EngineCore, AutoCloseable {
     Sieve sieve = sieve();
     if (sieve != null) {
       sieve.dropArrays();
+    }
+    spillIdleRows();
+  }
+
+  /** Does only the first. */
+  default void spillIdleRows() {
+    Sieve sieve = sieve();
+    if (sieve != null) {
       sieve.rings().tidy();
     }
     advance(new BitSet(), BEGINNING);

@@ -1,7 +1,7 @@
 package io.slicewatch.engine.rows;
 
 import io.slicewatch.engine.EventBlock;
-import io.slicewatch.engine.gaps.Reckoner;
+import io.slicewatch.engine.gaps.IntervalEvaluator;
 import io.slicewatch.engine.gaps.Value;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.program.Line;
@@ -22,12 +22,12 @@ final class GroupGuards {
   static final int UNDECIDED = -1;
 
   private final Route route;
-  private final Reckoner reckoner;
+  private final IntervalEvaluator intervalEvaluator;
   private final Map<String, Value> fields;
 
   GroupGuards(Route route, EventBlock block, int event) {
     this.route = route;
-    this.reckoner = new Reckoner(Value.of(block.timeNs(event)));
+    this.intervalEvaluator = new IntervalEvaluator(Value.of(block.timeNs(event)));
     this.fields =
         Value.ofFields(
             route.stepType(), block.stepBytes(event, route), block.stepOffset(event, route), false);
@@ -38,7 +38,7 @@ final class GroupGuards {
     if (lines[0].mayBeLarge()) {
       return UNDECIDED;
     }
-    Reckoner.Facts facts = new Reckoner.Facts(variablesOf(group), fields);
+    IntervalEvaluator.Facts facts = new IntervalEvaluator.Facts(variablesOf(group), fields);
     for (int line = 0; line < lines.length; line++) {
       Expr guard = lines[line].source().guard();
       Value holds = guard == null ? Value.TRUE : valueIfNoneOverflows(guard, facts);
@@ -59,22 +59,22 @@ final class GroupGuards {
     return values;
   }
 
-  private @Nullable Value valueIfNoneOverflows(Expr guard, Reckoner.Facts facts) {
+  private @Nullable Value valueIfNoneOverflows(Expr guard, IntervalEvaluator.Facts facts) {
     List<Expr> parts = new ArrayList<>();
     guard.forEach(parts::add);
     return parts.stream().allMatch(part -> alwaysFits(part, facts))
-        ? reckoner.value(guard, facts)
+        ? intervalEvaluator.value(guard, facts)
         : null;
   }
 
   /** A rounding may divide by zero, and a product of decimals may have too many places. */
-  private boolean alwaysFits(Expr part, Reckoner.Facts facts) {
+  private boolean alwaysFits(Expr part, IntervalEvaluator.Facts facts) {
     if (part.type() == FieldType.BOOL || !Expr.hasArithmetic(part)) {
       return true;
     } else if (part instanceof Expr.Round || isProductOfDecimals(part)) {
       return false;
     }
-    Value value = reckoner.value(part, facts);
+    Value value = intervalEvaluator.value(part, facts);
     Value all = Value.any(part.type());
     return value != null && value.low() > all.low() && value.high() < all.high();
   }

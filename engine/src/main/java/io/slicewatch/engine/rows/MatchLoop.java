@@ -6,15 +6,11 @@ import io.slicewatch.engine.windows.WindowStep;
 import io.slicewatch.engine.windows.Windows;
 import io.slicewatch.rules.program.Route;
 import java.util.BitSet;
-import java.util.stream.LongStream;
 
 /**
  * Takes a block's matches in turn, and puts timers and the gap hooks in their places among them.
  */
 final class MatchLoop {
-  /** So few rows stay in the cache, as behind a sieve, and need no warming. */
-  private static final int CACHED_ROWS = 4096;
-
   private final RowEngine engine;
   private final MatchedBlock matched;
   private final DecodedEvents events;
@@ -63,24 +59,6 @@ final class MatchLoop {
       }
       engine.afterSteps(steps);
     }
-  }
-
-  /** Fetches what {@link #apply} would, and takes no step. */
-  void warm(EventBlock block, BitSet rules) {
-    if (rules.stream().allMatch(this::hasFewRows)) {
-      return;
-    }
-    for (int event = 0; event < block.size(); ) {
-      event = matched.fill(block, event, rules);
-      for (int from = 0; from < matched.matches.wantedCount; ) {
-        from += fetch(from, matched.matches.wantedCount);
-      }
-    }
-  }
-
-  private boolean hasFewRows(int rule) {
-    RuleRun run = engine.runIfStarted(rule);
-    return run == null || LongStream.of(run.countByState()).sum() < CACHED_ROWS;
   }
 
   void forgetPlans() {
@@ -147,12 +125,9 @@ final class MatchLoop {
       } else if (!fireBefore(run, events.timeNs(record), watched)) {
         return step;
       } else if (watched && run.unfinished == null) {
-        if (plan.route.hasWindows()) {
-          applyToWindows(plan.route, block, events.event(record));
-        } else if (run.rule.hasWindows()) {
-          engine.windows().applyParents(plan.route, block, events.event(record));
+        if (!run.rule.hasWindows() || applyToWindows(plan.route, block, events.event(record))) {
+          applyWatched(block, plan, match);
         }
-        applyWatched(block, plan, match);
       } else {
         stepper.applyEvent(plan, events, match);
       }
@@ -162,12 +137,18 @@ final class MatchLoop {
     }
   }
 
-  private void applyToWindows(Route route, EventBlock block, int event) {
-    engine.windows().apply(route, block, event);
+  /** Returns false if the event's step can do nothing. */
+  private boolean applyToWindows(Route route, EventBlock block, int event) {
+    if (!route.hasWindows()) {
+      engine.windows().applyParents(route, block, event);
+      return true;
+    }
+    boolean isNeeded = engine.windows().apply(route, block, event);
     WindowStep step = route.rule().hasLookups() ? Windows.stepOf(block, event, route) : null;
     if (step != null) {
       engine.lookups().weighWindows(route.rule().index(), step, block, event);
     }
+    return isNeeded;
   }
 
   /** A late event may come after its rule has stopped, and no timer fires from then on. */
@@ -185,7 +166,10 @@ final class MatchLoop {
       watchedRules.ask(rule);
       return;
     }
-    if (watchedRules.interest(rule).inEvent(plan.trigger)) {
+    Interest interest = watchedRules.interest(rule);
+    if (interest.inEvent(plan.trigger)
+        && (plan.run.rule.hasWindowsOrLookups()
+            || interest.byKey().passes(plan.trigger, matched.hash(match)))) {
       watchedRules.hooks.beforeEvent(plan.route, block, event);
       watchedRules.ask(rule);
     }

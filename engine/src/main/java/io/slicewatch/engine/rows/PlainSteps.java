@@ -70,7 +70,7 @@ final class PlainSteps {
     long timeNs = events.timeNs(record);
     Line line = plan.firstLines[0];
     if (line == null || timeNs >= plan.run.drainFromNs) {
-      return !interest.inUntraced(plan.trigger, StepState.ABSENT);
+      return !interest.inUntraced(plan.trigger, StepState.ABSENT, timeNs, hash);
     }
     RowLayout layout = table.layout;
     layout.initialVariables(frame);
@@ -78,10 +78,10 @@ final class PlainSteps {
     if (MatchedBlock.isExtreme(plan.firstLines[0], frame)) {
       return false;
     } else if (line == null || !line.isSimple()) {
-      return line == null && !interest.inUntraced(plan.trigger, StepState.ABSENT);
+      return line == null && !interest.inUntraced(plan.trigger, StepState.ABSENT, timeNs, hash);
     }
     if (!line.keepsCopy()) {
-      return !interest.inUntraced(plan.trigger, StepState.ABSENT);
+      return !interest.inUntraced(plan.trigger, StepState.ABSENT, timeNs, hash);
     }
     int state = Math.max(0, line.target());
     long deadlineNs = line.deadlineNs(timeNs);
@@ -132,20 +132,23 @@ final class PlainSteps {
     }
     long timeNs = events.timeNs(record);
     long deadlineNs = layout.plainDeadlineNs(address, state);
+    long openedNs = RowLayout.openedNs(address);
+    int hash = matched.hash(match);
     Line line = plan.firstLines[state];
     if (deadlineNs < timeNs || line == null) {
-      return deadlineNs >= timeNs && !interest.inUntraced(plan.trigger, state);
+      return deadlineNs >= timeNs && !interest.inUntraced(plan.trigger, state, openedNs, hash);
     }
-    int hash = matched.hash(match);
     long weight = RowLayout.weightOf(hash, layout.readVariables(address, frame));
     line = matched.run(line, match, frame);
     if (MatchedBlock.isExtreme(plan.firstLines[state], frame)) {
       return false;
     } else if (line == null || !line.isSimple()) {
-      return line == null && !interest.inUntraced(plan.trigger, state);
+      return line == null && !interest.inUntraced(plan.trigger, state, openedNs, hash);
     }
     int target = line.target();
-    if (line.keepsCopy() ? table.firstPartial != null : interest.inUntraced(plan.trigger, state)) {
+    if (line.keepsCopy()
+        ? table.firstPartial != null
+        : interest.inUntraced(plan.trigger, state, openedNs, hash)) {
       return false;
     } else if (target == Line.STAY && !line.sets()) {
       return true;

@@ -61,15 +61,18 @@ final class Reporter {
   }
 
   /** See {@link io.slicewatch.engine.GapHooks#untraced}. */
-  void untraced(RuleRun run, Route route, int state, boolean ends) {
-    if (watchedRules.interest(run.index).inUntraced(route.trigger(), state)) {
+  void untraced(RuleRun run, Route route, int state, boolean ends, long openedNs, int hash) {
+    if (watchedRules.interest(run.index).inUntraced(route.trigger(), state, openedNs, hash)) {
       watchedRules.hooks.untraced(route, block, event, state, ends);
       watchedRules.ask(run.index);
     }
   }
 
-  void beforeTimer(Table table, int ref) {
-    watchedRules.tell(table.run.index, hooks -> hooks.beforeTimer(inspector.instance(table, ref)));
+  void beforeTimer(Table table, int ref, long openedNs, int hash) {
+    int rule = table.run.index;
+    if (!watchedRules.interest(rule).untouched().has(openedNs, hash)) {
+      watchedRules.tell(rule, hooks -> hooks.beforeTimer(inspector.instance(table, ref)));
+    }
   }
 
   /** Reports a {@code fail}. The row is as it was before the step; a timer has no route. */

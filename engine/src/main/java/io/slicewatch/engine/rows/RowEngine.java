@@ -16,13 +16,14 @@ import io.slicewatch.engine.Snapshot;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.StepDigests;
 import io.slicewatch.engine.StepState;
+import io.slicewatch.engine.TileCarriage;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.gaps.Doubts;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.lookups.Lookups;
-import io.slicewatch.engine.memory.ColdStore;
 import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.engine.memory.SpillSpace;
+import io.slicewatch.engine.memory.TileFolder;
 import io.slicewatch.engine.races.Races;
 import io.slicewatch.engine.rings.RingStore;
 import io.slicewatch.engine.sieve.Sieve;
@@ -36,7 +37,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -318,7 +318,7 @@ public final class RowEngine implements Engine {
   }
 
   @Override
-  public Snapshot snapshot(PositionRange part) {
+  public Snapshot snapshot(PositionRange part, TileCarriage carriage) {
     requireOpen();
     if (!range.contains(part)) {
       throw new IllegalArgumentException(part + " is not inside " + range);
@@ -327,7 +327,7 @@ public final class RowEngine implements Engine {
     } else if (hasQueuedVerdicts()) {
       throw new IllegalStateException("verdicts are queued");
     }
-    return new SnapshotWriter(this, store, started, part, cuts.save());
+    return new SnapshotWriter(this, store, started, part, carriage, cuts.save());
   }
 
   RuleCuts cuts() {
@@ -418,8 +418,9 @@ public final class RowEngine implements Engine {
   }
 
   @Override
-  public void limitMemory(MemoryBudget budget, Supplier<ColdStore> coldStore) {
-    store.pages.useStore(coldStore);
+  public void limitMemory(MemoryBudget budget, TileFolder folder) {
+    spillSpace.keepTilesIn(folder);
+    store.pages.spillTo(folder);
     spillSpace.limitTo(budget);
     spiller.join(budget, races, watchedRules.hooks);
   }
@@ -453,12 +454,16 @@ public final class RowEngine implements Engine {
   }
 
   @Override
-  public void warm(EventBlock block, BitSet rules) {
+  public void markRows(
+      int rule, BitSet states, long[][] hashesByParameter, int count, boolean[] marks) {
     requireOpen();
-    loop.warm(block, rules);
-    if (store.rings != null) {
-      store.rings.reader().warm(block, rules);
-    }
+    inspector.markRows(rule, states, hashesByParameter, count, marks);
+  }
+
+  @Override
+  public void fetchRows(int rule, int mask, long[][] hashesByParameter, int count) {
+    requireOpen();
+    inspector.fetchRows(rule, mask, hashesByParameter, count);
   }
 
   @Override
@@ -533,6 +538,7 @@ public final class RowEngine implements Engine {
   @Override
   public void close() {
     if (open) {
+      List.copyOf(store.snapshots).forEach(SnapshotWriter::close);
       open = false;
       spiller.leave();
       races.close();

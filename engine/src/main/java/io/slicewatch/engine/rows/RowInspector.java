@@ -7,16 +7,22 @@ import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.StepState;
 import io.slicewatch.engine.Verdicts;
+import io.slicewatch.engine.memory.HashBits;
+import io.slicewatch.engine.paths.RuleFamily;
 import io.slicewatch.engine.rings.RingInstance;
+import io.slicewatch.engine.rings.RingProbe;
 import io.slicewatch.engine.rings.RingStore;
 import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.Line;
 import io.slicewatch.rules.program.RuleVersion;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * Reads rows out as plain values. It changes nothing, and may be called in the middle of a step.
  */
 final class RowInspector {
+  /** So few rows stay in the cache. */
+  private static final int CACHED_ROWS = 4096;
+
   private final RowEngine engine;
   private final RowStore store;
   private final Sources sources;
@@ -75,6 +84,47 @@ final class RowInspector {
       }
       show(peekedRow, ErrorGrade.EXACT, into);
     }
+  }
+
+  void markRows(int rule, BitSet states, long[][] hashesByParameter, int count, boolean[] marks) {
+    Arrays.fill(marks, 0, count, false);
+    RuleRun run = engine.runIfStarted(rule);
+    if (run != null) {
+      Table table = run.tables[0];
+      HashBits filter = table.index.filter();
+      for (int i = 0; i < count; i++) {
+        int hash = (int) Binding.combine(hashesByParameter, table.mask, i);
+        // Without a filter the index is large, and its rows are cheaper to fetch together.
+        marks[i] = filter == null || (filter.mayHave(hash) && table.index.mayHave(hash));
+      }
+    }
+    probe(rule, hashesByParameter, count).ifPresent(probe -> probe.mark(states, marks));
+  }
+
+  void fetchRows(int rule, int mask, long[][] hashesByParameter, int count) {
+    RuleRun run = engine.runIfStarted(rule);
+    for (Table table : run == null ? new Table[0] : run.tables) {
+      boolean isWorthIt = (table.mask & ~mask) == 0 && table.index.size() > CACHED_ROWS;
+      for (int i = 0; isWorthIt && i < count; i++) {
+        int hash = (int) Binding.combine(hashesByParameter, table.mask, i);
+        store.prefetch.add(table.index, hash, Prefetch.withoutLinks(table.layout.shape));
+        if ((i + 1) % Prefetch.STEPS == 0 || i + 1 == count) {
+          store.prefetch.fetchLookups();
+        }
+      }
+    }
+    if (mask == engine.program().rule(rule).fullMask()) {
+      probe(rule, hashesByParameter, count).ifPresent(RingProbe::fetch);
+    }
+  }
+
+  private Optional<RingProbe> probe(int rule, long[][] hashesByParameter, int count) {
+    RingStore rings = store.rings;
+    RuleFamily family = rings == null ? null : rings.families().of(rule);
+    return rings == null || family == null
+        ? Optional.empty()
+        : Optional.of(
+            new RingProbe(rings, engine.program().rule(rule), family, hashesByParameter, count));
   }
 
   private static void show(Row row, int storedGrade, StepState into) {

@@ -14,7 +14,7 @@ final class RowPage extends Due {
   static final int CAPACITY_BYTES = Slabs.BLOCK_BYTES - SLACK_BYTES;
 
   /** What this object, and its entries in tables, take on the heap. */
-  static final int HEAP_BYTES = 96;
+  static final int HEAP_BYTES = 120;
 
   final int id;
   Table table;
@@ -32,6 +32,14 @@ final class RowPage extends Due {
 
   /** For a cold page: when one of its rows was opened, which stands for the age of all. */
   long openedNs;
+
+  /** For a cold page: the earliest and the latest time at which a row entered its state. */
+  long leastSinceNs;
+
+  long greatestSinceNs;
+
+  /** For a cold page: a bit for each state that a row is in, modulo 32. */
+  int states;
 
   /** For a cold page: where its rows' positions are listed, if they are. */
   ColdPositions.@Nullable Sheet sheet;
@@ -63,6 +71,20 @@ final class RowPage extends Due {
   /** Returns the size of one of its rows, ended or not. */
   int sizeOf(long row) {
     return rowBytes != 0 ? rowBytes : table.layout.size(row);
+  }
+
+  /** Notes what a scan by age needs, to pass over it while it is cold. */
+  void noteAges(long base) {
+    leastSinceNs = Long.MAX_VALUE;
+    greatestSinceNs = Long.MIN_VALUE;
+    states = 0;
+    for (long row = base; row < base + usedBytes; row += sizeOf(row)) {
+      if (!RowLayout.isEnded(row)) {
+        leastSinceNs = Math.min(leastSinceNs, RowLayout.sinceNs(row));
+        greatestSinceNs = Math.max(greatestSinceNs, RowLayout.sinceNs(row));
+        states |= 1 << RowLayout.state(row);
+      }
+    }
   }
 
   void unsort() {

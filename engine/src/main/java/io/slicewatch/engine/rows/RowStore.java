@@ -150,8 +150,8 @@ final class RowStore implements AutoCloseable {
   }
 
   /**
-   * Sends a page to the cold store, and tells whether there was room. Its rows' index entries
-   * follow, in a batch of at least this many.
+   * Sends a page to disk, and tells whether there was room. Its rows' index entries follow, in a
+   * batch of at least this many.
    */
   boolean spill(int id, int minBatch) {
     RowPage page = pageIfLive(id);
@@ -159,6 +159,7 @@ final class RowStore implements AutoCloseable {
       return pages.spill(id);
     }
     page.openedNs = openedNs(page);
+    page.noteAges(pages.peek(id));
     coldPositions.note(page);
     boolean hadRoom = pages.spill(id);
     if (hadRoom) {
@@ -208,6 +209,7 @@ final class RowStore implements AutoCloseable {
         + (long) pageObjects * RowPage.HEAP_BYTES
         + partialBytes
         + ringsHeapBytes()
+        + (rings == null ? 0 : rings.offHeapBytes())
         + (sieve == null ? 0 : sieve.bytes())
         + doubtBytes.getAsLong();
   }
@@ -226,6 +228,9 @@ final class RowStore implements AutoCloseable {
 
   @Override
   public void close() {
+    if (rings != null) {
+      rings.close();
+    }
     // They would read memory that is gone.
     rings = null;
     sieve = null;

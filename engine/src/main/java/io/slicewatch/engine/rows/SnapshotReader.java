@@ -5,8 +5,12 @@ import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Restore;
 import io.slicewatch.engine.RuleStats;
+import io.slicewatch.engine.rings.ColdPieces;
+import io.slicewatch.engine.rings.ColdRestore;
+import io.slicewatch.engine.rings.ColdTally;
 import io.slicewatch.engine.rings.RingPieces;
 import io.slicewatch.engine.rings.RingRestore;
+import io.slicewatch.engine.rings.RingStore;
 import io.slicewatch.engine.rings.RingTally;
 import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.Program;
@@ -43,6 +47,7 @@ final class SnapshotReader implements Restore {
   private @Nullable RowCodec codec;
 
   private @Nullable RingPieces rings;
+  private @Nullable ColdPieces tiles;
 
   private boolean overlapping;
   private boolean isOfOlderFormat;
@@ -99,13 +104,40 @@ final class SnapshotReader implements Restore {
       }
     } else if (kind == Chunks.RINGS && rings != null) {
       rings.read(in);
+      tidyRings();
+    } else if (kind == Chunks.TILES) {
+      tiles = tiles != null ? tiles : startTiles();
+      tiles.read(in);
+      tidyRings();
     } else if (in.readVarint() == rows) {
+      if (tiles != null) {
+        tiles.finish();
+        tiles = null;
+      }
       engine.restoreDoubts(gaps.toArray(), Chunks.version(chunk), ranges.getLast());
       gaps = new ByteWriter(0);
       codec = null;
       chunks = 0;
     } else {
       throw new IllegalArgumentException("a snapshot has chunks of another one");
+    }
+  }
+
+  private ColdPieces startTiles() {
+    RingStore store = engine.rings();
+    if (tally != null) {
+      return new ColdTally(engine, tally);
+    } else if (store == null) {
+      throw new IllegalArgumentException("only an engine with rings can take tiles");
+    }
+    return new ColdRestore(store, ranges.getLast(), overlapping);
+  }
+
+  private void tidyRings() {
+    RingStore store = engine.rings();
+    if (store != null) {
+      store.tidyInRestore();
+      spiller.relieveInRestore();
     }
   }
 

@@ -3,8 +3,10 @@ package io.slicewatch.engine.rows;
 import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Snapshot;
+import io.slicewatch.engine.TileCarriage;
 import io.slicewatch.engine.gaps.SavedEntries;
 import io.slicewatch.engine.memory.Memory;
+import io.slicewatch.engine.rings.ColdSnapshot;
 import io.slicewatch.engine.rings.RingSnapshot;
 import io.slicewatch.rules.program.Frame;
 import io.slicewatch.rules.program.Line;
@@ -65,15 +67,22 @@ final class SnapshotWriter implements Snapshot {
   private final SavedEntries windows;
   private final SavedEntries lookups;
   private final @Nullable RingSnapshot rings;
+  private final @Nullable ColdSnapshot tiles;
 
   private int gapsWritten;
   private int chunks;
   private long rows;
+  private boolean hasEnded;
   private boolean closed;
 
   /** Lists what to write. The head's body is what comes after the seed and the range. */
   SnapshotWriter(
-      RowEngine engine, RowStore store, List<RuleRun> runs, PositionRange range, byte[] headBody) {
+      RowEngine engine,
+      RowStore store,
+      List<RuleRun> runs,
+      PositionRange range,
+      TileCarriage carriage,
+      byte[] headBody) {
     this.engine = engine;
     this.store = store;
     this.filter = range.equals(engine.range()) ? null : range;
@@ -82,7 +91,14 @@ final class SnapshotWriter implements Snapshot {
     this.races = engine.races().snapshotEntries(range);
     this.lookups = engine.lookups().snapshotEntries(range);
     this.windows = engine.windows().snapshotEntries(range);
-    this.rings = store.rings == null ? null : new RingSnapshot(store.rings, filter);
+    this.rings =
+        store.rings == null
+            ? null
+            : new RingSnapshot(store.rings, filter, carriage == TileCarriage.ROWS);
+    this.tiles =
+        store.rings == null || carriage == TileCarriage.ROWS
+            ? null
+            : new ColdSnapshot(store.rings, filter, carriage == TileCarriage.FILES);
     this.codec = new RowCodec(engine.sources(), Chunks.VERSION);
     Predicate<RowPage> isOutside =
         filter == null ? _ -> false : store.coldPositions.outside(filter);
@@ -109,7 +125,7 @@ final class SnapshotWriter implements Snapshot {
 
   @Override
   public byte @Nullable [] nextChunk() {
-    if (closed) {
+    if (closed && (hasEnded || engine.isOpen())) {
       return null;
     }
     engine.requireOpen();
@@ -135,9 +151,13 @@ final class SnapshotWriter implements Snapshot {
     } else if (chunks > 0 && parts.isEmpty() && rings != null && rings.hasMore()) {
       Chunks.start(out, Chunks.RINGS, chunks);
       rings.write(out, CHUNK_BYTES);
+    } else if (chunks > 0 && parts.isEmpty() && tiles != null && tiles.hasMore()) {
+      Chunks.start(out, Chunks.TILES, chunks);
+      tiles.write(out, CHUNK_BYTES);
     } else if (chunks > 0 && parts.isEmpty()) {
       Chunks.start(out, Chunks.END, chunks);
       out.writeVarint(rows);
+      hasEnded = true;
       close();
     } else if (chunks > 0) {
       Chunks.start(out, Chunks.ROWS, chunks);
@@ -147,6 +167,11 @@ final class SnapshotWriter implements Snapshot {
     }
     chunks++;
     return Chunks.seal(out);
+  }
+
+  @Override
+  public List<Long> tiles() {
+    return tiles == null ? List.of() : tiles.names();
   }
 
   @Override
@@ -160,6 +185,9 @@ final class SnapshotWriter implements Snapshot {
       lookups.close();
       if (rings != null) {
         rings.close();
+      }
+      if (tiles != null) {
+        tiles.close();
       }
     }
     closed = true;

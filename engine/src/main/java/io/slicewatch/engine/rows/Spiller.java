@@ -9,8 +9,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps an engine within its part of a {@link MemoryBudget} by sending idle pages to the cold
- * store.
+ * Keeps an engine within its part of a {@link MemoryBudget} by sending idle pages to disk.
  *
  * <p>Every few seconds of event time it notes which pages nobody has asked for, and it spills
  * those, the longer idle first. The textbook clock, whose hand turns as fast as pages are needed,

@@ -88,7 +88,7 @@ final class Stepper {
         }
         step(table, ref, address, eventKeys, plan.route, plan.firstLines[row.state]);
       } else if (!stepCopy(table, plan)) {
-        untraced(table, plan.route, StepState.ABSENT, false);
+        untraced(table, plan.route, StepState.ABSENT, false, timeNs);
       }
     }
     if (plan.partials != null) {
@@ -141,12 +141,12 @@ final class Stepper {
     if (row.state == Line.DONE || row.overflowed) {
       return;
     }
-    if (route == null && reporter.watchesTimer(table.run, row.state)) {
-      reporter.beforeTimer(table, ref);
-    }
     Line first = (route == null ? table.run.timerLines : route.firstLines())[row.state];
     if (first != null) {
       table.loadKeys(address, rowKeys);
+      if (route == null && reporter.watchesTimer(table.run, row.state)) {
+        reporter.beforeTimer(table, ref, RowLayout.openedNs(address), rowKeys.hash);
+      }
       step(table, ref, address, rowKeys, route, first);
     }
   }
@@ -174,7 +174,7 @@ final class Stepper {
         table.layout.readVariables(address, frame);
         table.update(ref, address, keys, row, frame);
       } else {
-        untraced(table, route, state, false);
+        untraced(table, route, state, false, RowLayout.openedNs(address));
       }
       return;
     }
@@ -183,7 +183,7 @@ final class Stepper {
       table.update(ref, address, keys, row, frame);
       return;
     }
-    untraced(table, route, state, line.target() == Line.DONE);
+    untraced(table, route, state, line.target() == Line.DONE, RowLayout.openedNs(address));
     if (line.target() == Line.DONE) {
       table.run.failed += line.isReported() ? 1 : 0;
       table.remove(ref, address, keys, row);
@@ -247,10 +247,11 @@ final class Stepper {
     return timeNs < run.drainFromNs;
   }
 
-  private void untraced(Table table, @Nullable Route route, int state, boolean ends) {
+  private void untraced(
+      Table table, @Nullable Route route, int state, boolean ends, long openedNs) {
     if (isWatched && route != null) {
       reporter.setEvent(block, event);
-      reporter.untraced(table.run, route, state, ends);
+      reporter.untraced(table.run, route, state, ends, openedNs, eventKeys.hash);
     }
   }
 

@@ -41,12 +41,20 @@ final class BindingReplay {
     Arrays.setAll(chain, _ -> new StepState());
   }
 
-  /** Tells whether the last event of a history fails by a route, or with no route a deadline. */
-  boolean fails(Binding binding, EventBlock history, @Nullable Route route, long timeNs) {
+  /**
+   * Tells whether the last event of a history fails by a route, or with no route a deadline.
+   *
+   * @param isNew whether to take it that the engine has no row for the binding
+   */
+  boolean fails(
+      Binding binding, EventBlock history, @Nullable Route route, long timeNs, boolean isNew) {
     top = -1;
     while (top + 1 < levels.length && (levels[top + 1] & ~binding.mask()) == 0) {
       top++;
-      engine.stepState(rule.index(), binding.project(levels[top]), chain[top]);
+      chain[top].state = StepState.ABSENT;
+      if (!isNew) {
+        engine.stepState(rule.index(), binding.project(levels[top]), chain[top]);
+      }
     }
     if (top < 0) {
       return false;

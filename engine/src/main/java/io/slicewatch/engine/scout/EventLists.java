@@ -1,5 +1,7 @@
 package io.slicewatch.engine.scout;
 
+import static io.slicewatch.engine.scout.KeyedEvents.CHUNK;
+
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.rules.program.Program;
@@ -17,24 +19,27 @@ import java.util.stream.IntStream;
  * Threads events onto lists by their keys. Rules that want the same types by the same fields share
  * their lists.
  *
- * <p>Events are {@linkplain #queue queued} and then added a few hundred at a time, so that their
- * cache misses overlap.
+ * <p>Events are {@linkplain #queue queued} and then added a chunk at a time, so that their cache
+ * misses overlap.
  */
 final class EventLists implements AutoCloseable {
-  private static final long MIX = 0x9E37_79B9_7F4A_7C15L;
-
-  /** Lists of some routes' events, by their keys for the parameters of a mask. */
-  record Lists(int mask, ListHeads heads, List<Strand> strands) {}
+  /**
+   * Lists of the events of some routes that bind the parameters of a mask.
+   *
+   * @param keyMask those of the parameters whose keys choose the list
+   */
+  record Lists(int mask, int keyMask, ListHeads heads, List<Strand> strands) {}
 
   /** How the events of one type get onto one set of lists. */
   static final class Strand {
     private final int[] fields;
     private final ListHeads heads;
 
-    /** The last event that was queued here, since several rules may ask for the same. */
-    private long lastQueued = -1;
+    /** The queued events, as their places in the chunk, and the hashes of their lists. */
+    private int[] places = {};
 
-    private int lastLink;
+    private long[] hashes = {};
+    private int size;
 
     private Strand(List<Integer> typeAndFields, ListHeads heads) {
       this.fields = typeAndFields.stream().skip(1).mapToInt(Integer::intValue).toArray();
@@ -47,17 +52,16 @@ final class EventLists implements AutoCloseable {
   private final Map<List<List<Integer>>, List<Strand>> strandsByShape = new HashMap<>();
   private final List<ListHeads> allHeads = new ArrayList<>();
 
-  /** The queued links. Those of one event are together. */
-  private ListHeads[] queuedHeads = new ListHeads[64];
+  /** By place in the chunk, the length of an event's fields. */
+  final int[] lengths = new int[CHUNK];
 
-  private int[] queuedHashes = new int[64];
-  private int[] queuedEvents = new int[64];
-  private int[] earlierCells = new int[64];
-  private int queued;
-  private long blocks;
+  /** By place in the chunk: first how many lists take the event, and then its next free cell. */
+  private final int[] cells = new int[CHUNK];
 
-  @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the reads.
-  private long touched;
+  private final List<Strand> queued = new ArrayList<>();
+
+  /** Keeps the compiler from dropping loads whose only purpose is to fill the cache. */
+  long touched;
 
   EventLists(Program program) {
     this.program = program;
@@ -65,12 +69,16 @@ final class EventLists implements AutoCloseable {
 
   /** Returns lists for some routes, with a strand for each of them in turn. */
   Lists lists(List<Route> routes, int mask) {
-    List<List<Integer>> each = routes.stream().map(route -> typeAndFields(route, mask)).toList();
+    // A rule's own key seldom comes twice, and rules per that key alone have the same lists.
+    int own = routes.getFirst().rule().layout().ownParameter();
+    int keyMask = own >= 0 && (mask >>> own & 1) != 0 ? 1 << own : mask;
+    List<List<Integer>> each = routes.stream().map(route -> typeAndFields(route, keyMask)).toList();
     List<List<Integer>> shape =
         each.stream().distinct().sorted(Comparator.comparing(List::toString)).toList();
     List<Strand> strands = strandsByShape.computeIfAbsent(shape, this::newStrands);
     return new Lists(
         mask,
+        keyMask,
         strands.getFirst().heads,
         each.stream().map(one -> strands.get(shape.indexOf(one))).toList());
   }
@@ -87,80 +95,81 @@ final class EventLists implements AutoCloseable {
     return IntStream.concat(IntStream.of(route.type().index()), fields).boxed().toList();
   }
 
-  /** Asks for an event of the next {@link #addQueued} to be put on a list, and numbers the link. */
-  int queue(Strand strand, int event, long[] hashByField) {
-    long name = blocks << 32 | event;
-    if (strand.lastQueued == name) {
-      return strand.lastLink;
+  /** Asks for some events of the next {@link #addQueued} to be put on their lists. */
+  void queue(Strand strand, Picks picks) {
+    if (picks.size == 0) {
+      return;
+    } else if (strand.size == 0) {
+      queued.add(strand);
     }
-    strand.lastQueued = name;
-    if (queued == queuedHashes.length) {
-      queuedHeads = Arrays.copyOf(queuedHeads, 2 * queued);
-      queuedHashes = Arrays.copyOf(queuedHashes, 2 * queued);
-      queuedEvents = Arrays.copyOf(queuedEvents, 2 * queued);
-      earlierCells = new int[2 * queued];
+    int end = strand.size + picks.size;
+    if (end > strand.places.length) {
+      strand.places = Arrays.copyOf(strand.places, 2 * end);
+      strand.hashes = Arrays.copyOf(strand.hashes, 2 * end);
     }
-    long hash = 0;
-    for (int field : strand.fields) {
-      hash = combine(hash, hashByField[field]);
+    for (int pick = 0; pick < picks.size; pick++) {
+      strand.places[strand.size + pick] = picks.event(pick) - picks.from.first;
     }
-    queuedHeads[queued] = strand.heads;
-    queuedHashes[queued] = (int) hash;
-    queuedEvents[queued] = event;
-    strand.lastLink = queued;
-    return queued++;
+    picks.hash(strand.fields, strand.hashes, strand.size);
+    strand.size = end;
   }
 
-  /** Whether the list of a link of the last {@link #addQueued} had been abandoned. */
-  boolean wasAbandoned(int link) {
-    return earlierCells[link] == ListHeads.ABANDONED;
+  /** The fields whose hashes choose the list for a route's event. */
+  static int[] fields(Route route, Lists lists) {
+    return typeAndFields(route, lists.keyMask).stream().skip(1).mapToInt(f -> f).toArray();
   }
 
-  private static long combine(long hash, long keyHash) {
-    return Long.rotateLeft(hash * MIX, 32) + keyHash;
-  }
-
-  /** Adds what was queued, and fetches the event before each on its list. */
-  void addQueued(EventBlock block, int[] lengthByEvent) {
-    long sum = 0;
-    for (int link = 0; link < queued; link++) {
-      sum += queuedHeads[link].touch(queuedHashes[link]);
+  /** Adds what was queued of a chunk. Lists that cannot have an event are abandoned. */
+  void addQueued(EventBlock block, int first, int end) {
+    Arrays.fill(cells, 0, end - first, 0);
+    queued.forEach(this::countCells);
+    long latestNs = Long.MIN_VALUE;
+    for (int place = 0; place < end - first; place++) {
+      latestNs = cells[place] > 0 ? Math.max(latestNs, block.timeNs(first + place)) : latestNs;
     }
-    for (int from = 0, to = 0; from < queued; from = to) {
-      while (to < queued && queuedEvents[to] == queuedEvents[from]) {
-        to++;
+    for (int place = 0; place < end - first; place++) {
+      if (cells[place] > 0) {
+        cells[place] =
+            trail.fits(cells[place], lengths[place])
+                ? trail.add(block, first + place, lengths[place], cells[place], latestNs)
+                : ListHeads.ABANDONED;
       }
-      add(block, lengthByEvent[queuedEvents[from]], from, to);
     }
+    queued.forEach(this::link);
+    queued.clear();
+  }
+
+  /** Drops the events whose lists are abandoned, which for a busy key are many. */
+  private void countCells(Strand strand) {
+    touched += strand.heads.touch(strand.hashes, strand.size);
+    int kept = 0;
+    for (int i = 0; i < strand.size; i++) {
+      long hash = strand.hashes[i];
+      int place = strand.places[i];
+      int taken = strand.heads.isAbandoned((int) hash) ? 0 : 1;
+      strand.hashes[kept] = hash;
+      strand.places[kept] = place;
+      cells[place] += taken;
+      kept += taken;
+    }
+    strand.size = kept;
+  }
+
+  private void link(Strand strand) {
     int firstCell = trail.firstCell();
-    for (int link = 0; link < queued; link++) {
-      sum += earlierCells[link] >= firstCell ? trail.touch(earlierCells[link]) : 0;
-    }
-    touched = sum;
-    queued = 0;
-    blocks++;
-  }
-
-  /** Adds one event. Lists that cannot have it are abandoned, as they would be incomplete. */
-  private void add(EventBlock block, int length, int from, int to) {
-    int cells = 0;
-    for (int link = from; link < to; link++) {
-      earlierCells[link] = queuedHeads[link].get(queuedHashes[link]);
-      cells += earlierCells[link] == ListHeads.ABANDONED ? 0 : 1;
-    }
-    boolean fits = cells > 0 && trail.fits(cells, length);
-    int cell = fits ? trail.add(block, queuedEvents[from], length, cells) : ListHeads.ABANDONED;
-    for (int link = from; link < to; link++) {
-      if (earlierCells[link] != ListHeads.ABANDONED) {
-        queuedHeads[link].put(queuedHashes[link], cell, trail.firstCell());
-        cell = fits ? trail.link(cell, earlierCells[link]) : cell;
+    for (int i = 0; i < strand.size; i++) {
+      int cell = cells[strand.places[i]];
+      int before = strand.heads.replace((int) strand.hashes[i], cell, firstCell);
+      if (cell != ListHeads.ABANDONED) {
+        cells[strand.places[i]] = trail.link(cell, before);
       }
     }
+    strand.size = 0;
   }
 
   /** Gives up a binding's list, as not worth reading or adding to. */
   void abandon(Lists lists, Binding binding) {
-    lists.heads.put(hash(binding, lists.mask), ListHeads.ABANDONED, trail.firstCell());
+    lists.heads.replace(hash(binding, lists.keyMask), ListHeads.ABANDONED, trail.firstCell());
   }
 
   /** The hash of the list for a binding's keys in a mask. */
@@ -170,7 +179,7 @@ final class EventLists implements AutoCloseable {
     for (int rest = binding.mask(), at = 0; (rest & mask) != 0; rest &= rest - 1) {
       int length = Keys.length(keys, at);
       if ((Integer.lowestOneBit(rest) & mask) != 0) {
-        hash = combine(hash, program.hashKey(keys, at, length));
+        hash = Binding.combine(hash, program.hashKey(keys, at, length));
       }
       at += length;
     }

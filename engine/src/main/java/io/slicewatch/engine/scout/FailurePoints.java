@@ -1,6 +1,7 @@
 package io.slicewatch.engine.scout;
 
 import io.slicewatch.rules.program.Line;
+import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -79,6 +80,25 @@ final class FailurePoints {
   /** How long before its time a deadline may be looked at, with nearly all its events known. */
   long foresightNs() {
     return foresightNs;
+  }
+
+  /** Whether a rule may fail in a state that no event of some types can change. */
+  static boolean mayFailWhatever(RuleVersion rule, Set<String> types) {
+    for (int state = 0; state < rule.stateCount(); state++) {
+      boolean mayFail = fails(rule.timer(state).lines());
+      boolean mayChange = false;
+      for (Route route : rule.routes()) {
+        Line[] lines = route.lines(state);
+        mayFail |= fails(lines);
+        mayChange |=
+            types.contains(route.type().name())
+                && Arrays.stream(lines).anyMatch(line -> line.target() != Line.STAY || line.sets());
+      }
+      if (mayFail && !mayChange) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean fails(Line[] lines) {

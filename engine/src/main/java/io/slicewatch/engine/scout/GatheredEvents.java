@@ -42,7 +42,7 @@ final class GatheredEvents {
    */
   boolean gather(Lists lists, Binding binding, long afterNs, int limit) {
     int firstCell = trail.firstCell();
-    int head = lists.heads().get(eventLists.hash(binding, lists.mask()));
+    int head = lists.heads().get(eventLists.hash(binding, lists.keyMask()));
     int left = limit;
     for (int cell = head; cell >= firstCell; cell = trail.previous(cell)) {
       if (left-- == 0) {

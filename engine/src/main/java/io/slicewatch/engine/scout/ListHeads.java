@@ -20,19 +20,34 @@ final class ListHeads {
     return (int) slots[find(hash)];
   }
 
-  /** Sets a head. Growing forgets the lists whose head is before {@code firstCell}. */
-  void put(int hash, int head, int firstCell) {
-    int slot = find(hash);
-    boolean isNew = slots[slot] == 0;
-    slots[slot] = (long) hash << 32 | Integer.toUnsignedLong(head);
-    if (isNew && ++used * 4L > slots.length * 3L) {
-      rebuild(firstCell);
-    }
+  boolean isAbandoned(int hash) {
+    return get(hash) == ABANDONED;
   }
 
-  /** Reads where a hash's slot is likely to be, which brings it into the cache. */
-  long touch(int hash) {
-    return slots[hash & (slots.length - 1)];
+  /**
+   * Sets the head of a list that is not abandoned, and returns the one before. Growing forgets the
+   * lists whose head is before {@code firstCell}.
+   */
+  int replace(int hash, int head, int firstCell) {
+    int slot = find(hash);
+    long old = slots[slot];
+    if ((int) old != ABANDONED) {
+      slots[slot] = (long) hash << 32 | Integer.toUnsignedLong(head);
+    }
+    if (old == 0 && ++used * 2L > slots.length) {
+      rebuild(firstCell);
+    }
+    return (int) old;
+  }
+
+  /** Reads where some hashes' slots are likely to be, which brings them into the cache. */
+  long touch(long[] hashes, int count) {
+    long[] all = slots;
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += all[(int) hashes[i] & (all.length - 1)];
+    }
+    return sum;
   }
 
   private int find(int hash) {

@@ -2,6 +2,7 @@ package io.slicewatch.engine.scout;
 
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.EventBlock;
+import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictSink;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -58,10 +60,17 @@ final class RuleScout {
   /** For each delay after which a timer may fail, how far the trail has been looked through. */
   private final Map<Long, Integer> cursorByDelay = new TreeMap<>();
 
+  /** Null if no event binds every parameter. */
+  private final @Nullable DueRows dueRows;
+
   private final WorkAllowance allowance = new WorkAllowance();
   private final PendingFailures upcoming = new PendingFailures();
   private PendingFailures uncertain = new PendingFailures();
   private Map<String, Long> overdue = Map.of();
+
+  /** For each event type, the starts of the gaps that the engine may have yet to reach. */
+  private final Map<String, TreeSet<Long>> gapStarts = new HashMap<>();
+
   private long blockedUntilNs;
   private long lateUntilNs = Long.MIN_VALUE;
 
@@ -89,6 +98,12 @@ final class RuleScout {
             .distinct()
             .map(mask -> lists(mask, route -> route.mask() == mask))
             .toArray(Lists[]::new);
+    this.dueRows =
+        Arrays.stream(writers)
+            .filter(lists -> lists.mask() == rule.fullMask())
+            .findAny()
+            .map(own -> new DueRows(camp.eventLists, routes, own, this::lookAt))
+            .orElse(null);
     for (Route route : rule.routes()) {
       long[] delaysNs = failurePoints.delaysNs(route.trigger());
       Arrays.stream(delaysNs).forEach(delayNs -> cursorByDelay.put(delayNs, Trail.NONE));
@@ -153,6 +168,14 @@ final class RuleScout {
     blockedUntilNs = Math.max(blockedUntilNs, timeNs);
   }
 
+  /**
+   * Says that any events of some types may be missing from a time on. Until the engine gets there,
+   * that is as if they were overdue.
+   */
+  void mayMissFrom(List<String> gapTypes, long timeNs) {
+    gapTypes.forEach(type -> gapStarts.computeIfAbsent(type, _ -> new TreeSet<>()).add(timeNs));
+  }
+
   /** Says that a late event has its place at a time. */
   void lateAt(long timeNs) {
     lateUntilNs = Math.max(lateUntilNs, timeNs);
@@ -164,25 +187,36 @@ final class RuleScout {
     return earliestNs < event.timeNs(0) && earliestNs < Math.max(cutNs(), lateUntilNs);
   }
 
-  /** Looks whether an event fails. Every known event before it has been threaded. */
-  void look(Route route, EventBlock block, int event) {
+  /** The lists that have the events inside a route's bindings. */
+  Lists[] listsInside(Route route) {
+    return Arrays.stream(writers)
+        .filter(lists -> (lists.mask() & ~route.mask()) == 0)
+        .toArray(Lists[]::new);
+  }
+
+  /**
+   * Looks whether an event fails. Every known event before it has been threaded.
+   *
+   * @param isNew whether to take it that the engine has no row for its binding
+   */
+  void look(Route route, EventBlock block, int event, boolean isNew) {
     long timeNs = block.timeNs(event);
     if (!isAhead(timeNs)) {
       return;
     }
     Binding binding = Binding.of(route, block, event);
     if (binding.mask() == rule.fullMask()) {
-      look(binding, route, block, event);
+      look(binding, route, block, event, isNew);
     } else {
-      matches(binding, route).forEach(match -> look(match, route, block, event));
+      matches(binding, route).forEach(match -> look(match, route, block, event, false));
     }
   }
 
-  private void look(Binding binding, Route route, EventBlock block, int event) {
+  private void look(Binding binding, Route route, EventBlock block, int event, boolean isNew) {
     if (!upcoming.isFull()
         && gather(binding)
         && replay.fails(
-            binding, camp.history.endingWith(block, event), route, block.timeNs(event))) {
+            binding, camp.history.endingWith(block, event), route, block.timeNs(event), isNew)) {
       upcoming.add(PendingFailures.of(binding, route, block, event));
     }
   }
@@ -212,7 +246,10 @@ final class RuleScout {
           horizonNs,
           untilNs,
           failurePoints::mayTimeOut,
-          row -> lookAt(row.binding(), row.deadlineNs()));
+          dueRows == null ? this::lookAt : row -> dueRows.add(row, cutNs()));
+      if (dueRows != null) {
+        dueRows.flush(cutNs());
+      }
     }
     horizonNs = untilNs;
     cursorByDelay.replaceAll(this::lookAtTimersStarted);
@@ -240,17 +277,21 @@ final class RuleScout {
     return place;
   }
 
+  private void lookAt(Instance row) {
+    lookAt(row.binding(), row.deadlineNs());
+  }
+
   private void lookAt(Binding binding, long deadlineNs) {
     if (deadlineNs < rule.untilNs()
         && isAhead(deadlineNs)
         && !upcoming.isFull()
         && gather(binding)
-        && replay.fails(binding, camp.history.until(deadlineNs), null, deadlineNs)) {
+        && replay.fails(binding, camp.history.until(deadlineNs), null, deadlineNs, false)) {
       upcoming.add(new Suspect(binding, null, null, deadlineNs));
     }
   }
 
-  private long cutNs() {
+  long cutNs() {
     return camp.engine.cutNs(rule.index());
   }
 
@@ -332,6 +373,12 @@ final class RuleScout {
     // An overdue event may truly have come before a step that is a little earlier in the trace.
     long marginNs = marginNs(suspect);
     Map<String, Long> earlier = new HashMap<>(overdue);
+    gapStarts.forEach((type, starts) -> {
+      starts.headSet(cutNs(), true).clear();
+      if (!starts.isEmpty()) {
+        earlier.merge(type, starts.first() - 1, Math::min);
+      }
+    });
     earlier.replaceAll((_, frontierNs) -> Times.plus(frontierNs, -marginNs));
     Verdict violation =
         rehearsal.certainViolation(

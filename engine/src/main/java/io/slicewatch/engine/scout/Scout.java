@@ -11,9 +11,11 @@ import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Route;
 import io.slicewatch.rules.program.RoutedType;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongPredicate;
 
 /**
@@ -59,6 +61,16 @@ public final class Scout implements Inbox.Latecomers, AutoCloseable {
     this.sink = new Caveats(engine, new EarlyStops(engine, sink));
     this.patienceNs = patienceNs;
     this.room = room;
+  }
+
+  /**
+   * Whether a rule that waits for some event types may have a violation that they cannot change.
+   */
+  public static boolean mayFindAny(Program program, Set<String> overdueTypes) {
+    return overdueTypes.stream()
+        .flatMap(name -> program.typesNamed(name).stream())
+        .flatMap(type -> Arrays.stream(type.routes()))
+        .anyMatch(route -> FailurePoints.mayFailWhatever(route.rule(), overdueTypes));
   }
 
   /** Whether this was made for an engine, as it is now. */

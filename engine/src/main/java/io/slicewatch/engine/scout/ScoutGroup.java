@@ -8,9 +8,6 @@ import io.slicewatch.engine.order.Inbox;
 import io.slicewatch.engine.order.TraceSink;
 import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.rules.program.Program;
-import io.slicewatch.rules.program.RoutedType;
-import io.slicewatch.wire.FieldType;
-import io.slicewatch.wire.Values;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -23,19 +20,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads ahead for the rules that stalled together, which share one trail of events. */
 final class ScoutGroup implements TraceSink, AutoCloseable {
-  /** How many events are threaded and fetched together, before any of them is looked at. */
-  private static final int EVENTS = 384;
-
   private final Engine engine;
   private final Program program;
   private final EventLists eventLists;
   private final List<RuleScout> ruleScouts = new ArrayList<>();
   private final BitSet rules;
-  private final ScoutedRoute[] @Nullable [] tapsByType;
-  private final EventBlock lookedAt = new EventBlock(EVENTS);
-  private final List<ScoutedRoute> looking = new ArrayList<>();
-  private int[] lengthByEvent = {};
-  private long[] hashByField = {};
+  private final RuleScout.Camp camp;
+  private final @Nullable ScoutedType[] scoutedTypes;
+  private final List<ScoutedType> inChunk = new ArrayList<>();
+  private final LookColumns columns = new LookColumns();
   private LongToIntFunction mostEarlyNs = _ -> 0;
   private long cutNs;
 
@@ -45,8 +38,8 @@ final class ScoutGroup implements TraceSink, AutoCloseable {
     this.rules = rules;
     this.cutNs = engineCutNs();
     this.eventLists = new EventLists(program);
-    this.tapsByType = new ScoutedRoute[program.types().size()][];
-    RuleScout.Camp camp =
+    this.scoutedTypes = new ScoutedType[program.types().size()];
+    this.camp =
         new RuleScout.Camp(
             engine, eventLists, new GatheredEvents(eventLists, engine.sources()), sink);
     rules.stream().forEach(rule -> ruleScouts.add(new RuleScout(program.rule(rule), camp)));
@@ -90,78 +83,49 @@ final class ScoutGroup implements TraceSink, AutoCloseable {
   }
 
   private void take(EventBlock block, long untilNs) {
-    if (lengthByEvent.length < block.size()) {
-      lengthByEvent = new int[block.capacity()];
-    }
-    for (int from = 0; from < block.size(); from += EVENTS) {
-      for (int event = from; event < Math.min(block.size(), from + EVENTS); event++) {
-        if (block.timeNs(event) <= untilNs) {
-          queue(block, event);
-        }
-      }
-      eventLists.addQueued(block, lengthByEvent);
-      for (ScoutedRoute scoutedRoute : looking) {
-        scoutedRoute.look(block, eventLists, engine, lookedAt);
-      }
-      looking.clear();
+    for (int first = 0; first < block.size(); first += KeyedEvents.CHUNK) {
+      int end = Math.min(block.size(), first + KeyedEvents.CHUNK);
+      partByType(block, first, end, untilNs);
+      inChunk.forEach(type -> type.queue(block, eventLists));
+      eventLists.addQueued(block, first, end);
+      inChunk.forEach(type -> type.look(block, columns));
+      inChunk.clear();
     }
   }
 
-  private void queue(EventBlock block, int event) {
-    RoutedType type = program.type(block.type(event));
-    long timeNs = block.timeNs(event);
-    boolean isLost = block.flags(event) != 0;
-    lengthByEvent[event] = hashKeys(type, block.bytes(event), block.offset(event), isLost);
-    for (ScoutedRoute scoutedRoute : scoutedRoutes(type)) {
-      // The event may be here for another rule, and this one's rows for it elsewhere.
-      long first = scoutedRoute.route.firstPosition(hashByField, 0);
-      if (!engine.range().overlaps(first, first | scoutedRoute.openBits)
-          || !scoutedRoute.route.appliesAt(timeNs)) {
+  private void partByType(EventBlock block, int first, int end, long untilNs) {
+    for (int event = first; event < end; event++) {
+      ScoutedType type = scoutedType(block.type(event));
+      if (block.timeNs(event) > untilNs || !type.isWanted()) {
         continue;
       }
-      if (isLost) {
-        scoutedRoute.ruleScout.blockUntil(
-            scoutedRoute.ruleScout.isWriter(scoutedRoute.route) ? timeNs : Long.MIN_VALUE);
-        if ((block.flags(event) & EventBlock.LATE) != 0) {
-          scoutedRoute.ruleScout.lateAt(timeNs);
+      if (block.flags(event) != 0) {
+        type.takeLost(block, event);
+      } else {
+        type.events.add(event, first);
+        if (type.events.size == 1) {
+          inChunk.add(type);
         }
-        continue;
-      }
-      if (scoutedRoute.queue(event, hashByField, eventLists)) {
-        looking.add(scoutedRoute);
       }
     }
   }
 
-  /** Fills {@link #hashByField}, and returns the length of all the event's fields. */
-  private int hashKeys(RoutedType type, byte[] bytes, int offset, boolean keysOnly) {
-    FieldType[] fields = type.fieldTypes();
-    if (hashByField.length < fields.length) {
-      hashByField = new long[fields.length];
-    }
-    int at = offset;
-    for (int field = 0; field < fields.length; field++) {
-      boolean isKey = fields[field] == FieldType.KEY;
-      int length = isKey || !keysOnly ? Values.length(fields[field], bytes, at) : 0;
-      hashByField[field] = isKey ? program.hashKey(bytes, at, length) : 0;
-      at += length;
-    }
-    return at - offset;
+  private ScoutedType scoutedType(int index) {
+    ScoutedType type = scoutedTypes[index];
+    return type != null ? type : addScoutedType(index);
   }
 
-  private ScoutedRoute[] scoutedRoutes(RoutedType type) {
-    ScoutedRoute[] scoutedRoutes = tapsByType[type.index()];
-    if (scoutedRoutes == null) {
-      scoutedRoutes =
-          ruleScouts.stream()
-              .flatMap(ruleScout ->
-                  ruleScout.rule.routes().stream()
-                      .filter(route -> route.type().index() == type.index())
-                      .map(route -> new ScoutedRoute(route, ruleScout)))
-              .toArray(ScoutedRoute[]::new);
-      tapsByType[type.index()] = scoutedRoutes;
-    }
-    return scoutedRoutes;
+  private ScoutedType addScoutedType(int index) {
+    List<ScoutedRoute> routes =
+        ruleScouts.stream()
+            .flatMap(ruleScout ->
+                ruleScout.rule.routes().stream()
+                    .filter(route -> route.type().index() == index)
+                    .map(route -> new ScoutedRoute(route, ruleScout, camp)))
+            .toList();
+    ScoutedType type = new ScoutedType(program, program.type(index), engine.range(), routes);
+    scoutedTypes[index] = type;
+    return type;
   }
 
   @Override
@@ -177,7 +141,9 @@ final class ScoutGroup implements TraceSink, AutoCloseable {
     }
     for (RuleScout ruleScout : ruleScouts) {
       List<String> types = gap.seenBy(ruleScout.rule, notice.atNs()).types();
-      if (!Collections.disjoint(ruleScout.rule.eventNames(), types)) {
+      if (gap.reason() == Gap.Reason.VANISHED && gap.fromNs() == notice.atNs()) {
+        ruleScout.mayMissFrom(types, notice.atNs());
+      } else if (!Collections.disjoint(ruleScout.rule.eventNames(), types)) {
         ruleScout.blockUntil(notice.atNs());
       }
     }
@@ -195,7 +161,7 @@ final class ScoutGroup implements TraceSink, AutoCloseable {
     if (ruleScouts.removeIf(ruleScout -> isDone.test(ruleScout.rule.index()))) {
       rules.clear();
       ruleScouts.forEach(ruleScout -> rules.set(ruleScout.rule.index()));
-      Arrays.fill(tapsByType, null);
+      Arrays.fill(scoutedTypes, null);
     }
     return ruleScouts.isEmpty();
   }

@@ -59,8 +59,14 @@ final class Trail implements AutoCloseable {
     return end > WORN_OUT;
   }
 
-  /** Copies an event, and returns its first cell. The caller must {@link #link} them all. */
-  int add(EventBlock from, int event, int length, int cells) {
+  /**
+   * Copies an event, and returns its first cell. The caller must {@link #link} them all.
+   *
+   * @param keepUntilNs no event that is linked together with this one is later. Those may come in
+   *     any order on a list, which ends at its first freed cell, so none is freed before all are
+   *     old
+   */
+  int add(EventBlock from, int event, int length, int cells, long keepUntilNs) {
     int size = cells * CELL_BYTES + FIELDS + length;
     if (end + size > nextBlock << BLOCK_BITS) {
       openBlock();
@@ -69,7 +75,7 @@ final class Trail implements AutoCloseable {
     int ring = ring(first);
     end += size;
     ends[ring] = end;
-    latestNs[ring] = Math.max(latestNs[ring], from.timeNs(event));
+    latestNs[ring] = Math.max(latestNs[ring], keepUntilNs);
     long body = address(first) + (long) cells * CELL_BYTES;
     for (long left = cells; left > 0; left--) {
       Memory.putLong(body - left * CELL_BYTES, (left - 1) << Integer.SIZE);
@@ -149,11 +155,16 @@ final class Trail implements AutoCloseable {
     return Memory.getInt(address(cell));
   }
 
-  /** Reads what is likely to be a cell's whole record, which brings it into the cache. */
-  long touch(int cell) {
-    long address = address(cell);
-    return (long) Memory.getByte(address)
-        + Memory.getByte(Math.min(address + 64, address | IN_BLOCK));
+  /**
+   * Reads what is likely to be the whole records of some cells, which brings them into the cache.
+   */
+  long touch(int[] cells, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      long address = address(cells[i]);
+      sum += Memory.getByte(address) + Memory.getByte(Math.min(address + 64, address | IN_BLOCK));
+    }
+    return sum;
   }
 
   /** The address of a cell's event, for the methods that follow. */

@@ -38,6 +38,7 @@ final class HandOvers {
     if (rules.stream().noneMatch(rings::holdsAny)) {
       return;
     }
+    rings.recall(block, rules);
     for (int event = 0; event < block.size(); event++) {
       for (Entrance entrance : rings.families().entrances(block.type(event))) {
         long members = 0;

@@ -34,6 +34,8 @@ public final class Sieve implements PassFilter {
   /** The working arrays are let go of after this many passes that used under a quarter. */
   private static final int SMALL_PASSES = 256;
 
+  private static final int USUAL_MATCHES = 1 << 16;
+
   final EngineCore engine;
   final Races races;
   final RingStore rings;
@@ -43,8 +45,8 @@ public final class Sieve implements PassFilter {
   MatchWindow window;
   UndoLog undoLog;
 
-  /** How many rows one rule may hand over for one cause in one pass. */
-  int rowsPerPass = Integer.MAX_VALUE;
+  /** How many rows one rule may hand over for one cause in a pass of the usual size. */
+  private int rowsPerPass = Integer.MAX_VALUE;
 
   /** The rules that stayed at their cuts, since they had more than that. */
   final BitSet busy = new BitSet();
@@ -87,6 +89,12 @@ public final class Sieve implements PassFilter {
   /** From now on, a rule with more rows to hand over than this takes several passes to do so. */
   public void limitPasses(int rows) {
     rowsPerPass = rows;
+  }
+
+  /** A rule that stops short makes its pass be matched again, so a long pass allows it more. */
+  int mostHandOvers() {
+    return (int)
+        Math.min(Integer.MAX_VALUE, rowsPerPass * (1L + window.matches.size / USUAL_MATCHES));
   }
 
   /** Whether a rule stays at its cut while it hands rows over, so that more passes get further. */

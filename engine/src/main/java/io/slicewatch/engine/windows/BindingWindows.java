@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One binding's windows, on the heap, while a stretch that has events of the binding is applied.
@@ -41,6 +42,12 @@ final class BindingWindows implements OpenEntries.Opened, Series.ChunkStore {
   long worstErrorNs;
 
   boolean hasDrops;
+
+  /** The limits that were last looked at, with how many steps there were, and what was found. */
+  private @Nullable FarLimits limits;
+
+  private int stepsAtLook;
+  private boolean areLimitsFar;
 
   final WindowDoubt doubt = new WindowDoubt();
 
@@ -70,6 +77,16 @@ final class BindingWindows implements OpenEntries.Opened, Series.ChunkStore {
       log.read(in);
     }
     doubt.readTail(in);
+  }
+
+  /** Whether a step surely takes no line, whatever its windows truly hold. */
+  boolean isFarFrom(FarLimits stepsLimits, WindowStep step) {
+    if (!stepsLimits.equals(limits) || stepsAtLook != steps.size()) {
+      limits = stepsLimits;
+      stepsAtLook = steps.size();
+      areLimitsFar = stepsLimits.holdFrom(step);
+    }
+    return areLimitsFar;
   }
 
   /** Call this at each step or cut, before the logs reach it. */

@@ -81,12 +81,7 @@ public final class OpenEntries<T extends OpenEntries.Opened> {
 
   /** Has each entry stored, and forgets them. By now most have left the cache again. */
   public void close(Consumer<T> saver) {
-    for (int i = 0; i < all.size(); i++) {
-      if (i % BATCH_EVENTS == 0) {
-        map.warm(keys.subList(i, Math.min(keys.size(), i + BATCH_EVENTS)));
-      }
-      saver.accept(all.get(i));
-    }
+    map.forEachWarmed(keys, i -> saver.accept(all.get(i)));
     forget();
   }
 

@@ -52,6 +52,13 @@ final class RuleWindows {
   /** The steps that have been looked ahead at, and that the rule's rows have yet to reach. */
   private final ArrayDeque<WindowStep> coming = new ArrayDeque<>();
 
+  /** Owns the steps of {@link #ignored} events, and stays empty. */
+  private final BindingWindows nobody;
+
+  /** The windows' fields for such a step. Each is a varint of 0. */
+  private final byte[] emptyValues;
+
+  private final IgnoredEvents ignored;
   private @Nullable WindowStep current;
   private int[] offsets = {};
 
@@ -65,6 +72,9 @@ final class RuleWindows {
     this.map = new SpillingMap(room, engine.program(), new int[0], engine.spillSpace());
     this.plan = new WindowPlan(engine.program().rule(rule));
     this.open = new OpenEntries<>(map, binding -> new BindingWindows(binding, plan, map));
+    this.nobody = new BindingWindows(Binding.EMPTY, plan, map);
+    this.emptyValues = new byte[plan.windows.stream().mapToInt(w -> w.fields().size()).sum()];
+    this.ignored = new IgnoredEvents(frame);
   }
 
   /** The plan for steps at a time, which knows of no later edit. */
@@ -84,30 +94,54 @@ final class RuleWindows {
     current = null;
   }
 
-  /** Takes in an event of a stretch, or one from around it, before the rule's rows do. */
-  void lookAt(Route route, EventBlock block, int event) {
-    WindowStep step = enter(route, block, event);
-    block.setWindowStep(event, route, step);
-    if (step.timeNs > engine.cutNs(rule)) {
-      coming.add(step);
-    } else {
-      step.owner.reached++;
+  /**
+   * Takes in the events of a stretch, and those around it, before the rule's rows do. Returns the
+   * time just before the first that an event past the horizon could have come before.
+   */
+  long lookAhead(EventBlock block, long horizonNs) {
+    forgetStretch();
+    long cutNs = engine.cutNs(rule);
+    long untilNs = Long.MAX_VALUE;
+    for (int first = 0; first < block.size(); first += OpenEntries.BATCH_EVENTS) {
+      fetch(block, first);
+      for (WindowStep step; (step = fetched.poll()) != null; ) {
+        enter(step, block, step.event);
+        block.setWindowStep(step.event, step.route, step);
+        if (step.timeNs <= cutNs) {
+          step.owner.reached++;
+        } else {
+          coming.add(step);
+          boolean isOpen = block.latestNs(step.event) > horizonNs;
+          untilNs = isOpen ? Math.min(untilNs, step.timeNs - 1) : untilNs;
+        }
+      }
     }
+    return untilNs;
   }
 
-  /** Takes in the event that the rule's rows are about to. It may be given again. */
-  void apply(Route route, EventBlock block, int event) {
+  /**
+   * Takes in the event that the rule's rows are about to, and tells whether they need it. It may be
+   * given again.
+   */
+  boolean apply(Route route, EventBlock block, int event) {
     WindowStep step = current;
     if (step == null || !step.isOf(route, block, event)) {
       step = coming.peek();
       step =
           step != null && step.isOf(route, block, event)
               ? coming.remove()
-              : enter(route, block, event);
+              : enter(stepOf(route, block, event), block, event);
       current = step;
-      reach(step, block, event);
+      if (!isIgnored(step)) {
+        reach(step, block, event);
+      }
     }
     block.setWindowStep(event, route, step);
+    return !isIgnored(step);
+  }
+
+  private boolean isIgnored(WindowStep step) {
+    return step.owner.equals(nobody);
   }
 
   /** Returns an event's step. Fetched ones that the engine has passed over are dropped. */
@@ -135,9 +169,7 @@ final class RuleWindows {
         event++) {
       for (Route route : routes) {
         if (takes(route, block, event)) {
-          locateFields(route, block, event);
-          BindingWindows owner = open.add(Binding.of(route, block.bytes(event), offsets));
-          fetched.add(new WindowStep(owner, route, engine.sources(), block, event));
+          fetch(route, block, event);
         }
       }
     }
@@ -146,6 +178,16 @@ final class RuleWindows {
       owner.addFarChunks(chunks);
     }
     map.warm(chunks);
+  }
+
+  /** The block may have the event for other rules, and this one's binding be another shard's. */
+  private void fetch(Route route, EventBlock block, int event) {
+    locateFields(route, block, event);
+    Binding binding = Binding.of(route, block.bytes(event), offsets);
+    if (engine.range().overlaps(binding.range(engine.program(), route.rule()))) {
+      BindingWindows owner = ignored.has(route, block, event) ? nobody : open.add(binding);
+      fetched.add(new WindowStep(owner, route, engine.sources(), block, event));
+    }
   }
 
   private static boolean takes(Route route, EventBlock block, int event) {
@@ -163,13 +205,18 @@ final class RuleWindows {
         .locateFields(block.bytes(event), block.offset(event), block.flags(event) != 0, offsets);
   }
 
-  private WindowStep enter(Route route, EventBlock block, int event) {
-    WindowStep step = stepOf(route, block, event);
+  private WindowStep enter(WindowStep step, EventBlock block, int event) {
+    Route route = step.route;
     BindingWindows owner = step.owner;
     byte[] bytes = block.bytes(event);
     int offset = block.offset(event);
     fields.clear();
     fields.writeRaw(bytes, offset, locateFields(route, block, event) - offset);
+    if (isIgnored(step)) {
+      fields.writeRaw(emptyValues, 0, emptyValues.length);
+      step.fields = fields.toArray();
+      return step;
+    }
     List<WindowPlan.@Nullable Intake> intakes = plan.intakes(route);
     for (int window = 0; window < owner.logs.length; window++) {
       WindowLog log = owner.logs[window];
@@ -248,7 +295,8 @@ final class RuleWindows {
     if (!step.isDropped) {
       sink.add(now.version, step.fields);
     }
-    if (now.keepsInstances) {
+    if (now.keepsInstances
+        && (step.isDropped || !owner.isFarFrom(now.farLimits(step.route.trigger()), step))) {
       weigh(step, gaps, (block.flags(event) & EventBlock.LATE) != 0);
     }
     if (now.version.isAtSecondLevel(step.timeNs)) {

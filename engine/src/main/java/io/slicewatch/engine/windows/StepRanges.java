@@ -1,7 +1,7 @@
 package io.slicewatch.engine.windows;
 
 import io.slicewatch.engine.Times;
-import io.slicewatch.engine.gaps.Reckoner;
+import io.slicewatch.engine.gaps.IntervalEvaluator;
 import io.slicewatch.engine.gaps.Value;
 import io.slicewatch.rules.ast.Expr;
 import io.slicewatch.rules.ast.Rule;
@@ -34,7 +34,7 @@ final class StepRanges {
   private final WindowPlan plan;
   private final WindowStep step;
   private final BindingWindows owner;
-  private final Reckoner reckoner;
+  private final IntervalEvaluator intervalEvaluator;
   private final Value[] variables;
   private final Map<String, Value> fields;
   private boolean mayOverflow;
@@ -47,12 +47,9 @@ final class StepRanges {
     this.plan = plan;
     this.step = step;
     this.owner = step.owner;
-    this.reckoner =
-        new Reckoner(Value.between(step.earliestNs, Math.max(step.timeNs, step.latestNs)));
-    this.variables =
-        plan.version.written().variables().stream()
-            .map(each -> Value.any(each.type()))
-            .toArray(Value[]::new);
+    this.intervalEvaluator =
+        new IntervalEvaluator(Value.between(step.earliestNs, Math.max(step.timeNs, step.latestNs)));
+    this.variables = plan.anyVariables();
     this.fields =
         step.isDropped
             ? new HashMap<>()
@@ -196,7 +193,7 @@ final class StepRanges {
   }
 
   private @Nullable Value valueOf(Expr expr) {
-    return reckoner.value(expr, new Reckoner.Facts(variables, fields));
+    return intervalEvaluator.value(expr, new IntervalEvaluator.Facts(variables, fields));
   }
 
   private boolean mayHaveDrop(int window) {

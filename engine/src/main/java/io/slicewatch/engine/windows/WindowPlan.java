@@ -2,6 +2,7 @@ package io.slicewatch.engine.windows;
 
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.gaps.RuleShape;
+import io.slicewatch.engine.gaps.Value;
 import io.slicewatch.rules.HandoverSteps;
 import io.slicewatch.rules.ast.Deadline;
 import io.slicewatch.rules.ast.Expr;
@@ -62,6 +63,7 @@ public final class WindowPlan {
 
   private final Rule rule;
   private final List<List<Transition>> linesByTrigger;
+  private final List<FarLimits> farLimits;
   private final BitSet readers = new BitSet();
   private final BitSet steered = new BitSet();
   private final Map<Route, List<@Nullable Intake>> intakes = new HashMap<>();
@@ -87,6 +89,8 @@ public final class WindowPlan {
       readers.set(trigger, lines(trigger).stream().anyMatch(this::readsWindow));
       steered.set(trigger, writesAfterReading(rule.triggers().get(trigger)));
     }
+    this.farLimits =
+        linesByTrigger.stream().map(lines -> new FarLimits(lines, anyVariables())).toList();
     this.keepsInstances = !rule.openingTriggers().isEmpty();
     this.steers = keepsInstances && !steered.isEmpty();
     this.firstTextCountsLikeEvents =
@@ -119,6 +123,15 @@ public final class WindowPlan {
   /** A trigger's lines in all states, with the rule's edits. */
   List<Transition> lines(int trigger) {
     return linesByTrigger.get(trigger);
+  }
+
+  FarLimits farLimits(int trigger) {
+    return farLimits.get(trigger);
+  }
+
+  /** What is known of the variables of an instance that may be in doubt. */
+  Value[] anyVariables() {
+    return rule.variables().stream().map(each -> Value.any(each.type())).toArray(Value[]::new);
   }
 
   /** Whether a window's value can decide what a trigger's step does to an instance. */

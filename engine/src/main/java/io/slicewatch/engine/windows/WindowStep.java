@@ -16,6 +16,10 @@ import java.util.function.BiPredicate;
 public final class WindowStep implements StepFields {
   final BindingWindows owner;
   final Route route;
+
+  /** Its index in the block that it was fetched from. */
+  final int event;
+
   final long timeNs;
   final long earliestNs;
   final long latestNs;
@@ -54,6 +58,7 @@ public final class WindowStep implements StepFields {
   WindowStep(BindingWindows owner, Route route, Sources sources, EventBlock block, int event) {
     this.owner = owner;
     this.route = route;
+    this.event = event;
     this.timeNs = block.timeNs(event);
     long movedNs = timeNs - block.originalTimeNs(event);
     this.earliestNs = block.earliestNs(event) - movedNs;

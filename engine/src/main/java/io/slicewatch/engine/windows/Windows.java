@@ -63,34 +63,21 @@ public final class Windows {
     for (; rulesSeen < program.rules().size(); rulesSeen++) {
       windowed.set(rulesSeen, program.rule(rulesSeen).hasWindows());
     }
-    if (!windowed.intersects(rules)) {
-      return stopNs;
-    }
-    windowed.stream().filter(rules::get).forEach(rule -> of(rule).forgetStretch());
     long untilNs = stopNs;
-    for (int event = 0; event < around.size(); event++) {
-      long timeNs = around.timeNs(event);
-      for (Route route : program.type(around.type(event)).routes()) {
-        int rule = route.rule().index();
-        if (route.hasWindows() && rules.get(rule) && route.appliesAt(timeNs)) {
-          if (engine
-              .range()
-              .overlaps(Binding.of(route, around, event).range(program, route.rule()))) {
-            of(rule).lookAt(route, around, event);
-            boolean isOpen = timeNs > engine.cutNs(rule) && around.latestNs(event) > horizonNs;
-            untilNs = isOpen ? Math.min(untilNs, timeNs - 1) : untilNs;
-          }
-        }
-      }
+    for (int rule = windowed.nextSetBit(0); rule >= 0; rule = windowed.nextSetBit(rule + 1)) {
+      untilNs =
+          rules.get(rule) ? Math.min(untilNs, of(rule).lookAhead(around, horizonNs)) : untilNs;
     }
     return untilNs;
   }
 
-  /** Enters an event in its windows, just before its step, and gives the block its values. */
-  public void apply(Route route, EventBlock block, int event) {
-    if (route.appliesAt(block.timeNs(event))) {
-      of(route.rule().index()).apply(route, block, event);
-    }
+  /**
+   * Enters an event in its windows, just before its step, and gives the block its values. Returns
+   * false if the step can do nothing.
+   */
+  public boolean apply(Route route, EventBlock block, int event) {
+    return !route.appliesAt(block.timeNs(event))
+        || of(route.rule().index()).apply(route, block, event);
   }
 
   /** Hears of an event that binds only some parameters, and so enters no window. */

@@ -7,7 +7,6 @@ import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.gaps.GapNotice.Stretch;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.Program;
-import io.slicewatch.testing.KnownBug;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -50,9 +49,13 @@ class DelayedGapsTest extends Scenarios {
 
   @ParameterizedTest
   @MethodSource("threeCharges")
-  @KnownBug("N4080")
   void butThreeChargesAfterTheGapBreakThatCount(List<Integer> seconds) {
     assertThat(violatedAfterRetries("at most 2 times", seconds, 70)).containsOnly("planted");
+  }
+
+  @Test
+  void butNotThreeOfWhichTheFirstIsInIt() {
+    assertThat(violatedAfterRetries("at most 2 times", List.of(21, 25, 30), 61)).isEmpty();
   }
 
   private List<String> violatedAfterRetries(String limit, List<Integer> seconds, int plantedAt) {
@@ -71,6 +74,41 @@ class DelayedGapsTest extends Scenarios {
         .filter(Verdict::isViolation)
         .flatMap(violation -> violation.binding().values().stream())
         .toList();
+  }
+
+  @Test
+  void aTimerThatStartsLongAfterTheGapIsCertain() {
+    assertThat(afterALateSettlement(25)).contains("a 30 settled with no opened in the 4s before");
+  }
+
+  /** Whatever the gap held, the later {@code opened} starts the 4 s anew. */
+  @Test
+  void soIsOneThatStartsJustAfterIt() {
+    assertThat(afterALateSettlement(23)).contains("a 28 settled with no opened in the 4s before");
+  }
+
+  @Test
+  void orWithinASecondOfAGapThatHidesEvents() {
+    assertThat(afterALateSettlement(21, Gap.Reason.DIED))
+        .contains("a 26 settled with no opened in the 4s before");
+  }
+
+  private List<String> afterALateSettlement(int openedAt) {
+    return afterALateSettlement(openedAt, Gap.Reason.DELAYED);
+  }
+
+  private List<String> afterALateSettlement(int openedAt, Gap.Reason reason) {
+    String rule =
+        """
+        event opened(id: key) event settled(id: key)
+        rule prior per id { expect settled only after opened within 4s }
+        """;
+    program = Program.of(RuleSet.compile(rule));
+    Gap gap = new Gap(GAP, "http", List.of("opened", "settled"), at(10), reason);
+    trace.notice(new Stretch(at(10), gap, at(20)));
+    trace.event(openedAt, "opened", Map.of("id", "a"));
+    trace.event(openedAt + 5, "settled", Map.of("id", "a"));
+    return verdicts("prior");
   }
 
   @Test

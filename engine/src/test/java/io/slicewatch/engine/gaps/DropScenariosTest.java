@@ -52,6 +52,33 @@ class DropScenariosTest extends Scenarios {
   }
 
   @ParameterizedTest
+  @CsvSource({"false, true", "true, false"})
+  void aFailureAfterALostEventHasTheMessageOfTheStateThatItLeft(
+      boolean isInGap, boolean isCertain) {
+    String rule =
+        """
+        event arm(k: key)
+        event fire(k: key)
+        rule r per k {
+          state start { on arm -> armed  on fire fail "never armed" }
+          state armed { on fire fail "fired while armed" -> done  on arm -> safe  after 10s -> done }
+          state safe  { after 10s -> done }
+        }
+        """;
+    program = Program.of(RuleSet.compile(rule));
+    if (isInGap) {
+      Gap clock = new Gap(GAP, "*", List.of("arm", "fire"), at(0), Gap.Reason.CLOCK);
+      trace.notice(new GapNotice.Stretch(at(0), clock, at(20)));
+    }
+    trace.event(1, "arm", Map.of("k", "k")).lost().event(2, "fire", Map.of("k", "k"));
+
+    assertThat(run())
+        .filteredOn(verdict -> verdict.timeNs() == at(2))
+        .extracting(Verdict::message, Verdict::isViolation, Verdict::suspect)
+        .containsExactly(tuple("fired while armed", isCertain, !isCertain));
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "1 / (token / 0), true",
     "1 / (token * 0), true",

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Tallyfin;
-import io.slicewatch.engine.memory.HeapColdStore;
+import io.slicewatch.engine.memory.HeapTileFiles;
 import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.engine.memory.Pages;
 import io.slicewatch.engine.memory.Slabs;
@@ -24,7 +24,7 @@ final class SpillingMapTest {
     List<Binding> alike = withNeighbouringHashes();
     Slabs slabs = new Slabs();
     try (Pages pages = new Pages(slabs)) {
-      pages.useStore(HeapColdStore::new);
+      pages.spillTo(new HeapTileFiles().newFolder());
       SpillSpace space = new SpillSpace(slabs, pages);
       space.limitTo(new MemoryBudget(1));
       SpillingMap map = new SpillingMap(new Room(), Tallyfin.PROGRAM, new int[0], space);

@@ -12,9 +12,11 @@ class TimelineTest {
     Timeline original = new Timeline();
     for (long id = 1; id <= 40; id++) {
       original.add(
-          new Stretch(10, new Gap(id, "http", List.of("ship"), 10, Gap.Reason.DELAYED), 20), 1);
+          new Stretch(10, new Gap(id, "http", List.of("ship"), 10, Gap.Reason.DELAYED), 20),
+          1,
+          false);
       Timeline restored = new Timeline();
-      blamed(original).forEach(stretch -> restored.add(stretch, 1));
+      blamed(original).forEach(stretch -> restored.add(stretch, 1, false));
 
       assertThat(blamed(restored)).isEqualTo(blamed(original));
     }
@@ -24,7 +26,7 @@ class TimelineTest {
   void theTimeBetweenJoinedGapsWasNotJudgedUnderAGap() {
     Timeline timeline = new Timeline();
     for (long id = 1; id <= 40; id++) {
-      timeline.add(overflow(id, id * 100), 1);
+      timeline.add(overflow(id, id * 100), 1, false);
     }
 
     assertThat(timeline.closedCovers(overflow(99, 150), new Cause(1, 150, 160), false)).isFalse();

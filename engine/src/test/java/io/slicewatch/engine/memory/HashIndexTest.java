@@ -75,7 +75,9 @@ class HashIndexTest {
   @ValueSource(booleans = {true, false})
   void frozenEntriesCanBeThawedReplacedAndRemoved(boolean storeHasRoom) {
     Pages pages = new Pages(slabs);
-    pages.useStore(storeHasRoom ? HeapColdStore::new : FullStore::new);
+    HeapTileFiles files = new HeapTileFiles();
+    files.lacksRoom = !storeHasRoom;
+    pages.spillTo(files.newFolder());
     SplittableRandom random = new SplittableRandom(3);
     int[] hashes = random.ints(50_000).toArray();
     System.arraycopy(new int[] {0, 1, -1, Integer.MIN_VALUE, Integer.MAX_VALUE}, 0, hashes, 0, 5);
@@ -118,26 +120,6 @@ class HashIndexTest {
     }
     assertThat(slabs.usedBytes()).isZero();
     assertThat(pages.coldBytes()).isZero();
-  }
-
-  private static final class FullStore implements ColdStore {
-    @Override
-    public boolean put(int page, byte[] bytes) {
-      return false;
-    }
-
-    @Override
-    public void get(int page, byte[] bytes) {
-      throw new AssertionError("nothing was put");
-    }
-
-    @Override
-    public void delete(int page) {
-      throw new AssertionError("nothing was put");
-    }
-
-    @Override
-    public void close() {}
   }
 
   private boolean contains(int hash, int value) {

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.Verdict;
-import io.slicewatch.engine.memory.HeapColdStore;
+import io.slicewatch.engine.memory.HeapTileFiles;
 import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.rows.EngineSink;
@@ -182,7 +182,7 @@ event order(a: key, k: key) event ship(a: key) with k from last order by a withi
   void anEngineThatTakesNoInputStillMovesItsRingsToDisk() {
     try (Rig rig = new Rig(1, "per k { expect open followed by pay within 1h }")) {
       MemoryBudget budget = new MemoryBudget(64 << 20);
-      rig.engine.limitMemory(budget, HeapColdStore::new);
+      rig.engine.limitMemory(budget, new HeapTileFiles().newFolder());
       for (int i = 0; i < 400_000; i++) {
         rig.emit("open", "k" + i, AT_NS + 1000L * i);
       }

@@ -233,6 +233,54 @@ class InboxTest {
   }
 
   @Test
+  void whileAllRulesAreStalledWhatAReaderAheadHasPassedGoesToDiskFirst() {
+    long[] passedNs = {0};
+    inbox.setLatecomers(
+        new Inbox.Latecomers() {
+          @Override
+          public long passedNs() {
+            return passedNs[0];
+          }
+
+          @Override
+          public void take(EventBlock events) {}
+
+          @Override
+          public void take(GapNotice notice) {}
+        });
+    for (long tickNs = 1000; tickNs < 100_000; tickNs += 1000) {
+      add(LongStream.range(tickNs, tickNs + 1000).mapToObj(ns -> event(0, ns)).toList());
+      passedNs[0] = tickNs - 1000;
+      advance(100_000, 0, 0);
+
+      assertThat(spill.pages.values()).allMatch(page -> new Batch(page, null).maxNs <= passedNs[0]);
+    }
+    assertThat(spill.pages).isNotEmpty();
+  }
+
+  /** Each batch overlaps two before it, and instants have events of several batches. */
+  @Test
+  void theBatchesOfAStallGoToDiskAsTheyAre() {
+    Random random = new Random(1);
+    List<Event> all = new ArrayList<>();
+    for (long tickNs = 0; tickNs < 10_000; tickNs += 100) {
+      int first = all.size();
+      while (all.size() < first + 1000) {
+        all.add(event(random, all.size() % 2, tickNs + 1 + random.nextInt(300), all.size()));
+      }
+      add(all.subList(first, all.size()));
+      advance(150_000, 0, 0);
+    }
+    assertThat(spill.pages.values())
+        .hasSizeGreaterThan(80)
+        .allMatch(page -> new Batch(page, null).count == 1000);
+
+    advance(150_000, 20_000, 20_000);
+    assertSeenInOrder(all);
+    assertThat(spill.pages).isEmpty();
+  }
+
+  @Test
   void batchesThatAllSpanALongStretchAreTakenInBoundedWindows() {
     for (int batch = 0; batch < 10; batch++) {
       long firstNs = batch + 1L;

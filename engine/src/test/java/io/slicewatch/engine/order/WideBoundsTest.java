@@ -21,6 +21,7 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A backlog whose times have wide bounds is not sorted many times over. */
 class WideBoundsTest implements TraceSink {
@@ -36,6 +37,10 @@ class WideBoundsTest implements TraceSink {
   private final Engine engine = Engine.create(PROGRAM, PositionRange.ALL, sources, verdicts::add);
   private final Crowds crowds = new Crowds();
   private long shown;
+  private Runnable whileLooking = () -> {};
+
+  /** A look that reaches less far past the cut settles nothing, as in a long chain of races. */
+  private long leastAheadNs;
 
   /** The memory has room for 60,000 events, which are 600 ms. */
   @ParameterizedTest
@@ -72,8 +77,9 @@ class WideBoundsTest implements TraceSink {
     engine.close();
   }
 
-  @Test
-  void aLargeWindowWaitsForRoomWithoutBlockingAndKeepsItsPlaceOnlyByAsking() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLargeWindowWaitsForRoomWithoutBlockingAndKeepsItsPlaceOnlyByAsking(boolean isSharedAgain) {
     SharedRoom room = new SharedRoom();
     Inbox inbox = new Inbox(PROGRAM, sources, null);
     inbox.limitCrowds(60_000 * 540, 1);
@@ -89,6 +95,9 @@ class WideBoundsTest implements TraceSink {
     }
     inbox.release(engine::cutNs, 2 << 20);
     room.giveBack(whole);
+    if (isSharedAgain) {
+      inbox.share(room);
+    }
     assertThat(inbox.awaitsRoom()).isTrue();
     assertThat(room.take("a later inbox", 1)).isFalse();
     inbox.release(engine::cutNs, 2 << 20);
@@ -97,6 +106,32 @@ class WideBoundsTest implements TraceSink {
     while (inbox.advance(this, _ -> endNs, _ -> Long.MAX_VALUE)) {
       inbox.release(engine::cutNs, 2 << 20);
     }
+    assertThat(engine.cutNs(0)).isEqualTo(endNs);
+    assertThat(verdicts).isEmpty();
+    engine.close();
+  }
+
+  /** Another inbox is always next in line, so no attempt can follow a failed one at once. */
+  @Test
+  void aLookAheadThatWasTooShortIsNotTriedAgainAfterAWaitForRoom() {
+    SharedRoom room = new SharedRoom();
+    Inbox inbox = new Inbox(PROGRAM, sources, null);
+    inbox.limitCrowds(60_000 * 540, 1);
+    inbox.share(room);
+    fill(inbox, 30);
+    long endNs = START_NS + EVENTS * APART_NS;
+    int whole = SharedRoom.partsFor(64, 64);
+    leastAheadNs = 150_000_000;
+    whileLooking = () -> room.take("another inbox", whole);
+
+    for (int turn = 0; turn < 200 && engine.cutNs(0) < endNs; turn++) {
+      inbox.release(engine::cutNs, 2 << 20);
+      inbox.advance(this, _ -> endNs, _ -> Long.MAX_VALUE);
+      if (room.take("another inbox", whole)) {
+        room.giveBack(whole);
+      }
+    }
+
     assertThat(engine.cutNs(0)).isEqualTo(endNs);
     assertThat(verdicts).isEmpty();
     engine.close();
@@ -139,6 +174,12 @@ class WideBoundsTest implements TraceSink {
             new Class<?>[] {Lookahead.class},
             (_, method, arguments) -> {
               shown += arguments != null && arguments[0] instanceof EventBlock all ? all.size() : 0;
+              if (method.getName().equals("prepare")) {
+                whileLooking.run();
+                if ((long) arguments[4] - Math.max(START_NS, (long) arguments[2]) < leastAheadNs) {
+                  return arguments[2];
+                }
+              }
               return method.invoke(engine.races(), arguments);
             });
   }

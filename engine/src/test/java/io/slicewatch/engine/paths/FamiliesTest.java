@@ -209,8 +209,7 @@ class FamiliesTest {
     step("open", 100, 0b11);
     boolean[][] shutInOpen = {new boolean[3], {false, false, true}};
 
-    family.watch(
-        1, new Interest(new boolean[2], shutInOpen, new boolean[2], Interest.ByKey.ALL, false));
+    family.watch(1, new Interest(new boolean[2], shutInOpen, new boolean[2], false));
     assertThat(step("shut", 1, 0b11)).isEqualTo(0b10);
 
     family.watch(1, Interest.IDLE);

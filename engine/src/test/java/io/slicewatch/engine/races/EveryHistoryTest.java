@@ -128,6 +128,16 @@ final class EveryHistoryTest {
     assertThat(new ToldSlice(slice, 502453).violationsNs()).isEmpty();
   }
 
+  /** Its event may truly have come at the grid's last step, and its timers are due at once. */
+  @Test
+  void aFailureJustAfterTheLastStepConfirmsAViolation() {
+    UncertainSlice slice = draw(Rules.ANY, Mishap.RACES, 640844);
+    List<Long> violationsNs = new ToldSlice(slice, 640844).violationsNs();
+
+    assertThat(violationsNs).isNotEmpty();
+    assertThat(new EveryHistory(slice).certainAmong(violationsNs)).isEqualTo(violationsNs);
+  }
+
   /** The oracle is not told of the news that changes no history. */
   @ParameterizedTest
   @EnumSource
@@ -206,7 +216,7 @@ final class EveryHistoryTest {
         .collect(Collectors.toSet());
   }
 
-  static UncertainSlice draw(Rules kind, Mishap mishap, int seed) {
+  private static UncertainSlice draw(Rules kind, Mishap mishap, int seed) {
     RandomSlices slices = new RandomSlices(new SplittableRandom(seed));
     Function<RuleSet, UncertainSlice> of = rules -> slices.slice(rules, mishap, MOST_EVENTS);
     return switch (kind) {

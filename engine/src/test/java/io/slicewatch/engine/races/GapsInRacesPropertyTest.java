@@ -176,7 +176,7 @@ final class GapsInRacesPropertyTest {
     assertThat(damaged.shards(1000).whole().withdrawn()).isEmpty();
   }
 
-  private static void assertNoViolationIsFalse(Damaged damaged) {
+  static void assertNoViolationIsFalse(Damaged damaged) {
     RacedTrace trace = damaged.trace;
     List<Finding> truly =
         Interpreter.check(trace.given.rules, damaged.truth, trace.endNs + RacedTrace.RUN_ON_NS);
@@ -211,7 +211,7 @@ final class GapsInRacesPropertyTest {
     assertVerdictsAreTheSame(new Damaged(seed).withMovedEvents(seed));
   }
 
-  private static void assertVerdictsAreTheSame(Damaged damaged) {
+  static void assertVerdictsAreTheSame(Damaged damaged) {
     RandomCase given = damaged.trace.given;
 
     RacingShards shaken =

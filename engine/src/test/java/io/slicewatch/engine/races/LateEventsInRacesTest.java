@@ -143,6 +143,26 @@ class LateEventsInRacesTest extends StampedScenarios {
         .doesNotContain("violation 5400");
   }
 
+  /** The payment may have come before the order, and been ignored. */
+  @Test
+  void norIsItsOwnFailureCertain() {
+    emit(2000, 1, "shop", "order");
+    emit(2400, 1, "new", "pay");
+    lifted(600);
+    partlyLateUntil(2100);
+    String rule =
+        """
+        rule r per k {
+          state start { on order -> open }
+          state open  { on pay fail "early" -> open  after 5s -> open }
+        }
+        """;
+
+    assertThat(failures(ORDERS + rule, 1))
+        .contains("suspect 2400")
+        .doesNotContain("violation 2400");
+  }
+
   @Test
   void butNoPlaceOfItsOwnSparesARepeat() {
     emit(2400, 1, "new", "order");

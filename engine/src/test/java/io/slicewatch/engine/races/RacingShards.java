@@ -58,6 +58,7 @@ final class RacingShards {
   private Map<Stamped, Long> refusedNs = Map.of();
   private List<GapNotice> notices = List.of();
   private boolean hasSieve = true;
+  private boolean mayPostpone = true;
   private IntPredicate waits = _ -> false;
   private boolean isInterrupted;
   private int stepsPerTurn = 1;
@@ -127,6 +128,12 @@ final class RacingShards {
   /** Gives each engine a sieve, or none. */
   RacingShards sieving(boolean isOn) {
     hasSieve = isOn;
+    return this;
+  }
+
+  /** Has no replay put off. */
+  RacingShards replayingAtOnce() {
+    mayPostpone = false;
     return this;
   }
 
@@ -303,6 +310,7 @@ final class RacingShards {
       if (budget != null) {
         driver.limitMemory(budget);
       }
+      engine.races().mayPostpone = mayPostpone;
       if (hasSieve) {
         engine.useSieve().limitPasses(isInterrupted ? 1 : Integer.MAX_VALUE);
       }

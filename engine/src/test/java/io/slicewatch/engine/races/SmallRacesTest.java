@@ -98,6 +98,27 @@ final class SmallRacesTest {
         .containsExactly("violation: over", "suspect: over");
   }
 
+  /** Had the first check come last, it would have failed and ended the total. */
+  @Test
+  void soDoesOneThatACheckWithNoArithmeticMayHaveEndedInALargeRace() {
+    emit(0, "one", "x", 1);
+    emit(SECOND, "checker", "y", 0);
+    for (int i = 1; i <= 12; i++) {
+      emit(SECOND + i, "adder" + i, "x", 1);
+    }
+    emit(2 * SECOND, "checker", "y", 0);
+
+    assertThat(
+            check(
+                """
+                rule r per a {
+                  var total: int = 0
+                  state start { on x set total = total + n  on y if total > 5 fail "over" -> done }
+                }\
+                """))
+        .containsExactly("suspect: over");
+  }
+
   @Test
   void aFailureThatARacingThresholdWouldHaveSilencedIsASuspect() {
     emit(0, "one", "y", 0);

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.LongAccumulator;
 
 /** What scenarios of one key's stamped events share. Times are in ms. */
 abstract class StampedScenarios {
@@ -84,6 +85,27 @@ abstract class StampedScenarios {
   void gap(String type, long fromMs, long untilMs) {
     Gap gap = new Gap(notices.size() + 1L, "gone", List.of(type), at(fromMs), Gap.Reason.DIED);
     notice(new GapNotice.Stretch(at(fromMs), gap, at(untilMs)));
+  }
+
+  /** A source died, and may have emitted events of some types before all the others. */
+  void pastGap(String... types) {
+    Gap gap = new Gap(notices.size() + 1L, "gone", List.of(types), at(0), Gap.Reason.DIED);
+    notice(new GapNotice.Stretch(at(0), gap, at(1)));
+  }
+
+  /** How many steps the first rule's replays take, if each entry of the log has one event. */
+  long replayedSteps(Program program, boolean mayPostpone) {
+    LongAccumulator steps = new LongAccumulator(Math::max, 0);
+    RacingShards shards = mayPostpone ? shards(program, 1) : shards(program, 1).replayingAtOnce();
+    shards
+        .inTurns(
+            1 << 16,
+            engine -> {
+              engine.races().followProgram();
+              steps.accumulate(engine.races().ofRule(0).steps().work);
+            })
+        .whole();
+    return steps.get();
   }
 
   void notice(GapNotice notice) {
@@ -165,6 +187,20 @@ abstract class StampedScenarios {
   /** How many bindings are in a race at the end, if the log's entries have so many events. */
   long keptBindings(String rules, int entryEvents) {
     return shards(Program.of(RuleSet.compile(rules)), entryEvents).whole().keptBindings;
+  }
+
+  /** Whether the reasoning about gaps ever keeps anything about a binding of the first rule. */
+  boolean opensCases(String rules) {
+    List<Boolean> kept = new ArrayList<>();
+    shards(Program.of(RuleSet.compile(rules)), 1)
+        .inTurns(1 << 16, engine -> kept.add(engine.gaps().kept(0) != null))
+        .whole();
+    return kept.contains(true);
+  }
+
+  /** How many steps a sieve takes in place of the engine. */
+  long sievedSteps(String rules) {
+    return shards(Program.of(RuleSet.compile(rules)), 1).sieving(true).whole().sievedSteps;
   }
 
   /** The gaps that {@code inspect} shows for a binding of the first rule, at the end. */

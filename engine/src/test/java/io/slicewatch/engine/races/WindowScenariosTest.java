@@ -8,7 +8,6 @@ import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
-import io.slicewatch.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -66,6 +65,18 @@ class WindowScenariosTest extends StampedScenarios {
     assertThat(verdicts(SUM, 1).getLast().gaps()).isEqualTo(named.subList(0, 2));
   }
 
+  /** The late amount is not known, and may have been below 0. */
+  @ParameterizedTest
+  @CsvSource({"4000, false", "7000, true"})
+  void aLateEventCancelsOnlyTheHeldFailuresWhoseWindowsItIsIn(long failsMs, boolean isReleased) {
+    silent(1000, 9000, true);
+    emit(failsMs, 2, "x", "a", 300);
+    emit(8500, 2, "quiet", "a", -200);
+    lateFrom(1500);
+
+    assertThat(failures(SUM).contains("violation " + failsMs)).isEqualTo(isReleased);
+  }
+
   @ParameterizedTest
   @CsvSource({"x, violation", "y, suspect"})
   void aReaderDoesNotOvertakeAParentsEventOfItsOwnSource(String source, String kind) {
@@ -113,7 +124,6 @@ class WindowScenariosTest extends StampedScenarios {
 
   /** The doubt from the second amount has ended when a gap is told that reaches back into it. */
   @Test
-  @KnownBug("N5902")
   void aLateGapGivesTheSameVerdictHoweverTheLogIsCut() {
     emit(1000, 2, "x", "a", 150);
     emit(2000, 2, "y", "a", 51);
@@ -133,7 +143,32 @@ class WindowScenariosTest extends StampedScenarios {
         }
         """;
 
-    assertThat(failures(EVENTS + rule, 100)).isEqualTo(failures(EVENTS + rule, 1));
+    assertThat(failures(EVENTS + rule)).containsExactly("violation 13000");
+    assertTwinsAgree(EVENTS + rule);
+  }
+
+  @Test
+  void anEventThatEntersNoWindowAndTakesNoLineReadsNone() {
+    String rule = stateless("count(a if n > 0)", "on a if n > 0 and w > 1");
+    emit(1000, 2, "x", "a", 1);
+    long digest = stepDigest(rule, 1100);
+    emit(1050, 2, "y", "a", 0);
+    emit(2000, 2, "x", "a", 0);
+    emit(2001, 2, "y", "a", 1);
+    emit(2002, 2, "z", "a", 0);
+
+    assertThat(stepDigest(rule, 1100)).isEqualTo(digest);
+    assertThat(failures(rule)).containsExactly("violation 2001");
+  }
+
+  @Test
+  void butOneThatOnlyEntersNoneStillTakesItsLine() {
+    emit(1000, 2, "x", "a", 1);
+    emit(1500, 2, "x", "a", 1);
+    emit(2000, 2, "x", "a", 0);
+
+    assertThat(failures(stateless("count(a if n > 0)", "on a if n == 0 and w > 1")))
+        .containsExactly("violation 2000");
   }
 
   @Test

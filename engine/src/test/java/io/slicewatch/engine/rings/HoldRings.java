@@ -113,6 +113,7 @@ final class HoldRings implements AutoCloseable {
     byte[] key =
         entrance.isWide() ? binding.project(1 << entrance.family.ownParameter()).keys() : all;
     long hash = rings.rowHash(entrance.anyRoute().rule().index(), all, 0);
+    rings.recall(keys -> keys.add(entrance.family, new long[] {hash}, 0, 1));
     long place = rings.find(hash, entrance.family, key, 0, key.length);
     row.shape = entrance.family.empty;
     if (place != RingStore.NONE) {

@@ -10,13 +10,15 @@ import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Restore;
 import io.slicewatch.engine.Snapshot;
-import io.slicewatch.engine.memory.HeapColdStore;
+import io.slicewatch.engine.TileCarriage;
+import io.slicewatch.engine.memory.HeapTileFiles;
 import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.engine.paths.RuleFamily;
 import io.slicewatch.wire.Keys;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -199,7 +201,7 @@ class RingStoreTest {
   void anInterruptedRuleGetsNoRowsThoughMemoryIsFull() {
     MemoryBudget budget = new MemoryBudget(MIB);
     try (HoldRings holds = new HoldRings(SETTLED.replace("30s", "30s fail \"late\""), true)) {
-      holds.engine.limitMemory(budget, HeapColdStore::new);
+      holds.engine.limitMemory(budget, new HeapTileFiles().newFolder());
       for (int hold = 0; hold < 2000; hold++) {
         holds.nowNs += SECOND / 100;
         holds.step("hold", 0, hold);
@@ -214,7 +216,7 @@ class RingStoreTest {
       holds.engine.startTurn(Integer.MAX_VALUE, _ -> false);
       holds.engine.resume(0);
       holds.advance(1);
-      assertThat(holds.rings().reader().count()).isZero();
+      assertThat(holds.rings().engineHasRows(0)).isFalse();
       assertThat(holds.engine.rows()).isEqualTo(1000);
     }
   }
@@ -223,16 +225,18 @@ class RingStoreTest {
   void rowsThatAreInUseStayUntilMemoryIsTight() {
     MemoryBudget budget = new MemoryBudget(MIB);
     try (HoldRings holds = new HoldRings(OTHERS, true)) {
-      holds.engine.limitMemory(budget, HeapColdStore::new);
+      holds.engine.limitMemory(budget, new HeapTileFiles().newFolder());
       holds.advance(1);
       holds.step("hold", 0, 0);
       budget.add(MIB, MIB);
       holds.advance(SECOND);
-      assertThat(holds.rings().reader().count()).isEqualTo(2);
+      holds.advance(1);
+      assertThat(holds.engine.tileBytes()).isZero();
 
       budget.add(100 * MIB, 100 * MIB);
       holds.advance(1);
-      assertThat(holds.rings().reader().count()).isZero();
+      holds.advance(1);
+      assertThat(holds.rings().rings).allMatch(ring -> ring.rows == 0);
       assertThat(holds.engine.rows()).isEqualTo(2);
     }
   }
@@ -254,14 +258,84 @@ class RingStoreTest {
     MemoryBudget budget = new MemoryBudget(8 * MIB);
     try (HoldRings limited = new HoldRings(endless, true);
         HoldRings unlimited = new HoldRings(endless, true)) {
-      limited.engine.limitMemory(budget, HeapColdStore::new);
+      limited.engine.limitMemory(budget, new HeapTileFiles().newFolder());
       play.accept(limited);
       play.accept(unlimited);
       limited.assertSameAs(unlimited);
       assertThat(usedBytes(unlimited)).isGreaterThan(20 * MIB);
       assertThat(budget.residentBytes()).isLessThan(9 * MIB);
-      assertThat(limited.rings().reader().count()).isGreaterThan(50_000);
-      assertThat(limited.rings().engineHasRows(1)).as("the busy totals have left").isFalse();
+      assertThat(limited.rings().rings.stream().mapToLong(ring -> ring.rows).sum())
+          .isGreaterThan(50_000);
+      assertThat(limited.rings().cold.holdsAny(0)).isTrue();
+      assertThat(limited.rings().cold.holdsAny(1)).as("the busy totals have left").isFalse();
+    }
+  }
+
+  /** The balancer would otherwise cut a range for them. */
+  @Test
+  void rowsThatOnlyWaitAreNotCountedAsHeldThoughMemoryHasRoomForThem() {
+    String rules = SETTLED.replace("30s", "180s") + OTHERS.replace("100s", "7d");
+    try (HoldRings holds = new HoldRings(rules, true)) {
+      holds.engine.limitMemory(new MemoryBudget(1L << 30), new HeapTileFiles().newFolder());
+      holdForSeconds(holds, 0, 60);
+
+      assertThat(holds.engine.tileBytes()).isZero();
+      assertThat(holds.engine.heldRows()).isBetween(10_000L, 100_000L);
+    }
+  }
+
+  @Test
+  void aCheckpointDoesNotGrowWithIdleRowsThoughMemoryHasRoomForThem() {
+    try (HoldRings holds = new HoldRings(SETTLED.replace("30s", "7d"), true)) {
+      holds.engine.limitMemory(new MemoryBudget(1L << 30), new HeapTileFiles().newFolder());
+      holdForSeconds(holds, 0, 60);
+      long early = checkpointBytes(holds);
+      holdForSeconds(holds, 60, 200);
+
+      assertThat(holds.engine.rows()).isEqualTo(2_000_000);
+      assertThat(checkpointBytes(holds)).isLessThan(early * 5 / 4);
+    }
+  }
+
+  private static void holdForSeconds(HoldRings holds, int from, int to) {
+    for (long hold = from * 10_000L; hold < to * 10_000L; hold++) {
+      holds.step("hold", hold % 100, hold);
+      if (hold % 2500 == 0) {
+        holds.advance(SECOND / 4);
+      }
+    }
+  }
+
+  private static long checkpointBytes(HoldRings holds) {
+    long bytes = 0;
+    try (Snapshot snapshot = holds.engine.snapshot(PositionRange.ALL, TileCarriage.NAMES)) {
+      for (byte[] chunk; (chunk = snapshot.nextChunk()) != null; ) {
+        bytes += chunk.length;
+      }
+    }
+    return bytes;
+  }
+
+  /** A page of totals that nobody wants is the cheapest of all, and makes no tile by itself. */
+  @Test
+  void totalsThatAreSeldomUsedStayWhileHoldsThatOnlyWaitGo() {
+    String rules = SETTLED.replace("30s", "180s") + OTHERS.substring(OTHERS.indexOf("rule total"));
+    MemoryBudget budget = new MemoryBudget(12 * MIB);
+    SplittableRandom random = new SplittableRandom(1);
+    try (HoldRings holds = new HoldRings(rules, true)) {
+      holds.engine.limitMemory(budget, new HeapTileFiles().newFolder());
+      holds.advance(1);
+      for (int hold = 0; hold < 400_000; hold++) {
+        int account = hold < 40_000 ? hold : hold % 50 == 0 ? random.nextInt(300, 40_000) : 300;
+        holds.step("hold", account, hold);
+        if (hold % 1000 == 0) {
+          holds.advance(SECOND / 8);
+        }
+      }
+      assertThat(holds.rings().cold.holdsAny(0)).isTrue();
+      assertThat(holds.rings().cold.kindsOf(1).stream().mapToLong(kind -> kind.rows).sum())
+          .as("totals in tiles")
+          .isLessThan(1000);
     }
   }
 }

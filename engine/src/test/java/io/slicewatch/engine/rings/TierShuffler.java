@@ -63,6 +63,7 @@ public final class TierShuffler {
       long hash = rings.rowHash(rule, keys, 0);
       byte[] own =
           (family.wide & member) == 0 ? keys : binding.project(1 << family.ownParameter()).keys();
+      rings.recall(run -> run.add(family, new long[] {hash}, 0, 1));
       rings.handOver(hash, rings.find(hash, family, own, 0, own.length), member);
     } else {
       while (!rings.handOverChildren(

@@ -8,6 +8,7 @@ import io.slicewatch.engine.EngineDriver;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.RandomCase;
 import io.slicewatch.engine.RuleStats;
+import io.slicewatch.engine.memory.HeapTileFiles;
 import io.slicewatch.engine.rings.TierShuffler;
 import io.slicewatch.reference.RandomRules;
 import io.slicewatch.reference.RandomTraces;
@@ -19,9 +20,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AgeScanTest {
   private static final long TICK_NS = 1_000_000;
@@ -63,6 +66,22 @@ class AgeScanTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void itMissesNoInstanceThoughRowsMoveBetweenItsSlices(int seed) {
+    scanWhileRowsMove(seed, seed % 3 != 0, seed % 5 == 0 ? new HeapTileFiles() : null);
+  }
+
+  @Test
+  void norOneThatIsInATileOrOnItsWayThere() {
+    assertThat(
+            IntStream.range(1000, 1040)
+                .map(seed -> scanWhileRowsMove(seed, true, new HeapTileFiles()))
+                .sum())
+        .as("the scans' reads of tiles")
+        .isGreaterThan(100);
+  }
+
+  /** With files, all that can go to disk does. Returns how often the scans read those. */
+  private static int scanWhileRowsMove(int seed, boolean hasRings, @Nullable HeapTileFiles files) {
+    int reads = 0;
     SplittableRandom random = new SplittableRandom(seed);
     RandomRules writer = new RandomRules(random, 200 * TICK_NS);
     String text = (seed % 2 == 0 ? writer : writer.withWholeLanguage()).file(6);
@@ -71,9 +90,9 @@ class AgeScanTest {
         TraceEvent.inTraceOrder(new RandomTraces(random, TICK_NS, 25).generate(rules, 0, 800));
     try (EngineDriver driver =
         new EngineDriver(Program.of(rules), PositionRange.ALL, random.nextInt(1, 4))) {
-      driver.shuffler = seed % 3 == 0 ? null : new TierShuffler(driver.engine, random);
-      if (seed % 5 == 0) {
-        driver.exhaustMemory();
+      driver.shuffler = hasRings ? new TierShuffler(driver.engine, random) : null;
+      if (files != null) {
+        driver.limitMemory(EngineDriver.exhaustedBudget(), files.newFolder());
       }
       for (int next = 0; next < trace.size(); ) {
         long nowNs = trace.get(next).timeNs();
@@ -86,17 +105,21 @@ class AgeScanTest {
         Set<Seen> throughout = instances(driver);
         Set<Seen> ever = new HashSet<>(throughout);
         try (AgeScan scan = driver.engine.scanByAge(filter)) {
-          do {
+          for (boolean hasEnded = false; !hasEnded; ) {
             next = playSome(driver, trace, next);
             throughout.retainAll(instances(driver));
             ever.addAll(instances(driver));
-          } while (!scan.proceed(100));
+            reads -= files == null ? 0 : files.reads;
+            hasEnded = scan.proceed(100);
+            reads += files == null ? 0 : files.reads;
+          }
         }
         throughout.removeIf(each -> !filter.takes(each));
         assertThat(filter.seen).as(text).containsAll(throughout).allMatch(filter::takes);
         assertThat(ever.containsAll(filter.seen)).as(text).isTrue();
       }
     }
+    return reads;
   }
 
   /** Plays a few instants, and returns the next event. */
@@ -137,6 +160,44 @@ class AgeScanTest {
 
       assertThat(oldest.seen).hasSize(10);
       assertThat(driver.engine.coldBytes()).isEqualTo(coldBytes).isGreaterThan(1 << 20);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "after 1d -> done", "at due -> done"})
+  void itReadsOnlyThePagesOnDiskThatHaveItsTimesAndStates(String timer) {
+    String rules =
+        """
+        event paid(order: key) event held(order: key)
+        rule r per order {
+          var due: int = 0
+          state start { on paid set due = time + 1d -> paid  on held set due = time + 1d -> held }
+          state paid { %s }
+          state held { %<s }
+        }
+        """
+            .formatted(timer);
+    HeapTileFiles files = new HeapTileFiles();
+    try (EngineDriver driver = new EngineDriver(rules)) {
+      driver.limitMemory(EngineDriver.exhaustedBudget(), files.newFolder());
+      IntStream.range(0, 50_000)
+          .forEach(
+              order -> driver.emit(order, order == 777 ? "held" : "paid", "order", "o" + order));
+      driver.advance(50_000);
+      assertThat(driver.engine.coldBytes()).isGreaterThan(1 << 20);
+      Filter middle = new Filter(30_000, 30_009, -1, new HashSet<>());
+      Filter held = new Filter(0, 50_000, 1 << 2, new HashSet<>());
+      files.reads = 0;
+
+      for (Filter filter : List.of(middle, held)) {
+        try (AgeScan scan = driver.engine.scanByAge(filter)) {
+          while (!scan.proceed(50_000)) {}
+        }
+      }
+
+      assertThat(middle.seen).hasSize(10);
+      assertThat(held.seen).hasSize(1);
+      assertThat(files.reads).isLessThan(5);
     }
   }
 

@@ -8,8 +8,7 @@ import io.slicewatch.engine.EngineDriver;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.RuleStats;
-import io.slicewatch.engine.memory.ColdStore;
-import io.slicewatch.engine.memory.HeapColdStore;
+import io.slicewatch.engine.memory.HeapTileFiles;
 import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.wire.Keys;
 import java.lang.management.BufferPoolMXBean;
@@ -66,7 +65,7 @@ class MemoryUseTest {
       }
       """;
 
-  private int reads;
+  private final HeapTileFiles files = new HeapTileFiles();
 
   @Test
   void anInstanceWithAUuidFitsInSeventyTwoBytes() {
@@ -173,13 +172,13 @@ class MemoryUseTest {
         driver.emit(0, "hold", "account", "a", "hold", uuid(i));
       }
       driver.advance(0);
-      reads = 0;
+      files.batches = 0;
 
       driver.engine.startTurn(8192, _ -> true);
       driver.emit(1, "flip", "account", "a");
       driver.advance(1);
 
-      assertThat(reads).isBetween(1, 200);
+      assertThat(files.batches).isBetween(1, 200);
       driver.engine.setProgram(driver.engine.program());
       assertThat(driver.verdicts).hasSize(100_000);
     }
@@ -189,11 +188,11 @@ class MemoryUseTest {
   void theStateOfOnePositionIsGivenWithoutReadingEveryOtherFromDisk() {
     try (EngineDriver driver = counted(REMEMBERED, EngineDriver.exhaustedBudget())) {
       see(driver, 0, 200_000);
-      reads = 0;
+      files.batches = 0;
 
       var _ = EngineDriver.drain(driver.engine.snapshot(new PositionRange(1, 1)));
 
-      assertThat(reads).isLessThan(30);
+      assertThat(files.batches).isLessThan(30);
     }
   }
 
@@ -273,7 +272,7 @@ class MemoryUseTest {
       }
       // Among this many keys, about ten pairs have the same 32-bit hash.
       assertThat(budget.thaws()).as("look-ups on disk for new keys").isLessThan(30);
-      assertThat(reads).as("reads to merge frozen runs").isLessThan(300);
+      assertThat(files.batches).as("reads to merge frozen runs").isLessThan(300);
       assertThat(driver.engine.bytes()).isLessThan(9 * MIB);
       assertThat(budget.coldBytes()).isGreaterThan(12 * MIB);
 
@@ -302,12 +301,12 @@ class MemoryUseTest {
     try (EngineDriver driver = counted(REMEMBERED, budget)) {
       see(driver, 0, 200_000);
       budget.add(-1L << 41, -1L << 41);
-      reads = 0;
+      files.batches = 0;
       see(driver, 200_000, 400_000);
 
       // About ten of these keys have an old one's 32-bit hash. Each reads its entry and its row.
       assertThat(budget.thaws()).isBetween(1L, 29L);
-      assertThat(reads).isLessThan(30);
+      assertThat(files.batches).isLessThan(30);
     }
   }
 
@@ -327,11 +326,11 @@ class MemoryUseTest {
       IntStream.range(500, 510).forEach(second -> driver.advance(second * SECOND));
       assertThat(budget.residentBytes() * 10 / count).isLessThan(50);
 
-      reads = 0;
+      files.batches = 0;
       IntStream.range(0, count).forEach(i -> driver.emit(HOUR, "seen", "id", uuid(i)));
       driver.advance(HOUR);
       assertThat(driver.engine.rows()).isZero();
-      assertThat(reads).isBetween(count / 100, count / 25);
+      assertThat(files.batches).isBetween(count / 100, count / 25);
       assertThat(driver.engine.coldBytes()).isZero();
     }
   }
@@ -402,7 +401,7 @@ class MemoryUseTest {
         }
       }
       assertThat(driver.engine.bytes()).isGreaterThan(2 * MIB);
-      assertThat(reads).isZero();
+      assertThat(files.batches).isZero();
     }
   }
 
@@ -425,13 +424,13 @@ class MemoryUseTest {
           .forEach(i -> driver.emit(0, "hold", "account", "a", "hold", uuid(i)));
       IntStream.rangeClosed(1, 10).forEach(second -> driver.advance(second * SECOND));
       assertThat(driver.engine.coldBytes()).isGreaterThan(children * 76L);
-      reads = 0;
+      files.batches = 0;
       for (int flip = 1; flip <= 1001; flip++) {
         driver.emit(10 * SECOND + flip * MILLISECOND, "flip", "account", "a");
       }
       driver.advance(12 * SECOND);
 
-      assertThat(reads).isZero();
+      assertThat(files.batches).isZero();
       assertThat(driver.engine.stats().getFirst().byState()).containsExactly(0, 0, children);
 
       IntStream.range(7, children)
@@ -462,7 +461,7 @@ class MemoryUseTest {
       driver.advance(0);
       budget.add(1L << 50, 1L << 50);
       IntStream.rangeClosed(1, 20).forEach(i -> driver.advance(i * SECOND / 20));
-      reads = 0;
+      files.batches = 0;
       for (int i = 0; i < 500; i++) {
         String type = List.of("hold", "capture", "release", "freeze", "thaw").get(i % 5);
         String hold = uuid(type.equals("hold") ? holds + i : i * (holds / 500));
@@ -470,7 +469,7 @@ class MemoryUseTest {
         driver.advance((2 + i) * SECOND);
       }
       assertThat(driver.engine.rows()).isEqualTo(holds + 100 - 200 + 1);
-      return reads;
+      return files.batches;
     }
   }
 
@@ -501,12 +500,12 @@ class MemoryUseTest {
       }
       driver.emit(1, "flip_account", "account", "a0");
       IntStream.rangeClosed(1, 10).forEach(second -> driver.advance(second * SECOND));
-      reads = 0;
+      files.batches = 0;
       IntStream.rangeClosed(1, 3)
           .forEach(i -> driver.emit(10 * SECOND + i, "flip_org", "org", "large"));
       driver.advance(11 * SECOND);
 
-      assertThat(reads).as("pages of the small account").isBetween(1, 5);
+      assertThat(files.batches).as("pages of the small account").isBetween(1, 5);
       assertThat(driver.engine.stats().getFirst().byState()).containsExactly(0, 0, 20_000);
     }
   }
@@ -529,34 +528,7 @@ class MemoryUseTest {
   }
 
   private EngineDriver counted(String rules, MemoryBudget budget) {
-    ColdStore pages = new HeapColdStore();
-    EngineDriver driver = new EngineDriver(rules);
-    driver.engine.limitMemory(
-        budget,
-        () ->
-            new ColdStore() {
-              @Override
-              public boolean put(int page, byte[] bytes) {
-                return pages.put(page, bytes);
-              }
-
-              @Override
-              public void get(int page, byte[] bytes) {
-                reads++;
-                pages.get(page, bytes);
-              }
-
-              @Override
-              public void delete(int page) {
-                pages.delete(page);
-              }
-
-              @Override
-              public void close() {
-                pages.close();
-              }
-            });
-    return driver;
+    return new EngineDriver(rules).limitMemory(budget, files.newFolder());
   }
 
   /** Emits one event a millisecond, each with a new key. */

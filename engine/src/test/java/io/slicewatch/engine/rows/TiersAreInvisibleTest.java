@@ -11,7 +11,10 @@ import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.RandomCase;
 import io.slicewatch.engine.Snapshot;
 import io.slicewatch.engine.StepState;
+import io.slicewatch.engine.TileCarriage;
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.memory.HeapTileFiles;
+import io.slicewatch.engine.memory.TileFolder;
 import io.slicewatch.engine.rings.TierShuffler;
 import io.slicewatch.reference.RandomRules;
 import io.slicewatch.reference.RandomTraces;
@@ -28,6 +31,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,20 +75,36 @@ class TiersAreInvisibleTest {
 
   private static final AtomicInteger TAKEN = new AtomicInteger();
 
+  private static final AtomicInteger TILE_READS = new AtomicInteger();
   private static final AtomicInteger WIDE = new AtomicInteger();
 
   private final List<Verdict> verdicts = new ArrayList<>();
   private SplittableRandom random = new SplittableRandom(0);
   private String text = "";
 
+  /** The folder of all the engines that have rings, if they keep their rows in tiles. */
+  private @Nullable TileFolder tiles;
+
+  private final HeapTileFiles files = new HeapTileFiles();
+
   @AfterAll
   static void manyInstancesWereInTheRings() {
     assertThat(TAKEN.get()).isGreaterThan(10 * (int) seeds().count());
+    assertThat(TILE_READS.get()).isGreaterThan(10 * (int) seeds().count());
     assertThat(WIDE.get()).as("rules that are placed by their own key").isPositive();
   }
 
   static IntStream seeds() {
     return RandomCase.seeds(100);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void withRingsInTiles(int seed) {
+    tiles = files.newFolder();
+    onRandomRulesAndTraces(seed);
+    assertThat(files.warnings).isEmpty();
+    TILE_READS.addAndGet(files.reads);
   }
 
   @ParameterizedTest
@@ -178,6 +198,9 @@ class TiersAreInvisibleTest {
   private EngineDriver driver(Program program, PositionRange range, boolean hasRings) {
     EngineDriver driver = new EngineDriver(program, range, random.nextInt(1, 4));
     driver.shuffler = hasRings ? new TierShuffler(driver.engine, random) : null;
+    if (tiles != null) {
+      return driver.limitMemory(EngineDriver.exhaustedBudget(), tiles);
+    }
     return random.nextInt(8) == 0 ? driver.exhaustMemory() : driver;
   }
 
@@ -193,16 +216,44 @@ class TiersAreInvisibleTest {
     long[] positions = whole.engine.sampleRows(8);
     long cut = positions.length == 0 ? 1 : positions[random.nextInt(positions.length)] | 1;
     List<byte[]> chunks = new ArrayList<>();
+    List<TileFolder.Hold> holds = new ArrayList<>();
     PositionRange high = random.nextInt(4) == 0 ? PositionRange.ALL : PositionRange.ALL.from(cut);
     try (EngineDriver half =
-        driver(program, high, random.nextInt(4) > 0).restore(whole.snapshot())) {
+        driver(program, high, random.nextInt(4) > 0 || tiles != null)
+            .restore(save(whole, whole.engine.range(), holds))) {
       half.shuffle();
-      chunks.addAll(half.snapshot());
+      chunks.addAll(save(half, high, holds));
     }
-    List<byte[]> low = EngineDriver.drain(whole.engine.snapshot(PositionRange.ALL.below(cut)));
+    List<byte[]> low = save(whole, PositionRange.ALL.below(cut), holds);
     chunks.addAll(random.nextBoolean() ? 0 : chunks.size(), low);
     retire(whole);
-    return driver(program, PositionRange.ALL, true).restore(chunks);
+    EngineDriver merged = driver(program, PositionRange.ALL, true).restore(chunks);
+    if (tiles != null) {
+      try (EngineDriver old = merged) {
+        merged =
+            driver(program, PositionRange.ALL, true).restore(save(old, PositionRange.ALL, holds));
+      }
+    }
+    holds.forEach(TileFolder.Hold::close);
+    return merged;
+  }
+
+  /** Takes a snapshot that carries tiles in any way, and keeps those that it names. */
+  private List<byte[]> save(EngineDriver driver, PositionRange part, List<TileFolder.Hold> holds) {
+    boolean isWhole = part.equals(driver.engine.range());
+    if (tiles == null) {
+      return isWhole ? driver.snapshot() : driver.snapshot(part);
+    }
+    try (SnapshotCheck check = driver.engine.newCheck()) {
+      Snapshot snapshot = driver.engine.snapshot(part, TileCarriage.values()[random.nextInt(3)]);
+      holds.add(tiles.hold(snapshot.tiles()));
+      List<byte[]> chunks = EngineDriver.drain(snapshot);
+      if (isWhole) {
+        chunks.forEach(check::add);
+        check.finish();
+      }
+      return chunks;
+    }
   }
 
   private void assertSameToReaders(EngineDriver tiered, EngineDriver plain) {

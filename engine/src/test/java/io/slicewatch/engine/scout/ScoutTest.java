@@ -14,14 +14,21 @@ import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.reference.Finding;
+import io.slicewatch.reference.TraceEvent;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.rules.program.Program;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ScoutTest {
   private static final long AT_ONCE = Long.MAX_VALUE;
@@ -35,7 +42,10 @@ class ScoutTest {
     DROPPED,
     LATE,
     SILENT,
-    RETIRED
+    RETIRED,
+
+    /** Their lane had them and lost them, which is known before the stall ends. */
+    VANISHED
   }
 
   @Test
@@ -53,7 +63,76 @@ class ScoutTest {
     assertThat(early).as("violations that came early").isGreaterThan(100);
   }
 
+  @Test
+  void itPassesAGapOfLostEntriesThatTheEngineHasNotReached() {
+    int early =
+        RandomCase.seeds(1_000).map(seed -> runWithStalls(seed, Fate.ARRIVE, Fate.VANISHED)).sum();
+
+    assertThat(early).as("violations that came early").isGreaterThan(500);
+  }
+
+  /** Notices are left out, since they end a sieve's pass and so change the engine's pace. */
+  @Test
+  void itFindsAsMuchInTheRowsBehindASieve() {
+    RandomCase.seeds(200)
+        .forEach(seed ->
+            assertThat(runWithStalls(seed, true, Fate.ARRIVE))
+                .as("seed " + seed)
+                .isEqualTo(runWithStalls(seed, false, Fate.ARRIVE)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"capture, false", "hold, true", "other, false"})
+  void aStallThatCouldChangeEveryFailureLeavesNothingToFind(String overdue, boolean mayFind) {
+    String rules =
+        """
+        event hold(id: key) event capture(id: key) event other(id: key)
+        rule settled per id {
+          state start { on hold -> open }
+          state open  { on capture -> done  after 30s fail "not captured" -> done }
+        }
+        """;
+    assertThat(Scout.mayFindAny(Program.of(RuleSet.compile(rules)), Set.of(overdue)))
+        .isEqualTo(mayFind);
+  }
+
+  /** The scout forgets old events a block at a time, and links a few hundred type by type. */
+  @Test
+  void anEventIsNotForgottenWithAnOlderOneOfItsKey() {
+    String rules =
+        """
+        event open(id: key) event close(id: key) event use(id: key) event note(id: key)
+        rule r per id {
+          state start  { on open -> opened }
+          state opened { on close -> done  on use fail "used"  on note fail "noted" }
+        }
+        """;
+    List<Input> events = new ArrayList<>(List.of(event("close", "other", 1)));
+    events.add(event("open", "closed", 2));
+    events.add(event("open", "still open", 3));
+    IntStream.range(4, 500).forEach(second -> events.add(event("close", "k" + second, second)));
+    events.add(event("close", "closed", 600));
+    try (StalledShard shard =
+        new StalledShard(Program.of(RuleSet.compile(rules)), PositionRange.ALL, 0)) {
+      shard.deliver(events);
+      shard.turn(at(650), Map.of("note", at(0)), AT_ONCE);
+      shard.turn(at(660), Map.of("note", at(550)), AT_ONCE);
+      shard.deliver(List.of(event("use", "closed", 700), event("use", "still open", 701)));
+      shard.turn(at(800), Map.of("note", at(550)), AT_ONCE);
+
+      assertThat(shard.early).extracting(v -> v.binding().get("id")).containsExactly("still open");
+    }
+  }
+
+  private static Input event(String type, String id, int second) {
+    return Input.Event.accepted(TraceEvent.of(type, "app", at(second), Map.of("id", id)), second);
+  }
+
   private static int runWithStalls(int seed, Fate... fates) {
+    return Math.min(runWithStalls(seed, false, fates), runWithStalls(seed, true, fates));
+  }
+
+  private static int runWithStalls(int seed, boolean hasSieve, Fate... fates) {
     RandomCase given = new RandomCase(seed, 3, 200);
     SplittableRandom random = given.random;
     List<Stall> stalls =
@@ -63,6 +142,9 @@ class ScoutTest {
     try (StalledShard shard =
             new StalledShard(given.program, range, given.tickNs * random.nextInt(3));
         StalledShard prompt = new StalledShard(given.program, range, AT_ONCE)) {
+      if (hasSieve) {
+        shard.engine.useSieve();
+      }
       prompt.deliver(List.copyOf(arrivals.keySet()));
       prompt.turn(given.endNs, Map.of(), AT_ONCE);
       for (long nowNs = RandomCase.START_NS - 1;
@@ -115,12 +197,16 @@ class ScoutTest {
         case ARRIVE -> arrivals.put(event, last.backNs);
         case DROPPED -> arrivals.put(event.lost(), last.backNs);
         case LATE -> arrivals.put(event.lateUntil(last.backNs), last.backNs);
-        case SILENT, RETIRED -> {}
+        case SILENT, RETIRED, VANISHED -> {}
       }
     }
     for (Stall stall : stalls) {
-      if (stall.fate.compareTo(Fate.LATE) >= 0 && stall.backNs > stall.afterNs) {
-        long id = arrivals.size() + 1L;
+      long id = arrivals.size() + 1L;
+      if (stall.fate == Fate.VANISHED && stall.backNs > stall.afterNs) {
+        long fromNs = stall.afterNs + 1;
+        Gap gap = new Gap(id, Gap.SEVERAL_SOURCES, stall.types, fromNs, Gap.Reason.VANISHED);
+        arrivals.put(new Input.Notice(new GapNotice.Stretch(fromNs, gap, stall.backNs)), 0L);
+      } else if (stall.fate.compareTo(Fate.LATE) >= 0 && stall.backNs > stall.afterNs) {
         Gap gap = new Gap(id, "slow", stall.types, stall.afterNs + 1, Gap.Reason.SILENT);
         arrivals.put(new Input.Notice(new GapNotice.Opened(gap.fromNs(), gap)), stall.backNs);
         if (stall.fate != Fate.SILENT) {
@@ -151,6 +237,7 @@ class ScoutTest {
   private static Map<String, Long> overdue(List<Stall> stalls, long nowNs) {
     Map<String, Long> overdue = new HashMap<>();
     stalls.stream()
+        .filter(stall -> stall.fate != Fate.VANISHED)
         .filter(stall -> stall.afterNs < nowNs && nowNs < stall.backNs)
         .forEach(
             stall -> stall.types.forEach(type -> overdue.merge(type, stall.afterNs, Math::min)));
@@ -271,6 +358,7 @@ class ScoutTest {
     trace.capture(23, "greedy", 101).capture(24, "twice", 1).release(25, "twice");
     trace.close(26, "shut").hold(27, "shut", "refused").release(28, "refused");
     StalledShard shard = new StalledShard(Tallyfin.PROGRAM, PositionRange.ALL, Scout.PATIENCE_NS);
+    shard.engine.useSieve();
     shard.deliver(trace.inputs());
     Map<String, Long> overdue = new HashMap<>();
     List.of(types).forEach(type -> overdue.put(type, at(20)));

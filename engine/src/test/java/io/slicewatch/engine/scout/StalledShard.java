@@ -30,7 +30,7 @@ final class StalledShard implements AutoCloseable {
   final Scout scout;
   long maxBytes = Long.MAX_VALUE;
   private final Program program;
-  private final Engine engine;
+  final Engine engine;
   private final InboxFeed feed;
   long lentBytes;
   private long offset;

@@ -103,7 +103,7 @@ public final class ClientAgent {
     scannedAfterNs = clock.lastKnownTimeNs();
     ClusterTimes times = clock.resume(nodes);
     serve(times);
-    LOG.info("serving the Python and Node emitters in {}", folder);
+    LOG.info("serving the Python, Node and Go emitters in {}", folder);
     while (true) {
       Thread.sleep(SCAN_EVERY);
       serve(times);

@@ -21,8 +21,9 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * The files that one Python or Node emitter writes, as {@code docs/protocol.md} describes them. A
- * position in its log is a segment's number in the high half of a long, and an offset in the low.
+ * The files that one Python or Node emitter writes, as {@code docs/contributing/protocol.md}
+ * describes them. A position in its log is a segment's number in the high half of a long, and an
+ * offset in the low.
  */
 final class ClientFolder {
   static final String HEADER = "source.json";

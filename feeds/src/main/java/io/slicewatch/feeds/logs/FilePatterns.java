@@ -1,5 +1,7 @@
 package io.slicewatch.feeds.logs;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
@@ -9,6 +11,8 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.PathMatcher;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -27,7 +31,7 @@ final class FilePatterns {
       Pattern.compile("[._-]\\d[-\\d._T:]*$|(?:[._-]20\\d\\d[-\\d._T:]*|\\.\\d+)(?=\\.[A-Za-z]+$)");
 
   private static final Pattern COMPRESSED =
-      Pattern.compile(".*\\.(gz|zip|zst|xz|bz2|lz4)(\\.tmp)?");
+      Pattern.compile("(.*)\\.(gz|zip|zst|xz|bz2|lz4)(\\.tmp)?");
   private static final Pattern GLOB = Pattern.compile("[*?\\[{\\\\]");
 
   /** One name of a pattern. */
@@ -127,6 +131,30 @@ final class FilePatterns {
       found.merge(file.id(), file, (first, other) -> first.isMatched() ? first : other);
     }
     return file != null && isMatched;
+  }
+
+  /**
+   * Whether one of a file's rotated ones was made and written after the file itself was made. A
+   * renamed one is older than its successor, so this one is a copy.
+   *
+   * @param withCompressed whether to count those too, though a renamed file may have become one
+   */
+  static boolean hasBeenCopied(Path file, boolean withCompressed) throws IOException {
+    Path target = file.toRealPath();
+    FileTime made = Files.readAttributes(target, BasicFileAttributes.class).creationTime();
+    for (Path entry : entriesOf(requireNonNull(target.getParent()))) {
+      String name = entry.getFileName().toString();
+      String plain = withCompressed ? COMPRESSED.matcher(name).replaceFirst("$1") : name;
+      if (ROTATION.matcher(plain).replaceFirst("").equals(target.getFileName().toString())) {
+        BasicFileAttributes copy = Files.readAttributes(entry, BasicFileAttributes.class);
+        if (!entry.equals(target)
+            && copy.creationTime().compareTo(made) > 0
+            && copy.lastModifiedTime().compareTo(made) > 0) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** In order of name. It is empty if there is no such folder. */

@@ -15,7 +15,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,7 +48,7 @@ final class FollowedFiles implements AutoCloseable {
   private static final int MOST_FORMER = 4;
 
   /** What is saved, so that a successor goes on from the same lines. */
-  record Marks(List<FileMark> files, List<FileMark> former) {}
+  record Marks(List<FileMark> files, List<FileMark> former, Map<String, Long> quietSinceMs) {}
 
   private final FilePatterns patterns;
   private final long unfinishedNs;
@@ -66,7 +68,7 @@ final class FollowedFiles implements AutoCloseable {
 
   private boolean hasBacklog;
 
-  /** By ID, when each emptied file was last changed, if the next change must have another time. */
+  /** By ID, when each file was last changed of which nothing has been read. */
   private Map<String, Long> quietSinceMs = Map.of();
 
   FollowedFiles(FilePatterns patterns, TailSettings settings, LongSupplier nanoTime) {
@@ -87,6 +89,7 @@ final class FollowedFiles implements AutoCloseable {
   /** Starts where a predecessor was. */
   void resume(Marks marks) throws IOException {
     former.addAll(marks.former);
+    quietSinceMs = marks.quietSinceMs;
     Map<String, FoundFile> listed = patterns.list();
     for (FileMark mark : marks.files) {
       FoundFile found = locate(mark.id(), Path.of(mark.path()), listed, true);
@@ -178,21 +181,30 @@ final class FollowedFiles implements AutoCloseable {
     }
   }
 
-  /** An empty file has no lines to tell another truncation by, so any change to it may hide one. */
-  private void watchEmptied(Map<String, FoundFile> listed) {
+  /** An empty file has no lines to tell a truncation by, so any change to it may hide one. */
+  private void watchEmptied(Map<String, FoundFile> listed) throws IOException {
     while (former.size() > MOST_FORMER * Math.max(1, listed.size())) {
       former.removeFirst();
     }
+    Set<String> emptied = former.stream().map(FileMark::id).collect(Collectors.toSet());
     Map<String, Long> nowQuiet = new HashMap<>();
-    for (String id : former.stream().map(FileMark::id).distinct().toList()) {
-      FoundFile found = listed.get(id);
-      if (found != null && !files.containsKey(id)) {
-        if (found.size() > 0 || !Long.valueOf(found.modifiedMs()).equals(quietSinceMs.get(id))) {
-          losses.add(found.path() + " was empty, and may have been truncated again");
-        }
-        if (System.currentTimeMillis() - found.modifiedMs() > FILE_CLOCK_STEP_MS) {
-          nowQuiet.put(id, found.modifiedMs());
-        }
+    for (FoundFile found : listed.values()) {
+      LogFile file = files.get(found.id());
+      if (file != null && file.offset() > 0) {
+        continue;
+      }
+      Long knownMs = quietSinceMs.get(found.id());
+      boolean isQuiet = knownMs != null && knownMs == found.modifiedMs();
+      // Of a file that is known to be rotated by truncation, even its first lines may be later
+      // ones.
+      boolean wasEmptied = file == null && emptied.contains(found.id());
+      if (found.size() > 0
+          ? wasEmptied || (!isQuiet && FilePatterns.hasBeenCopied(found.path(), knownMs != null))
+          : !isQuiet && (wasEmptied || knownMs != null)) {
+        losses.add(found.path() + " was empty, and may have been written and truncated since");
+      }
+      if (!wasEmptied || System.currentTimeMillis() - found.modifiedMs() > FILE_CLOCK_STEP_MS) {
+        nowQuiet.put(found.id(), found.modifiedMs());
       }
     }
     quietSinceMs = nowQuiet;
@@ -369,7 +381,8 @@ final class FollowedFiles implements AutoCloseable {
   Marks marks() {
     return new Marks(
         files.values().stream().map(file -> file.mark(isFinished(file))).toList(),
-        List.copyOf(former));
+        List.copyOf(former),
+        quietSinceMs);
   }
 
   /** A time of the cluster's, or 0. */

@@ -34,15 +34,18 @@ final class LogLines {
   private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
 
   /** Where a record's line is. Of a container's line in pieces, it is the last. */
-  record Place(Path path, long offset) {}
+  private record Place(Path path, long offset) {}
 
   final List<RelayBatch.Entry> records = new ArrayList<>();
-  final List<Place> places = new ArrayList<>();
+  private final List<Place> places = new ArrayList<>();
 
   /** The lines that are no events, and those of them that are JSON objects. */
   long ignored;
 
   long ignoredObjects;
+
+  /** Whether a line has had a type and no time. */
+  boolean hasUntimed;
 
   private final TraceOptions layout;
   private final RecordDecoder decoder;
@@ -69,6 +72,11 @@ final class LogLines {
     this.maxRecordBytes = maxRecordBytes;
     String column = layout.eventColumn();
     this.quotedType = column.substring(column.lastIndexOf('.') + 1) + '"';
+  }
+
+  /** Says where the record with an index was read. */
+  String placeOf(int record) {
+    return "at byte %d of %s".formatted(places.get(record).offset, places.get(record).path);
   }
 
   /** The size of the records. */
@@ -171,6 +179,7 @@ final class LogLines {
     if (timeNs == Events.ABSENT && !isWrong) {
       // When it was read says nothing of when it happened, so the cluster must not go by that.
       line = withMember(layout.timeColumn(), "missing", line);
+      hasUntimed = true;
     }
     if (TailSettings.FILE_MEMBER.equals(layout.sourceColumn())) {
       line = withMember(TailSettings.FILE_MEMBER, file.source(), line);

@@ -14,7 +14,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -49,7 +51,10 @@ public final class LogRelay implements AutoCloseable {
   private final Declarations noTypes;
   private final LongSupplier nanoTime;
   private final RareWarning trouble = new RareWarning(LOG);
-  private final RareWarning typeless = new RareWarning(LOG);
+  private final Map<String, RareWarning> misnamed = new HashMap<>();
+
+  /** What the last batch suggested to be wrong with the options, if anything. */
+  @Nullable String doubtOfOptions;
 
   /** Null until they have been put where the cluster's position says. */
   private @Nullable FollowedFiles files;
@@ -162,7 +167,9 @@ public final class LogRelay implements AutoCloseable {
         noteSurprise(hadBegun);
         lossFromNs = 0L;
       } else if (followed.startAtEnds() && (hadBegun || !settings.isFresh())) {
-        LOG.info("what the log files have so far is a gap. If it does not matter, give --fresh");
+        LOG.info(
+            "what the log files have so far is a gap for {}. If it does not matter, give --fresh",
+            settings.types() == null ? "every rule, since there is no --types" : settings.types());
         lossFromNs = 1L;
       }
     } catch (IOException e) {
@@ -205,10 +212,7 @@ public final class LogRelay implements AutoCloseable {
     }
     RelayBatch.Receipt receipt =
         relay.receiptOf(
-            new RelayBatch(header(followed, next, losses), lines.records),
-            index ->
-                "at byte %d of %s"
-                    .formatted(lines.places.get(index).offset(), lines.places.get(index).path()));
+            new RelayBatch(header(followed, next, losses), lines.records), lines::placeOf);
     // A receipt has a bookmark only if the cluster was elsewhere, perhaps by an earlier try of
     // this.
     if (receipt.position() != next.position()
@@ -222,7 +226,7 @@ public final class LogRelay implements AutoCloseable {
     position = next.position();
     lossFromNs = null;
     batchBytes = Math.min(MOST_BATCH_BYTES, batchBytes + batchBytes / 8);
-    count(lines);
+    count(followed, lines);
     return true;
   }
 
@@ -254,13 +258,12 @@ public final class LogRelay implements AutoCloseable {
         .inWholeSecondsIf(settings.hasWholeSeconds());
   }
 
-  private void count(LogLines lines) {
+  private void count(FollowedFiles followed, LogLines lines) {
     relayedLines += lines.records.size();
     ignoredLines += lines.ignored;
-    if (relayedLines == 0 && lines.ignoredObjects > 0) {
-      typeless.warn(
-          "no line so far has its type in the member '%s', so none is an event. Is --event-column right?"
-              .formatted(settings.layout().eventColumn()));
+    doubtOfOptions = doubtOfOptions(followed, lines);
+    if (doubtOfOptions != null) {
+      misnamed.computeIfAbsent(doubtOfOptions, _ -> new RareWarning(LOG)).warn(doubtOfOptions);
     }
     if (lines.ignored > 0
         && (ignoredLines == lines.ignored
@@ -271,6 +274,20 @@ public final class LogRelay implements AutoCloseable {
           relayedLines,
           ignoredLines);
     }
+  }
+
+  /** With a wrong name in an option, rules would go on as if the services did nothing. */
+  private @Nullable String doubtOfOptions(FollowedFiles followed, LogLines lines) {
+    if (relayedLines == 0 && followed.count() == 0) {
+      return "no file matches %s so far. Is --tail right?".formatted(settings.patterns());
+    } else if (relayedLines == 0 && lines.ignoredObjects > 0) {
+      return "no line so far has its type in the member '%s', so none is an event. Is --event-column right?"
+          .formatted(settings.layout().eventColumn());
+    }
+    return lines.hasUntimed
+        ? "a line has no member '%s', so it is a gap if it is an event. Is --time-column right?"
+            .formatted(settings.layout().timeColumn())
+        : null;
   }
 
   long ignoredLines() {

@@ -28,7 +28,7 @@ import tools.jackson.databind.json.JsonMapper;
  */
 final class TailState implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TailState.class);
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
 
   /** The marks after the batch that ends at a position, and has a number for its bookmark. */
   record Saved(long position, long number, Marks marks) {}

@@ -180,7 +180,8 @@ final class ExportReader {
     RelayBatch.Entry entry = new RelayBatch.Entry(timeNs > 0 ? timeNs : arrivedNs, json);
     long startNs = TimeUnit.MILLISECONDS.toNanos(event.path(START).asLong(0));
     OtlpRecord record =
-        new OtlpRecord(type, entry, id, isNumbered ? sender : null, sequence, startNs);
+        new OtlpRecord(
+            type, entry, id, identity != null, isNumbered ? sender : null, sequence, startNs);
     if (copy > 1) {
       records.add(record.asGap("it may repeat an equal one in its request"));
     } else if (timeNs <= 0) {

@@ -5,6 +5,7 @@ import com.dynatrace.hash4j.hashing.HashStream128;
 import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.traces.Repeats;
+import io.slicewatch.traces.relay.RelayBatch;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
@@ -24,8 +25,11 @@ final class OtlpIds {
 
   /** Of a record with an identity. One with that identity and another type or time is in doubt. */
   static Repeats.Id ofNamed(String identity, String type, long timeNs) {
-    long detail = stream().putString(type).putLong(timeNs).getAsLong();
-    return new Repeats.Id(Repeats.Id.of(identity).hash(), detail, null);
+    return new Repeats.Id(Repeats.Id.of(identity).hash(), ofTypeAndTime(type, timeNs), null);
+  }
+
+  static long ofTypeAndTime(String type, long timeNs) {
+    return stream().putString(type).putLong(timeNs).getAsLong();
   }
 
   /**
@@ -53,6 +57,11 @@ final class OtlpIds {
             .putLong(resourceHash)
             .getAsLong(),
         null);
+  }
+
+  /** What lanes compare. See {@link RelayBatch.Ids}. */
+  static long forLanes(Repeats.Id id, boolean hasIdentity) {
+    return id.hash().getLeastSignificantBits() << 1 | (hasIdentity ? 0 : 1);
   }
 
   /** Whether a log's span and time are so exact that another request would hardly share them. */

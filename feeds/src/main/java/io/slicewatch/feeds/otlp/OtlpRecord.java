@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * A log record or a span, as an event.
  *
  * @param id what it keeps when it is sent again
+ * @param hasIdentity whether that was made from an ID or a number, and not from its content
  * @param sender the process that numbered it, or null if it has no number
  * @param startNs when that process says that it started, or 0
  */
@@ -19,6 +20,7 @@ record OtlpRecord(
     String type,
     RelayBatch.Entry entry,
     Repeats.Id id,
+    boolean hasIdentity,
     @Nullable String sender,
     long sequence,
     long startNs) {
@@ -52,7 +54,7 @@ record OtlpRecord(
         ExactJson.MAPPER.writeValueAsBytes(
             ExactJson.MAPPER.createObjectNode().put(TYPE, type).put(UNUSABLE, why));
     return new OtlpRecord(
-        type, new RelayBatch.Entry(timeNs(), json), id, sender, sequence, startNs);
+        type, new RelayBatch.Entry(timeNs(), json), id, hasIdentity, sender, sequence, startNs);
   }
 
   /** Names the record in a message. */

@@ -12,8 +12,10 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -55,6 +57,10 @@ final class ReceiverLog {
   private final LongSupplier clock;
   private final OpenExports open;
   private final Repeats seen = new Repeats(REMEMBERED_RECORDS);
+
+  /** Hashes of the type and time of the latest logs with no identity: all in {@link #seen}. */
+  private final SequencedSet<Long> typesAndTimes = new LinkedHashSet<>();
+
   private final BlockingQueue<Export> waiting = new LinkedBlockingQueue<>();
   private final long mark = ThreadLocalRandom.current().nextLong() & MARK_BITS;
 
@@ -170,6 +176,12 @@ final class ReceiverLog {
 
   private boolean send(List<Unsent> unsent, List<RelayBatch.Loss> gaps, long settledUntilNs) {
     List<OtlpRecord> records = unsent.stream().map(Unsent::record).toList();
+    long unvouchedNs = Long.MIN_VALUE;
+    for (OtlpRecord record : records) {
+      if (!record.hasIdentity() && noteTypeAndTime(record)) {
+        unvouchedNs = Math.max(unvouchedNs, record.timeNs());
+      }
+    }
     long nowNs = clock.getAsLong();
     if (!settings.isNumbered() && nowNs > gapUntilNs - RENEW_BEFORE_NS) {
       long fromNs = Math.min(nowNs, gapUntilNs);
@@ -199,9 +211,9 @@ final class ReceiverLog {
             open.isInGrace() ? RelayBatch.ANY_TIME : null,
             new RelayBatch.Ids(
                 records.stream()
-                    .map(record -> record.id().hash().getLeastSignificantBits())
+                    .map(record -> OtlpIds.forLanes(record.id(), record.hasIdentity()))
                     .toList(),
-                seen.forgotten().timeNs(),
+                Math.max(seen.forgotten().timeNs(), unvouchedNs),
                 RelayBatch.Ids.VERSION));
     RelayBatch batch =
         new RelayBatch(
@@ -225,5 +237,19 @@ final class ReceiverLog {
     hasSent = true;
     clusterComparesIds |= receipt.uncounted() != null;
     return position == next && Objects.requireNonNullElse(receipt.bookmark(), bookmark) == bookmark;
+  }
+
+  /**
+   * Returns whether another log had them. This one may then be its retry with other attributes,
+   * which a lane can rule out only while it remembers that time.
+   */
+  private boolean noteTypeAndTime(OtlpRecord record) {
+    long hash = OtlpIds.ofTypeAndTime(record.type(), record.timeNs());
+    boolean wasKnown = typesAndTimes.contains(hash);
+    typesAndTimes.addLast(hash);
+    if (typesAndTimes.size() > REMEMBERED_RECORDS) {
+      typesAndTimes.removeFirst();
+    }
+    return wasKnown;
   }
 }

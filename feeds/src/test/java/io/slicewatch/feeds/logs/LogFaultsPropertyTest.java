@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,12 +30,6 @@ class LogFaultsPropertyTest {
   private final List<String> writers = new ArrayList<>(List.of("w0.log"));
   private final List<String> rotated = new ArrayList<>();
   private int names;
-
-  /** The first key in each file that has any, and the files that were read before a truncation. */
-  private final Map<String, String> firstKeys = new HashMap<>();
-
-  private final Set<String> knownToBeEmptied = new HashSet<>();
-  private final Set<String> untraceable = new HashSet<>();
 
   static IntStream seeds() {
     return IntStream.range(0, Integer.getInteger("seeds", 200));
@@ -63,7 +59,6 @@ class LogFaultsPropertyTest {
       assertThat(rig.arrivals).allMatch(each -> each.timeNs() > each.promisedNs());
       assertThat(destroys || rig.gaps.isEmpty()).isTrue();
       Set<String> arrived = new HashSet<>(rig.keys());
-      writtenNs.keySet().removeAll(untraceable);
       writtenNs.forEach((key, timeNs) ->
           assertThat(
                   arrived.contains(key)
@@ -84,28 +79,26 @@ class LogFaultsPropertyTest {
       case 1, 2 -> {
         rotated.add(file + "." + ++names);
         rig.move(file, rotated.getLast());
-        firstKeys.remove(file);
-        knownToBeEmptied.remove(file);
         write(rig, file, random);
       }
       case 3 -> write(rig, rotated.isEmpty() || destroys ? file : rotated.getLast(), random);
       case 20, 21 -> {
         rotated.add(file + "." + ++names);
         Files.copy(rig.logs.resolve(file), rig.logs.resolve(rotated.getLast()));
-        if (random.nextBoolean()) {
+        boolean wasEmpty = Files.size(rig.logs.resolve(file)) == 0;
+        boolean losesLines = random.nextBoolean();
+        if (losesLines) {
           rig.run();
-          boolean wasNeverRead = !firstKeys.containsKey(file) && !knownToBeEmptied.contains(file);
-          int before = names;
           write(rig, file, random);
-          // To the agent this file has always been empty, and it is so again before the next look.
-          if (wasNeverRead && !rig.keys().contains(firstKeys.get(file))) {
-            IntStream.rangeClosed(before + 1, names).forEach(each -> untraceable.add("k" + each));
-          }
-        }
-        if (rig.keys().contains(firstKeys.remove(file))) {
-          knownToBeEmptied.add(file);
         }
         Files.write(rig.logs.resolve(file), new byte[0]);
+        if (losesLines && wasEmpty) {
+          // Only its time shows this, and only until it is filled again. Real time hardly passes
+          // here.
+          Files.setLastModifiedTime(
+              rig.logs.resolve(file), FileTime.from(rig.nowNs, TimeUnit.NANOSECONDS));
+          rig.run();
+        }
       }
       case 22 -> {
         // A file that no agent has ever seen can vanish without a trace.
@@ -123,7 +116,6 @@ class LogFaultsPropertyTest {
       String key = "k" + ++names;
       String line = rig.event(key);
       writtenNs.put(key, rig.nowNs);
-      firstKeys.putIfAbsent(file, key);
       int cut = random.nextInt(line.length());
       rig.write(file, line.substring(0, cut));
       if (random.nextInt(20) == 0 && writtenNs.size() > 8) {

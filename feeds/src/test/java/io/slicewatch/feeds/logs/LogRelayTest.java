@@ -8,6 +8,7 @@ import io.slicewatch.traces.ExactJson;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LogRelayTest {
@@ -46,6 +48,23 @@ class LogRelayTest {
 
     assertThat(rig.keys()).containsExactly("half", "new");
     assertThat(rig.gaps).hasSize(isFresh ? 0 : 1);
+  }
+
+  @Test
+  void anOptionThatSeemsToBeWrongIsNamed() throws IOException {
+    List<String> lines =
+        List.of("{\"msg\":\"paid\"}\n", "{\"event\":\"paid\",\"ts\":1799056800}\n");
+    rig.step();
+    assertThat(rig.doubtOfOptions()).contains("--tail");
+    for (String option : List.of("--event-column", "--time-column")) {
+      rig.pass(Duration.ofSeconds(5));
+      rig.write("a.log", option.equals("--event-column") ? lines.getFirst() : lines.getLast());
+      rig.step();
+      assertThat(rig.doubtOfOptions()).contains(option);
+    }
+    rig.write("a.log", rig.event(1));
+    rig.step();
+    assertThat(rig.doubtOfOptions()).isNull();
   }
 
   @Test
@@ -204,6 +223,42 @@ class LogRelayTest {
     assertThat(rig.gaps).hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEmptyFileThatWasWrittenAndTruncatedUnwatchedIsAGap(boolean isWritten) throws IOException {
+    rig.write("a.log", "");
+    Files.setLastModifiedTime(rig.logs.resolve("a.log"), FileTime.fromMillis(1000));
+    rig.run();
+    rig.close();
+    if (isWritten) {
+      rig.write("a.log", rig.event(1));
+      Files.write(rig.logs.resolve("a.log"), new byte[0]);
+    }
+    rig.run();
+
+    assertThat(rig.gaps).hasSize(isWritten ? 1 : 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a.log.1", "a.log.1.gz", "a-2027-01-04.log"})
+  void soIsOneThatWasWrittenAgainIfACopyShowsTheTruncation(String copy) throws IOException {
+    rig.write("a.log", "");
+    rig.run();
+    rig.close();
+    rig.write(copy, rig.event("copied"));
+    // The file system's clock is coarse.
+    while (Files.getAttribute(rig.logs.resolve(copy), "creationTime")
+        .equals(Files.getAttribute(rig.logs.resolve("a.log"), "creationTime"))) {
+      Files.delete(rig.logs.resolve(copy));
+      rig.write(copy, rig.event("copied"));
+    }
+    rig.write("a.log", rig.event("after"));
+    rig.run();
+
+    assertThat(rig.keys()).contains("after");
+    assertThat(rig.gaps).hasSize(1);
+  }
+
   @Test
   void filesWithOneBannerAreNotTakenForCopies() throws IOException {
     rig.run();
@@ -237,8 +292,10 @@ class LogRelayTest {
         .matches(gap -> gap.fromNs() < lostNs && lostNs < gap.untilNs());
   }
 
-  @Test
-  void aBacklogOfSeveralFilesMakesPromisesAsItGoesAndBreaksNone() throws IOException {
+  @ParameterizedTest
+  @EnumSource
+  void aBacklogOfSeveralFilesMakesPromisesAsItGoesAndBreaksNone(TailRig.Kill midway)
+      throws IOException {
     rig.mostBytes = 300_000;
     rig.run();
     rig.close();
@@ -254,8 +311,13 @@ class LogRelayTest {
                 .collect(Collectors.joining()));
       }
     }
+    while (rig.arrivals.size() < 20_000) {
+      rig.step();
+    }
+    rig.kill = midway;
     rig.run();
 
+    assertThat(rig.gaps).isEmpty();
     assertThat(rig.keys()).hasSize(80_000).doesNotHaveDuplicates();
     assertThat(rig.arrivals).allMatch(each -> each.timeNs() > each.promisedNs());
     assertThat(rig.arrivals.get(60_000).promisedNs())

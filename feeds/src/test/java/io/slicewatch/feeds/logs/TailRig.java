@@ -113,6 +113,10 @@ final class TailRig implements Nodes, AutoCloseable {
     }
   }
 
+  @Nullable String doubtOfOptions() {
+    return relay == null ? null : relay.doubtOfOptions;
+  }
+
   long ignoredLines() {
     return relay == null ? 0 : relay.ignoredLines();
   }

@@ -206,6 +206,7 @@ class NumberedSendersTest implements Nodes {
                 n == closingNumber ? "slicewatch.close" : "tick",
                 new RelayBatch.Entry((start + n) * SECOND, new byte[0]),
                 Repeats.Id.of(start + " " + n),
+                true,
                 "shop",
                 n,
                 0))

@@ -211,7 +211,7 @@ class ReceiverLogTest implements Nodes {
   /** What the cluster gets for one record. */
   private String relayed(ReceiverLog log, String id, long second) throws InterruptedException {
     RelayBatch.Entry entry = new RelayBatch.Entry(second * SECOND, "{}".getBytes(UTF_8));
-    OtlpRecord record = new OtlpRecord("tick", entry, Repeats.Id.of(id), null, 0, 0);
+    OtlpRecord record = new OtlpRecord("tick", entry, Repeats.Id.of(id), true, null, 0, 0);
     log.step();
     Thread sender = Thread.startVirtualThread(() -> log.add(List.of(record)));
     while (entries.isEmpty()) {

@@ -1,6 +1,7 @@
 package io.slicewatch.feeds.otlp;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -31,6 +32,7 @@ class RepeatedRecordsTest implements Nodes {
   private static final String LOG = "'eventName':'pay','timeUnixNano':'5'";
 
   private final List<String> relayed = new ArrayList<>();
+  private final List<Boolean> isVouchedFor = new ArrayList<>();
   private final ReceiverLog log =
       new ReceiverLog(
           new OtlpSettings(
@@ -117,6 +119,20 @@ class RepeatedRecordsTest implements Nodes {
     assertThat(relayed).containsExactly("event", "gap", "event", "event");
   }
 
+  /**
+   * Only a lane knows which attributes rules read, and it forgets what it has had at a failover.
+   */
+  @Test
+  void theReceiverDoesNotVouchForALogWithAnothersTypeAndTime() throws Exception {
+    send(log("a", LOG, "order=1", "gateway=a"));
+    send(log("a", LOG.replace("'5'", "'6'"), "order=1", "gateway=a"));
+    send(log("a", LOG.replace("pay", "ship"), "order=1", "gateway=a"));
+    send(log("a", LOG, "order=1", "log.record.uid=1"));
+    send(log("a", LOG, "order=1", "gateway=b"));
+
+    assertThat(isVouchedFor).containsExactly(true, true, true, true, false);
+  }
+
   /** It may have been read twice, or written twice within one tick of a coarse clock. */
   @Test
   void soIsOneThatWasObservedAtAnotherTime() throws Exception {
@@ -184,6 +200,7 @@ class RepeatedRecordsTest implements Nodes {
   public RelayBatch.Receipt relay(RelayBatch batch) {
     for (RelayBatch.Entry entry : batch.records()) {
       relayed.add(new String(entry.value(), UTF_8).contains(OtlpRecord.UNUSABLE) ? "gap" : "event");
+      isVouchedFor.add(entry.timeNs() > requireNonNull(batch.header().ids()).forgottenUntilNs());
     }
     return new RelayBatch.Receipt(batch.header().next(), 0, 0, 0, 0, null);
   }

@@ -2,6 +2,7 @@ package io.slicewatch.rules.ast;
 
 import io.slicewatch.wire.EventSchema;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
@@ -14,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * bearing on a rule's version.
  *
  * @param spelling the event's name in JSON or a table: its {@code from}, or else its own name
- * @param fieldSpellings the same for each field, in order
+ * @param items its {@code each}: the array of which every item is one such event
+ * @param fieldSpellings each field's name in JSON or a table, in order
  * @param newKeys the names of the fields that are declared as {@code new key}
  * @param sums the names of the fields that add up an array's members. Their spellings have {@link
  *     #EACH}
@@ -24,16 +26,17 @@ import org.jspecify.annotations.Nullable;
 public record EventDeclaration(
     EventSchema schema,
     String spelling,
+    @Nullable String items,
     List<String> fieldSpellings,
     Set<String> newKeys,
     Set<String> sums,
     @Nullable Expr condition,
     List<Lookup> lookups) {
 
-  /** Stands for each member of an array, in the spelling of a sum. */
+  /** Stands for each item of an array, in the spelling of a sum or of an item's field. */
   public static final String EACH = "[]";
 
-  /** Makes one with no look-up. */
+  /** Makes one for a whole record, with no look-up. */
   public EventDeclaration(
       EventSchema schema,
       String spelling,
@@ -41,13 +44,24 @@ public record EventDeclaration(
       Set<String> newKeys,
       Set<String> sums,
       @Nullable Expr condition) {
-    this(schema, spelling, fieldSpellings, newKeys, sums, condition, List.of());
+    this(schema, spelling, null, fieldSpellings, newKeys, sums, condition, List.of());
+  }
+
+  /** The same event with other fields, and no look-up. */
+  public EventDeclaration withFields(
+      List<EventSchema.Field> fields, List<String> spellings, Set<String> otherSums) {
+    EventSchema other = new EventSchema(name(), fields);
+    Set<String> kept =
+        newKeys.stream().filter(key -> other.indexOf(key) >= 0).collect(Collectors.toSet());
+    return new EventDeclaration(
+        other, spelling, items, spellings, kept, otherSums, condition, List.of());
   }
 
   /** The same event with one more look-up. */
   public EventDeclaration withLookup(Lookup more) {
     List<Lookup> all = Stream.concat(lookups.stream(), Stream.of(more)).toList();
-    return new EventDeclaration(schema, spelling, fieldSpellings, newKeys, sums, condition, all);
+    return new EventDeclaration(
+        schema, spelling, items, fieldSpellings, newKeys, sums, condition, all);
   }
 
   /** The event as rules see it, with the fields that it looks up after its own. */
@@ -58,13 +72,10 @@ public record EventDeclaration(
 
   /** The same event with more fields, and no look-up. */
   public EventDeclaration followedBy(List<EventSchema.Field> more) {
-    return new EventDeclaration(
-        new EventSchema(name(), Stream.concat(schema.fields().stream(), more.stream()).toList()),
-        spelling,
+    return withFields(
+        Stream.concat(schema.fields().stream(), more.stream()).toList(),
         Stream.concat(fieldSpellings.stream(), more.stream().map(EventSchema.Field::name)).toList(),
-        newKeys,
-        sums,
-        condition);
+        sums);
   }
 
   /** The spellings whose patterns a record must fit to be this event. */
@@ -81,17 +92,24 @@ public record EventDeclaration(
     return condition != null || !patterns().isEmpty();
   }
 
+  /** Whether a record may be both this event and another of its spelling. */
+  public boolean canShareRecordsWith(EventDeclaration other) {
+    return items != null || other.items != null || (selects() && other.selects());
+  }
+
   /** Whether JSON has a field as the members of an array, which are to be added up. */
   public boolean isSum(int field) {
     return sums.contains(schema.fields().get(field).declaredName());
   }
 
   public EventDeclaration withCondition(@Nullable Expr other) {
-    return new EventDeclaration(schema, spelling, fieldSpellings, newKeys, sums, other, lookups);
+    return new EventDeclaration(
+        schema, spelling, items, fieldSpellings, newKeys, sums, other, lookups);
   }
 
   public EventDeclaration withSpelling(String other) {
-    return new EventDeclaration(schema, other, fieldSpellings, newKeys, sums, condition, lookups);
+    return new EventDeclaration(
+        schema, other, items, fieldSpellings, newKeys, sums, condition, lookups);
   }
 
   /** The same event with no condition, and only the fields that an expression reads. */
@@ -126,6 +144,7 @@ public record EventDeclaration(
   /** Whether this gives the event, or a field that both have, another name in JSON. */
   public boolean respells(EventDeclaration before) {
     return !before.spelling.equals(spelling)
+        || !Objects.equals(before.items, items)
         || schema.fields().stream()
             .anyMatch(field -> {
               int was = before.schema.indexOf(field.name());
@@ -158,19 +177,17 @@ public record EventDeclaration(
   public EventDeclaration without(Set<String> names) {
     List<EventSchema.Field> fields =
         schema.fields().stream().filter(field -> !names.contains(field.declaredName())).toList();
-    return new EventDeclaration(
-        new EventSchema(name(), fields),
-        spelling,
+    return withFields(
+        fields,
         fields.stream().map(field -> spelling(schema.indexOf(field.name()))).toList(),
-        newKeys.stream().filter(key -> !names.contains(key)).collect(Collectors.toSet()),
-        sums,
-        condition);
+        sums);
   }
 
   /** Returns the declaration as a rule file has it, without the word {@code event}. */
   @Override
   public String toString() {
-    StringJoiner text = new StringJoiner(", ", name() + from(name(), spelling) + "(", ")");
+    String each = items == null ? "" : " each " + RuleText.quote(items);
+    StringJoiner text = new StringJoiner(", ", name() + from(name(), spelling) + each + "(", ")");
     for (EventSchema.Field field : schema.declaredFields()) {
       int i = schema.indexOf(field.name());
       String type =

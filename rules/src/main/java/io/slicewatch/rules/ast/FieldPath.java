@@ -18,16 +18,25 @@ public record FieldPath(String member, @Nullable String pattern) {
   /** Separates the parts. No spelling in a rule file has it. */
   public static final char SEPARATOR = '\0';
 
-  public static final Pattern INDEX = Pattern.compile("\\[(\\d{1,9})]");
-
-  private static final Pattern INDEXED =
-      Pattern.compile("([^\\[\\]]+)\\[\\d{1,9}](\\.[^\\[\\]]+|\\[\\d{1,9}])*+");
+  private static final String STEPS = "(\\.[^\\[\\]]+|\\[\\d{1,9}])*+";
+  private static final Pattern INDEXED = Pattern.compile("([^\\[\\]]+)\\[\\d{1,9}]" + STEPS);
 
   public static FieldPath of(String spelling) {
     int at = spelling.indexOf(SEPARATOR);
     return at < 0
         ? new FieldPath(spelling, null)
         : new FieldPath(spelling.substring(0, at), spelling.substring(at + 1));
+  }
+
+  /** What a spelling has after {@code array[]}, or null if it does not start so. */
+  public static @Nullable String insideItem(String spelling, @Nullable String array) {
+    String item = array + EventDeclaration.EACH;
+    return array != null && spelling.startsWith(item) ? spelling.substring(item.length()) : null;
+  }
+
+  /** Whether the rest of a spelling has only names after dots, and indexes. */
+  public static boolean leadsToOneValue(String rest) {
+    return rest.matches(STEPS);
   }
 
   public String spelling() {

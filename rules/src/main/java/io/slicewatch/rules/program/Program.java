@@ -1,7 +1,6 @@
 package io.slicewatch.rules.program;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.rules.RuleChange;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.Rule;
@@ -25,7 +24,7 @@ import java.util.stream.Collectors;
  */
 public final class Program {
   private final long seed;
-  private final Hasher64 hasher;
+  private final KeyHash keyHash;
   private final List<AppliedRules> history;
   private final List<RuleVersion> rules;
   private final List<RuleVersion> stoppedEarly;
@@ -46,7 +45,7 @@ public final class Program {
     this.formerlyAddedFields = formerlyAddedFields;
     this.formerSpellings = formerSpellings;
     this.seed = seed;
-    this.hasher = Hashing.komihash5_0(seed);
+    this.keyHash = new KeyHash(seed);
     this.history = List.copyOf(history);
     Linker linker = new Linker(formerlyAddedFields);
     history.forEach(linker::apply);
@@ -220,11 +219,15 @@ public final class Program {
 
   /** The seeded hash of a packed key, from which positions are made. */
   public long hashKey(byte[] packed, int offset, int length) {
-    return hasher.hashBytesToLong(packed, offset, length);
+    return keyHash.of(packed, offset, length);
+  }
+
+  public KeyHash keyHash() {
+    return keyHash;
   }
 
   /** The same function, for whatever outlives this program and must not keep it in memory. */
   public Hasher64 keyHasher() {
-    return hasher;
+    return keyHash.library;
   }
 }

@@ -32,7 +32,7 @@ final class EventChecker {
       } else if (declared.pattern() != null) {
         checkPattern(declared, declared.pattern(), errors);
       } else if (declared.isSum()) {
-        checkSum(declared, errors);
+        checkSum(declared, event.items(), errors);
       }
       fields.add(new EventSchema.Field(name.text(), declared.field().type()));
       spellings.add(declared.wholeSpelling());
@@ -43,15 +43,21 @@ final class EventChecker {
         spellings.add(declared.wholeSpelling());
       }
     }
+    Token items = event.items();
+    if (items != null) {
+      checkItems(event, items, errors);
+    }
     EventSchema schema = new EventSchema(event.name().text(), fields);
     Syntax.Term condition = event.condition();
     return new EventDeclaration(
         schema,
         event.spelling().text(),
+        items == null ? null : items.text(),
         List.copyOf(spellings),
         namesOf(event, FieldDecl::isNew),
         namesOf(event, FieldDecl::isSum),
-        condition == null ? null : condition(condition, schema, errors));
+        condition == null ? null : condition(condition, schema, errors),
+        List.of());
   }
 
   /** Checks an {@code if} that may read only the fields of one event. */
@@ -90,10 +96,33 @@ final class EventChecker {
     }
   }
 
-  private static void checkSum(FieldDecl declared, Errors errors) {
+  private static void checkItems(Syntax.EventDecl event, Token items, Errors errors) {
+    String array = items.text();
+    if (!array.matches("[^\\[\\]\0]+") && new FieldPath(array, null).array() == null) {
+      errors.add(items, "'each' names one array, with no []", "write each \"items\"");
+      return;
+    }
+    for (FieldDecl field : event.fields()) {
+      String spelling = field.spelling().text();
+      String rest = FieldPath.insideItem(spelling, array);
+      if (!field.isSum()
+          && spelling.contains(EventDeclaration.EACH)
+          && (rest == null || !FieldPath.leadsToOneValue(rest))) {
+        errors.add(
+            field.spelling(),
+            "only \"" + array + "[]\" stands for the item",
+            "write \"%s[].NAME\" for a member of it, or give an index".formatted(array));
+      }
+    }
+  }
+
+  private static void checkSum(FieldDecl declared, @Nullable Token items, Errors errors) {
+    String spelling = declared.spelling().text();
+    String rest = FieldPath.insideItem(spelling, items == null ? null : items.text());
+    String path = rest != null && rest.contains(EventDeclaration.EACH) ? "item" + rest : spelling;
     if (!TermChecker.isNumber(declared.field().type())) {
       errors.add(declared.field().name(), "a sum is a number", "declare it as int or decimal");
-    } else if (!declared.spelling().text().matches("[^\\[\\]]+\\[](\\.[^\\[\\]]+|\\[])*+")) {
+    } else if (!path.matches("[^\\[\\]]+\\[](\\.[^\\[\\]]+|\\[])*+")) {
       errors.add(
           declared.spelling(),
           "a sum names an array, and then what to add of each member",

@@ -230,10 +230,14 @@ final class Lexer {
     String shown = visible ? "'" + (char) point + "'" : String.format("character U+%04X", point);
     boolean divides = point == '%';
     Token token = token(Kind.SIGN, "*", start);
-    errors.add(
-        token,
-        "unexpected " + shown,
-        divides ? "there is no remainder: write a - floor(a / b) * b" : "remove it");
+    String fix =
+        switch (Character.getType(point)) {
+          case Character.SPACE_SEPARATOR -> "write a plain space";
+          case Character.INITIAL_QUOTE_PUNCTUATION, Character.FINAL_QUOTE_PUNCTUATION ->
+              "write straight quotes: \"...\"";
+          default -> divides ? "there is no remainder: write a - floor(a / b) * b" : "remove it";
+        };
+    errors.add(token, "unexpected " + shown, fix);
     if (divides) {
       tokens.add(token);
     }

@@ -39,7 +39,7 @@ final class Parser {
   private static final Set<String> STATE_PARTS =
       Set.of("event", "rule", "state", "}", "on", "after");
   private static final Set<String> INFO =
-      Set.of("about", "owner", "severity", "runbook", "shadow", "prompt", "show");
+      Set.of("about", "owner", "severity", "runbook", "shadow", "prompt", "show", "load");
   private static final List<String> RULE_WORDS =
       List.of(
           "state",
@@ -52,7 +52,8 @@ final class Parser {
           "runbook",
           "shadow",
           "prompt",
-          "show");
+          "show",
+          "load");
   private static final List<String> TYPES = List.of("key", "text", "int", "decimal", "bool");
 
   final List<EventDecl> events = new ArrayList<>();
@@ -94,11 +95,15 @@ final class Parser {
   private void event(Token start) {
     Token name = tokens.name("an event's name");
     Token spelling = name;
+    Token items = null;
     List<FieldDecl> fields = new ArrayList<>();
     Term condition = null;
     List<Syntax.LookupDecl> lookups = new ArrayList<>();
     try {
       spelling = tokens.accept("from") ? spelling() : name;
+      if (tokens.accept("each")) {
+        items = tokens.expect(Kind.STRING, "a string", "name the array, as in: each \"items\"");
+      }
       tokens.expect("(", "list the fields, as in " + name.text() + "(id: key)");
       if (!tokens.at(")")) {
         do {
@@ -114,7 +119,7 @@ final class Parser {
       recover(DECLARATIONS);
     }
     String text = start.file().text().substring(start.start(), tokens.previous().end());
-    events.add(new EventDecl(name, spelling, fields, condition, lookups, text, skipped));
+    events.add(new EventDecl(name, spelling, items, fields, condition, lookups, text, skipped));
   }
 
   private Syntax.LookupDecl lookup() {
@@ -194,11 +199,12 @@ final class Parser {
     tokens.expect("{", "put ',' between parameters and '{' after the last");
     RuleInfo info = RuleInfo.NONE;
     List<Token> shown = new ArrayList<>();
+    List<Syntax.LoadDecl> loads = new ArrayList<>();
     Machine machine =
         new Machine(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), List.of());
     Form form = null;
     try {
-      info = info(shown);
+      info = info(shown, loads);
       if (tokens.at("expect")) {
         form = new FormParser(tokens, terms, this).parse();
         machine = FormMachine.outline(form, Map.of());
@@ -214,7 +220,7 @@ final class Parser {
         file.substring(start.start(), name.start())
             + name.text()
             + file.substring(name.end(), tokens.previous().end());
-    rules.add(new RuleDecl(name, parameters, info, shown, machine, form, text, skipped));
+    rules.add(new RuleDecl(name, parameters, info, shown, loads, machine, form, text, skipped));
   }
 
   /** Reads a rule's name, and gives it with its team, which is the file's unless it is written. */
@@ -231,11 +237,17 @@ final class Parser {
         last.kind(), name, first.file(), first.start(), last.end(), first.line(), first.column());
   }
 
-  private RuleInfo info(List<Token> shown) {
+  private RuleInfo info(List<Token> shown, List<Syntax.LoadDecl> loads) {
     Map<String, String> given = new HashMap<>();
     while (!tokens.atEnd() && tokens.atAnyOrEnd(INFO)) {
       Token word = tokens.take();
       Token value = word;
+      if (word.is("load")) {
+        Token event = tokens.name("an event's name");
+        tokens.expect("->", "write load EVENT -> STATE");
+        loads.add(new Syntax.LoadDecl(event, tokens.name("a state's name")));
+        continue;
+      }
       if (word.is("show")) {
         do {
           shown.add(tokens.name("a variable or a field"));
@@ -257,7 +269,8 @@ final class Parser {
         given.getOrDefault("severity", ""),
         given.getOrDefault("runbook", ""),
         given.containsKey("shadow"),
-        given.containsKey("prompt"));
+        given.containsKey("prompt"),
+        loads.stream().map(load -> load.event().text()).toList());
   }
 
   private void body(Machine machine) {

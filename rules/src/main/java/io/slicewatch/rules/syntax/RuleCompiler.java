@@ -1,5 +1,7 @@
 package io.slicewatch.rules.syntax;
 
+import static java.util.Objects.requireNonNull;
+
 import io.slicewatch.rules.ast.EventDeclaration;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.syntax.Syntax.EventDecl;
@@ -33,7 +35,7 @@ public final class RuleCompiler {
 
   private final Map<String, EventSchema> events = new LinkedHashMap<>();
   private final Map<String, EventDeclaration> declarations = new LinkedHashMap<>();
-  private final Map<String, EventDecl> eventsBySpelling = new HashMap<>();
+  private final Map<String, List<EventDecl>> eventsBySpelling = new HashMap<>();
   private final Map<String, EventDecl> written = new LinkedHashMap<>();
   private final Set<String> brokenEvents = new HashSet<>();
   private final Map<String, Token> ruleNames = new HashMap<>();
@@ -136,7 +138,17 @@ public final class RuleCompiler {
     EventDeclaration earlier = declarations.putIfAbsent(name, declaration);
     events.putIfAbsent(name, declaration.schema());
     EventDecl first = written.computeIfAbsent(name, _ -> event);
-    EventDecl namesake = eventsBySpelling.computeIfAbsent(declaration.spelling(), _ -> event);
+    List<EventDecl> namesakes =
+        eventsBySpelling.computeIfAbsent(declaration.spelling(), _ -> new ArrayList<>());
+    EventDecl namesake =
+        namesakes.stream()
+            .filter(other -> !other.name().text().equals(name))
+            .filter(other ->
+                !declaration.canShareRecordsWith(
+                    requireNonNull(declarations.get(other.name().text()))))
+            .findFirst()
+            .orElse(null);
+    namesakes.add(event);
     boolean looksUpAlike = lookupWords(first).equals(lookupWords(event));
     if (earlier != null && !(earlier.equals(declaration) && looksUpAlike)) {
       errors.add(
@@ -145,7 +157,7 @@ public final class RuleCompiler {
           looksUpAlike
               ? "remove one, or make both 'event " + earlier + "'"
               : "remove one, or give both the same look-ups");
-    } else if (!namesake.name().text().equals(name) && (!namesake.selects() || !event.selects())) {
+    } else if (namesake != null) {
       errors.add(
           event.spelling(),
           "event "
@@ -202,7 +214,8 @@ public final class RuleCompiler {
               : rule.asOutlineOf(machine.states(), checker.triggers().asWritten());
     }
     if (rule != null) {
-      rules.add(lookups.addTo(rule));
+      rule = LoadLines.addTo(lookups.addTo(rule), declared.loads(), declarations, errors);
+      rules.add(rule);
       refuseIf(
           rules.getLast().lookups().size() > Rule.MAX_LOOKUPS,
           name,

@@ -19,16 +19,12 @@ final class Syntax {
   record EventDecl(
       Token name,
       Token spelling,
+      @Nullable Token items,
       List<FieldDecl> fields,
       @Nullable Term condition,
       List<LookupDecl> lookups,
       String text,
-      boolean broken) {
-    boolean selects() {
-      return condition != null
-          || fields.stream().anyMatch(field -> field.pattern() != null && !field.isOptional());
-    }
-  }
+      boolean broken) {}
 
   record LookupDecl(List<Taken> taken, Token origin, List<Token> by, long durationNs) {
     /** A value that is equal for two that say the same. */
@@ -66,12 +62,13 @@ final class Syntax {
       List<Token> parameters,
       RuleInfo info,
       List<Token> shown,
+      List<LoadDecl> loads,
       Machine machine,
       @Nullable Form form,
       String text,
       boolean broken) {
     RuleDecl withMachine(Machine other) {
-      return new RuleDecl(name, parameters, info, shown, other, form, text, broken);
+      return new RuleDecl(name, parameters, info, shown, loads, other, form, text, broken);
     }
   }
 
@@ -83,6 +80,9 @@ final class Syntax {
       List<WindowDecl> windows,
       List<StateDecl> states,
       List<Covers> covers) {}
+
+  /** {@code load EVENT -> STATE}. */
+  record LoadDecl(Token event, Token state) {}
 
   /** Demands that {@code later} binds every parameter that {@code earlier} does. */
   record Covers(EventRef later, EventRef earlier) {}

@@ -111,8 +111,24 @@ public final class Tokens {
   /** Reports that the next token is wrong, and suggests one of {@code words} if it is near. */
   public Abandon expected(String what, List<String> words, String fix) {
     Token found = peek();
+    if (words.size() == 1 && AFTER_A_NAME.contains(words.getFirst()) && isInsideAWord(found)) {
+      String joined = previous().text() + "_" + peek(1).text();
+      return abandon(
+          found,
+          "a name cannot have " + found.describe(),
+          "write '%s'. An event or a field that its senders spell otherwise takes 'from', as in: from \"%s\""
+              .formatted(joined, previous().text() + found.text() + peek(1).text()));
+    }
     String likely = found.kind() == Kind.NAME ? Spelling.suggest(found.text(), words, fix) : fix;
     return abandon(found, "expected " + what + ", but found " + found.describe(), likely);
+  }
+
+  private boolean isInsideAWord(Token sign) {
+    return (sign.is(".") || sign.is("-"))
+        && previous().kind() == Kind.NAME
+        && previous().end() == sign.start()
+        && peek(1).kind() == Kind.NAME
+        && peek(1).start() == sign.end();
   }
 
   /** Reports an error, and returns what to throw. */

@@ -1,7 +1,6 @@
 package io.slicewatch.server.api;
 
 import io.slicewatch.cluster.map.ClusterMap;
-import io.slicewatch.cluster.map.Member;
 import io.slicewatch.server.http.HttpFailure;
 import java.util.Map;
 
@@ -25,10 +24,18 @@ enum BodyLimit {
   }
 
   boolean allows(byte[] body, ClusterMap map) {
-    return body.length <= amongSmallNodes
-        || map.members().stream()
-            .mapToLong(Member::memoryBytes)
-            .allMatch(bytes -> bytes >= AMPLE_MEMORY_BYTES);
+    return body.length <= amongSmallNodes || body.length <= bytesIn(map);
+  }
+
+  /** It also bounds the events of a body's arrays. */
+  int bytesIn(ClusterMap map) {
+    boolean isAmple =
+        map.members().stream().allMatch(member -> member.memoryBytes() >= AMPLE_MEMORY_BYTES);
+    return isAmple ? MOST_BYTES : amongSmallNodes;
+  }
+
+  static HttpFailure tooManyItems() {
+    return new HttpFailure(413, "its arrays have too many items for one request: send it in parts");
   }
 
   void check(byte[] body, ClusterMap map) {

@@ -49,9 +49,13 @@ final class DeclarationHistory {
       Predicate<Route> runs) {}
 
   /** One declaration to try. See {@link TypeReading}. */
-  private record Try(EventDeclaration type, List<EventDeclaration> wantedBy) {}
+  private record Try(EventDeclaration type, List<EventDeclaration> wantedBy) {
+    boolean canShareRecordsWith(Try other) {
+      return wantedBy.getFirst().canShareRecordsWith(other.wantedBy.getFirst());
+    }
+  }
 
-  /** By spelling, the declarations to try. They have one name, unless each has a condition. */
+  /** By spelling, the declarations to try. They have one name, unless they can share records. */
   private record Choices(Map<String, List<Try>> read, List<Map<String, List<Try>>> outspelt) {}
 
   private final Program program;
@@ -195,7 +199,7 @@ final class DeclarationHistory {
             tries(event, required, running).stream().map(type -> new Try(type, wantedBy)).toList();
         String spelling = tries.getFirst().type.spelling();
         List<Try> others = chosen.read.putIfAbsent(spelling, tries);
-        if (others != null && hasCondition(others) && hasCondition(tries)) {
+        if (others != null && others.stream().allMatch(tries.getFirst()::canShareRecordsWith)) {
           chosen.read.put(spelling, Stream.concat(others.stream(), tries.stream()).toList());
         } else if (others != null && !running.isEmpty()) {
           int rank =
@@ -208,10 +212,6 @@ final class DeclarationHistory {
       }
     }
     return chosen;
-  }
-
-  private static boolean hasCondition(List<Try> tries) {
-    return tries.getFirst().wantedBy.getFirst().selects();
   }
 
   private List<EventDeclaration> tries(
@@ -282,13 +282,7 @@ final class DeclarationHistory {
         }
       }
     }
-    return new EventDeclaration(
-        new EventSchema(type.name(), fields),
-        type.spelling(),
-        spellings,
-        type.newKeys(),
-        sumsOf(type),
-        type.condition());
+    return type.withFields(fields, spellings, sumsOf(type));
   }
 
   private static EventDeclaration optionalPart(EventDeclaration event) {
@@ -327,22 +321,16 @@ final class DeclarationHistory {
         }
       }
     }
-    return new EventDeclaration(
-        new EventSchema(type.name(), fields),
-        type.spelling(),
-        spellings,
-        type.newKeys(),
-        sums,
-        type.condition());
+    return type.withFields(fields, spellings, sums);
   }
 
   /**
    * Lanes take a schema with no fields for an undeclared event's, so this has one that none reads.
    */
   private static EventDeclaration withMark(EventDeclaration event) {
-    EventSchema schema = EventSchema.of(event.name(), EventSchema.Field.presenceOf("fields"));
-    return new EventDeclaration(
-        schema, event.spelling(), List.of("fields"), Set.of(), Set.of(), null);
+    return event
+        .withFields(List.of(EventSchema.Field.presenceOf("fields")), List.of("fields"), Set.of())
+        .withCondition(null);
   }
 
   /** Leaves out the names of fields that have been taken away. */
@@ -393,13 +381,7 @@ final class DeclarationHistory {
         }
       }
     }
-    return new EventDeclaration(
-        new EventSchema(event.name(), fields),
-        event.spelling(),
-        spellings,
-        event.newKeys(),
-        sums,
-        event.condition());
+    return event.withFields(fields, spellings, sums);
   }
 
   /** Joins the stretches through which a spelling is read alike. */

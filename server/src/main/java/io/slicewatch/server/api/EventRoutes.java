@@ -166,7 +166,11 @@ final class EventRoutes {
     Declarations declared = rules.posted.untimedAt(untimedNs(call, options, rules));
     PostedEvents events =
         new PostedEvents(
-            call.body(), declared, options, () -> newGap(call, options, rules, declared));
+            call.body(),
+            declared,
+            options,
+            BodyLimit.POST.bytesIn(cluster.map()),
+            () -> newGap(call, options, rules, declared));
     if (options.ownTimes() != null || options.types() != null) {
       if (options.ownTimes() != null) {
         String name = requireNonNull(options.source());

@@ -82,16 +82,21 @@ final class InstancePage {
     RangeQuestion question = new RangeQuestion(cluster, query);
     while (!question.proceed()) {
       if (System.nanoTime() - untilNanos > 0) {
-        return page(List.of(), null, false, cursorAfter(query.after()));
+        return page(List.of(), null, false, cursorAfter(query.after(), query.untilNs()));
       }
       LockSupport.parkNanos(PAUSE.toNanos());
     }
-    InstanceList list = InstanceList.merge(question.answers(InstanceList.class), query.limit());
+    InstanceList list =
+        InstanceList.merge(question.answers(InstanceList.class), query.limit()).judgedPart();
+    if (query.after() != null && list.asOfNs() < query.untilNs()) {
+      throw HttpFailure.unavailable("a copy is behind the one that gave the first page. Ask again");
+    }
+    long endNs = Math.min(query.untilNs(), list.asOfNs());
     return page(
         list.entries().stream().map(entry -> InstanceRoutes.describe(entry.instance())).toList(),
         AnswerText.time(list.asOfNs()),
         list.isInDoubt(),
-        list.reached() == null ? null : cursorAfter(list.reached()));
+        list.reached() == null ? null : cursorAfter(list.reached(), endNs));
   }
 
   private Instances page(
@@ -103,8 +108,8 @@ final class InstancePage {
         query.rule(), found, next != null, asOf, inDoubt, List.of(), null, null, next);
   }
 
-  private String cursorAfter(@Nullable Place place) {
-    Cursor cursor = new Cursor(query.rule(), query.state(), query.untilNs(), place);
+  private String cursorAfter(@Nullable Place place, long endNs) {
+    Cursor cursor = new Cursor(query.rule(), query.state(), endNs, place);
     return Base64.getUrlEncoder().withoutPadding().encodeToString(Codec.encode(cursor));
   }
 

@@ -75,6 +75,7 @@ final class InstanceRoutes {
   }
 
   private Answer find(Call call) {
+    call.allowOnly(List.of("rule", "key", "state", "older_than_ms", "limit", "cursor"));
     String rule = Call.required(call.parameter("rule"), "rule");
     Map<String, String> binding = new LinkedHashMap<>();
     for (String pair : call.query().getOrDefault("key", List.of())) {

@@ -2,7 +2,6 @@ package io.slicewatch.server.api;
 
 import io.slicewatch.cluster.lane.KeptOutSource;
 import io.slicewatch.cluster.map.ClusterMap;
-import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.services.Programs;
 import io.slicewatch.rules.program.Renames;
 import io.slicewatch.server.security.AccessToken;
@@ -88,6 +87,6 @@ public final class LimitedTokens {
   }
 
   private static boolean canTell(ClusterMap map, List<String> allowed) {
-    return map.level() >= Release.SECOND_LEVEL && !map.lanes().isEmpty() && !allowed.isEmpty();
+    return !map.lanes().isEmpty() && !allowed.isEmpty();
   }
 }

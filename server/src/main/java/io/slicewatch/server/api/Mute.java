@@ -1,6 +1,5 @@
 package io.slicewatch.server.api;
 
-import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.map.Settings;
 import io.slicewatch.cluster.verdicts.VerdictBatch;
 import io.slicewatch.server.http.Answer;
@@ -60,15 +59,13 @@ public record Mute(
         && (key.isEmpty() || binding.get().entrySet().containsAll(key.entrySet()));
   }
 
-  /**
-   * The key in the settings for a new mute. Release 0.2.0 could end none but under the key that all
-   * mutes of a rule and key share.
-   */
-  String settingsKey(int level) {
+  /** The key in the settings for a new mute. Those that release 0.2.0 stored lack the time. */
+  String settingsKey() {
     return PREFIX
         + rule
         + "/"
         + UUID.nameUUIDFromBytes(Answer.JSON.writeValueAsBytes(new TreeMap<>(key)))
-        + (level < Release.SECOND_LEVEL ? "" : "/" + fromNs);
+        + "/"
+        + fromNs;
   }
 }

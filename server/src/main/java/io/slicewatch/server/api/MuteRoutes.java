@@ -181,7 +181,7 @@ final class MuteRoutes {
               + mostCharsOfATeam(map)
               + " characters. Use fewer and longer ones");
     }
-    return stored(mute.settingsKey(map.level()), mute);
+    return stored(mute.settingsKey(), mute);
   }
 
   /**
@@ -238,7 +238,7 @@ final class MuteRoutes {
           ClusterAccess.await(
               cluster.ask(
                   ProcessStatus.address(node), new ProcessStatus.Query(), Duration.ofSeconds(1)));
-      if (reply instanceof ProcessStatus status && status.hasMap(version)) {
+      if (reply instanceof ProcessStatus status && status.mapVersion() >= version) {
         return;
       }
       LockSupport.parkNanos(Duration.ofMillis(20).toNanos());

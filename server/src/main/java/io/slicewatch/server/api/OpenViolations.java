@@ -18,7 +18,7 @@ import java.util.TreeMap;
  * Tells which stored violations are open: not withdrawn, acknowledged or resolved. It follows the
  * verdict log, from the first time that a reader asks this node, and remembers what has ended.
  */
-final class OpenViolations {
+public final class OpenViolations {
   private static final int PAGE_BYTES = 1 << 20;
   private static final Duration PATIENCE = Duration.ofMillis(700);
   private static final long NEVER = Long.MIN_VALUE;
@@ -102,7 +102,8 @@ final class OpenViolations {
             && batch.timeNs() < endedBeforeNs.getOrDefault(sliceOf(batch.verdict()), NEVER));
   }
 
-  private static long sliceOf(Verdict verdict) {
+  /** A hash of a verdict's rule and binding. Destinations store it, so it must never change. */
+  public static long sliceOf(Verdict verdict) {
     HashStream64 hash = Hashing.komihash5_0().hashStream().putString(verdict.rule().name());
     new TreeMap<>(verdict.binding()).forEach((name, key) -> hash.putString(name).putString(key));
     return hash.getAsLong();

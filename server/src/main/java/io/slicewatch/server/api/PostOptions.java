@@ -53,10 +53,7 @@ record PostOptions(
   private static final int BODY_HASH_SHIFT = 24;
 
   static PostOptions of(Call call) {
-    for (String name : call.query().keySet()) {
-      require(
-          NAMES.contains(name), "there is no parameter " + name + "; the parameters are " + NAMES);
-    }
+    call.allowOnly(NAMES);
     String source = call.parameter("source");
     String incarnation = call.parameter("incarnation");
     String types = call.parameter("types");

@@ -68,12 +68,17 @@ final class PostedEvents implements PostLines {
    * @param newGap makes what is to hold the records that are left out, and may have been events
    */
   PostedEvents(
-      byte[] body, Declarations declared, PostOptions options, Supplier<RefusedBody> newGap) {
+      byte[] body,
+      Declarations declared,
+      PostOptions options,
+      int maxItemBytes,
+      Supplier<RefusedBody> newGap) {
     this.declared = declared;
     this.options = options;
     this.newGap = newGap;
     this.decoder = new RecordDecoder(declared, names);
     this.events = decoder.events();
+    decoder.limitItems(maxItemBytes);
     JsonRecords records = new JsonRecords(body);
     while (records.next()) {
       read(records.text(), records.line());
@@ -102,6 +107,9 @@ final class PostedEvents implements PostLines {
         check(event);
       }
     } catch (TraceException wrong) {
+      if (decoder.hasLackedRoom()) {
+        throw BodyLimit.tooManyItems();
+      }
       boolean isUnwanted =
           first < events.size()
               ? events.type(first) == Events.UNDECLARED

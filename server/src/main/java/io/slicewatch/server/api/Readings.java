@@ -33,7 +33,10 @@ final class Readings {
   /** {@link #spelt}, for posts. */
   final Declarations posted;
 
-  /** The types that a rule may want now, each with the fields that it is first tried with. */
+  /**
+   * The types that a rule may want now from any sender, each with the fields that it is first tried
+   * with.
+   */
   final Map<String, EventSchema> present = new LinkedHashMap<>();
 
   private final Program program;
@@ -79,6 +82,7 @@ final class Readings {
     Stream.concat(spelt.stream(), outspelt.stream().flatMap(List::stream))
         .filter(reading -> reading.untilNs() == Long.MAX_VALUE)
         .forEach(reading -> present.putIfAbsent(reading.type().name(), reading.type().schema()));
+    program.latest().loadedEvents().forEach(present::remove);
   }
 
   private static boolean isRecent(Change change, long nowNs) {

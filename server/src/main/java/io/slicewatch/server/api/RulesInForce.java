@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 
 /** The cluster's present rules, and which event types each one uses. */
-final class RulesInForce {
+public final class RulesInForce {
   private final RuleSet ruleSet;
   private final Map<String, List<String>> rulesByType = new HashMap<>();
 
@@ -30,7 +30,7 @@ final class RulesInForce {
     return new RulesInForce(ruleSetOf(view));
   }
 
-  static RuleSet ruleSetOf(OperatorReply.NodeView view) {
+  public static RuleSet ruleSetOf(OperatorReply.NodeView view) {
     return programOf(view).latest();
   }
 

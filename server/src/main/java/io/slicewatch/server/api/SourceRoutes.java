@@ -1,13 +1,22 @@
 package io.slicewatch.server.api;
 
+import static java.util.Objects.requireNonNull;
+
+import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.lane.LaneStatus;
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.HttpFailure;
 import io.slicewatch.server.http.HttpRoute;
+import io.slicewatch.wire.Protocol;
+import java.time.DateTimeException;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +29,8 @@ final class SourceRoutes {
   record Retire(
       @Nullable Set<String> names,
       @Nullable Set<String> liveHosts,
-      @Nullable Set<String> goneHosts) {}
+      @Nullable Set<String> goneHosts,
+      @Nullable String deadSince) {}
 
   record Dismiss(@Nullable String gap, boolean all, boolean force) {}
 
@@ -66,15 +76,36 @@ final class SourceRoutes {
       throw HttpFailure.badRequest(
           "give \"names\", \"gone_hosts\", or \"live_hosts\" with at least one host");
     }
+    Long deadSinceNs = retire.deadSince() == null ? null : deathNs(retire.deadSince());
     List<String> retired = new ArrayList<>();
     List<String> stillHeard = new ArrayList<>();
     for (LaneMessage.Retired lane :
         cluster.askLanes(
-            new LaneMessage.Retire(names, liveHosts, goneHosts), LaneMessage.Retired.class)) {
+            new LaneMessage.Retire(names, liveHosts, goneHosts, deadSinceNs),
+            LaneMessage.Retired.class)) {
       retired.addAll(lane.retired());
       stillHeard.addAll(lane.stillHeard());
     }
     return Answer.json(new LaneMessage.Retired(retired, stillHeard));
+  }
+
+  /** The latest that a date on a wall clock can be in the cluster's time. */
+  private long deathNs(String date) {
+    if (cluster.map().level() < Release.THIRD_LEVEL) {
+      throw HttpFailure.badRequest("a time of death " + Release.NEEDS_THIRD_LEVEL);
+    }
+    long dateNs;
+    try {
+      dateNs = ChronoUnit.NANOS.between(Instant.EPOCH, OffsetDateTime.parse(date));
+    } catch (DateTimeException | ArithmeticException wrong) {
+      throw HttpFailure.badRequest("dead_since is a time such as 2027-01-04T10:00:00Z");
+    }
+    ClusterClock clock = requireNonNull(cluster.readyView().services()).clock();
+    long skewNs = clock.mostSkewSinceNs(dateNs) + clock.unmeasuredSkewNs();
+    if (dateNs > clock.nowNs() + skewNs + Protocol.MAX_ERROR_NS) {
+      throw HttpFailure.badRequest("the time of death is in the future. Is its zone right?");
+    }
+    return Math.min(dateNs + skewNs, clock.nowNs());
   }
 
   private Answer dismiss(Dismiss dismiss) {

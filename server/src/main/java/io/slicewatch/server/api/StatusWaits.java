@@ -1,6 +1,7 @@
 package io.slicewatch.server.api;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
@@ -71,6 +72,7 @@ final class StatusWaits {
     sources.stream().limit(MAX_SOURCES).forEach(source -> addSource(waits, source));
     StatedDelays delays = StatedDelays.of(survey);
     if (waits.isEmpty()
+        || hasBacklog(survey, delays)
         || survey.lanes().values().stream()
             .anyMatch(lane -> lane.pressure() == LaneStatus.Pressure.SHARDS)) {
       addLag(waits, survey, delays);
@@ -246,6 +248,14 @@ final class StatusWaits {
     }
   }
 
+  /** Whether checking is well behind what every lane has logged, whatever else it waits for. */
+  private static boolean hasBacklog(Survey survey, StatedDelays delays) {
+    long checkedNs = survey.nowNs() - MILLISECONDS.toNanos(unstatedLagMs(survey, delays));
+    return survey.hasEveryLane()
+        && survey.lanes().values().stream()
+            .allMatch(lane -> lane.frontier().leastNs() - checkedNs > NOTABLE_NS);
+  }
+
   /** Checking can fall behind for reasons that no other wait knows of. */
   private static void addLag(List<Wait> waits, Survey survey, StatedDelays delays) {
     ShardCopy slowest = survey.slowestCopy().orElse(null);
@@ -342,12 +352,6 @@ final class StatusWaits {
     String reason = survey.whyNotAccepting(chain);
     if (reason != null) {
       waits.add(Wait.onNodes("lane " + chain.id() + " " + reason, chain.open().holders(), ""));
-    }
-    if (lane != null && lane.awaitsFinalize()) {
-      String large =
-          "checking waits at an entry of lane %d that is too large to send before the upgrade is finalized. Upgrade any other nodes, whatever can-stop says, and finalize"
-              .formatted(chain.id());
-      waits.add(Wait.onNodes(large, List.of(), "slicewatch upgrade finalize"));
     }
     if (lane != null && lane.waitsForNewcomers()) {
       String newcomers =

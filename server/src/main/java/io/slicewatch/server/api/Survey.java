@@ -52,19 +52,26 @@ record Survey(
     Map<Long, ShardStatus> shards,
     Map<Long, Long> busyShardsJudgedNs,
     VerdictMessage.@Nullable Summary verdicts) {
-  private static final Duration PATIENCE = Duration.ofMillis(1500);
+  private static final long LEAST_PATIENCE_MS = 1500;
+
+  /**
+   * Each member is asked some nine questions, which is seconds of a small machine's time in all.
+   */
+  private static final long PATIENCE_MS_A_MEMBER = 7;
 
   /** Asks the actors on the chosen nodes, all at once. */
   static Survey take(ClusterAccess cluster, IntPredicate chosen) {
     OperatorReply.NodeView view = cluster.view();
     ClusterMap map = view.map() != null ? view.map() : ClusterMap.empty(Settings.defaults(0));
+    Duration patience =
+        Duration.ofMillis(Math.max(LEAST_PATIENCE_MS, PATIENCE_MS_A_MEMBER * map.members().size()));
     List<Question> questions = new ArrayList<>();
     BiConsumer<Address, Message> ask =
         (to, query) -> {
           Member member = map.member(to.node());
           if (chosen.test(to.node())
               && (to.node() == cluster.node() || (member != null && member.up()))) {
-            questions.add(new Question(to, cluster.ask(to, query, PATIENCE)));
+            questions.add(new Question(to, cluster.ask(to, query, patience)));
           }
         };
     ask.accept(Address.agent(cluster.node()), new OperatorRequest.GetStatus());

@@ -1,10 +1,8 @@
 package io.slicewatch.server.api;
 
-import io.slicewatch.cluster.control.ControlMessage;
 import io.slicewatch.cluster.control.OperatorReply;
 import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.map.ClusterMap;
-import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.map.Settings;
 import io.slicewatch.cluster.node.ProcessStatus;
 import io.slicewatch.cluster.runtime.Message;
@@ -34,7 +32,7 @@ public final class TokenRoutes {
 
   /** For how long a node may go by what it knew of revocations when it last asked the others. */
   public static Duration leaseIn(ClusterMap map) {
-    return Duration.ofNanos(3 * ControlMessage.heartbeatPeriodNs(map.members().size()));
+    return Duration.ofNanos(3 * ClusterMap.heartbeatPeriodNs(map.members().size()));
   }
 
   /** The IDs of the revoked tokens. */
@@ -60,7 +58,7 @@ public final class TokenRoutes {
     }
     cluster.control(OperatorRequest.SetValue.of(REVOKED + id, ""), OperatorReply.Done.class);
     ClusterMap map = cluster.map();
-    if (isSecured && map.level() >= Release.SECOND_LEVEL) {
+    if (isSecured) {
       // A node that does not answer before its lease has run out must ask before it obeys any
       // token.
       Message news = new ProcessStatus.AskRevoked(Integer.MAX_VALUE, List.of(id));

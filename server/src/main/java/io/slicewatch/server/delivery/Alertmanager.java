@@ -1,7 +1,5 @@
 package io.slicewatch.server.delivery;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.slicewatch.cluster.verdicts.VerdictBatch;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictId;
@@ -11,7 +9,6 @@ import io.slicewatch.server.api.Trouble;
 import io.slicewatch.server.api.VerdictLog;
 import io.slicewatch.server.http.Answer;
 import java.net.URI;
-import java.net.URLEncoder;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -124,9 +121,7 @@ final class Alertmanager implements Receiver {
     this.violations = new FiredViolations(log, destination, isMuted);
     this.console = console;
     this.cluster = cluster;
-    this.poster =
-        new JsonPoster(
-            urlsOf(destination, "alerts"), destination.authorization(), destination.isConfined());
+    this.poster = new JsonPoster(destination, urlsOf(destination, "alerts"));
     this.lifetime = new AlertLifetime(poster, urlsOf(destination, "status"));
   }
 
@@ -257,6 +252,13 @@ final class Alertmanager implements Receiver {
     troubles = now;
   }
 
+  @Override
+  public void test() throws PostFailure, InterruptedException {
+    Alert alert = newAlert("SlicewatchTest", "test-" + System.currentTimeMillis(), 0);
+    alert.annotations.put("summary", AlertText.TEST);
+    post(List.of(alert), List.of());
+  }
+
   /** This node may have to end them, should it take over before the other has. */
   @Override
   public void othersTellTroubles(List<Trouble> present) {
@@ -384,7 +386,7 @@ final class Alertmanager implements Receiver {
           "summary", verdict.withdraws() == null ? summary : "Withdrawn: " + summary);
       alert.violation = verdict.isViolation() ? verdict.withoutEvidence() : null;
       describe(verdict, alert);
-      alert.page = "alert?from=" + notification.from() + "&id=" + verdict.id();
+      alert.page = AlertText.pageOf(verdict, notification.from());
       alerts.add(alert);
     }
     if (group.count() > singles) {
@@ -451,7 +453,7 @@ final class Alertmanager implements Receiver {
     alert.labels.put("owner", rule.owner());
     alert.labels.put("team", TeamNames.teamOf(rule.name()));
     alert.labels.put("severity", rule.severity());
-    alert.page = "alerts?rule=" + URLEncoder.encode(rule.name(), UTF_8);
+    alert.page = AlertText.pageOf(rule);
     alert.annotations.put("runbook_url", rule.runbook());
     return alert;
   }
@@ -491,7 +493,7 @@ final class Alertmanager implements Receiver {
             "annotations",
             given(alert.annotations),
             "generatorURL",
-            console + "/#/" + alert.page));
+            AlertText.link(console, alert.page)));
   }
 
   private static Map<String, String> given(Map<String, String> texts) {

@@ -48,7 +48,11 @@ final class Courier implements Runnable {
   private final Supplier<TroubleWatch.Look> troubles;
   private final Predicate<VerdictBatch> isMuted;
   private final RefusedVerdicts refused;
-  private @Nullable DeliveryProgress saved;
+
+  /** A courier of verdicts saves nothing until it has read this, and so knows its cursor. */
+  private volatile @Nullable DeliveryProgress saved;
+
+  private @Nullable Thread saver;
 
   /** Of the verdicts before this cursor, only those in {@link #refused} are still to be sent. */
   private long settled;
@@ -88,6 +92,9 @@ final class Courier implements Runnable {
       }
     } catch (InterruptedException stopped) {
       LOG.debug("Delivery to {} has moved or ended", destination);
+      if (saver != null) {
+        saver.interrupt();
+      }
     }
   }
 
@@ -109,6 +116,7 @@ final class Courier implements Runnable {
 
   private void carryVerdicts(Receiver receiver) throws InterruptedException {
     saved = destination.progress(log);
+    receiver.takeOver();
     settled = saved.cursor();
     told = Math.max(settled, saved.told());
     missingUpTo = 0;
@@ -263,7 +271,9 @@ final class Courier implements Runnable {
           receiver.withdrawn(withdrawal, page.from());
           backlog.addAfterViolation(subject, withdrawal);
         } else if (subject == Subject.ENDINGS) {
-          backlog.addAfterViolation(subject, batch.verdict());
+          Verdict ending = batch.verdict();
+          receiver.ended(ending);
+          backlog.addAfterViolation(subject, ending);
         } else if (subject != null) {
           backlog.add(subject, model.rule().name(), batch::verdict);
         }
@@ -383,12 +393,22 @@ final class Courier implements Runnable {
             problem == null ? reminderProblem : problem,
             undelivered,
             destination.revision());
-    try {
-      boolean knowsCursor = saved != null || destination.topic() == Destination.Topic.TROUBLES;
-      if (knowsCursor && !progress.equals(saved) && !Thread.currentThread().isInterrupted()) {
-        log.put(Destination.key(destination.name()), progress.toBytes());
-        saved = progress;
+    if (progress.equals(saved) || Thread.currentThread().isInterrupted()) {
+      return;
+    } else if (destination.topic() == Destination.Topic.TROUBLES) {
+      // The verdict log may be the very trouble, so the next look does not wait for it.
+      if (saver == null || !saver.isAlive()) {
+        saver = Thread.startVirtualThread(() -> store(progress));
       }
+    } else if (saved != null) {
+      store(progress);
+    }
+  }
+
+  private void store(DeliveryProgress progress) {
+    try {
+      log.put(Destination.key(destination.name()), progress.toBytes());
+      saved = progress;
     } catch (RuntimeException failure) {
       LOG.debug("Could not save the progress of {}: {}", destination, failure.getMessage());
     }

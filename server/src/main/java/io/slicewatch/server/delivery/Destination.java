@@ -23,10 +23,10 @@ import org.jspecify.annotations.Nullable;
  * Where some notifications go. Each is kept, as JSON, among the values of the cluster's settings.
  *
  * @param name with a team's name in it, the destination hears only of that team's rules
- * @param urls one for a webhook, and one for each replica of an Alertmanager
+ * @param urls one, or one for each replica of an Alertmanager
  * @param owners the rules' owners that it takes, or none for all
  * @param severities likewise
- * @param secret signs a webhook's requests
+ * @param secret signs a webhook's requests, or is PagerDuty's integration key
  * @param authorization the value of that header, if the receiver needs one
  * @param from the cursor of the first verdict that it gets
  * @param violationsOnly whether it has opted out of suspects and mass loss
@@ -56,7 +56,15 @@ public record Destination(
     @JsonProperty("webhook")
     WEBHOOK,
     @JsonProperty("alertmanager")
-    ALERTMANAGER
+    ALERTMANAGER,
+    @JsonProperty("slack")
+    SLACK,
+    @JsonProperty("pagerduty")
+    PAGERDUTY;
+
+    boolean needsSecret() {
+      return this == WEBHOOK || this == PAGERDUTY;
+    }
   }
 
   /** What it is told about. */
@@ -124,7 +132,7 @@ public record Destination(
                     .anyMatch(Objects::isNull)
                 || !key.equals(key(one.name))
                 || one.urls.isEmpty()
-                || (one.kind == Kind.WEBHOOK && one.secret == null)) {
+                || (one.kind.needsSecret() && one.secret == null)) {
               throw HttpFailure.badRequest(key + " is damaged");
             }
             one.urls.forEach(url -> DestinationRoutes.parse(String.valueOf(url)));
@@ -145,14 +153,17 @@ public record Destination(
     return topic == Topic.INCONCLUSIVE ? Subject.INCONCLUSIVE : Subject.VIOLATIONS;
   }
 
+  boolean takes(String rule, String owner, String severity) {
+    String team = TeamNames.teamOf(name);
+    return (team.isEmpty() || team.equals(TeamNames.teamOf(rule)))
+        && (owners.isEmpty() || owners.contains(owner))
+        && (severities.isEmpty() || severities.contains(severity));
+  }
+
   /** Under which subject it hears of a verdict, or null if it does not. */
   @Nullable Subject subjectOf(Verdict verdict) {
     Verdict.Rule rule = verdict.rule();
-    String team = TeamNames.teamOf(name);
-    if (rule.shadow()
-        || (!team.isEmpty() && !team.equals(TeamNames.teamOf(rule.name())))
-        || (!owners.isEmpty() && !owners.contains(rule.owner()))
-        || (!severities.isEmpty() && !severities.contains(rule.severity()))) {
+    if (rule.shadow() || !takes(rule.name(), rule.owner(), rule.severity())) {
       return null;
     } else if (verdict.isEnding()) {
       return Boolean.TRUE.equals(endings) ? Subject.ENDINGS : null;

@@ -2,6 +2,7 @@ package io.slicewatch.server.delivery;
 
 import io.slicewatch.cluster.control.OperatorReply;
 import io.slicewatch.cluster.control.OperatorRequest;
+import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.map.Settings;
 import io.slicewatch.cluster.teams.Quota;
@@ -9,6 +10,7 @@ import io.slicewatch.cluster.teams.TeamSettings;
 import io.slicewatch.rules.syntax.TeamNames;
 import io.slicewatch.server.api.ClusterAccess;
 import io.slicewatch.server.api.DeliveryProgress;
+import io.slicewatch.server.api.RulesInForce;
 import io.slicewatch.server.api.TeamScope;
 import io.slicewatch.server.api.VerdictLog;
 import io.slicewatch.server.http.Answer;
@@ -20,13 +22,14 @@ import io.slicewatch.server.security.Role;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Adds, lists and removes the places that notifications go to. No answer holds a secret. */
+/** Adds, lists, tests and removes the places that notifications go to. No answer holds a secret. */
 public final class DestinationRoutes {
   record Add(
       @Nullable String name,
@@ -40,7 +43,7 @@ public final class DestinationRoutes {
       boolean violationsOnly,
       @Nullable Boolean endings) {}
 
-  record Remove(@Nullable String name) {}
+  record Named(@Nullable String name) {}
 
   record Row(
       String name,
@@ -77,7 +80,14 @@ public final class DestinationRoutes {
             call -> add(call.json(Add.class), TeamScope.toChange(call, cluster), call.token())),
         HttpRoute.team(
             "/v1/destinations/remove",
-            call -> remove(call.json(Remove.class), TeamScope.toChange(call, cluster))));
+            call -> remove(call.json(Named.class), TeamScope.toChange(call, cluster))),
+        HttpRoute.team(
+            "/v1/destinations/test",
+            cluster.whenCurrent(call ->
+                test(
+                    call.json(Named.class),
+                    TeamScope.toChange(call, cluster),
+                    call.token() != null))));
   }
 
   private Answer list(TeamScope scope) {
@@ -115,8 +125,16 @@ public final class DestinationRoutes {
             .matches("[A-Za-z0-9][A-Za-z0-9_-]{0,63}"),
         "a name is up to 64 ASCII letters, digits, - and _");
     require(
-        !urls.isEmpty() && urls.size() <= (webhook ? 1 : MAX_URLS),
-        "a webhook has one URL, and an Alertmanager up to " + MAX_URLS);
+        !urls.isEmpty() && urls.size() <= (kind == Destination.Kind.ALERTMANAGER ? MAX_URLS : 1),
+        "a destination has one URL, and an Alertmanager up to " + MAX_URLS);
+    boolean isPager = kind == Destination.Kind.PAGERDUTY;
+    require(
+        !(isPager || kind == Destination.Kind.SLACK)
+            || cluster.map().level() >= Release.THIRD_LEVEL,
+        "a destination for Slack or PagerDuty " + Release.NEEDS_THIRD_LEVEL);
+    require(
+        !isPager || (add.secret() != null && add.secret().matches("[A-Za-z0-9]{32}")),
+        "PagerDuty needs the integration key of an Events API v2 integration, which has 32 letters and digits");
     require(
         !webhook || (add.secret() != null && add.secret().length() >= MIN_SECRET_LENGTH),
         "a webhook needs a secret of at least " + MIN_SECRET_LENGTH + " characters");
@@ -138,7 +156,8 @@ public final class DestinationRoutes {
     require(
         !add.violationsOnly() || topic == Destination.Topic.VIOLATIONS,
         "only a destination for violations can opt out of suspects and mass loss");
-    boolean wantsEndings = Boolean.TRUE.equals(add.endings());
+    boolean wantsEndings =
+        Objects.requireNonNullElse(add.endings(), isPager && topic == Destination.Topic.VIOLATIONS);
     require(
         !wantsEndings || topic == Destination.Topic.VIOLATIONS,
         "only a destination for violations can hear of their endings");
@@ -158,7 +177,7 @@ public final class DestinationRoutes {
             from,
             add.violationsOnly(),
             old.map(replaced -> replaced.revision() + 1).orElse(0),
-            (isConfined && cluster.map().level() >= Release.SECOND_LEVEL) ? Boolean.TRUE : null,
+            isConfined ? Boolean.TRUE : null,
             wantsEndings ? Boolean.TRUE : null);
     String stored = Answer.JSON.writeValueAsString(destination);
     cluster.changeValue(map -> {
@@ -168,7 +187,24 @@ public final class DestinationRoutes {
     return Answer.json(
         Map.of(
             "message",
-            (old.isPresent() ? "Replaced" : "Added") + " the destination " + name + "."));
+            (old.isPresent() ? "Replaced" : "Added")
+                + " the destination "
+                + name
+                + "."
+                + warning(destination)));
+  }
+
+  /** A misspelt owner or severity would otherwise show only as a page that never came. */
+  private String warning(Destination destination) {
+    boolean hearsOfNone =
+        destination.topic() != Destination.Topic.TROUBLES
+            && !(destination.owners().isEmpty() && destination.severities().isEmpty())
+            && RulesInForce.ruleSetOf(cluster.view()).rules().stream()
+                .noneMatch(rule ->
+                    destination.takes(rule.name(), rule.info().owner(), rule.info().severity()));
+    return hearsOfNone
+        ? " No rule in force states such an owner and severity, so it will hear of nothing until one does."
+        : "";
   }
 
   private static void checkRoom(Settings settings, TeamScope scope, String name, String stored) {
@@ -193,7 +229,7 @@ public final class DestinationRoutes {
         "a team's destination may have " + MAX_CHARS_FOR_A_TEAM + " characters of settings");
   }
 
-  private Answer remove(Remove remove, TeamScope scope) {
+  private Answer remove(Named remove, TeamScope scope) {
     String name = scope.own(Call.required(remove.name(), "name"));
     require(find(name).isPresent(), "there is no destination named " + name);
     cluster.control(
@@ -201,7 +237,35 @@ public final class DestinationRoutes {
     log.put(Destination.key(name), null);
     log.put(StoredAlerts.key(name), null);
     log.put(RefusedVerdicts.key(name), null);
+    log.put(PagedViolations.key(name), null);
     return Answer.json(Map.of("message", "Removed the destination " + name + "."));
+  }
+
+  /** A receiver's refusal is no failure of the request, which clients would then repeat. */
+  private Answer test(Named named, TeamScope scope, boolean isSecured) {
+    String name = scope.own(Call.required(named.name(), "name"));
+    Destination destination =
+        find(name)
+            .orElseThrow(() -> HttpFailure.badRequest("there is no destination named " + name));
+    ClusterMap map = cluster.map();
+    String console =
+        (isSecured ? "https://" : "http://")
+            + Objects.requireNonNull(map.member(cluster.node())).endpoint();
+    String clusterId = HexFormat.of().toHexDigits(map.settings().clusterId());
+    String message = "%s has accepted a test from node %d.".formatted(name, cluster.node());
+    boolean isAccepted = false;
+    try {
+      Receiver.of(destination, log, clusterId, console, _ -> false).test();
+      isAccepted = true;
+    } catch (PostFailure failure) {
+      message =
+          "%s did not accept a test from node %d: %s"
+              .formatted(name, cluster.node(), failure.getMessage());
+    } catch (InterruptedException stopping) {
+      Thread.currentThread().interrupt();
+      throw HttpFailure.unavailable("this node is stopping");
+    }
+    return Answer.json(Map.of("accepted", isAccepted, "message", message));
   }
 
   private List<Destination> all() {
@@ -231,7 +295,8 @@ public final class DestinationRoutes {
       require(url.getUserInfo() == null, "give a password as the authorization, not in the URL");
       return given;
     } catch (URISyntaxException e) {
-      throw HttpFailure.badRequest("a URL is malformed: " + e.getReason());
+      throw HttpFailure.badRequest(
+          "a URL is malformed: %s. It must be like https://host/path".formatted(e.getReason()));
     }
   }
 

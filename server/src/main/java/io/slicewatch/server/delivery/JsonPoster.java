@@ -57,6 +57,10 @@ final class JsonPoster {
   private volatile Duration receiverIsAhead = Duration.ZERO;
   private volatile long quietUntilNs = System.nanoTime();
 
+  JsonPoster(Destination destination, List<URI> urls) {
+    this(urls, destination.authorization(), destination.isConfined());
+  }
+
   /** If it is confined, it posts to none of the {@link LocalAddresses}. */
   JsonPoster(List<URI> urls, @Nullable String authorization, boolean isConfined) {
     this.isConfined = isConfined;

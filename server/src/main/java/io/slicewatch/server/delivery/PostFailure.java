@@ -2,6 +2,7 @@ package io.slicewatch.server.delivery;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Set;
 
 /** A request that no URL of a destination accepted. Its message holds no secret. */
@@ -32,6 +33,12 @@ final class PostFailure extends IOException {
     super(message);
     this.status = status;
     this.retryAfter = retryAfter;
+  }
+
+  /** The same, with what a service means by its status, if that is given. */
+  PostFailure explainedBy(Map<Integer, String> meanings) {
+    String meaning = meanings.get(status);
+    return meaning == null ? this : new PostFailure(getMessage() + ". " + meaning, status);
   }
 
   /** Whether the receiver blames the request, so that the same one is unlikely to pass later. */

@@ -7,7 +7,7 @@ import io.slicewatch.server.api.VerdictLog;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** Speaks one kind of destination's protocol. A call that throws has changed nothing here. */
+/** Speaks one kind of destination's protocol. A call that throws may be made again. */
 interface Receiver {
   /** The console's address has no path. */
   static Receiver of(
@@ -19,19 +19,30 @@ interface Receiver {
     return switch (destination.kind()) {
       case WEBHOOK -> new Webhook(destination, cluster, System::nanoTime);
       case ALERTMANAGER -> new Alertmanager(destination, log, cluster, console, isMuted);
+      case SLACK -> new Slack(destination, console);
+      case PAGERDUTY -> new PagerDuty(destination, log, cluster, console);
     };
   }
+
+  /** Reads what the last courier has left in the verdict log, before any verdict is given. */
+  default void takeOver() {}
 
   void send(Notification notification) throws PostFailure, InterruptedException;
 
   /** Tells it all the present troubles, every few seconds, whether or not they have changed. */
   void send(List<Trouble> troubles) throws PostFailure, InterruptedException;
 
+  /** Sends something that is plainly a test. */
+  void test() throws PostFailure, InterruptedException;
+
   /** Another node reports the troubles, so what this one last told may no longer stand. */
   default void othersTellTroubles(List<Trouble> present) {}
 
   /** Gives a withdrawal from the page at a cursor, even if no notification will spell it out. */
   default void withdrawn(Verdict withdrawal, long from) {}
+
+  /** Does the same with a resolution or an acknowledgement. */
+  default void ended(Verdict ending) {}
 
   /** Says that every verdict before a cursor has been in a notification that it accepted. */
   default void sentUpTo(long cursor) {}

@@ -42,8 +42,7 @@ final class Webhook implements Receiver {
     this.nanoTime = nanoTime;
     this.destination = destination;
     this.cluster = cluster;
-    this.poster =
-        new JsonPoster(destination.urls(), destination.authorization(), destination.isConfined());
+    this.poster = new JsonPoster(destination, destination.urls());
     String secret = Objects.requireNonNull(destination.secret());
     this.keys = SigningKeys.of(secret);
     this.otherKeys = SigningKeys.bothReadingsOf(secret).orElse(null);
@@ -72,6 +71,13 @@ final class Webhook implements Receiver {
   @Override
   public void othersTellTroubles(List<Trouble> present) {
     toldTroubles = null;
+  }
+
+  @Override
+  public void test() throws PostFailure, InterruptedException {
+    post(
+        "test-" + UUID.randomUUID(),
+        body("test", json -> json.writePOJOProperty("groups", List.of())));
   }
 
   private static void write(Notification notification, JsonGenerator json) {

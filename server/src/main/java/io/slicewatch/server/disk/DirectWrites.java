@@ -1,5 +1,6 @@
 package io.slicewatch.server.disk;
 
+import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
@@ -8,6 +9,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -55,10 +57,28 @@ final class DirectWrites {
   /** Opens an existing file a second time. Gives null if its file system cannot write so. */
   static @Nullable FileChannel open(Path file) {
     try {
-      return FileChannel.open(file, WRITE, DIRECT);
+      return FileChannel.open(file, READ, WRITE, DIRECT);
     } catch (IOException | UnsupportedOperationException unsupported) {
       return null;
     }
+  }
+
+  /** Reads up to so many bytes past the cache. The kernel first writes out any ragged ends. */
+  static byte[] readBack(FileChannel direct, long position, int length) throws IOException {
+    ByteBuffer stage = STAGE.get();
+    byte[] bytes = new byte[Math.clamp(direct.size() - position, 0, length)];
+    for (int done = 0; done < bytes.length; ) {
+      int intoBlock = (int) ((position + done) % BLOCK_BYTES);
+      int wanted = Math.min(bytes.length - done, STAGE_BYTES - intoBlock);
+      stage.clear().limit(Math.ceilDiv(intoBlock + wanted, BLOCK_BYTES) * BLOCK_BYTES);
+      int read = Math.min(wanted, direct.read(stage, position + done - intoBlock) - intoBlock);
+      if (read <= 0) {
+        return Arrays.copyOf(bytes, done);
+      }
+      stage.get(intoBlock, bytes, done, read);
+      done += read;
+    }
+    return bytes;
   }
 
   /** Writes pieces one after another. */

@@ -4,7 +4,7 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import io.slicewatch.cluster.runtime.Disk;
 import io.slicewatch.cluster.runtime.DiskFile;
-import io.slicewatch.engine.memory.ColdStore;
+import io.slicewatch.engine.memory.TileFiles;
 import io.slicewatch.server.process.Machine;
 import io.slicewatch.server.process.Threads;
 import java.io.IOException;
@@ -46,7 +46,7 @@ public final class FileDisk implements AutoCloseable {
   final OpenFiles openFiles;
   private final Path root;
   private final FileOperations operations;
-  private final ColdPages coldPages;
+  private final TileDisk tiles;
   private final ExecutorService threads = Executors.newCachedThreadPool(Threads.named("disk"));
   private final NavigableMap<String, AtomicLong> sizes = new TreeMap<>();
   private final Map<String, PathQueue> queues = new HashMap<>();
@@ -69,7 +69,7 @@ public final class FileDisk implements AutoCloseable {
     this.operations = new FileOperations(root, onFailure);
     operations.createFolders(root);
     this.writesDirectly = DirectWrites.suit(root);
-    this.coldPages = new ColdPages(root.resolve("cold"), this::freeBytes);
+    this.tiles = new TileDisk(this, root, operations);
     try (Stream<Path> files = Files.walk(root)) {
       for (Path file : files.filter(path -> !Files.isDirectory(path, NOFOLLOW_LINKS)).toList()) {
         if (Files.isSymbolicLink(file)) {
@@ -84,6 +84,8 @@ public final class FileDisk implements AutoCloseable {
       }
     }
     freeBytes = root.toFile().getUsableSpace();
+    // Releases before 0.4.0 cached idle rows there.
+    delete("cold");
   }
 
   /** The disk as one actor uses it, with callbacks that go through {@code turns}. */
@@ -107,8 +109,8 @@ public final class FileDisk implements AutoCloseable {
   /** Finishes the operations asked so far. */
   @Override
   public void close() {
+    tiles.close();
     threads.close();
-    coldPages.close();
   }
 
   boolean writesDirectly() {
@@ -149,12 +151,22 @@ public final class FileDisk implements AutoCloseable {
     return waiting;
   }
 
-  private synchronized DiskFile open(String path, Executor turns) {
+  private synchronized DiskFile open(String path, boolean isScratch, Executor turns) {
     AtomicLong size = sizes.computeIfAbsent(path, _ -> new AtomicLong());
-    return new OpenFile(path, root.resolve(path), size, this, operations, turns);
+    return new OpenFile(path, root.resolve(path), isScratch, size, this, operations, turns);
   }
 
-  private synchronized List<String> list(String folder) {
+  synchronized long size(String path) {
+    AtomicLong size = sizes.get(path);
+    return size == null ? 0 : size.get();
+  }
+
+  /** Lists a file that is written without a {@link DiskFile}, with at least a size. */
+  synchronized void grow(String path, long size) {
+    sizes.computeIfAbsent(path, _ -> new AtomicLong()).accumulateAndGet(size, Math::max);
+  }
+
+  synchronized List<String> list(String folder) {
     String prefix = folder.isEmpty() || folder.endsWith("/") ? folder : folder + "/";
     SortedSet<String> names = new TreeSet<>();
     for (String path : under(prefix).keySet()) {
@@ -164,7 +176,7 @@ public final class FileDisk implements AutoCloseable {
     return List.copyOf(names);
   }
 
-  private synchronized void delete(String path) {
+  synchronized void delete(String path) {
     List<String> doomed = new ArrayList<>(under(path.endsWith("/") ? path : path + "/").keySet());
     doomed.add(path);
     for (String file : doomed) {
@@ -174,6 +186,7 @@ public final class FileDisk implements AutoCloseable {
             _ -> {
               keepOpen(file);
               operations.delete(root.resolve(file));
+              tiles.forget(file);
             });
       }
     }
@@ -210,7 +223,12 @@ public final class FileDisk implements AutoCloseable {
 
     @Override
     public DiskFile open(String path) {
-      return FileDisk.this.open(path, turns);
+      return FileDisk.this.open(path, /* isScratch= */ false, turns);
+    }
+
+    @Override
+    public DiskFile openScratch(String path) {
+      return FileDisk.this.open(path, /* isScratch= */ true, turns);
     }
 
     @Override
@@ -248,8 +266,8 @@ public final class FileDisk implements AutoCloseable {
     }
 
     @Override
-    public ColdStore newColdStore() {
-      return coldPages.newStore();
+    public TileFiles tiles(String folder) {
+      return tiles.folder(folder);
     }
 
     @Override

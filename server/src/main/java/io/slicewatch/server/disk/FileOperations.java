@@ -165,7 +165,7 @@ final class FileOperations {
   }
 
   /** Java gives no error number, and the message depends on the locale, so look at both. */
-  private boolean isFull(IOException e) {
+  boolean isFull(IOException e) {
     String message = String.valueOf(e.getMessage());
     return message.contains("No space left")
         || message.contains("quota exceeded")

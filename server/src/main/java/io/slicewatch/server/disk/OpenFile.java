@@ -25,6 +25,7 @@ final class OpenFile implements DiskFile {
 
   final String name;
   private final Path path;
+  private final boolean isScratch;
   private final AtomicLong size;
   private final FileDisk disk;
   private final FileOperations operations;
@@ -45,12 +46,14 @@ final class OpenFile implements DiskFile {
   OpenFile(
       String name,
       Path path,
+      boolean isScratch,
       AtomicLong size,
       FileDisk disk,
       FileOperations operations,
       Executor turns) {
     this.name = name;
     this.path = path;
+    this.isScratch = isScratch;
     this.size = size;
     this.disk = disk;
     this.operations = operations;
@@ -84,11 +87,11 @@ final class OpenFile implements DiskFile {
   private PathQueue.Operation takeGathered() {
     List<ByteBuffer> pieces = gathered;
     long position = gatheredFrom;
-    boolean isLarge = gatheredUntil - gatheredFrom >= DirectWrites.LEAST_BYTES;
+    boolean isLarge = !isScratch && gatheredUntil - gatheredFrom >= DirectWrites.LEAST_BYTES;
     gathered = new ArrayList<>();
     gatheredFrom = gatheredUntil;
     return queue -> {
-      isDirty |= !pieces.isEmpty();
+      isDirty |= !isScratch && !pieces.isEmpty();
       if (isLarge && !triedDirect && !hasLostName && disk.writesDirectly()) {
         triedDirect = true;
         direct = DirectWrites.open(path);
@@ -110,7 +113,7 @@ final class OpenFile implements DiskFile {
     long at = position;
     for (ByteBuffer piece : pieces) {
       while (piece.hasRemaining()) {
-        if (unflushedBytes >= MAX_UNFLUSHED_BYTES) {
+        if (!isScratch && unflushedBytes >= MAX_UNFLUSHED_BYTES) {
           queue.syncLater(this);
           queue.finishSync();
         }
@@ -133,6 +136,18 @@ final class OpenFile implements DiskFile {
   public void read(long position, int length, Consumer<byte[]> done) {
     ask(queue -> {
       byte[] bytes = FileOperations.read(channel(), position, length);
+      queue.callBack(() -> turns.execute(() -> done.accept(bytes)));
+    });
+  }
+
+  @Override
+  public void readOnce(long position, int length, Consumer<byte[]> done) {
+    ask(queue -> {
+      FileChannel cached = channel();
+      byte[] bytes =
+          direct == null
+              ? FileOperations.read(cached, position, length)
+              : DirectWrites.readBack(direct, position, length);
       queue.callBack(() -> turns.execute(() -> done.accept(bytes)));
     });
   }

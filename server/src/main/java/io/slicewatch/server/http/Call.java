@@ -120,6 +120,16 @@ public final class Call {
     return memory.maxReservableBytes();
   }
 
+  /** Refuses any other parameter, since a misspelt one would silently change the answer. */
+  public void allowOnly(List<String> names) {
+    for (String name : query.keySet()) {
+      if (!names.contains(name)) {
+        throw HttpFailure.badRequest(
+            "there is no parameter " + name + "; the parameters are " + names);
+      }
+    }
+  }
+
   public @Nullable String parameter(String name) {
     List<String> values = query.get(name);
     return values == null ? null : values.getLast();

@@ -34,14 +34,8 @@ record PeerHello(
   /** The only answer that a hello can get: another process has the sender's ID. */
   static final byte ID_IS_TAKEN = (byte) 0x8C;
 
-  /**
-   * May follow that, with the version of a map that lists the other's folder, or {@link
-   * #ANY_VERSION}. Earlier releases do not read it.
-   */
-  static final byte OTHER_IS_LISTED = (byte) 0x8D;
-
-  /** The sender has been replaced, whatever its own map says. */
-  static final long ANY_VERSION = Long.MAX_VALUE;
+  /** May follow that: the other has replaced the sender. Earlier releases do not read it. */
+  static final byte IS_REPLACED = (byte) 0x8D;
 
   private static final int FIXED_BYTES = 3 * Long.BYTES + 2 * Integer.BYTES + 1;
   private static final int MAX_BYTES = 512;

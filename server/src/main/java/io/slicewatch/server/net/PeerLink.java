@@ -77,12 +77,23 @@ final class PeerLink {
     count(frame.size());
     queue.add(frame);
     if (drainDue.compareAndSet(false, true)) {
+      // Several lanes of one loop send to a node at each tick, and a packet costs more than that.
+      if (hello.traffic() == TrafficKind.LOG) {
+        drainSoon();
+      } else {
+        IoLoop.afterThisRound(this::drainSoon);
+      }
+    }
+    return true;
+  }
+
+  private void drainSoon() {
+    if (!loop.isShuttingDown()) {
       loop.execute(() -> {
         drainDue.set(false);
         drain();
       });
     }
-    return true;
   }
 
   /** Drops the connection, because the peer has moved or left. */
@@ -274,9 +285,8 @@ final class PeerLink {
           && message instanceof ByteBuf bytes
           && bytes.isReadable()
           && bytes.readByte() == PeerHello.ID_IS_TAKEN) {
-        boolean isListed =
-            bytes.isReadable(1 + Long.BYTES) && bytes.readByte() == PeerHello.OTHER_IS_LISTED;
-        peers.displaced(hello.to(), isListed ? bytes.readLong() : 0);
+        peers.displaced(
+            hello.to(), bytes.isReadable() && bytes.readByte() == PeerHello.IS_REPLACED);
       }
       ReferenceCountUtil.release(message);
     }

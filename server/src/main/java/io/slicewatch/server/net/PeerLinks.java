@@ -42,10 +42,8 @@ public final class PeerLinks implements AutoCloseable {
     UNOPPOSED,
     /** It is refused, and its process must stop. */
     SECOND,
-    /** The same, and a new start will not help: the map lists another folder and address. */
+    /** The same, and a new start will not help. */
     REPLACED,
-    /** The map lists another folder at the same address. Its own map may be the newer one. */
-    UNLISTED,
     /** It is refused, and may try again. */
     FOREIGN
   }
@@ -93,17 +91,11 @@ public final class PeerLinks implements AutoCloseable {
   private final List<IoLoop> dataLoops = new ArrayList<>();
   private final Map<Integer, String> endpoints = new ConcurrentHashMap<>();
   private final Map<Integer, String> told = new ConcurrentHashMap<>();
-  private final Map<Integer, Long> folders = new ConcurrentHashMap<>();
+  private final Map<Integer, Member> listed = new ConcurrentHashMap<>();
   private final Map<Integer, Long> presumedFolders = new ConcurrentHashMap<>();
   private final Map<Integer, String> pinned = new ConcurrentHashMap<>();
   private final Map<LinkId, PeerLink> outgoing = new ConcurrentHashMap<>();
   private final Map<LinkId, Incoming> incoming = new ConcurrentHashMap<>();
-
-  /** Of the map that gave the {@link #folders}. */
-  private volatile long listedVersion;
-
-  /** Of the newest known map that lists this process's folder, or 0. */
-  private volatile long ownVersion;
 
   private volatile long branch;
   private volatile long otherReleaseNs = System.nanoTime() - LIVE_FOR_NS;
@@ -215,21 +207,13 @@ public final class PeerLinks implements AutoCloseable {
   }
 
   /** Learns which folder each member has, by the newest map. */
-  public void setFolders(long mapVersion, List<Member> members) {
-    members.forEach(member -> folders.put(member.id(), member.folderId()));
-    listedVersion = mapVersion;
-  }
-
-  long listedVersion() {
-    return listedVersion;
+  public void setFolders(List<Member> members) {
+    members.forEach(member -> listed.put(member.id(), member));
   }
 
   /** Learns which folders to prefer until the controller has spoken, as after an outage. */
-  public void presumeFolders(long mapVersion, Map<Integer, Long> byNode) {
+  public void presumeFolders(Map<Integer, Long> byNode) {
     presumedFolders.putAll(byNode);
-    if (Objects.equals(byNode.get(self.id()), self.folderId())) {
-      ownVersion = mapVersion;
-    }
   }
 
   /**
@@ -246,11 +230,11 @@ public final class PeerLinks implements AutoCloseable {
     }
     Claim refusal = hello.branch() == branch ? Claim.SECOND : Claim.FOREIGN;
     if (hello.from() == self.id()) {
-      return isReplacedBy(hello, self.folderId())
-          ? replaced(hello, self.endpoint())
+      return isReplacedBy(hello, self.folderId(), self.endpoint())
+          ? Claim.REPLACED
           : hello.isOtherThan(self.folderId(), self.endpoint()) ? refusal : Claim.UNOPPOSED;
     }
-    Long listed = folders.get(hello.from());
+    Member member = listed.get(hello.from());
     return othersWithIdOf(hello)
         .filter(Incoming::isLive)
         .map(link -> link.hello)
@@ -259,43 +243,44 @@ public final class PeerLinks implements AutoCloseable {
         // Of two unlisted folders at one address, the controller will list the one that it leads
         // to.
         .filter(other ->
-            listed == null || hasListedFolder(other) || !other.endpoint().equals(hello.endpoint()))
+            member == null || hasListedFolder(other) || !other.endpoint().equals(hello.endpoint()))
         .findFirst()
         .map(other -> {
-          if (listed == null) {
+          if (member == null) {
             return other.folder() == hello.folder() ? refusal : Claim.FOREIGN;
           }
-          if (isReplacedBy(hello, other.folder())) {
-            return replaced(hello, other.endpoint());
+          if (isReplacedBy(hello, other.folder(), other.endpoint())) {
+            return Claim.REPLACED;
           }
-          // The address leads to the listed folder, whichever branch its predecessor is on.
-          boolean isReplaced =
-              listed == other.folder() && other.endpoint().equals(hello.endpoint());
-          return isReplaced ? Claim.SECOND : refusal;
+          // The address leads to the listed folder, whichever branch the caller is on.
+          boolean isSecond =
+              member.folderId() == other.folder() && other.endpoint().equals(hello.endpoint());
+          return isSecond ? Claim.SECOND : refusal;
         })
         .orElse(Claim.UNOPPOSED);
   }
 
   /**
-   * A successor starts at its predecessor's address, where a node with an old map may take it for
-   * the one that must go. So there the process itself decides, by whose map is newer.
+   * Whether a running process is the listed one, and has taken the caller's place. A successor
+   * starts at its predecessor's address, so an unlisted caller there may be the next one. It is the
+   * earlier one only if the map remembers its folder.
    */
-  private static Claim replaced(PeerHello hello, String listedEndpoint) {
-    return hello.endpoint().equals(listedEndpoint) ? Claim.UNLISTED : Claim.REPLACED;
-  }
-
-  private boolean isReplacedBy(PeerHello hello, long folder) {
-    return hello.branch() == branch
-        && Objects.equals(folders.get(hello.from()), folder)
-        && folder != 0
-        && hello.folder() != 0
-        && hello.folder() != folder;
+  private boolean isReplacedBy(PeerHello hello, long folder, String endpoint) {
+    Member member = listed.get(hello.from());
+    if (member == null || member.folderId() != folder || folder == 0 || hello.folder() == 0) {
+      return false;
+    }
+    return member.replacedFolders().contains(hello.folder())
+        || (hello.branch() == branch
+            && hello.folder() != folder
+            && !hello.endpoint().equals(endpoint));
   }
 
   private boolean hasListedFolder(PeerHello hello) {
-    Long listed = folders.get(hello.from());
-    return Objects.equals(
-        listed == null ? presumedFolders.get(hello.from()) : listed, hello.folder());
+    Member member = listed.get(hello.from());
+    return member == null
+        ? Objects.equals(presumedFolders.get(hello.from()), hello.folder())
+        : member.folderId() == hello.folder();
   }
 
   private Stream<Incoming> othersWithIdOf(PeerHello hello) {
@@ -304,14 +289,8 @@ public final class PeerLinks implements AutoCloseable {
         .filter(link -> link != null && link.hello.isOtherThan(hello.folder(), hello.endpoint()));
   }
 
-  /**
-   * Another node has found this one to be such a second process.
-   *
-   * @param othersVersion of a map that lists the other process's folder, or 0
-   */
-  void displaced(int by, long othersVersion) {
-    boolean isReplaced =
-        othersVersion == PeerHello.ANY_VERSION || (ownVersion > 0 && othersVersion > ownVersion);
+  /** Another node has found this one to be such a second process. */
+  void displaced(int by, boolean isReplaced) {
     String why =
         isReplaced
             ? "%s hears another node %d, which has replaced this one. Empty this node's folder, and"

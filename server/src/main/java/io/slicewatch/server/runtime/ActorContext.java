@@ -7,6 +7,7 @@ import io.slicewatch.cluster.runtime.Actor;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.ClientListener;
 import io.slicewatch.cluster.runtime.Context;
+import io.slicewatch.cluster.runtime.CoreUse;
 import io.slicewatch.cluster.runtime.Disk;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.cluster.runtime.RepeatingTimer;
@@ -158,6 +159,11 @@ final class ActorContext implements Context {
   }
 
   @Override
+  public CoreUse coreUse() {
+    return runtime.coreMeter.use();
+  }
+
+  @Override
   public RandomGenerator random() {
     return random;
   }
@@ -204,8 +210,8 @@ final class ActorContext implements Context {
   }
 
   @Override
-  public void presumeFolders(long mapVersion, Map<Integer, Long> folders) {
-    runtime.peers().presumeFolders(mapVersion, folders);
+  public void presumeFolders(Map<Integer, Long> folders) {
+    runtime.peers().presumeFolders(folders);
   }
 
   @Override

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.util.concurrent.DefaultEventExecutor;
 import io.netty.util.concurrent.EventExecutor;
+import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.shard.Dispatcher;
 import io.slicewatch.cluster.verdicts.VerdictRelay;
@@ -23,7 +24,8 @@ import java.util.Map;
  *   <li>Services that only pass messages on share a loop with links, which saves a wake-up each
  *       time.
  *   <li>Any other service gets a socket loop of its own. So do logs, which share them past two for
- *       each core.
+ *       each core. On one core all lanes share one, so that their messages to a node share a
+ *       packet.
  *   <li>A shard gets a thread of its own at a low priority. The operating system shares the cores
  *       evenly between busy shards, and takes one back whenever a loop has work.
  * </ul>
@@ -47,7 +49,7 @@ final class ActorThreads {
   private final int maxLoops;
 
   ActorThreads(int cores) {
-    maxLoops = Math.max(4, 2 * cores);
+    maxLoops = cores == 1 ? 1 : 2 * cores;
   }
 
   IoLoop control() {
@@ -70,7 +72,8 @@ final class ActorThreads {
     Lease lease = requireNonNull(leases.get(address));
     if (--lease.actors == 0) {
       leases.remove(address);
-      if (lease.thread instanceof IoLoop loop && address.kind() != Address.Kind.SERVICE) {
+      if (lease.thread instanceof IoLoop loop
+          && (loop.equals(control) || actorsByLoop.containsKey(loop))) {
         actorsByLoop.computeIfPresent(loop, (_, actors) -> actors - 1);
       } else {
         var _ = lease.thread.shutdownGracefully(0, 1, SECONDS);
@@ -93,7 +96,10 @@ final class ActorThreads {
       case AGENT, CONTROLLER -> control;
       case SHARD -> new DefaultEventExecutor(Threads.background("shard-" + address.id()));
       case SERVICE -> new IoLoop("service-" + address.id());
-      case LOG -> leastUsedLoop();
+      case LOG ->
+          maxLoops == 1 && address.id() == LogChain.VERDICTS
+              ? new IoLoop("verdicts")
+              : leastUsedLoop();
       case CALLER -> throw new IllegalArgumentException("a caller is not an actor");
     };
   }

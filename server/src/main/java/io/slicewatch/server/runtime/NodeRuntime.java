@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 public final class NodeRuntime implements AutoCloseable {
   static final SecureRandom SEEDS = new SecureRandom();
 
+  final CoreMeter coreMeter = new CoreMeter();
+
   private final int node;
   private final FileDisk disk;
   private final BiConsumer<String, Throwable> onFailure;

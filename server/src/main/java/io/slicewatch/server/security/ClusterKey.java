@@ -111,6 +111,9 @@ public final class ClusterKey {
 
   /** Reads what {@link #nodeFile} gave. No message quotes the file. */
   public static ClusterKey read(Path file) throws IOException {
+    if (Files.isDirectory(file)) {
+      throw new IllegalArgumentException(file + " is a folder. Name the node.credentials in it");
+    }
     Map<String, String> blocks = new HashMap<>();
     for (Matcher block = PEM.matcher(new String(Files.readAllBytes(file), US_ASCII));
         block.find(); ) {

@@ -222,6 +222,7 @@ class PostedEventsTest {
 
   private static PostedEvents read(String body, PostOptions options) {
     byte[] bytes = body.replace('\'', '"').getBytes(UTF_8);
-    return new PostedEvents(bytes, DECLARED, options, PostedEventsTest::newGap);
+    return new PostedEvents(
+        bytes, DECLARED, options, BodyLimit.MOST_BYTES, PostedEventsTest::newGap);
   }
 }

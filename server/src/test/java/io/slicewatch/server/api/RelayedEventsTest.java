@@ -3,11 +3,11 @@ package io.slicewatch.server.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.PastTypes;
-import io.slicewatch.cluster.map.Release;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.AppliedRules;
 import io.slicewatch.rules.program.Program;
@@ -15,6 +15,7 @@ import io.slicewatch.traces.TraceOptions;
 import io.slicewatch.traces.relay.RelayBatch;
 import io.slicewatch.traces.relay.RelayedLog;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -40,7 +41,7 @@ class RelayedEventsTest {
                 readings(RULES.formatted("Old")),
                 _ -> 7,
                 _ -> true,
-                Release.SECOND_LEVEL)
+                BodyLimit.MOST_BYTES)
             .toPost()
             .parts()
             .getFirst();
@@ -139,7 +140,7 @@ class RelayedEventsTest {
             at(100)),
         _ -> 0,
         _ -> true,
-        Release.SECOND_LEVEL);
+        BodyLimit.MOST_BYTES);
   }
 
   @Test
@@ -236,6 +237,35 @@ class RelayedEventsTest {
     assertThat(relayOf(post).losses()).isEmpty();
   }
 
+  @Test
+  void aBatchWithTooManyItemsIsSentBackUnlessItIsSmall() {
+    Post small = readItems(2);
+    assertThat(small.parts().getFirst().lines()).hasSize(1000);
+    assertThat(relayOf(small).losses()).flatMap(Post.Loss::types).containsOnly("line");
+
+    assertThatThrownBy(() -> readItems(10)).hasMessageContaining("send it in parts");
+  }
+
+  /** Reads records of which there is room for only one. */
+  private static Post readItems(int records) {
+    String json = "{\"event\":\"line\",\"items\":[" + "7,".repeat(999) + "7]}";
+    RelayedLog log =
+        new RelayedLog("log", 1, null, TraceOptions.DEFAULT, 0, null, null, null, null, null);
+    RuleSet rules = RuleSet.compile("event line each \"items\"(id: key from \"items[]\")");
+    return new RelayedEvents(
+            new RelayBatch(
+                new RelayBatch.Header(log, 0, records, 0, 0, at(100), List.of(), false),
+                Collections.nCopies(records, new RelayBatch.Entry(at(20), json.getBytes(UTF_8)))),
+            new Readings(
+                Program.of(List.of(AppliedRules.always(rules)), 0),
+                new Change(1, Map.of(), false, CHANGE_NS, Set.of(), true),
+                at(100)),
+            _ -> 0,
+            _ -> true,
+            20_000)
+        .toPost();
+  }
+
   /** Reads a record of `paid` from a log that has only one type. */
   private static Post readOnly(String type, String rulesBefore) {
     RelayedLog log =
@@ -247,7 +277,7 @@ class RelayedEventsTest {
             readings(rulesBefore),
             _ -> 0,
             _ -> true,
-            Release.SECOND_LEVEL)
+            BodyLimit.MOST_BYTES)
         .toPost();
   }
 
@@ -309,7 +339,7 @@ class RelayedEventsTest {
             readings,
             dateNs -> dateNs <= at(15) ? Math.abs(skewNs) : 0,
             _ -> true,
-            Release.SECOND_LEVEL)
+            BodyLimit.MOST_BYTES)
         .toPost();
   }
 

@@ -7,6 +7,7 @@ import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.Verdicts;
 import io.slicewatch.server.api.DeliveryProgress;
+import io.slicewatch.server.api.Trouble;
 import io.slicewatch.server.http.Answer;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -34,6 +36,7 @@ class CourierTest {
   private final List<Thread> couriers = new ArrayList<>();
   private volatile Predicate<String> refuses = _ -> false;
   private volatile boolean mayStoreRefused = true;
+  private volatile List<Trouble> troubles = List.of();
   private volatile String cluster = "c";
   private final HttpServer receiver =
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -95,6 +98,18 @@ class CourierTest {
     assertThat(withdrawal.at("/0/annotations/withdraws")).isEqualTo(fired.at("/labels/id"));
     assertThat(withdrawal.at("/1/labels")).isEqualTo(fired.path("labels"));
     assertThat(withdrawal.get(1).has("endsAt")).isTrue();
+  }
+
+  @Test
+  void troublesAreToldWhileTheVerdictLogGivesNoAnswer() throws InterruptedException {
+    log.away = new CompletableFuture<>();
+    troubles = List.of(Trouble.of("the first", "wait"));
+    start("webhook", ",\"topic\":\"troubles\"");
+    assertThat(bodies.take().toString()).contains("the first");
+
+    troubles = List.of(Trouble.of("the second", "wait"));
+    assertThat(bodies.poll(60, TimeUnit.SECONDS)).asString().contains("the second");
+    log.away.complete(true);
   }
 
   @Test
@@ -339,7 +354,7 @@ class CourierTest {
                 to,
                 new RefusedVerdicts(log, to.name(), () -> mayStoreRefused),
                 () -> Receiver.of(to, log, cluster, "http://127.0.0.1", _ -> false),
-                () -> new TroubleWatch.Look(List.of(), false),
+                () -> new TroubleWatch.Look(troubles, true),
                 _ -> false)));
   }
 

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -23,6 +24,9 @@ final class MemoryLog implements VerdictLog {
 
   /** So many reads will throw an error. */
   final AtomicInteger crashesLeft = new AtomicInteger();
+
+  /** Stores wait until this is complete. */
+  volatile CompletableFuture<Boolean> away = CompletableFuture.completedFuture(true);
 
   volatile long firstKept;
   volatile long lostEnd;
@@ -65,6 +69,7 @@ final class MemoryLog implements VerdictLog {
 
   @Override
   public void put(String key, byte @Nullable [] value) {
+    away.join();
     values.compute(key, (_, _) -> value);
   }
 }

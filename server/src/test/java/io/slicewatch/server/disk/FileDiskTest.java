@@ -25,6 +25,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FileDiskTest {
   @TempDir Path root;
@@ -57,13 +59,16 @@ class FileDiskTest {
     assertThat(failures).isEmpty();
   }
 
-  @Test
-  void largeAndSmallWritesAtAnyPlaceReadBackAsWritten() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void largeAndSmallWritesAtAnyPlaceReadBackAsWritten(boolean isScratch) throws IOException {
     Random random = new Random(1);
     byte[] expected = new byte[0];
+    List<Boolean> matchesOnce = new CopyOnWriteArrayList<>();
     List<Boolean> matches = new CopyOnWriteArrayList<>();
     try (FileDisk files = open()) {
-      DiskFile file = files.viewFor(Runnable::run).open("mixed");
+      Disk disk = files.viewFor(Runnable::run);
+      DiskFile file = isScratch ? disk.openScratch("mixed") : disk.open("mixed");
       for (int round = 0; round < 120; round++) {
         int length = random.nextInt(1 << random.nextInt(4, 23));
         int position = round % 4 == 0 ? random.nextInt(expected.length + 9000) : expected.length;
@@ -77,6 +82,10 @@ class FileDiskTest {
           byte[] whole = expected;
           file.read(0, Integer.MAX_VALUE, read -> matches.add(Arrays.equals(read, whole)));
         } else if (round % 5 == 1) {
+          int from = Math.max(0, position - round * 1001);
+          byte[] around =
+              Arrays.copyOfRange(expected, from, Math.min(expected.length, from + 3_000_000));
+          file.readOnce(from, 3_000_000, read -> matchesOnce.add(Arrays.equals(read, around)));
           file.sync(() -> {});
         } else if (round % 11 == 0) {
           expected = Arrays.copyOf(expected, random.nextInt(expected.length) / 2);
@@ -86,6 +95,7 @@ class FileDiskTest {
       file.close();
     }
 
+    assertThat(matchesOnce).hasSize(24).containsOnly(true);
     assertThat(matches).hasSize(24).containsOnly(true);
     assertThat(Arrays.mismatch(Files.readAllBytes(root.resolve("mixed")), expected)).isEqualTo(-1);
     assertThat(failures).isEmpty();

@@ -152,7 +152,9 @@ public record RelayBatch(Header header, List<Entry> records) {
    * Tells repeats from new records, in all of a lane's logs that have one incarnation. The bookmark
    * of such a log is no earlier than any of its records.
    *
-   * @param hashes for each record, what its repeats share. There are none if positions are enough
+   * @param hashes for each record, what its repeats share. There are none if positions are enough.
+   *     From version 2 on, an odd one is of a record with no identity, whose repeats may have
+   *     others
    * @param forgottenUntilNs the relay has left out its own repeats of records later than this
    * @param version of the way in which hashes are made. Release 0.3.0 gives none
    */

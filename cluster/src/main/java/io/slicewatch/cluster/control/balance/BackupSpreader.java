@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Keeps a failover from giving one node more sources than it can hold.
@@ -42,8 +43,12 @@ public final class BackupSpreader {
     byPair.merge(List.of(primary, backup), connections, Integer::sum);
   }
 
-  /** Adds to a plan the moves of lanes that are due. */
-  public static void tend(MovePlan plan) {
+  /**
+   * Adds to a plan the moves of lanes that are due.
+   *
+   * @param fullDisks the nodes that a lane would leave again at once
+   */
+  public static void tend(MovePlan plan, Set<Integer> fullDisks) {
     BackupSpreader backupSpreader = new BackupSpreader(plan);
     List<LogChain> movable =
         backupSpreader.lanes.stream().filter(backupSpreader::isMovable).toList();
@@ -53,7 +58,8 @@ public final class BackupSpreader {
               && !plan.budget.lacksCopies()
               && !plan.loads.late();
       backupSpreader.spreadBackups(
-          movable.stream().filter(lane -> isCalm || backupSpreader.isOverfull(lane)).toList());
+          movable.stream().filter(lane -> isCalm || backupSpreader.isOverfull(lane)).toList(),
+          fullDisks);
     }
   }
 
@@ -82,7 +88,7 @@ public final class BackupSpreader {
     return lane != null;
   }
 
-  private void spreadBackups(List<LogChain> movable) {
+  private void spreadBackups(List<LogChain> movable, Set<Integer> fullDisks) {
     for (LogChain lane : movable) {
       int primary = primary(lane);
       int now = afterLossOf(primary, backup(lane));
@@ -94,7 +100,7 @@ public final class BackupSpreader {
           plan.nodes.stream()
               .filter(node -> plan.isTrusted(node) || isOverfull(lane))
               .map(Member::id)
-              .filter(node -> plan.canPair(node, primary))
+              .filter(node -> plan.canPair(node, primary) && !fullDisks.contains(node))
               .filter(node -> afterLossOf(primary, node) + 3 * connections(lane) / 2 < now)
               .min(
                   Comparator.comparingInt(

@@ -1,8 +1,11 @@
 package io.slicewatch.cluster.control.balance;
 
 import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.map.Segment;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -50,6 +53,7 @@ final class Capacities {
   private final Map<Integer, Double> shares = new TreeMap<>();
 
   private final Map<Integer, Integer> secondsShort = new HashMap<>();
+  private List<LogChain> lastLogs = List.of();
   private long second;
 
   /** The work that a core of this node does in a second, where a usual one does 1. */
@@ -70,10 +74,11 @@ final class Capacities {
    * Moves on by a second, and tells whether some node has proved smaller than it seemed.
    *
    * @param given for each node that keeps a copy short of CPU, the cores that its work did get
+   * @param isInUse whether any source is connected
    */
-  boolean advance(ClusterMap map, Map<Integer, Double> given) {
+  boolean advance(ClusterMap map, Map<Integer, Double> given, boolean isInUse) {
     second++;
-    noteSlowNodes(map);
+    noteSlowNodes(map, isInUse);
     learnSpeeds(map);
     shares.replaceAll((_, share) -> share * RECOVERY_A_SECOND);
     shares.entrySet().removeIf(each -> each.getValue() >= 1 || !map.isUp(each.getKey()));
@@ -100,18 +105,33 @@ final class Capacities {
     return shrunk;
   }
 
-  private void noteSlowNodes(ClusterMap map) {
+  private void noteSlowNodes(ClusterMap map, boolean isInUse) {
     slowness
         .values()
         .removeIf(last -> second - last.second > 2 * (SECONDS_DOUBTED << MOST_DOUBLINGS));
+    Set<Integer> deposed = map.isLarge() && isInUse ? deposedIn(map) : Set.of();
+    lastLogs = map.logs();
     for (Member node : map.members()) {
-      if (node.fitness() == Member.Fitness.SLOW) {
+      if (node.fitness() == Member.Fitness.SLOW || deposed.contains(node.id())) {
         slowness.merge(
             node.id(),
             new Slowness(second, 0),
             (last, _) -> new Slowness(second, last.relapses + (last.second < second - 1 ? 1 : 0)));
       }
     }
+  }
+
+  /**
+   * The nodes that have just lost a log unasked. One that is still up was too starved to answer,
+   * and now looks like the idlest of all.
+   */
+  private Set<Integer> deposedIn(ClusterMap map) {
+    return lastLogs.stream()
+        .filter(log -> log.open().epoch() != Segment.FOUNDING)
+        .filter(log -> log.primary().node() == log.candidates().getFirst())
+        .filter(log -> !map.log(log.id()).open().holders().contains(log.primary().node()))
+        .map(log -> log.primary().node())
+        .collect(Collectors.toSet());
   }
 
   /** The nodes that are still doubted. That lasts twice as long each time that one is slow. */

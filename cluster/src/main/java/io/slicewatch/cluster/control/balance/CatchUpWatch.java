@@ -1,6 +1,7 @@
 package io.slicewatch.cluster.control.balance;
 
 import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Tells a backlog that the cluster is working off from one that only a new placement can end. A
@@ -12,6 +13,9 @@ import java.util.ArrayDeque;
 final class CatchUpWatch {
   /** After a stall, lag grows for some seconds more. So does that of a cold node. */
   private static final int SECONDS_OF_GRACE = 15;
+
+  /** After a longer stall the lanes take the CPU at first, for up to as long as it lasted. */
+  private static final int MOST_SECONDS_OF_GRACE = 120;
 
   private static final int SECONDS_COMPARED = 10;
 
@@ -29,6 +33,7 @@ final class CatchUpWatch {
 
   private Behind behind = Behind.NOBODY;
   private int seconds;
+  private long secondsOfGrace;
   private boolean twinsHadGrace;
 
   /** Moves on by a second, with the worst lag of the leading copies and that of all live ones. */
@@ -42,7 +47,11 @@ final class CatchUpWatch {
     if (now != behind) {
       // Leaders that are late on and off get no new grace, or nothing would ever move.
       boolean twinsBegin = now == Behind.TWINS && !twinsHadGrace && isCatchingUp();
-      seconds = behind == Behind.NOBODY || twinsBegin ? 0 : seconds;
+      if (behind == Behind.NOBODY || twinsBegin) {
+        long lagSeconds = TimeUnit.NANOSECONDS.toSeconds(leadingLagNs);
+        secondsOfGrace = Math.clamp(lagSeconds, SECONDS_OF_GRACE, MOST_SECONDS_OF_GRACE);
+        seconds = 0;
+      }
       twinsHadGrace = now != Behind.NOBODY && (twinsHadGrace || twinsBegin);
       lagsNs.clear();
       behind = now;
@@ -54,12 +63,16 @@ final class CatchUpWatch {
     }
   }
 
+  boolean areLeadersCatchingUp() {
+    return behind == Behind.LEADERS && isCatchingUp();
+  }
+
   boolean isCatchingUp() {
     if (behind == Behind.NOBODY) {
       return false;
     }
     long gainedNs = lagsNs.getFirst() - lagsNs.getLast();
-    return seconds <= SECONDS_OF_GRACE
+    return seconds <= secondsOfGrace
         || gainedNs * MOST_SECONDS_TO_GO > lagsNs.getLast() * SECONDS_COMPARED;
   }
 }

@@ -35,8 +35,9 @@ final class Cost {
 
   Cost(ClusterMap map, Loads loads, List<Member> nodes) {
     this.loads = loads;
-    // Every rule waits for every lane, so where there are enough nodes, a lane gets one to itself.
-    this.roomy = map.isLarge() && map.lanes().size() <= 0.6 * map.members().size();
+    // Every rule waits for every lane, so where there are enough nodes, lanes get their own.
+    this.roomy =
+        map.isLarge() && map.lanes().size() <= 0.75 * LaneNodes.LANES_A_NODE * map.members().size();
     for (ShardCopy copy : map.shards()) {
       if (!copy.leaving()) {
         add(copy.node(), Weight.of(loads.of(Range.positionsOf(copy))));
@@ -61,8 +62,11 @@ final class Cost {
   }
 
   Weight ofPrimary(int log) {
-    Weight kept = new Weight(roomy ? PLENTIFUL_CORES_A_NODE : 0, 0, 0);
-    return Weight.ofPrimary(loads.ofLog(log)).plus(kept);
+    return Weight.ofPrimary(loads.ofLog(log)).plus(keptForALane());
+  }
+
+  Weight keptForALane() {
+    return new Weight(roomy ? PLENTIFUL_CORES_A_NODE : 0, 0, 0);
   }
 
   void add(int node, Weight weight) {

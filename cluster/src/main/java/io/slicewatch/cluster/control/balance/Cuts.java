@@ -9,9 +9,9 @@ import java.util.List;
 /**
  * How large a range may be, and where to cut one that is larger.
  *
- * <p>It knows nothing of keys. If one account has most of a range's work, the cuts fall inside that
- * account. If one slice has, no cut can share it out, so that slice gets a range, and with it a
- * thread, to itself.
+ * <p>It knows keys only by their positions. If one account has most of a range's work, the cuts
+ * fall inside that account. If one slice has, no cut can share it out, so that slice gets a range,
+ * and with it a thread, to itself.
  */
 final class Cuts {
   /** A shard has one thread, and needs room to catch up after a stall. */
@@ -29,6 +29,9 @@ final class Cuts {
   /** A node of one core also has to receive the shard's events. */
   private static final double MOST_SHARE_OF_A_NODE = 0.45;
 
+  /** In a large cluster it receives them from hundreds of lanes. */
+  private static final double MOST_SHARE_AMONG_MANY = 0.3;
+
   /** Pieces are cut to this share of the limit, and ranges merge only to half of that. */
   private static final double PIECE_SIZE = 0.6;
 
@@ -37,6 +40,9 @@ final class Cuts {
 
   /** A node holds half a dozen full shards, so that it has room to split or take in a few. */
   private static final long MEMORY_BYTES_A_ROW_OF_THE_LIMIT = 512;
+
+  /** There a node has one or two, and each further one costs every lane its packets. */
+  private static final double MORE_ROWS_AMONG_MANY = 2.5;
 
   /**
    * Memory past this counts more, since cutting a large shard costs more than the room is worth.
@@ -47,7 +53,7 @@ final class Cuts {
 
   private static final long MOST_ROWS = 64_000_000;
 
-  /** A quarter of what an engine can hold. */
+  /** A quarter of what an engine can hold, and as tiles, what a move copies in a minute or two. */
   private static final long MOST_BYTES = 4L << 30;
 
   /** A cut copies every row, so one that will soon be needed is made while there are few. */
@@ -72,20 +78,26 @@ final class Cuts {
   private final boolean settled;
   private final boolean behind;
 
-  Cuts(List<Member> nodes, List<Range> ranges, Loads loads) {
+  Cuts(List<Member> nodes, List<Range> ranges, Loads loads, boolean isLarge) {
     double meanCores = nodes.stream().mapToInt(Member::cores).average().orElseThrow();
-    this.threadCores = Math.min(MOST_CORES, MOST_SHARE_OF_A_NODE * meanCores);
+    double mostShare = isLarge ? MOST_SHARE_AMONG_MANY : MOST_SHARE_OF_A_NODE;
+    this.threadCores = Math.min(MOST_CORES, mostShare * meanCores);
     double leadingCores =
         ranges.stream().mapToDouble(range -> loads.of(range.positions()).cores()).sum();
     double evenCores = leadingCores / (SHARE_IN_A_CATCH_UP * meanCores * nodes.size());
-    // On nodes of one core it is the node that limits a catch-up, and not the thread.
+    // On nodes of one core it is the node that limits a catch-up, and not the thread. And room for
+    // the next catch-up is made only in a calm moment, since a cut takes CPU.
+    boolean isCalm = !loads.late() && loads.allowance() != Loads.Allowance.NONE;
     this.mostCores =
-        meanCores < 2 ? threadCores : Math.clamp(evenCores, LEAST_CORES_TO_CUT, threadCores);
+        meanCores < 2 || !isCalm
+            ? threadCores
+            : Math.clamp(evenCores, LEAST_CORES_TO_CUT, threadCores);
     double laneCores = loads.lanes().values().stream().mapToDouble(lane -> lane.cpuCores()).sum();
     double threads = Math.max(2 * ranges.size(), meanCores * nodes.size());
     this.leastCoresWorthCutting =
         leadingCores / Math.max(threads / 3, MoveBudget.USABLE_SHARE * threads - laneCores);
-    this.mostRows = mostRows(nodes);
+    this.mostRows =
+        Math.min(MOST_ROWS, (long) (mostRows(nodes) * (isLarge ? MORE_ROWS_AMONG_MANY : 1)));
     this.behind = loads.behind();
     this.settled =
         loads.allowance() == Loads.Allowance.ONE || loads.allowance() == Loads.Allowance.SPENT;
@@ -108,14 +120,37 @@ final class Cuts {
     return load.cores() > multiple * threadCores;
   }
 
+  /**
+   * Whether each piece of a cut would have to read many tiles. Such a range is cut only if its
+   * thread could not carry it, or a move would have too much to copy.
+   */
+  private static boolean isDearToCut(RangeLoad load) {
+    return load.tileBytes() >= MoveBudget.FEW_BYTES;
+  }
+
   private double sizeByWork(RangeLoad load) {
-    return load.cores() / mostCores / (settled ? STEADY_TOLERANCE : 1);
+    return load.cores()
+        / (isDearToCut(load) ? threadCores : mostCores)
+        / (settled ? STEADY_TOLERANCE : 1);
   }
 
   private double sizeByRows(RangeLoad load) {
-    double growth = load.rowsPerSecond() * SECONDS_OF_GROWTH_FORESEEN;
-    return Math.max((double) load.rows(), load.rows() < mostRows / 2 ? growth : 0)
-        / (double) mostRows;
+    if (isDearToCut(load)) {
+      return (double) Math.max(load.tileBytes(), load.bytes()) / MOST_BYTES;
+    }
+    double rows = (double) load.heldRows();
+    return rows * (rows < mostRows / 2.0 ? Math.max(1, growth(load)) : 1) / (double) mostRows;
+  }
+
+  /** How many times its present rows a range is about to gain. */
+  static double growth(RangeLoad load) {
+    return Math.max(0, load.rowsPerSecond())
+        * SECONDS_OF_GROWTH_FORESEEN
+        / (double) Math.max(1, load.rows());
+  }
+
+  static boolean outgrowsAnEngine(RangeLoad load) {
+    return load.bytes() > MOST_BYTES;
   }
 
   /** Whether two ranges together are so far below the limit that they would not be cut again. */
@@ -134,21 +169,27 @@ final class Cuts {
   /**
    * The cuts that bring a range within the limit. There are none if it is, or none would help.
    *
-   * @param hasMemory whether the pieces fit in memory beside the range. If not, they push the rows
-   *     in use to disk, which all but stops checking. So it is then cut by rows only if it must be
+   * @param mayCutByRows whether its rows may be a reason
    */
-  List<Long> toFit(Range range, RangeLoad load, boolean hasMemory) {
+  List<Long> toFit(Range range, RangeLoad load, boolean mayCutByRows) {
     List<Long> cuts = List.of();
     if (sizeByWork(load) > 1 && load.cores() > leastCoresWorthCutting) {
-      cuts = ofWork(range, load, (int) Math.round(load.cores() / mostCores / PIECE_SIZE));
+      cuts = toRelieve(range, load, (int) Math.round(load.cores() / mostCores / PIECE_SIZE));
     }
     // Cutting by rows relieves no thread, so it waits while the cluster is behind.
     boolean byRows =
         cuts.isEmpty()
+            && mayCutByRows
             && sizeByRows(load) > (behind ? 2 : 1)
-            && (hasMemory || load.rows() > MOST_ROWS || load.bytes() > MOST_BYTES)
             && range.canSplitAfter(load.rowSplit());
     return byRows ? List.of(load.rowSplit()) : cuts;
+  }
+
+  /** Like {@link #ofWork}, but a key that fits in one piece stays whole, which is cheaper. */
+  static List<Long> toRelieve(Range range, RangeLoad load, int pieces) {
+    return WorkProfile.of(load.work()).besideLightKeys(ofWork(range, load, pieces)).stream()
+        .filter(range::canSplitAfter)
+        .toList();
   }
 
   /** The cuts that share a range's work out among about this many pieces. */

@@ -3,6 +3,7 @@ package io.slicewatch.cluster.control.balance;
 import io.slicewatch.cluster.control.balance.Loads.RangeLoad;
 import io.slicewatch.cluster.feed.RouteSample;
 import io.slicewatch.cluster.feed.WorkProfile.Point;
+import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.shard.ShardLoad;
 import io.slicewatch.engine.PositionRange;
 import java.util.ArrayDeque;
@@ -42,7 +43,6 @@ final class Demand {
   /** The median of this many seconds counts, so a checkpoint or a pause changes nothing. */
   private static final int SECONDS_KEPT = 11;
 
-  private static final int SECONDS_A_SAMPLE_COUNTS = 2;
   private static final double NEWEST_WEIGHT = 0.2;
 
   /** A range that needs less than this is a candidate for merging, and its jumps are no news. */
@@ -59,6 +59,8 @@ final class Demand {
     List<Point> sent = List.of();
     List<Point> reported = List.of();
     long rows;
+    long heldRows;
+    long tileBytes;
     long bytes;
     long rowSplit;
     final List<Long> recentRows = new ArrayList<>();
@@ -97,6 +99,8 @@ final class Demand {
       return new RangeLoad(
           cores(),
           rows,
+          heldRows,
+          tileBytes,
           rowsPerSecond(),
           bytes,
           rowSplit,
@@ -163,6 +167,8 @@ final class Demand {
         successor.guessedCores += track.cores() * share;
         successor.usualSteps += track.usualSteps * share;
         successor.rows += track.rows / successors;
+        successor.heldRows += track.heldRows / successors;
+        successor.tileBytes += track.tileBytes / successors;
         successor.bytes += track.bytes / successors;
         successor.hasGivenUp |= track.hasGivenUp;
         successor.smallSeconds =
@@ -183,6 +189,10 @@ final class Demand {
     return total > 0 ? inside / total : otherwise;
   }
 
+  double cores(PositionRange positions) {
+    return Objects.requireNonNull(tracks.get(positions)).cores();
+  }
+
   /** Takes this second's report of a range, with the cores that it shows, if it shows any. */
   void measure(PositionRange positions, ShardLoad report, @Nullable Double cores) {
     Track track = Objects.requireNonNull(tracks.get(positions));
@@ -194,6 +204,8 @@ final class Demand {
       track.smallSeconds = 0;
     }
     track.rows = report.rows();
+    track.heldRows = report.heldRows() > 0 ? report.heldRows() : report.rows();
+    track.tileBytes = report.tileBytes();
     track.bytes = report.bytes();
     track.rowSplit = report.rowSplit();
     track.hasGivenUp = report.hasGivenUp();
@@ -207,9 +219,12 @@ final class Demand {
   }
 
   /** Moves on by a second. A lane that has gone quiet says nothing. */
-  void advance() {
+  void advance(ClusterMap map) {
     second++;
-    samplesByLane.values().removeIf(latest -> second - latest.second > SECONDS_A_SAMPLE_COUNTS);
+    // A large cluster's samples come with the heartbeats.
+    long seconds =
+        1 + Math.ceilDiv(ClusterMap.heartbeatPeriodNs(map.members().size()), 1_000_000_000);
+    samplesByLane.values().removeIf(latest -> second - latest.second > seconds);
     double cores = 0;
     double steps = 0;
     for (Track track : tracks.values()) {

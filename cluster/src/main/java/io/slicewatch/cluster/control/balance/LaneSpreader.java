@@ -14,11 +14,12 @@ import java.util.Set;
  * measure of their load.
  *
  * <p>Each failover gives a lane to a node that may lead one already, and the node that returns
- * leads none. Left so, they pile up where one more loss would stop them all.
+ * leads none. Left so, they pile up where one more loss would stop them all. In a large cluster
+ * this is left to {@link LaneNodes}.
  */
 final class LaneSpreader {
   /** Long enough for a node that has just died to be known as down. */
-  private static final int CALM_SECONDS = 8;
+  static final int CALM_SECONDS = 8;
 
   private final MovePlan plan;
   private final List<LogChain> lanes;
@@ -32,7 +33,7 @@ final class LaneSpreader {
 
   /** Has each node give or take at most one lane. */
   void spread() {
-    if (plan.loads.calmSeconds() < CALM_SECONDS || plan.loads.late()) {
+    if (plan.map().isLarge() || plan.loads.calmSeconds() < CALM_SECONDS || plan.loads.late()) {
       return;
     }
     Set<Integer> busy = new HashSet<>();
@@ -64,7 +65,7 @@ final class LaneSpreader {
 
   /** Whether {@link #spread} would leave a lane where it had been moved to. */
   boolean allowsMove(Member giver, Member taker) {
-    return ledBy(taker.id()) == 0 || share(taker, 1) <= share(giver, 0);
+    return !plan.map().isLarge() && (ledBy(taker.id()) == 0 || share(taker, 1) <= share(giver, 0));
   }
 
   private boolean isSettled(LogChain lane) {

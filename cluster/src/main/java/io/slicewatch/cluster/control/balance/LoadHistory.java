@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns what copies, lanes and nodes report into {@link Loads}. */
 public final class LoadHistory {
+  /** A copy that gets through less event time in a second stands still. */
+  private static final double STALLED_SPEED = 0.05;
+
   /** How long the leader listens before it knows what anything needs. */
   public static final int SECONDS_TO_MEASURE = Demand.SECONDS_TO_MEASURE;
 
@@ -36,6 +39,7 @@ public final class LoadHistory {
 
   private final Map<Long, ShardLoad> reports = new HashMap<>();
   private final Map<Integer, LaneLoad> lanes = new TreeMap<>();
+  private final Set<Integer> fullDisks = new TreeSet<>();
   private final Set<Integer> lowDisks = new TreeSet<>();
   private final Set<Integer> slowDisks = new TreeSet<>();
   private final Demand demand = new Demand();
@@ -60,7 +64,8 @@ public final class LoadHistory {
                 old.cpuCores() + NEWEST_WEIGHT * (now.cpuCores() - old.cpuCores()),
                 now.eventsPerSecond(),
                 // Sources take a while to come back to a lane that has just failed over.
-                Math.max(now.connections(), old.connections() * 9 / 10)));
+                Math.max(now.connections(), old.connections() * 9 / 10),
+                old.kernelShare() + NEWEST_WEIGHT * (now.kernelShare() - old.kernelShare())));
   }
 
   public void record(RouteSample sample) {
@@ -73,6 +78,11 @@ public final class LoadHistory {
       lowDisks.add(node);
     } else {
       lowDisks.remove(node);
+    }
+    if (bytes < DiskBudget.NEARLY_FULL_BYTES) {
+      fullDisks.add(node);
+    } else {
+      fullDisks.remove(node);
     }
   }
 
@@ -91,6 +101,11 @@ public final class LoadHistory {
       nodes.addAll(slowDisks);
     }
     return nodes;
+  }
+
+  /** The nodes that logs leave of their own accord, for want of room. */
+  public Set<Integer> fullDisks() {
+    return Collections.unmodifiableSet(fullDisks);
   }
 
   /** The nodes whose logs are short of room. */
@@ -116,12 +131,16 @@ public final class LoadHistory {
     slowDisks.removeIf(node -> !map.isUp(node));
     List<Range> ranges = Range.of(map);
     boolean jumped = demand.forecast(ranges, map.isLarge());
-    ranges.forEach(this::measure);
-    demand.advance();
     Stream<ShardCopy> live = map.shards().stream().filter(ShardCopy::live);
     catchUp.advance(leadingLagNs(ranges), worstLagNs(live.map(copy -> reports.get(copy.id()))));
+    ranges.forEach(this::measure);
+    demand.advance(map);
     // Twins that rest for the leading copies look starved, which says nothing about their nodes.
-    boolean shrunk = capacities.advance(map, isCatchingUp(map) ? Map.of() : givenByShortNodes(map));
+    boolean shrunk =
+        capacities.advance(
+            map,
+            isCatchingUp(map) ? Map.of() : givenByShortNodes(map),
+            loads.isInUse(LogChain.VERDICTS));
     if (jumped) {
       rateLimit.changed();
     } else if (shrunk) {
@@ -217,7 +236,13 @@ public final class LoadHistory {
 
   /** A copy that has lost its twin may need its neighbours moved, so that does not count. */
   private boolean isCatchingUp(ClusterMap map) {
-    return catchUp.isCatchingUp() && !Range.anyCopyIsDown(map);
+    // A new copy would have to read and hold all that waits for the source, and then judge it too.
+    boolean isBacklogComing = reports.values().stream().anyMatch(LoadHistory::waitsForASource);
+    return (catchUp.isCatchingUp() || isBacklogComing) && !Range.anyCopyIsDown(map);
+  }
+
+  private static boolean waitsForASource(ShardLoad report) {
+    return report.speed() < STALLED_SPEED && report.lagNs() <= LAGGING_NS;
   }
 
   private long leadingLagNs(List<Range> ranges) {
@@ -251,7 +276,10 @@ public final class LoadHistory {
     }
     ShardLoad report = leading(range.copies().stream()).orElse(null);
     if (report != null) {
-      if (least != null && report.isHeldUp()) {
+      if (catchUp.areLeadersCatchingUp() && !report.needsMoreThanAThread()) {
+        // A backlog comes in blocks, so a report may have the CPU for one and none of its progress.
+        least = demand.cores(range.positions());
+      } else if (least != null && report.isHeldUp()) {
         // Its fixed costs, divided by the little event time that passes, would look like work.
         least = Math.min(least, report.cores());
       }

@@ -65,6 +65,7 @@ public record Loads(
    * What one copy of a range needs.
    *
    * @param cores what it takes to keep up, which may be more than a thread has
+   * @param heldRows the rows that neither are in tiles nor could as well be
    * @param rowSplit a split after this position halves the rows; the last position if none would
    * @param work where in the range that work is
    * @param known false while this is only a guess from the ranges that it was made from
@@ -74,6 +75,8 @@ public record Loads(
   public record RangeLoad(
       double cores,
       long rows,
+      long heldRows,
+      long tileBytes,
       double rowsPerSecond,
       long bytes,
       long rowSplit,
@@ -81,11 +84,21 @@ public record Loads(
       boolean known,
       int smallSeconds,
       boolean hasGivenUp) {
-    static final RangeLoad UNKNOWN = new RangeLoad(0, 0, 0, 0, 0, List.of(), false, 0, false);
+    static final RangeLoad UNKNOWN = new RangeLoad(0, 0, 0, 0, 0, 0, 0, List.of(), false, 0, false);
 
     RangeLoad withCores(double other) {
       return new RangeLoad(
-          other, rows, rowsPerSecond, bytes, rowSplit, work, known, smallSeconds, hasGivenUp);
+          other,
+          rows,
+          heldRows,
+          tileBytes,
+          rowsPerSecond,
+          bytes,
+          rowSplit,
+          work,
+          known,
+          smallSeconds,
+          hasGivenUp);
     }
   }
 
@@ -105,6 +118,6 @@ public record Loads(
   }
 
   LaneLoad ofLog(int id) {
-    return lanes.getOrDefault(id, new LaneLoad(id, 0, 0, 0));
+    return lanes.getOrDefault(id, new LaneLoad(id, 0, 0, 0, 0));
   }
 }

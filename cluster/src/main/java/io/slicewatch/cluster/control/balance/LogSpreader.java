@@ -26,8 +26,12 @@ final class LogSpreader {
   }
 
   static void spread(MovePlan plan) {
-    new LogSpreader(plan, PRIMARY).spread();
-    new LogSpreader(plan, BACKUP).spread();
+    if (plan.map().isLarge()) {
+      new LaneNodes(plan, plan.map().lanes().size()).spread();
+    } else {
+      new LogSpreader(plan, PRIMARY).spread();
+      new LogSpreader(plan, BACKUP).spread();
+    }
   }
 
   private void spread() {

@@ -22,6 +22,9 @@ final class MoveBudget {
   /** While the cluster is behind, only what is under this share of a node counts as spare. */
   private static final double SHARE_WHILE_BEHIND = 0.5;
 
+  /** A smaller state fits in what any node may be over its memory for rows. */
+  static final long FEW_BYTES = 16 << 20;
+
   private static final double LARGE_STATE_BYTES = 256e6;
   private static final double LEAST_EFFORT = 0.25;
 
@@ -99,19 +102,23 @@ final class MoveBudget {
 
   /** Whether the cluster can run a range a third time. Its redundant twin gives way to a fourth. */
   boolean canRunAgain(Weight range) {
-    return spareCores >= Math.min(1, range.cores()) && (!loads.behind() || hasMemoryFor(range));
+    return spareCores >= Math.min(1, range.cores());
   }
 
   /**
    * Whether a range that no thread can carry could be helped at all, whatever else is under way.
    */
-  boolean canRescue(Weight range) {
-    return hasIdleCores && hasMemoryFor(range);
+  boolean hasIdleCores() {
+    return hasIdleCores;
   }
 
   /** Two more copies must fit with room to grow. If they push rows to disk, they never catch up. */
   boolean hasMemoryFor(Weight range) {
-    return spareBytes >= 3 * range.bytes();
+    return range.bytes() < FEW_BYTES || spareBytes >= 3 * range.bytes();
+  }
+
+  boolean isMostlyFree(Member node) {
+    return roomForRows(node) > cost.on(node).bytes();
   }
 
   private double roomForRows(Member node) {
@@ -140,11 +147,10 @@ final class MoveBudget {
         && (load.isNoWork() || load.cores() + weight.cores() <= ceiling(node));
   }
 
-  /** Whether a node has the memory for a copy, or at least more than the copy's present node. */
-  boolean holds(Member node, Weight weight, Member present) {
-    double share = cost.on(node).plus(weight).bytes() / (double) node.memoryBytes();
-    return weight.bytes() <= roomForRows(node)
-        || share <= cost.on(present).bytes() / (double) present.memoryBytes();
+  /** Whether a node has the memory for a copy, beside its others and those that are leaving it. */
+  boolean holds(Member node, Weight weight) {
+    return weight.bytes() < FEW_BYTES
+        || weight.bytes() <= roomForRows(node) - givingBytes.getOrDefault(node.id(), 0.0);
   }
 
   /**

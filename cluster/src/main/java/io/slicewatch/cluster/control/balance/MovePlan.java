@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +63,9 @@ public final class MovePlan {
       pair(range.copies().get(0).node(), range.copies().get(1).node());
       range.leaving().forEach(copy -> lingering.merge(copy.node(), running(range), Weight::plus));
     }
+    if (map.isLarge() && !map.lanes().isEmpty()) {
+      new LaneNodes(this, map.lanes().size()).reserve();
+    }
   }
 
   public ClusterMap map() {
@@ -73,20 +77,29 @@ public final class MovePlan {
     return notes;
   }
 
-  /** Adds a log on the two nodes that can best take it. Tells whether there were two. */
-  public boolean addLog(int id, long fromNs) {
-    Member primary = cheapest(cost.ofPrimary(id), NOBODY, _ -> true);
-    Member backup =
-        primary == null
-            ? null
-            : cheapest(Weight.ofBackup(loads.ofLog(id)), primary.id(), _ -> true);
-    if (primary == null || backup == null) {
-      return false;
+  /** Adds logs, each on the two nodes that can best take it, for as long as there are two. */
+  public void addLogs(List<Integer> ids, long fromNs) {
+    int lanes =
+        map.lanes().size() + (int) ids.stream().filter(id -> id != LogChain.VERDICTS).count();
+    LaneNodes laneNodes = map.isLarge() ? new LaneNodes(this, lanes) : null;
+    for (int id : ids) {
+      Optional<List<Integer>> chosen = laneNodes == null ? Optional.empty() : laneNodes.place(id);
+      List<Integer> pair = chosen.or(() -> cheapestPair(id)).orElse(null);
+      if (pair == null) {
+        return;
+      }
+      cost.add(pair.getFirst(), cost.ofPrimary(id));
+      cost.add(pair.getLast(), Weight.ofBackup(loads.ofLog(id)));
+      map = map.with(LogChain.create(id, fromNs, pair));
     }
-    cost.add(primary.id(), cost.ofPrimary(id));
-    cost.add(backup.id(), Weight.ofBackup(loads.ofLog(id)));
-    map = map.with(LogChain.create(id, fromNs, List.of(primary.id(), backup.id())));
-    return true;
+  }
+
+  private Optional<List<Integer>> cheapestPair(int log) {
+    Weight asBackup = Weight.ofBackup(loads.ofLog(log));
+    return Optional.ofNullable(cheapest(cost.ofPrimary(log), NOBODY, _ -> true))
+        .flatMap(primary ->
+            Optional.ofNullable(cheapest(asBackup, primary.id(), _ -> true))
+                .map(backup -> List.of(primary.id(), backup.id())));
   }
 
   void note(String text) {
@@ -150,6 +163,17 @@ public final class MovePlan {
     return Weight.of(loads.of(range.positions()));
   }
 
+  /**
+   * Whether new copies of some ranges, cut or merged in any way, would each get a node with the
+   * memory for it. They would if two nodes that may be twins could each hold them all.
+   */
+  boolean hasMemoryFor(Weight all) {
+    List<Member> roomy = nodes.stream().filter(node -> budget.holds(node, all)).toList();
+    return budget.hasMemoryFor(all)
+        && roomy.stream()
+            .anyMatch(node -> roomy.stream().anyMatch(twin -> canPair(node.id(), twin.id())));
+  }
+
   /** The best node for the twin of a copy, or null if the good ones are busy or there is none. */
   @Nullable Member homeFor(Weight weight, int twin) {
     Member best = cheapest(weight, twin, _ -> true);
@@ -158,7 +182,9 @@ public final class MovePlan {
     }
     Member free = cheapest(weight, twin, budget::canLoad);
     double least = cost.rise(best, weight);
-    return free != null && cost.rise(free, weight) <= least + DETOUR * Math.abs(least)
+    return free != null
+            && budget.holds(free, weight) == budget.holds(best, weight)
+            && cost.rise(free, weight) <= least + DETOUR * Math.abs(least)
         ? free
         : null;
   }
@@ -169,24 +195,25 @@ public final class MovePlan {
 
   /**
    * Leans towards some nodes, and away from those that the twin's node already shares much with.
-   * Any other node that was lately slow is the last resort.
+   * Any other node that was lately slow is a late resort, and one that lacks the memory the last.
    */
   private @Nullable Member cheapest(
       Weight weight, int twin, Predicate<Member> allowed, List<Member> near) {
     Member best = null;
     double bestCost = Double.MAX_VALUE;
-    boolean bestIsTrusted = false;
+    int bestRank = 0;
     List<Integer> usual = twinsByNode.getOrDefault(twin, List.of());
     for (Member node : nodes) {
       double shared = Collections.frequency(usual, node.id()) / (usual.size() + 1.0);
       double rise = cost.rise(node, weight);
       rise += Math.abs(rise) * PREFERENCE * (shared - (near.contains(node) ? 1 : 0));
-      boolean trusted = isTrusted(node) || near.contains(node);
-      boolean better = trusted == bestIsTrusted ? rise < bestCost : trusted;
+      int rank =
+          (budget.holds(node, weight) ? 2 : 0) + (isTrusted(node) || near.contains(node) ? 1 : 0);
+      boolean better = rank == bestRank ? rise < bestCost : rank > bestRank;
       if (better && canPair(node.id(), twin) && allowed.test(node)) {
         best = node;
         bestCost = rise;
-        bestIsTrusted = trusted;
+        bestRank = rank;
       }
     }
     return best;

@@ -1,19 +1,23 @@
 package io.slicewatch.cluster.control.balance;
 
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.map.LaneLoad;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.ShardCopy;
+import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.engine.PositionRange;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BalancerTest {
   private static final PositionRange ALL = PositionRange.ALL;
@@ -102,11 +106,19 @@ class BalancerTest {
     assertThat(shortOfMemory().decisionsIn(60)).noneMatch(note -> note.startsWith("split"));
   }
 
+  @Test
+  void norAreThoseThatAreAboutTo() {
+    Model model = new Model(1, 4, 4, 2);
+    model.map.members().forEach(node -> setMemory(model, node, 2L << 30));
+    for (int second = 0; second < 40; second++) {
+      model.spread(ALL, 0, 1e6);
+      assertThat(model.decisionsIn(1)).noneMatch(note -> note.startsWith("split"));
+    }
+  }
+
   private static Model shortOfMemory() {
     Model model = new Model(1, 4, 4, 8);
-    for (Member node : model.map.members()) {
-      model.map = model.map.with(Member.of(node.id(), node.endpoint(), node.machine(), 8, 1 << 30));
-    }
+    model.map.members().forEach(node -> setMemory(model, node, 1 << 30));
     model.spread(ALL, 0, 40e6);
     return model;
   }
@@ -122,6 +134,87 @@ class BalancerTest {
           .doesNotHaveDuplicates();
     }
     assertThat(Range.of(model.map)).allMatch(range -> model.rows(range.positions()) <= 2_000_000);
+  }
+
+  @Test
+  void rowsInTilesAreNoReasonToSplitUntilAMoveWouldCopyTooMany() {
+    Model model = shortOfMemory();
+    model.shareInTiles = 0.99;
+    assertThat(model.decisionsIn(60)).noneMatch(note -> note.startsWith("split"));
+
+    model.map.members().forEach(node -> setMemory(model, node, 8L << 30));
+    model.spread(ALL, 0, 1200e6);
+    model.run(200);
+    assertThat(Range.of(model.map))
+        .allMatch(range -> model.rows(range.positions()) * 0.99 * 60 <= 4L << 30)
+        .allMatch(range -> model.rows(range.positions()) > 16e6);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void gigabytesOfTilesAreMovedForANewNodeButNotToEvenOutALittle(boolean hasTiles) {
+    Model model = new Model(1, 6, 6, 4);
+    model.shareInTiles = 0.99;
+    model.spread(ALL, 2.4, hasTiles ? 480e6 : 1e6);
+    model.run(120);
+
+    model.slowness.put(0, 1.5);
+    assertThat(model.decisionsIn(200).stream().anyMatch(note -> note.startsWith("move shard")))
+        .isEqualTo(!hasTiles);
+
+    int joined = model.join("new", 4);
+    model.run(200);
+    assertThat(model.copiesOn(joined)).hasSizeGreaterThan(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,true", "0.9,false"})
+  void aRangeWithTilesIsNotCutJustToCatchUpSooner(double shareInTiles, boolean isCut) {
+    Model model = new Model(1, 4, 4, 2);
+    model.shareInTiles = shareInTiles;
+    model.spread(ALL, 0.8, 20e6);
+    model.run(20);
+    model.spread(PositionRange.part(0, 4), 0.3, 0);
+    assertThat(model.decisionsIn(30).stream().anyMatch(note -> note.contains("which needs")))
+        .isEqualTo(isCut);
+  }
+
+  private static void setMemory(Model model, Member node, long bytes) {
+    model.map =
+        model.map.with(Member.of(node.id(), node.endpoint(), node.machine(), node.cores(), bytes));
+  }
+
+  /** The nodes that have no memory to spare have the most cores, so they would cost least. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void noNewCopyGoesToANodeThatLacksTheMemoryForIt(int roomyNodes) {
+    Model model = new Model(1, 4, 4, 2);
+    model.map.members().forEach(node -> setMemory(model, node, 1 << 30));
+    model.spread(ALL, 0.1, 7e6);
+    model.run(30);
+    Set<Long> before = model.map.shards().stream().map(ShardCopy::id).collect(toSet());
+    List<Integer> roomy =
+        IntStream.range(0, roomyNodes).mapToObj(i -> model.join("m" + i, 1)).toList();
+
+    model.spread(PositionRange.part(0, 4), 0.6, 0);
+    for (int second = 0; second < 20; second++) {
+      model.run(1);
+      assertThat(model.map.shards())
+          .filteredOn(copy -> !before.contains(copy.id()))
+          .allMatch(copy ->
+              roomy.contains(copy.node())
+                  || rowsOn(model, copy.node()) * model.bytesARow
+                      <= NodeServices.rowBytes(1 << 30));
+    }
+    assertThat(model.map.shards().stream().anyMatch(copy -> !before.contains(copy.id())))
+        .isEqualTo(roomyNodes > 0);
+  }
+
+  private static double rowsOn(Model model, int node) {
+    return model.map.shards().stream()
+        .filter(other -> other.node() == node)
+        .mapToDouble(other -> model.rows(Range.positionsOf(other)))
+        .sum();
   }
 
   @Test
@@ -233,6 +326,32 @@ class BalancerTest {
   }
 
   @Test
+  void anAccountThatFitsInOnePieceStaysWholeThoughItHasTheMiddleOfTheWork() {
+    Model model = new Model(1, 4, 4, 3);
+    model.spread(ALL, 0.6, 1e6);
+    model.spread(new PositionRange(Model.HOT_ACCOUNT + (1L << 32), 0x54L << 56), 0.1, 0);
+    model.addHotAccount(0.15, 1e5);
+
+    assertThat(model.decisionsIn(120)).anyMatch(note -> note.startsWith("split"));
+    assertThat(Range.of(model.map)).allMatch(range -> (int) range.positions().first() == 0);
+  }
+
+  @Test
+  void nothingIsCutOrMovedWhileRulesWaitForASource() {
+    Model model = new Model(1, 4, 4, 3);
+    model.spread(ALL, 0.6, 1e6);
+    model.run(30);
+
+    model.sharedSpeed = 0;
+    model.run(1);
+    model.join("new", 3);
+    assertThat(model.decisionsIn(25)).noneMatch(note -> note.contains("shard"));
+
+    model.sharedSpeed = 1;
+    assertThat(model.decisionsIn(20)).anyMatch(note -> note.contains("shard"));
+  }
+
+  @Test
   void nothingIsCutOrMovedUntilACatchUpIsOver() {
     Model model = new Model(1, 4, 4, 3);
     model.spread(ALL, 0.6, 1e6);
@@ -246,6 +365,52 @@ class BalancerTest {
     }
     model.sharedLagSeconds = 0;
 
+    assertThat(model.decisionsIn(20)).anyMatch(note -> note.startsWith("split"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBacklogThatComesInBlocksMakesNoRangeLookLarge(boolean losesANode) {
+    Model model = new Model(1, 4, 4, 3);
+    model.spread(ALL, 1.1, 1e6);
+    model.run(120);
+    model.waitsForNodesThatAreDown = true;
+    model.setState(3, !losesANode, false);
+    model.notes.clear();
+
+    model.progressComesInLeaps = true;
+    for (int lag = 120; lag > 2; lag--) {
+      model.sharedLagSeconds = lag / 2.0;
+      model.run(1);
+      assertThat(model.believedCores()).isLessThan(1.3);
+    }
+    model.progressComesInLeaps = false;
+    model.sharedLagSeconds = 0;
+    model.run(10);
+
+    assertThat(model.notes).noneMatch(note -> note.startsWith("split"));
+  }
+
+  @Test
+  void aRangeThatOverrunsItsThreadIsCutWithinSecondsThoughAlertsAreLate() {
+    Model model = new Model(1, 4, 4, 4);
+    model.threadsSaturate = true;
+    model.spread(ALL, 1, 1e6);
+    model.run(30);
+    model.addHotAccount(1.5, 1e5);
+
+    assertThat(model.decisionsIn(9)).anyMatch(note -> note.startsWith("split"));
+  }
+
+  @Test
+  void aColdStartCutsNothingThatAThreadCanCarryUntilTheLoadHasSettled() {
+    Model model = new Model(1, 4, 4, 3);
+    model.lanesSample = true;
+    model.run(30);
+    model.spread(ALL, 0.9, 1e6);
+    model.addHotAccount(0.3, 1e5);
+
+    assertThat(model.decisionsIn(7)).noneMatch(note -> note.startsWith("split"));
     assertThat(model.decisionsIn(20)).anyMatch(note -> note.startsWith("split"));
   }
 
@@ -268,13 +433,14 @@ class BalancerTest {
     }
     model.run(10);
     assertThat(Range.of(model.map))
-        .hasSize(128)
+        .hasSize(Sizing.leastRanges(model.map))
+        .hasSizeGreaterThan(40)
         .allMatch(range -> range.runningCopies(model.map) >= 2);
   }
 
   @ParameterizedTest
-  @CsvSource({"300,0", "600,0", "600,40", "24,0.01"})
-  void everyNodeThatJoinsIsGivenWork(int nodes, double work) {
+  @CsvSource({"300,0,298", "500,0,498", "600,0,526", "600,40,526", "24,0.01,24"})
+  void nodesThatJoinAreGivenWorkUntilTheirPacketsWouldCostMore(int nodes, double work, int least) {
     Model model = new Model(1, nodes * 2 / 3, nodes, 1);
     model.spread(ALL, work, 1e7);
     model.map.lanes().forEach(lane -> model.laneCores.put(lane.id(), work / 500));
@@ -287,7 +453,7 @@ class BalancerTest {
     Set<Integer> working = new HashSet<>();
     model.map.shards().forEach(copy -> working.add(copy.node()));
     model.map.logs().forEach(log -> working.add(log.primary().node()));
-    assertThat(working).hasSize(nodes);
+    assertThat(working).hasSizeGreaterThanOrEqualTo(least);
   }
 
   @ParameterizedTest
@@ -421,7 +587,7 @@ class BalancerTest {
   }
 
   private static Loads lanesWith(int connections) {
-    LaneLoad each = new LaneLoad(0, 0.1, 0, connections);
+    LaneLoad each = new LaneLoad(0, 0.1, 0, connections, 0);
     return new Loads(
         Map.of(),
         Map.of(0, each, 1, each, 2, each),

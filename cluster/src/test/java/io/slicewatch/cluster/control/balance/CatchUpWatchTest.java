@@ -34,6 +34,13 @@ class CatchUpWatchTest {
   }
 
   @Test
+  void afterALongStallLeadersHaveAsLongToStartGaining() {
+    for (int second = 0; second < 70; second++) {
+      assertThat(after(60 + second / 10.0, 60 + second)).isEqualTo(second < 60);
+    }
+  }
+
+  @Test
   void norIsATwinOnASlowNodeEvenIfAlertsAreLateOnAndOff() {
     assertThat(after(0, 5)).isFalse();
     for (int second = 0; second < 20; second++) {

@@ -54,6 +54,28 @@ class FailoverReadinessTest {
     assertThat(lanesOn(model, 1)).hasSize(2);
   }
 
+  /** The other two have too many sources, so the full node is the one that could take some. */
+  @Test
+  void aLaneThatHasLeftAFullDiskIsNotSentBack() {
+    Model model = twoCouples();
+    model.run(1);
+    model.waitsForNodesThatAreDown = true;
+    model.setState(3, false, false);
+    model.history.recordRoom(2, 100 << 20);
+    int moves = 0;
+    for (int second = 0; second < 20; second++) {
+      for (LogChain lane : model.map.lanes()) {
+        if (lane.open().holders().stream().anyMatch(node -> node > 1)) {
+          failOver(model, lane.id(), lane.id() % 2, 1 - lane.id() % 2);
+          moves++;
+        }
+      }
+      model.run(1);
+    }
+
+    assertThat(moves).isLessThanOrEqualTo(model.map.lanes().size());
+  }
+
   @Test
   void aNodeThatLogsHaveJustLeftIsGivenNoShards() {
     Model model = new Model(1, 4, 4, 4);

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.slicewatch.cluster.control.balance.LaneLeveller.Order;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LaneLoad;
+import io.slicewatch.cluster.map.LogChain;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LaneLevellerTest {
   private final ClusterMap map = new Model(1, 4, 4, 2).map;
@@ -52,11 +55,41 @@ class LaneLevellerTest {
     assertThat(leveller.advance(map)).isNotEmpty();
   }
 
+  @Test
+  void aLargeClusterRelievesTheMachineThatIsBusyAndNotTheLaneWithMostEvents() {
+    ClusterMap large = new Model(1, 64, 64, 1).map;
+    int busy = large.log(0).primary().node();
+    List<Order> orders = new ArrayList<>();
+    for (int second = 0; second < 2; second++) {
+      for (LogChain lane : large.lanes()) {
+        double kernel = lane.primary().node() == busy ? 0.7 : 0.3;
+        leveller.record(new LaneLoad(lane.id(), lane.id() == 7 ? 0.08 : 0.02, 0, 160, kernel));
+      }
+      orders.addAll(leveller.advance(large));
+    }
+
+    assertThat(orders)
+        .isNotEmpty()
+        .allMatch(order -> large.log(order.lane()).primary().node() == busy)
+        .allMatch(order -> large.log(order.shed().toLane()).primary().node() != busy);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.3, 0", "0.56, 80", "0.66, 140"})
+  void lanesAreAddedOnSpareNodesWhenTheirMachinesAreBusy(double kernel, int added) {
+    ClusterMap large = new Model(1, 1_000, 1_000, 1).map;
+    LoadHistory history = new LoadHistory();
+    large.lanes().forEach(lane -> history.record(new LaneLoad(lane.id(), 0.02, 0, 160, kernel)));
+    history.advance(large);
+
+    assertThat(Sizing.missingLanes(large, history.loads(), true)).isEqualTo(added);
+  }
+
   private List<Order> ordersIn(int seconds, double[] cores) {
     List<Order> orders = new ArrayList<>();
     for (int second = 0; second < seconds; second++) {
       for (int lane = 0; lane < cores.length; lane++) {
-        leveller.record(new LaneLoad(lane, cores[lane], 0, 100));
+        leveller.record(new LaneLoad(lane, cores[lane], 0, 100, 0));
       }
       orders.addAll(leveller.advance(map));
     }

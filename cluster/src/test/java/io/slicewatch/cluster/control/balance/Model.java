@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
 
 /**
  * A cluster reduced to what the balancer sees. Work and rows lie at points among the positions,
@@ -41,9 +42,11 @@ final class Model {
       double cores, long rows, long rowSplit, long[] positions, double[] coresUpTo) {}
 
   double bytesARow = 70;
+  double shareInTiles;
   final List<String> notes = new ArrayList<>();
   final Map<Integer, Double> laneCores = new HashMap<>();
   final Map<Integer, Double> slowness = new HashMap<>();
+  final Map<Integer, Double> kernelShares = new HashMap<>();
   final Map<Integer, Integer> laneConnections = new HashMap<>();
 
   /**
@@ -72,6 +75,12 @@ final class Model {
   /** The seconds of events that a late lane lets through in a second. Copies use as much CPU. */
   double sharedSpeed = 1;
 
+  /**
+   * Whether a backlog comes in blocks. Copies then work at twice the usual cost throughout, and
+   * their progress shows in every third second alone.
+   */
+  boolean progressComesInLeaps;
+
   /** What a step really takes, if not what forecasts assume. */
   double secondsAStep;
 
@@ -82,7 +91,7 @@ final class Model {
 
   private final SplittableRandom random;
   private final TreeMap<Long, Point> points = new TreeMap<>(Long::compareUnsigned);
-  private final LoadHistory history = new LoadHistory();
+  final LoadHistory history = new LoadHistory();
   private final Map<Long, Integer> ages = new HashMap<>();
   private final Map<PositionRange, Truth> truths = new HashMap<>();
 
@@ -169,7 +178,8 @@ final class Model {
       }
       double cores = laneCores.getOrDefault(log.id(), 0.0);
       int connections = laneConnections.getOrDefault(log.id(), cores > 0 ? 100 : 0);
-      history.record(new LaneLoad(log.id(), noisy(cores), 0, connections));
+      double kernelShare = kernelShares.getOrDefault(log.primary().node(), 0.0);
+      history.record(new LaneLoad(log.id(), noisy(cores), 0, connections, kernelShare));
     }
     if (lanesSample) {
       cutSurges();
@@ -177,9 +187,14 @@ final class Model {
     history.advance(map);
     MovePlan plan = new MovePlan(map, history.loads());
     Repair.finishMoves(plan, _ -> true);
-    BackupSpreader.tend(plan);
+    BackupSpreader.tend(plan, history.fullDisks());
     if (!Repair.replaceCopies(plan, node -> !waitsForNodesThatAreDown && !map.isUp(node))) {
       Balancer.balance(plan);
+    }
+    if (map.isLarge()) {
+      int lanes = map.lanes().size();
+      int missing = Sizing.missingLanes(map, history.loads(), false);
+      plan.addLogs(IntStream.range(lanes, lanes + missing).boxed().toList(), 0);
     }
     accept(plan);
   }
@@ -250,12 +265,17 @@ final class Model {
       backlogged = true;
     }
     double cores = noisy(needed * speed);
+    if (progressComesInLeaps) {
+      cores = noisy(2 * needed * 1.5);
+      speed = ages.getOrDefault(copy.id(), 0) % 3 == 0 ? 4 : 0.25;
+      backlogged = true;
+    }
     return new ShardLoad(
         copy.id(),
         cores,
         0,
         truth.rows,
-        (long) (truth.rows * bytesARow),
+        (long) (truth.rows * (bytesARow * (1 - shareInTiles) + 3 * shareInTiles)),
         (long) (1e9 * lagSeconds),
         speed * sharedSpeed,
         backlogged ? 1 : cores,
@@ -267,7 +287,9 @@ final class Model {
         0,
         Map.of(),
         Map.of(),
-        false);
+        false,
+        (long) (truth.rows * (1 - shareInTiles)),
+        (long) (truth.rows * shareInTiles * 60));
   }
 
   private Truth truthOf(PositionRange range) {
@@ -322,6 +344,11 @@ final class Model {
 
   private Map<Long, Point> within(PositionRange range) {
     return points.subMap(range.first(), true, range.last(), true);
+  }
+
+  /** The cores that the balancer takes one copy of every range to need, together. */
+  double believedCores() {
+    return history.loads().ranges().values().stream().mapToDouble(Loads.RangeLoad::cores).sum();
   }
 
   double coresOn(int node) {

@@ -1,0 +1,160 @@
+package io.slicewatch.engine.tiles;
+
+import io.slicewatch.engine.ByteReader;
+import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.memory.TileFiles;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * A tile as it was at one moment, for a snapshot or a long read. It keeps the file until it is
+ * closed. {@link TileArrivals} reads what it writes.
+ *
+ * <pre>
+ * bytes = a piece of the file
+ * entry = the file's label, its number of rows, its layer, its first hash, its first due block, and
+ *         the rows that have left: how many, then a bit for each row, or if they are few, each
+ *         one's number less that of the one before
+ * </pre>
+ */
+public final class SavedTile implements AutoCloseable {
+  private static final int PIECE_BYTES = 256 << 10;
+
+  private final Tile tile;
+  private final TileFiles files;
+  private final long[] gone;
+  private final long firstHash;
+  private final int dueBlock;
+  private final int goneRows;
+  private int nextBlock;
+  private int sentBytes;
+
+  SavedTile(Tile tile, TileFiles files) {
+    this.tile = tile.retain();
+    this.files = files;
+    this.gone = tile.goneNow();
+    this.firstHash = tile.firstHash;
+    this.dueBlock = tile.dueBlock;
+    this.goneRows = tile.file.rows.rows - tile.rows;
+  }
+
+  public long name() {
+    return tile.file.label.name();
+  }
+
+  TileFile file() {
+    return tile.file;
+  }
+
+  boolean has(int number) {
+    return !Tile.isGone(gone, number);
+  }
+
+  /** Returns a list's first block that may have a row, if no row has left since this was saved. */
+  int firstTimeBlock(int list) {
+    return tile.firstTimeBlocks[list];
+  }
+
+  /** Spares later scans a block of a list by time, all of whose rows have left. */
+  void noteEmptyTimeBlock(int list, int block) {
+    if (tile.firstTimeBlocks[list] == block) {
+      tile.firstTimeBlocks[list]++;
+    }
+  }
+
+  /** Sees the next few thousand rows, and tells whether there are more. */
+  public boolean seeSome(Consumer<TileRow> seer) {
+    TileFile file = tile.file;
+    nextBlock =
+        file.scanSome(
+            file.rows,
+            nextBlock,
+            file.rows.blocks,
+            (number, row) -> {
+              if (has(number)) {
+                seer.accept(row);
+              }
+            });
+    return nextBlock < file.rows.blocks;
+  }
+
+  public boolean hasMoreBytes() {
+    return sentBytes < tile.file.label.size();
+  }
+
+  /** Writes the next piece of the file. */
+  public void writeBytes(ByteWriter out) {
+    if (sentBytes == 0) {
+      // Only this copy can mend its own tile, so the receiver must not be the first to find out.
+      tile.file.check();
+    }
+    byte[] piece = new byte[Math.min(PIECE_BYTES, tile.file.label.size() - sentBytes)];
+    files.read(List.of(new TileFiles.Read(name(), sentBytes, piece)));
+    sentBytes += piece.length;
+    out.writeBytes(piece);
+  }
+
+  public void writeEntry(ByteWriter out) {
+    int rows = tile.file.rows.rows;
+    tile.file.label.write(out);
+    out.writeVarint(rows);
+    out.writeVarint(tile.layer);
+    out.writeLong(firstHash);
+    out.writeVarint(dueBlock);
+    out.writeVarint(goneRows);
+    if (areFew(goneRows, rows)) {
+      BitSet bits = BitSet.valueOf(gone);
+      for (int before = 0, row = bits.nextSetBit(0);
+          row >= 0;
+          before = row, row = bits.nextSetBit(row + 1)) {
+        out.writeVarint(row - before);
+      }
+    } else {
+      Arrays.stream(gone).forEach(out::writeLong);
+    }
+  }
+
+  private static boolean areFew(int goneRows, int rows) {
+    return goneRows < rows / Byte.SIZE;
+  }
+
+  /** What {@link #writeEntry} wrote. */
+  public static final class Entry {
+    final TileFile.Label label;
+    final long layer;
+    final long firstHash;
+    final int dueBlock;
+    final long[] gone;
+    private final int rows;
+
+    public Entry(ByteReader in) {
+      label = TileFile.Label.read(in);
+      rows = in.readCount();
+      layer = in.readVarint();
+      firstHash = in.readLong();
+      dueBlock = in.readCount();
+      gone = new long[Math.ceilDiv(rows, Long.SIZE)];
+      int goneRows = in.readCount();
+      if (areFew(goneRows, rows)) {
+        for (int left = goneRows, row = 0; left > 0; left--) {
+          row += in.readCount();
+          gone[row >>> 6] |= 1L << row;
+        }
+      } else {
+        Arrays.setAll(gone, _ -> in.readLong());
+      }
+    }
+
+    /** How many rows are left in the tile. */
+    public int liveRows() {
+      return rows - Arrays.stream(gone).mapToInt(Long::bitCount).sum();
+    }
+  }
+
+  @Override
+  public void close() {
+    tile.release();
+  }
+}

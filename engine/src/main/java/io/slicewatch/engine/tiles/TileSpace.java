@@ -1,0 +1,44 @@
+package io.slicewatch.engine.tiles;
+
+import io.slicewatch.engine.memory.MemoryBudget;
+import io.slicewatch.engine.memory.TileFolder;
+
+/**
+ * What the {@linkplain TileSet sets} of one engine share: a folder, a budget and working memory.
+ */
+public final class TileSpace {
+  final TileFolder folder;
+  final MemoryBudget budget;
+  final TileFinder.Scratch scratch = new TileFinder.Scratch();
+
+  /** Sums over the tiles that are in a set. */
+  private long offHeapBytes;
+
+  private long heapBytes;
+  private long fileBytes;
+
+  public TileSpace(TileFolder folder, MemoryBudget budget) {
+    this.folder = folder;
+    this.budget = budget;
+  }
+
+  /** Counts a tile that joins a set, or with a sign of -1 leaves it. */
+  void count(Tile tile, int sign) {
+    offHeapBytes += sign * tile.file.offHeapBytes();
+    heapBytes += sign * tile.heapBytes();
+    fileBytes += (long) sign * tile.file.label.size();
+    budget.addTiles((long) sign * tile.file.label.size());
+  }
+
+  public long offHeapBytes() {
+    return offHeapBytes;
+  }
+
+  public long heapBytes() {
+    return heapBytes;
+  }
+
+  public long fileBytes() {
+    return fileBytes;
+  }
+}

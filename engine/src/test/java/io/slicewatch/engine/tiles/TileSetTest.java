@@ -1,0 +1,196 @@
+package io.slicewatch.engine.tiles;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.slicewatch.engine.memory.DamagedTileException;
+import io.slicewatch.engine.memory.HeapTileFiles;
+import io.slicewatch.engine.memory.MemoryBudget;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A set of tiles must agree with a map, however late its jobs run. */
+class TileSetTest {
+  private static final long SECOND = 1_000_000_000L;
+
+  private record Kept(long dueNs, int parent, int length) {}
+
+  private final HeapTileFiles files = new HeapTileFiles();
+  private final TileSpace space = new TileSpace(files.newFolder(), new MemoryBudget(1 << 20));
+  private final TileSet set = new TileSet(space);
+  private final Map<Long, Kept> model = new LinkedHashMap<>();
+  private SplittableRandom random = new SplittableRandom(0);
+  private long nowNs;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void rowsOfAnyLengthComeBackOnceByHashParentAndTime(int seed) {
+    random = new SplittableRandom(seed);
+    files.holdsJobs = true;
+    for (int round = 0; round < 300; round++) {
+      write(random.nextInt(1, 300), seed % 3 * 10);
+      files.runJobs(random.nextInt(6));
+      set.scrubNext();
+      set.tidy();
+      long[] hashes =
+          model.keySet().stream()
+              .filter(_ -> random.nextInt(200) == 0)
+              .mapToLong(hash -> hash)
+              .toArray();
+      set.want().withHashes(hashes, 0, hashes.length, 0).take(this::took);
+      assertThat(Arrays.stream(hashes).noneMatch(model::containsKey)).isTrue();
+      int parent = random.nextInt(300);
+      while (!set.takeChildren(new int[] {parent}, 7, this::took)) {}
+      assertThat(model.values().stream().noneMatch(row -> row.parent == parent)).isTrue();
+      long clearNs = set.takeDue(nowNs + 1, nowNs + SECOND, 10, this::took);
+      assertThat(clearNs).isGreaterThan(nowNs);
+      assertThat(model.values().stream().noneMatch(row -> row.dueNs <= clearNs)).isTrue();
+      nowNs = Math.min(clearNs, nowNs + SECOND);
+    }
+    for (int round = 0; round < 10; round++) {
+      files.runJobs();
+      set.tidy();
+    }
+    assertThat(set.tiles.stream().map(tile -> tile.layer).distinct().count())
+        .as("layers, once the folds have caught up")
+        .isLessThan(3L * TileFold.LAYERS);
+    while (set.takeSomeOf(_ -> true, this::took)) {}
+    assertThat(model).isEmpty();
+    set.close();
+    assertThat(files.names()).isEmpty();
+  }
+
+  @Test
+  void newTilesWaitForFoldsThatLag() {
+    files.holdsJobs = true;
+    for (int round = 0; round < 200 && set.mayWrite(); round++) {
+      write(50, 0);
+      set.tidy();
+    }
+    assertThat(set.tiles).hasSize(TileSet.MOST_LAYERS);
+
+    files.runJobs();
+    set.tidy();
+    assertThat(set.mayWrite()).isTrue();
+  }
+
+  @Test
+  void largeFoldsAreSpreadOverNewTilesAndKeepUpWithThem() {
+    long mostBytes = 0;
+    long mostLayers = 0;
+    for (int round = 0; round < 1200; round++) {
+      long before = files.bytesWritten;
+      TileBatch batch = new TileBatch(0);
+      random.longs(270).forEach(hash -> batch.add(hash, 1, TileRow.NEVER, new int[0], 48));
+      set.write(batch).finish(_ -> true);
+      set.tidy();
+      mostBytes = Math.max(mostBytes, files.bytesWritten - before);
+      mostLayers =
+          Math.max(mostLayers, set.tiles.stream().map(tile -> tile.layer).distinct().count());
+    }
+
+    assertThat(mostBytes).isLessThan(3L * TileFold.FIRST_STEPS * space.budget.bytesInATile());
+    assertThat(mostLayers).isLessThanOrEqualTo(TileSet.MOST_LAYERS - TileFold.LAYERS);
+    assertThat(set.tiles.stream().mapToLong(tile -> tile.rows).sum()).isEqualTo(1200 * 270);
+  }
+
+  @Test
+  void aFullOrFaultyDiskLeavesTheRowsWithTheirOwner() {
+    files.isFull = true;
+    write(100, 0);
+    files.isFull = false;
+    files.spoilsWrites = true;
+    write(100, 0);
+
+    assertThat(model).isEmpty();
+    assertThat(files.names()).isEmpty();
+    assertThat(files.warnings).hasSize(1);
+  }
+
+  @Test
+  void aTileThatIsGivenUpWhileItIsWrittenIsNotCalledDamagedAndGoesLater() {
+    files.holdsJobs = true;
+    TileBatch batch = new TileBatch(0);
+    random.longs(20_000).forEach(hash -> batch.add(hash, 1, TileRow.NEVER, new int[0], 42));
+    TileSet.Writing writing = set.write(batch);
+    files.afterEachWrite =
+        () -> {
+          files.afterEachWrite = () -> {};
+          writing.cancel();
+        };
+    files.runJobs();
+
+    assertThat(files.warnings).isEmpty();
+    space.folder.deleteStrays();
+    assertThat(files.names()).isEmpty();
+  }
+
+  @Test
+  void everyFlippedByteIsFoundByAScrub() {
+    write(40, 0);
+    TileFile file = set.tiles.getFirst().file;
+    byte[] bytes = requireNonNull(files.contents.get(file.label.name()));
+    for (int at = 0; at < file.label.size(); at++) {
+      bytes[at] ^= 4;
+      assertThatThrownBy(file::check).isInstanceOf(DamagedTileException.class);
+      bytes[at] ^= 4;
+    }
+    bytes[9] ^= 1;
+    set.scrubNext();
+    assertThatThrownBy(set::tidy).isInstanceOf(DamagedTileException.class);
+  }
+
+  @Test
+  void aRowTakesAboutThreeBytesOfMemoryAndANewKeyAlmostNoRead() {
+    int rows = 200_000;
+    TileBatch batch = new TileBatch(0);
+    random
+        .longs(rows)
+        .forEach(hash -> batch.add(hash, 1, random.nextLong(1L << 50), new int[0], 42));
+    set.write(batch).finish(_ -> true);
+    files.reads = 0;
+
+    set.want().withHashes(random.longs(rows).toArray(), 0, rows, 0).see(_ -> {});
+
+    assertThat(files.reads).isLessThan(rows / 2000);
+    assertThat((space.offHeapBytes() + space.heapBytes()) / (double) rows).isLessThan(3.2);
+  }
+
+  /** The hashes share so many top bits, as those of one shard do. */
+  private void write(int count, int sharedBits) {
+    TileBatch batch = new TileBatch(0);
+    List<Map.Entry<Long, Kept>> rows = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      long hash = ~(random.nextLong() >>> sharedBits);
+      long dueNs =
+          random.nextInt(3) == 0 ? TileRow.NEVER : nowNs + random.nextLong(1, 400 * SECOND);
+      Kept row =
+          new Kept(
+              dueNs,
+              random.nextInt(300),
+              random.nextInt(100) == 0 ? random.nextInt(20_000) : random.nextInt(60));
+      int at = batch.add(hash, hash & 3, dueNs, new int[] {row.parent}, row.length);
+      Arrays.fill(batch.array(), at, at + row.length, (byte) hash);
+      rows.add(Map.entry(hash, row));
+    }
+    set.write(batch)
+        .finish(
+            i -> i % 10 != 9 && model.put(rows.get(i).getKey(), rows.get(i).getValue()) == null);
+  }
+
+  private void took(TileRow row) {
+    byte[] expected = new byte[requireNonNull(model.remove(row.hash), "a row came twice").length];
+    Arrays.fill(expected, (byte) row.hash);
+    assertThat(Arrays.equals(row.bytes, row.at, row.at + row.length, expected, 0, expected.length))
+        .isTrue();
+    assertThat(row.kind).isEqualTo(row.hash & 3);
+  }
+}

@@ -1,5 +1,0 @@
-/** Checks a cluster's promises from outside, as its clients see them. See docs/promises.md. */
-@NullMarked
-package io.slicewatch.faultcheck;
-
-import org.jspecify.annotations.NullMarked;

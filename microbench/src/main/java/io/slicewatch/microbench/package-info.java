@@ -1,5 +1,0 @@
-/** JMH benchmarks of single parts. {@code microbench/run} builds and runs them. */
-@NullMarked
-package io.slicewatch.microbench;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,307 @@
+package io.slicewatch.server.delivery;
+
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.VerdictId;
+import io.slicewatch.engine.VerdictJson;
+import io.slicewatch.server.api.Trouble;
+import io.slicewatch.server.api.VerdictLog;
+import io.slicewatch.server.delivery.PagedViolations.Action;
+import io.slicewatch.server.http.Answer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Triggers, acknowledges and resolves alerts through PagerDuty's Events API, version 2.
+ *
+ * <p>That takes one alert a call, and 120 calls a minute. So only a rule's first few violations get
+ * alerts of their own, which end with them. The others share one for each ten minutes. Every
+ * alert's key is made from its verdicts, so a call may be repeated, by any courier.
+ */
+final class PagerDuty implements Receiver {
+  private static final int SINGLES_AT_ONCE = 10;
+  private static final Duration BETWEEN_SINGLES = Duration.ofSeconds(30);
+  private static final long GROUP_NS = Duration.ofMinutes(10).toNanos();
+  private static final int MOST_TROUBLES = 20;
+  private static final int SUMMARY_CHARS = 1024;
+  private static final int MOST_EXAMPLES = 10;
+  private static final Set<String> SEVERITIES = Set.of("critical", "error", "warning", "info");
+  private static final Map<Integer, String> ADVICE = Map.of(400, "Is the integration key right?");
+
+  /** An alert, and the console's page for it. */
+  private record Trigger(String key, Map<String, Object> payload, String page, String runbook) {}
+
+  private final Destination destination;
+  private final String cluster;
+  private final String console;
+  private final JsonPoster poster;
+
+  /** At most 110 in any minute. */
+  private final CallBudget calls = new CallBudget(10, Duration.ofMillis(600), System.nanoTime());
+
+  private final Map<String, CallBudget> singlesByRule = new HashMap<>();
+
+  private final PagedViolations paged;
+
+  /** The last notification, and the keys of its shared alerts that a retry need not repeat. */
+  private @Nullable Notification last;
+
+  private final Set<String> triggeredForLast = new HashSet<>();
+
+  /** The troubles that any node may have triggered, and those of them that this one has. */
+  private final SequencedSet<String> openTroubles = new LinkedHashSet<>();
+
+  private final Set<String> toldTroubles = new HashSet<>();
+
+  PagerDuty(Destination destination, VerdictLog log, String cluster, String console) {
+    this.destination = destination;
+    this.paged = new PagedViolations(log, destination.name());
+    this.cluster = cluster;
+    this.console = console;
+    this.poster = new JsonPoster(destination, destination.urls());
+  }
+
+  @Override
+  public void takeOver() {
+    paged.load();
+  }
+
+  @Override
+  public void withdrawn(Verdict withdrawal, long from) {
+    ended(withdrawal);
+  }
+
+  @Override
+  public void ended(Verdict ending) {
+    paged.end(ending);
+  }
+
+  @Override
+  public void send(Notification notification) throws PostFailure, InterruptedException {
+    if (!notification.equals(last)) {
+      last = notification;
+      triggeredForLast.clear();
+    }
+    for (Notification.Loss loss : notification.losses()) {
+      String key = loss.cause() + "-" + Objects.requireNonNullElse(loss.id(), loss.from());
+      triggerOnce(aboutCluster(key, "Slicewatch could not deliver here: " + loss.summary(), ""));
+    }
+    // With many rules at once, each gets its first page before any gets its tenth.
+    int mostSingles = Math.max(1, 2 * SINGLES_AT_ONCE / Math.max(1, notification.groups().size()));
+    for (Notification.Group group : notification.groups()) {
+      if (notification.subject().followsViolation()) {
+        group.verdicts().forEach(this::ended);
+      } else {
+        triggerFor(notification, group, mostSingles);
+      }
+    }
+    for (PagedViolations.Due due : paged.due()) {
+      post(due.action(), due.violation().toString(), Map.of());
+      paged.told(due.violation(), due.action());
+    }
+    paged.store();
+  }
+
+  private void triggerFor(Notification notification, Notification.Group group, int mostSingles)
+      throws PostFailure, InterruptedException {
+    Subject subject = notification.subject();
+    List<Verdict> singles = new ArrayList<>();
+    List<Verdict> others = new ArrayList<>();
+    for (Verdict verdict : group.verdicts()) {
+      boolean isSingle =
+          subject == Subject.VIOLATIONS
+              && (paged.has(verdict.id()) || (singles.size() < mostSingles && admit(verdict)));
+      (isSingle ? singles : others).add(verdict);
+    }
+    paged.store();
+    for (Verdict violation : singles) {
+      VerdictId id = violation.id();
+      if (paged.needsTrigger(id)) {
+        trigger(single(violation, notification.from()));
+        paged.told(id, Action.TRIGGER);
+      }
+    }
+    if (group.count() > singles.size()) {
+      List<Verdict> examples = others.isEmpty() ? singles : others;
+      triggerOnce(shared(notification, group.count() - singles.size(), examples));
+    }
+  }
+
+  /** Gives a violation an alert of its own, unless its rule has had too many lately. */
+  private boolean admit(Verdict violation) {
+    long nowNanos = System.nanoTime();
+    CallBudget budget =
+        singlesByRule.computeIfAbsent(
+            violation.rule().name(),
+            _ -> new CallBudget(SINGLES_AT_ONCE, BETWEEN_SINGLES, nowNanos));
+    if (budget.waitAt(nowNanos).isPositive()) {
+      return false;
+    }
+    budget.spend(nowNanos);
+    paged.add(violation);
+    return true;
+  }
+
+  private Trigger single(Verdict violation, long from) {
+    Verdict.Rule rule = violation.rule();
+    Map<String, Object> details =
+        Map.of("id", violation.id().toString(), "binding", violation.binding());
+    String summary = rule.name() + ": " + AlertText.line(violation);
+    return new Trigger(
+        violation.id().toString(),
+        payload(Subject.VIOLATIONS, violation, summary, details),
+        AlertText.pageOf(violation, from),
+        rule.runbook());
+  }
+
+  /**
+   * PagerDuty adds each further trigger to the alert's log, or opens it again if it is resolved.
+   */
+  private Trigger shared(Notification notification, long count, List<Verdict> examples) {
+    Subject subject = notification.subject();
+    Verdict latest = examples.getLast();
+    String rule = latest.rule().name();
+    Map<String, Object> details =
+        Map.of(
+            "count",
+            count,
+            "cursor",
+            notification.from(),
+            "examples",
+            examples.stream()
+                .limit(MOST_EXAMPLES)
+                .map(verdict -> AlertText.cut(AlertText.line(verdict), SUMMARY_CHARS))
+                .toList());
+    String summary = AlertText.counted(subject, count, rule) + ", and any that follow soon";
+    String key =
+        "%s-%s-%08x-%d"
+            .formatted(
+                subject.word(),
+                AlertText.cut(rule, 100),
+                rule.hashCode(),
+                latest.timeNs() / GROUP_NS);
+    return new Trigger(
+        key,
+        payload(subject, latest, summary, details),
+        AlertText.pageOf(latest.rule()),
+        latest.rule().runbook());
+  }
+
+  private Map<String, Object> payload(
+      Subject subject, Verdict verdict, String summary, Map<String, Object> details) {
+    Verdict.Rule rule = verdict.rule();
+    String stated = rule.severity().toLowerCase(Locale.ROOT);
+    String severity = SEVERITIES.contains(stated) ? stated : "error";
+    boolean isToned = subject != Subject.VIOLATIONS && !severity.equals("info");
+    Map<String, Object> payload = payload(summary, isToned ? "warning" : severity, details);
+    payload.put("timestamp", VerdictJson.time(verdict.timeNs() / 1_000_000 * 1_000_000));
+    payload.put("component", rule.name());
+    payload.put("class", subject.word());
+    if (!rule.owner().isEmpty()) {
+      payload.put("group", rule.owner());
+    }
+    return payload;
+  }
+
+  private Map<String, Object> payload(String summary, String severity, Map<String, ?> details) {
+    Map<String, Object> payload = new TreeMap<>();
+    payload.put("summary", AlertText.cut(summary, SUMMARY_CHARS));
+    payload.put("source", "slicewatch-" + cluster);
+    payload.put("severity", severity);
+    payload.put("custom_details", details);
+    return payload;
+  }
+
+  private Trigger aboutCluster(String key, String summary, String command) {
+    Map<String, String> details = command.isEmpty() ? Map.of() : Map.of("command", command);
+    return new Trigger(key, payload(summary, "error", details), "cluster", "");
+  }
+
+  @Override
+  public void send(List<Trouble> all) throws PostFailure, InterruptedException {
+    Set<String> present = new HashSet<>();
+    for (Trouble trouble : listed(all)) {
+      present.add(trouble.id());
+      openTroubles.add(trouble.id());
+      if (!toldTroubles.contains(trouble.id())) {
+        String command = Objects.requireNonNullElse(trouble.command(), "");
+        trigger(aboutCluster("trouble-" + trouble.id(), trouble.summary(), command));
+        toldTroubles.add(trouble.id());
+      }
+    }
+    for (String id : List.copyOf(openTroubles)) {
+      if (!present.contains(id)) {
+        post(Action.RESOLVE, "trouble-" + id, Map.of());
+        openTroubles.remove(id);
+        toldTroubles.remove(id);
+      }
+    }
+  }
+
+  private static List<Trouble> listed(List<Trouble> all) {
+    List<Trouble> listed = new ArrayList<>(all.subList(0, Math.min(all.size(), MOST_TROUBLES)));
+    if (all.size() > MOST_TROUBLES) {
+      listed.add(Trouble.of((all.size() - MOST_TROUBLES) + " more troubles", "slicewatch status"));
+    }
+    return listed;
+  }
+
+  /** This node may have to resolve them, should it take over before the other has. */
+  @Override
+  public void othersTellTroubles(List<Trouble> present) {
+    toldTroubles.clear();
+    listed(present).forEach(trouble -> openTroubles.addLast(trouble.id()));
+    while (openTroubles.size() > 2 * MOST_TROUBLES) {
+      openTroubles.removeFirst();
+    }
+  }
+
+  @Override
+  public void test() throws PostFailure, InterruptedException {
+    trigger(aboutCluster("test-" + System.currentTimeMillis(), AlertText.TEST, ""));
+  }
+
+  private void triggerOnce(Trigger alert) throws PostFailure, InterruptedException {
+    if (!triggeredForLast.contains(alert.key)) {
+      trigger(alert);
+      triggeredForLast.add(alert.key);
+    }
+  }
+
+  private void trigger(Trigger alert) throws PostFailure, InterruptedException {
+    List<Map<String, String>> links =
+        alert.runbook.isEmpty()
+            ? List.of()
+            : List.of(Map.of("href", alert.runbook, "text", "Runbook"));
+    String page = AlertText.link(console, alert.page);
+    post(
+        Action.TRIGGER,
+        alert.key,
+        Map.of(
+            "payload", alert.payload, "client", "Slicewatch", "client_url", page, "links", links));
+  }
+
+  private void post(Action action, String key, Map<String, Object> more)
+      throws PostFailure, InterruptedException {
+    Map<String, Object> event = new TreeMap<>(more);
+    event.put("routing_key", Objects.requireNonNull(destination.secret()));
+    event.put("event_action", action.name().toLowerCase(Locale.ROOT));
+    event.put("dedup_key", cluster + "-" + key);
+    calls.awaitTurn();
+    try {
+      poster.post(Map.of(), Answer.JSON.writeValueAsBytes(event));
+    } catch (PostFailure failure) {
+      throw failure.explainedBy(ADVICE);
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package io.slicewatch.server.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.cluster.runtime.Disk;
+import io.slicewatch.engine.memory.TileFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TileDiskTest {
+  @TempDir Path root;
+
+  private FileDisk open() throws IOException {
+    return new FileDisk(
+        root,
+        (what, cause) -> {
+          throw new AssertionError(what, cause);
+        });
+  }
+
+  @Test
+  void aTileIsReadInManyPlacesAfterARestartAndGoesWithItsFolder() throws IOException {
+    byte[] bytes = new byte[1 << 20];
+    new SplittableRandom(1).nextBytes(bytes);
+    try (FileDisk disk = open()) {
+      TileFiles files = disk.viewFor(Runnable::run).tiles("shard/1/tiles");
+      assertThat(files.write(7, 0, bytes, 0, bytes.length) && files.sync(7)).isTrue();
+    }
+
+    try (FileDisk disk = open()) {
+      Disk view = disk.viewFor(Runnable::run);
+      TileFiles files = view.tiles("shard/1/tiles");
+      assertThat(files.names()).containsExactly(7L);
+      assertThat(files.size(7)).isEqualTo(bytes.length);
+      List<TileFiles.Read> reads =
+          IntStream.range(0, 1000)
+              .mapToObj(i -> new TileFiles.Read(7, 1000L * i, new byte[700]))
+              .toList();
+      files.read(reads);
+      assertThat(reads)
+          .allSatisfy(read ->
+              assertThat(read.into())
+                  .isEqualTo(
+                      Arrays.copyOfRange(
+                          bytes, (int) read.position(), (int) read.position() + 700)));
+      TileFiles.Read missing = new TileFiles.Read(8, 0, new byte[4]);
+      files.read(List.of(missing));
+      assertThat(missing.into()).containsOnly(0);
+
+      files.close();
+      view.delete("shard/1");
+      assertThat(files.write(9, 0, bytes, 0, 10)).isFalse();
+    }
+    assertThat(root.resolve("shard")).doesNotExist();
+  }
+
+  @Test
+  void theCacheOfAnEarlierReleaseIsDeleted() throws IOException {
+    Files.writeString(Files.createDirectories(root.resolve("cold")).resolve("000007.blob"), "rows");
+    open().close();
+    assertThat(root).isEmptyDirectory();
+  }
+}

@@ -1,0 +1,21 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0"
+         xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.slicewatch</groupId>
+    <artifactId>slicewatch-parent</artifactId>
+    <version>0.4.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>slicewatch-reference</artifactId>
+  <description>Test support: a naive interpreter of the rule language, a brute force for gaps and races, and random rules and traces.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.slicewatch</groupId>
+      <artifactId>slicewatch-rules</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,139 @@
+package io.slicewatch.simulator.shard;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.cluster.control.OperatorReply;
+import io.slicewatch.cluster.control.OperatorRequest;
+import io.slicewatch.cluster.map.Release;
+import io.slicewatch.simulator.cluster.Operator;
+import io.slicewatch.simulator.cluster.Shape;
+import io.slicewatch.simulator.cluster.SimulatedCluster;
+import io.slicewatch.simulator.world.SimulatedWorld;
+import java.time.Duration;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Edits after which some events could not be judged rightly, and the ways round them. */
+class RefusedEditsTest {
+  private static final String APPLIED = "applied";
+  private static final String PAY = "event pay(id: key, n: int) ";
+
+  private final SimulatedWorld world = new SimulatedWorld(1);
+
+  @AfterEach
+  void stop() {
+    world.shutDown();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2 times in any 5s, 5 times in any 1m, true",
+    "2 times in any 5s, 5 times, true",
+    "300 times in any 5s, 900 times in any 1m, true",
+    "2 times in any 5s, 5 times in any 5s, false",
+    "2 times in any 5s, 2 times in any 1m, false",
+    "5 times in any 5s, 2 times in any 1m, false",
+    "2 times in any 1m, 5 times in any 5s, false",
+    "300 times in any 5s, 300 times in any 1m, false"
+  })
+  void aHigherLimitInALongerWindow(String before, String after, boolean isRefused) {
+    String rule = PAY + "rule r per id { expect pay at most %s }";
+    Operator operator = found(Release.highestLevel(), rule.formatted(before));
+
+    assertThat(apply(operator, rule.formatted(after), false))
+        .contains(isRefused ? "the old text has forgotten" : APPLIED);
+    assertThat(apply(operator, rule.formatted(after), true)).isEqualTo(APPLIED);
+  }
+
+  @Test
+  void aRenameBelowLevelTwoThatWouldRequireAnAddedField() {
+    Operator operator = found(1, "event pay(id: key)");
+    assertThat(apply(operator, PAY, false)).isEqualTo(APPLIED);
+
+    assertThat(apply(operator, "event paid from \"pay\"(id: key, n: int)", true))
+        .contains("refuse those that lack n");
+    assertThat(apply(operator, "event paid from \"pay\"(id: key, n: optional int)", false))
+        .isEqualTo(APPLIED);
+  }
+
+  @Test
+  void undoingARenameThatDroppedAField() {
+    Operator operator = found(Release.highestLevel(), PAY);
+    assertThat(apply(operator, "event paid from \"pay\"(id: key)", false)).isEqualTo(APPLIED);
+
+    assertThat(apply(operator, PAY, true)).contains("refuse those that lack n");
+    assertThat(apply(operator, "event pay(id: key, n: optional int)", false)).isEqualTo(APPLIED);
+  }
+
+  @Test
+  void butNotOneThatDroppedNone() {
+    Operator operator = found(Release.highestLevel(), PAY);
+
+    assertThat(apply(operator, "event paid from \"pay\"(id: key, n: int)", false))
+        .isEqualTo(APPLIED);
+    assertThat(apply(operator, PAY, false)).isEqualTo(APPLIED);
+  }
+
+  @Test
+  void moreOldAndNewFieldsThanOneEventCanHave() {
+    String rule = " rule r per id { expect pay at most once in any 1s }";
+    Operator operator = found(Release.highestLevel(), wide("old") + rule);
+
+    assertThat(apply(operator, wide("new") + rule, true)).contains("would have 401 fields");
+    assertThat(apply(operator, "event pay(id: key)" + rule, false)).isEqualTo(APPLIED);
+    assertThat(apply(operator, wide("new") + rule, false)).isEqualTo(APPLIED);
+  }
+
+  @Test
+  void addingOrRemovingEach() {
+    String items = "event pay each \"items\"(id: key, n: int) ";
+    String rule = "rule r per id { expect pay at most once in any 1s } ";
+    String other = "event line each \"items\"(id: key) rule s per id { expect line at most once }";
+    Operator operator = found(Release.highestLevel(), PAY + rule + other);
+
+    assertThat(apply(operator, items + rule + other, true)).contains("how many pay a record is");
+    assertThat(apply(operator, PAY + rule + other.replace(" each \"items\"", ""), true))
+        .contains("how many line a record is");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "event line each \"items\"(id: key)",
+        "event refund(id: key from \"path\" like \"/refund/{}\")",
+        "event debit(id: key from \"legs[0].account\")",
+        "event ship(id: key) rule r per id { expect pay followed by ship within 1s, open until ship for 1d }",
+        "event ship(id: key) event owed(id: key, since: int) rule r per id { load owed -> waiting expect pay followed by ship within 1s }"
+      })
+  void aFormThatNodesOfLevelTwoCannotCompile(String form) {
+    assertThat(apply(found(2, PAY), PAY + form, false)).contains(Release.NEEDS_THIRD_LEVEL);
+  }
+
+  private static String wide(String prefix) {
+    return IntStream.range(0, 100)
+        .mapToObj(i -> prefix + i + ": optional int")
+        .collect(joining(", ", "event pay(id: key, ", ")"));
+  }
+
+  private Operator found(int level, String rules) {
+    var cluster = new SimulatedCluster(world, Shape.PLAIN, Map.of("all", rules), 0, level);
+    assertThat(world.runUntil(cluster::isReady, Duration.ofMinutes(1))).isTrue();
+    return new Operator(cluster);
+  }
+
+  private String apply(Operator operator, String rules, boolean fresh) {
+    world.runFor(Duration.ofSeconds(1));
+    var request = new OperatorRequest.ApplyRules(Map.of("all", rules), fresh, false);
+    return switch (operator.await(request).orElseThrow()) {
+      case OperatorReply.Applied _ -> APPLIED;
+      case OperatorReply.Refused refused -> refused.message();
+      default -> "no answer";
+    };
+  }
+}

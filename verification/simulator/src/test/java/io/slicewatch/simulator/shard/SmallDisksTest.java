@@ -1,0 +1,138 @@
+package io.slicewatch.simulator.shard;
+
+import static java.util.Comparator.comparingLong;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.cluster.feed.FeedMessage.Delivery;
+import io.slicewatch.cluster.lane.LaneMessage;
+import io.slicewatch.cluster.lane.LaneStatus;
+import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.map.ShardCopy;
+import io.slicewatch.cluster.shard.ShardStatus;
+import io.slicewatch.simulator.cluster.Shape;
+import io.slicewatch.simulator.load.Application;
+import io.slicewatch.simulator.world.FakeDisk;
+import io.slicewatch.simulator.world.Host;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntConsumer;
+import org.junit.jupiter.api.Test;
+
+class SmallDisksTest {
+  /** The part of a disk that lanes never use. */
+  private static final long LANES_RESERVE_BYTES = 256L << 20;
+
+  /** The part that not even checkpoints use. */
+  private static final long CHECKPOINTS_RESERVE_BYTES = 64L << 20;
+
+  private static final int KEPT = 60_000;
+  private static final int BLOBS = 80_000;
+  private static final String RULES =
+      """
+      event keep(id: key)
+      event blob(id: key, body: text)
+      event audit(id: key)
+      rule kept per id {
+        state start { on keep -> held on blob if body == "" fail "empty" }
+        state held { on audit fail "still here" }
+      }
+      """;
+
+  @Test
+  void aLogThatOutgrowsTheDisksIsHeldBackTrimmedAndFinished() {
+    try (ShardRig rig = new ShardRig(RULES)) {
+      Application source = rig.source("till", "keep", "blob", "audit");
+      rig.play(KEPT, 5, i -> source.emit("keep", Map.of("id", "k" + i)));
+      rig.run(10);
+      List<FakeDisk> disks =
+          rig.cluster.map().members().stream()
+              .map(Member::id)
+              .map(id -> rig.world.host(id).disk())
+              .toList();
+      long roomBytes = rig.total(ShardStatus::bytes) / 2 + (1 << 20);
+      disks.forEach(disk -> disk.setCapacity(disk.usedBytes() + LANES_RESERVE_BYTES + roomBytes));
+
+      String body = "x".repeat(200);
+      rig.play(BLOBS, 2, i -> source.emit("blob", Map.of("id", "b" + i, "body", body)));
+      assertThat(rig.cluster.map().lanes())
+          .extracting(lane ->
+              rig.ask(lane.primary(), new LaneMessage.Query(false), LaneStatus.class).pressure())
+          .contains(LaneStatus.Pressure.DISK);
+
+      source.emit("audit", Map.of("id", "k7"));
+      rig.run(120);
+      rig.await(() -> rig.violated("kept", "id").equals(List.of("k7")));
+      assertThat(source.dropped()).isZero();
+      assertThat(rig.inconclusive()).isEmpty();
+    }
+  }
+
+  /** Only checkpoints let the lanes be trimmed, so without room for them nothing would be freed. */
+  @Test
+  void copyingALostNodesBacklogLeavesRoomForCheckpoints() {
+    Shape threeNodes = new Shape(3, 3, 1, 2, 1L << 30, Duration.ofSeconds(30));
+    try (ShardRig rig = new ShardRig(RULES, threeNodes)) {
+      Application source = rig.source("till", "keep", "blob", "audit");
+      source.emit("keep", Map.of("id", "k"));
+      rig.run(10);
+      rig.world.network().setFilter((_, _, message) -> message instanceof Delivery);
+      String body = "x".repeat(200);
+      rig.play(40_000, 10, i -> source.emit("blob", Map.of("id", "b" + i, "body", body)));
+      source.emit("audit", Map.of("id", "k"));
+      rig.run(2);
+      Host lost =
+          Collections.max(rig.cluster.hosts(), comparingLong(host -> host.disk().usedBytes()));
+      for (Host host : rig.cluster.hosts()) {
+        host.disk().setCapacity(host.disk().usedBytes() + CHECKPOINTS_RESERVE_BYTES + (2 << 20));
+      }
+
+      lost.kill();
+      rig.run(40);
+      rig.world.network().setFilter((_, _, _) -> false);
+      rig.run(120);
+
+      assertThat(source.dropped()).isZero();
+      assertThat(rig.violated("kept", "id")).containsExactly("k");
+      assertThat(rig.cluster.hosts())
+          .filteredOn(host -> !host.equals(lost))
+          .allMatch(host -> host.disk().usedBytes() < 5 << 20);
+    }
+  }
+
+  /** In an overload new copies do not catch up, so the lost ones stay in the map. */
+  @Test
+  void aLostNodesCopiesHoldNoLogOnceTheirReplacementsHaveCheckpoints() {
+    Shape threeNodes = new Shape(3, 3, 1, 2, 16 << 20, Duration.ofSeconds(30));
+    try (ShardRig rig = new ShardRig(RULES, threeNodes)) {
+      Application source = rig.source("till", "keep", "blob", "audit");
+      source.emit("keep", Map.of("id", "k"));
+      String body = "x".repeat(200);
+      IntConsumer blob = i -> source.emit("blob", Map.of("id", "b" + i, "body", body));
+      rig.world.costs().startCounting();
+      rig.play(2000, 4, blob);
+      rig.world.costs().setPrices(Duration.ofSeconds(2).toNanos(), 0);
+      rig.play(60_000, 20, blob);
+      for (Host host : rig.cluster.hosts()) {
+        host.disk().setCapacity(host.disk().usedBytes() + LANES_RESERVE_BYTES + (64 << 20));
+      }
+
+      ShardCopy lost = rig.copies().getFirst();
+      rig.world.host(lost.node()).kill();
+      rig.play(5000, 5, blob);
+      long trimmedAtLoss = rig.cluster.map().lanes().getFirst().trimOffset();
+      for (int second = 0;
+          rig.cluster.map().lanes().getFirst().trimOffset() == trimmedAtLoss;
+          second++) {
+        assertThat(second).as("seconds without a trim").isLessThan(60);
+        rig.play(1000, 1, blob);
+      }
+
+      assertThat(rig.cluster.map().shard(lost.id())).as("the lost copy, at the trim").isNotNull();
+      source.emit("audit", Map.of("id", "k"));
+      rig.await(() -> rig.violated("kept", "id").equals(List.of("k")));
+      assertThat(source.dropped()).isZero();
+    }
+  }
+}
