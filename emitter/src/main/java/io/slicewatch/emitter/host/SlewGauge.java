@@ -1,6 +1,10 @@
 package io.slicewatch.emitter.host;
 
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.function.LongSupplier;
 
 /**
@@ -16,15 +20,18 @@ final class SlewGauge {
   private static final long SPIN_NS = 200_000;
 
   private static final int NOISE_PPM = 400;
-  private static final int MOST_SPINS = 16;
-  private static final int TRIES_OF_A_READING = 3;
+  private static final int READINGS_OF_AN_END = 4;
+  private static final int SPINS = 5;
+  private static final int MOST_TRIES = 40;
+
+  /** No slew parts the clocks by this much between two prompt readings, and any loss of the core does. */
+  private static final long JUMP_NS = 1000;
 
   private final LongSupplier monotonic;
   private final LongSupplier cpu;
 
-  // Both clocks at one moment.
-  private long monotonicNs;
-  private long cpuNs;
+  /** The monotonic time, and its lead on the CPU time. */
+  private record Reading(long atNs, long leadNs) {}
 
   SlewGauge(LongSupplier monotonic, LongSupplier cpu) {
     this.monotonic = monotonic;
@@ -42,44 +49,53 @@ final class SlewGauge {
     }
   }
 
-  /**
-   * Returns the size of the slew, in parts in a million. A spin that is interrupted makes the
-   * monotonic clock seem fast, so the slowest rate counts.
-   */
+  /** Returns the largest slew that several undisturbed spins show, in parts in a million. */
   int measurePpm() {
-    double leastPpm = Double.POSITIVE_INFINITY;
-    for (int spins = 0; spins < MOST_SPINS; spins++) {
+    double largestPpm = 0;
+    int spins = 0;
+    for (int tries = 0; tries < MOST_TRIES && spins < SPINS; tries++) {
       double ppm = spinPpm();
-      if (Math.abs(ppm) <= NOISE_PPM) {
-        return 0;
+      if (Double.isFinite(ppm)) {
+        largestPpm = Math.max(largestPpm, Math.abs(ppm));
+        spins++;
       }
-      leastPpm = Math.min(leastPpm, ppm);
     }
-    return (int) Math.min(Math.abs(leastPpm) + NOISE_PPM, FASTEST_PPM);
+    if (spins < SPINS) {
+      return FASTEST_PPM;
+    }
+    return largestPpm <= NOISE_PPM ? 0 : (int) Math.min(largestPpm + 2 * NOISE_PPM, FASTEST_PPM);
   }
 
+  /**
+   * Returns the monotonic clock's rate, or NaN if the lead jumped. Then a reading was interrupted,
+   * or the thread lost its core, which would make up for a slow clock.
+   */
   private double spinPpm() {
-    readBoth();
-    long startNs = monotonicNs;
-    long startCpuNs = cpuNs;
-    while (monotonic.getAsLong() - startNs < SPIN_NS) {
-      Thread.onSpinWait();
+    List<Reading> readings = new ArrayList<>();
+    Reading last = readBoth();
+    while (readings.size() < 2 * READINGS_OF_AN_END || last.atNs - readings.get(0).atNs < SPIN_NS) {
+      Reading next = readBoth();
+      if (Math.abs(next.leadNs - last.leadNs) > JUMP_NS) {
+        return Double.NaN;
+      }
+      readings.add(next);
+      last = next;
     }
-    readBoth();
-    return 1e6 * ((double) (monotonicNs - startNs) / (cpuNs - startCpuNs) - 1);
+    Reading start = promptest(readings, 0);
+    Reading end = promptest(readings, readings.size() - READINGS_OF_AN_END);
+    long gainedNs = end.leadNs - start.leadNs;
+    return 1e6 * gainedNs / (end.atNs - start.atNs - gainedNs);
   }
 
-  private void readBoth() {
-    long quickestNs = Long.MAX_VALUE;
-    for (int tries = 0; tries < TRIES_OF_A_READING; tries++) {
-      long beforeNs = monotonic.getAsLong();
-      long readNs = cpu.getAsLong();
-      long tookNs = monotonic.getAsLong() - beforeNs;
-      if (tookNs < quickestNs) {
-        quickestNs = tookNs;
-        monotonicNs = beforeNs + tookNs / 2;
-        cpuNs = readNs;
-      }
-    }
+  /** A reading that is slow overstates the lead. */
+  private static Reading promptest(List<Reading> readings, int from) {
+    return Collections.min(
+        readings.subList(from, from + READINGS_OF_AN_END), Comparator.comparingLong(Reading::leadNs));
+  }
+
+  private Reading readBoth() {
+    long cpuNs = cpu.getAsLong();
+    long atNs = monotonic.getAsLong();
+    return new Reading(atNs, atNs - cpuNs);
   }
 }

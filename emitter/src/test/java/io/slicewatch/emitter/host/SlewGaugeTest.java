@@ -23,6 +23,22 @@ class SlewGaugeTest {
     }
   }
 
+  /** Each loss of the core gives back what the clock has fallen behind since the last. */
+  @ParameterizedTest
+  @ValueSource(longs = {20_000, 50_000, 100_000, 200_000, 400_000})
+  void lossesOfTheCoreDoNotMakeUpForASlowClock(long everyNs) {
+    for (int i = 0; i < 200; i++) {
+      SlewGauge gauge =
+          new SlewGauge(
+              () -> {
+                ranNs += 200;
+                return (ranNs + (ranNs - ranNs % everyNs) / 11) * 11 / 12;
+              },
+              () -> ranNs += 200);
+      assertThat(gauge.measurePpm()).isGreaterThanOrEqualTo(83_333);
+    }
+  }
+
   @Test
   void withACpuTimeThatIsCoarseOrMissingItAssumesTheWorst() {
     for (int i = 0; i < 200; i++) {

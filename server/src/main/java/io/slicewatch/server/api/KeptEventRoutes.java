@@ -42,12 +42,18 @@ final class KeptEventRoutes {
 
   List<HttpRoute> routes() {
     return List.of(
-        new HttpRoute("GET", "/v1/kept-events", Role.TEAM, 0, _ -> list()),
+        new HttpRoute("GET", "/v1/kept-events", Role.TEAM, 0, call ->
+            // A node that is behind may not have heard that they are kept.
+            keepsEvents() ? list() : cluster.whenCurrent(_ -> list()).handle(call)),
         HttpRoute.team("/v1/kept-events/read", this::read).reservingItself());
   }
 
+  private boolean keepsEvents() {
+    return EventRetention.of(cluster.map().settings()).isOn();
+  }
+
   private Answer list() {
-    if (!EventRetention.of(cluster.map().settings()).isOn()) {
+    if (!keepsEvents()) {
       throw HttpFailure.badRequest(
           "the cluster keeps no events. An operator turns that on with 'slicewatch retention --keep-events 48h'");
     }
