@@ -5,7 +5,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.slicewatch</groupId>
   <artifactId>slicewatch-parent</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <name>Slicewatch</name>
   <description>Watches running applications and alerts when a written rule is broken.</description>

@@ -6,7 +6,7 @@
   <parent>
     <groupId>io.slicewatch</groupId>
     <artifactId>slicewatch-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>slicewatch-feeds</artifactId>
   <description>Relays Kafka topics and emitters' logs to a cluster, and asks Kubernetes which sources are gone.</description>

@@ -5,7 +5,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.slicewatch</groupId>
   <artifactId>slicewatch</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <description>
     Puts the release folder in a container image, with no daemon. It stands apart from the other
     modules, whose jars Jib would add a second time. See docs/kubernetes.md.

@@ -17,12 +17,12 @@
     <dependency>
       <groupId>io.slicewatch</groupId>
       <artifactId>slicewatch-emitter</artifactId>
-      <version>0.4.0</version>
+      <version>0.5.0</version>
     </dependency>
     <dependency>
       <groupId>io.slicewatch</groupId>
       <artifactId>slicewatch-opentelemetry</artifactId>
-      <version>0.4.0</version>
+      <version>0.5.0</version>
     </dependency>
   </dependencies>
 

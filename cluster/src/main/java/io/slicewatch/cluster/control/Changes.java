@@ -244,7 +244,7 @@ final class Changes {
   /** Until a lane has had a post or a bridge, their names may choose among new lanes too. */
   private ClusterMap spreadHomes(ClusterMap grown) {
     int count = Math.min(grown.lanes().size(), MOST_ADDED_HOME_LANES);
-    return grown.level() >= Release.THIRD_LEVEL
+    return grown.level() >= Release.FOURTH_LEVEL
             && pasts.values().stream().allMatch(LanePast::isNobodysHome)
             && count > HomeLanes.all(grown).size()
         ? grown.withHomeLanes(count)

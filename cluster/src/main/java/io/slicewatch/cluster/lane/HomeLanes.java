@@ -27,7 +27,7 @@ public final class HomeLanes {
    */
   static boolean mayChange(ClusterMap map, LaneState state) {
     int marked = state.frontier().change();
-    boolean addsLanes = map.level() >= Release.THIRD_LEVEL && map.control().newLanes() > 0;
+    boolean addsLanes = map.level() >= Release.FOURTH_LEVEL && map.control().newLanes() > 0;
     return !state.hasHadPosts()
         && marked > map.inForce().number()
         && (addsLanes || marked > map.changes().getLast().number());

@@ -161,7 +161,7 @@ public final class PostDesk implements Actor {
   /** A post on its way to its lane, with the desk's number for it. */
   public record Forward(long id, Post post, boolean refused, int change) implements LaneMessage {}
 
-  /** A post whose lane was chosen by a map with so many home lanes, if that is not 0. Level 3. */
+  /** A post whose lane was chosen by a map with so many home lanes, if that is not 0. Level 4. */
   public record AmongHomes(int homeLanes, Forward forward) implements LaneMessage {}
 
   /** A lane's answer to a {@link Forward}. Without any of the four, it is {@link Post.Noted}. */

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * @param draining whether its work is moving away, after which it stops being a member
  * @param shunned whether its work goes to other nodes although it is up, because it cannot do it
  * @param replacedFolders the last few folders that had this ID before, newest first. Empty below
- *     level 3
+ *     level 4
  */
 public record Member(
     int id,
@@ -115,7 +115,7 @@ public record Member(
   /** This node as it describes itself, with what the controller has decided about a member. */
   public Member heardAs(Member known, int level) {
     Stream<Long> latest =
-        level >= Release.THIRD_LEVEL && hasOtherFolderThan(known)
+        level >= Release.FOURTH_LEVEL && hasOtherFolderThan(known)
             ? Stream.of(known.folderId)
             : Stream.empty();
     List<Long> replaced =

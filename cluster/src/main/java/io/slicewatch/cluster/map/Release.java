@@ -30,8 +30,15 @@ public final class Release {
   public static final String NEEDS_THIRD_LEVEL =
       "needs level 3. Once every node runs this release, run 'slicewatch upgrade finalize'";
 
+  /** The level that release 0.5.0 added. Its changelog lists what waits for it. */
+  public static final int FOURTH_LEVEL = 4;
+
+  /** Ends the refusal of something that waits for it. */
+  public static final String NEEDS_FOURTH_LEVEL =
+      "needs level 4. Once every node runs this release, run 'slicewatch upgrade finalize'";
+
   private static final int LOWEST_LEVEL = FIRST_LEVEL;
-  private static final int HIGHEST_LEVEL = THIRD_LEVEL;
+  private static final int HIGHEST_LEVEL = FOURTH_LEVEL;
 
   private static final String NAME = readName();
 

@@ -12,28 +12,45 @@ final class NewForms {
   private NewForms() {}
 
   static void requireLevel(RuleSet rules, int level) {
-    if (level >= Release.THIRD_LEVEL) {
-      return;
+    if (level < Release.FOURTH_LEVEL) {
+      refuseFourthLevel(rules);
     }
+    if (level < Release.THIRD_LEVEL) {
+      refuseThirdLevel(rules);
+    }
+  }
+
+  private static void refuseFourthLevel(RuleSet rules) {
     for (EventDeclaration event : rules.declarations().values()) {
-      if (event.items() != null
-          || event.fieldSpellings().stream()
-              .map(FieldPath::of)
-              .anyMatch(path -> path.pattern() != null || path.array() != null)) {
-        throw refusal("event " + event.name() + " reads a part of a text or of an array");
+      if (event.items() != null) {
+        throw refusal("event " + event.name() + " has 'each'", Release.NEEDS_FOURTH_LEVEL);
       }
     }
     for (Rule rule : rules.rules()) {
-      if (rule.states().stream().anyMatch(State::resolves)) {
-        throw refusal("rule " + rule.name() + " says what resolves it");
-      } else if (!rule.info().loads().isEmpty()) {
-        throw refusal("rule " + rule.name() + " loads instances");
+      if (!rule.info().loads().isEmpty()) {
+        throw refusal("rule " + rule.name() + " loads instances", Release.NEEDS_FOURTH_LEVEL);
       }
     }
   }
 
-  private static RuleFileMerge.BadRequest refusal(String what) {
-    return new RuleFileMerge.BadRequest(
-        "nothing was changed: %s, which %s".formatted(what, Release.NEEDS_THIRD_LEVEL));
+  private static void refuseThirdLevel(RuleSet rules) {
+    for (EventDeclaration event : rules.declarations().values()) {
+      if (event.fieldSpellings().stream()
+          .map(FieldPath::of)
+          .anyMatch(path -> path.pattern() != null || path.array() != null)) {
+        throw refusal(
+            "event " + event.name() + " reads a part of a text or of an array",
+            Release.NEEDS_THIRD_LEVEL);
+      }
+    }
+    for (Rule rule : rules.rules()) {
+      if (rule.states().stream().anyMatch(State::resolves)) {
+        throw refusal("rule " + rule.name() + " says what resolves it", Release.NEEDS_THIRD_LEVEL);
+      }
+    }
+  }
+
+  private static RuleFileMerge.BadRequest refusal(String what, String need) {
+    return new RuleFileMerge.BadRequest("nothing was changed: %s, which %s".formatted(what, need));
   }
 }

@@ -145,7 +145,7 @@ final class ShardSite implements VerdictSink {
    * read.
    */
   TileCarriage carriage(TileCarriage wanted) {
-    return map.level() >= Release.THIRD_LEVEL ? wanted : TileCarriage.ROWS;
+    return map.level() >= Release.FOURTH_LEVEL ? wanted : TileCarriage.ROWS;
   }
 
   /** Hears that the only checkpoint on disk names just some tiles. */

@@ -91,8 +91,8 @@ final class SourceRoutes {
 
   /** The latest that a date on a wall clock can be in the cluster's time. */
   private long deathNs(String date) {
-    if (cluster.map().level() < Release.THIRD_LEVEL) {
-      throw HttpFailure.badRequest("a time of death " + Release.NEEDS_THIRD_LEVEL);
+    if (cluster.map().level() < Release.FOURTH_LEVEL) {
+      throw HttpFailure.badRequest("a time of death " + Release.NEEDS_FOURTH_LEVEL);
     }
     long dateNs;
     try {

@@ -130,8 +130,8 @@ public final class DestinationRoutes {
     boolean isPager = kind == Destination.Kind.PAGERDUTY;
     require(
         !(isPager || kind == Destination.Kind.SLACK)
-            || cluster.map().level() >= Release.THIRD_LEVEL,
-        "a destination for Slack or PagerDuty " + Release.NEEDS_THIRD_LEVEL);
+            || cluster.map().level() >= Release.FOURTH_LEVEL,
+        "a destination for Slack or PagerDuty " + Release.NEEDS_FOURTH_LEVEL);
     require(
         !isPager || (add.secret() != null && add.secret().matches("[A-Za-z0-9]{32}")),
         "PagerDuty needs the integration key of an Events API v2 integration, which has 32 letters and digits");

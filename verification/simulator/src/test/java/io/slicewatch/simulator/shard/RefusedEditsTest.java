@@ -105,14 +105,22 @@ class RefusedEditsTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "event line each \"items\"(id: key)",
         "event refund(id: key from \"path\" like \"/refund/{}\")",
         "event debit(id: key from \"legs[0].account\")",
-        "event ship(id: key) rule r per id { expect pay followed by ship within 1s, open until ship for 1d }",
-        "event ship(id: key) event owed(id: key, since: int) rule r per id { load owed -> waiting expect pay followed by ship within 1s }"
+        "event ship(id: key) rule r per id { expect pay followed by ship within 1s, open until ship for 1d }"
       })
   void aFormThatNodesOfLevelTwoCannotCompile(String form) {
     assertThat(apply(found(2, PAY), PAY + form, false)).contains(Release.NEEDS_THIRD_LEVEL);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "event line each \"items\"(id: key)",
+        "event ship(id: key) event owed(id: key, since: int) rule r per id { load owed -> waiting expect pay followed by ship within 1s }"
+      })
+  void aFormThatNodesOfLevelThreeCannotCompile(String form) {
+    assertThat(apply(found(3, PAY), PAY + form, false)).contains(Release.NEEDS_FOURTH_LEVEL);
   }
 
   private static String wide(String prefix) {

@@ -124,11 +124,11 @@ class TilesTest {
     assertEveryHoldIsKnown();
   }
 
-  /** Release 0.3.0 knows no tiles, and may be given this node's folder, or a state of its own. */
+  /** Release 0.4.0 knows no tiles, and may be given this node's folder, or a state of its own. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void belowTheThirdLevelACheckpointNeedsNoTile(boolean isFinalized) {
-    startAgain(2 << 20, Release.SECOND_LEVEL);
+  void belowTheFourthLevelACheckpointNeedsNoTile(boolean isFinalized) {
+    startAgain(2 << 20, Release.THIRD_LEVEL);
     hold();
     rig.shuffle(Move.SPLIT_SHARD, 1);
     rig.run(100);
@@ -145,7 +145,7 @@ class TilesTest {
     rig.run(40);
     if (isFinalized) {
       assertThat(rig.operator.await(new OperatorRequest.FinalizeUpgrade())).isPresent();
-      rig.await(() -> rig.cluster.map().level() == Release.THIRD_LEVEL);
+      rig.await(() -> rig.cluster.map().level() == Release.FOURTH_LEVEL);
       rig.shuffle(Move.SPLIT_SHARD, 2);
       rig.run(2);
       rig.await(rig::isSettled);
