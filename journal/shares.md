@@ -20,7 +20,8 @@ A suspension forgets instances, so a wrong one loses true alerts. Each of these 
 | 30 s behind its own frontier, and in a storm | 50M deadlines at one instant, and all rules after a mass loss. Those end by themselves |
 | The same, and takes over 100 steps for each event and instance | A dear rule that keeps up, while it works off an outage |
 | The same, and has lost 30 s | One that waits for the verdict log, or has one slow copy |
-| **The same, counting only periods in which it took steps, in every live copy of a range** | Chosen |
+| The same, counting only periods in which it took steps, in every live copy of a range | One with a short timer, in any backlog ([N7010](bugs/N7010-a-backlog-suspends-a-sound-rule.md)) |
+| **The same, counting only what it lost to the other rules as well** | Chosen |
 
 So a rule whose work is in proportion to its events is never suspended. It slows the lanes, as more events would.
 

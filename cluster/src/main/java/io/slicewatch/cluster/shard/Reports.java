@@ -28,6 +28,7 @@ final class Reports {
   private final ShardSite site;
   private final Checker checker;
   private final LoadSample sample;
+  private final StallWatch stall = new StallWatch();
   private long lastNs;
   private double meanSpeed = 1;
   private long lastCpuNs;
@@ -68,6 +69,7 @@ final class Reports {
     lastNs = nowNs;
     lastCpuNs = site.cpuNs();
     lastEvents = checker.intake().events();
+    watchForStall((long) elapsedNs);
     LoadSample.Summary steps = sample.summarize(eventsPerSecond);
     hotKeys = steps.hotKeys();
     Parts parts = checker.parts();
@@ -92,7 +94,7 @@ final class Reports {
                 .shares()
                 .review(
                     parts.whole(),
-                    checker.intake().frontiers(),
+                    checker.intake().frontiers()::ofRule,
                     checker.isOutOfMemory(),
                     (long) elapsedNs)
             : Map.of(),
@@ -102,6 +104,19 @@ final class Reports {
         parts.givenUpRule().isPresent(),
         Math.max(1, parts.heldRows()),
         parts.tileBytes());
+  }
+
+  private void watchForStall(long elapsedNs) {
+    long progress = 0;
+    for (Engine engine : checker.parts().engines()) {
+      for (RuleVersion rule : engine.program().rules()) {
+        progress += engine.cutNs(rule.index());
+      }
+      progress += engine.stats().stream().mapToLong(RuleStats::steps).sum();
+    }
+    if (stall.review(checker.shouldWork(), progress, elapsedNs)) {
+      Shard.LOG.warn("{} is {}", site, stall.describe());
+    }
   }
 
   /** A slow copy takes in only what it can hold, so most of its backlog is still in the lanes. */
@@ -167,6 +182,8 @@ final class Reports {
   private String phase() {
     if (checker.isOutOfMemory()) {
       return "out of memory: add a node, or give this one more memory or disk. Or dismiss gaps, or remove a rule";
+    } else if (stall.isStalled()) {
+      return stall.describe();
     }
     return checker
         .parts()

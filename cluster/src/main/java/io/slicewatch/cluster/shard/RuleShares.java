@@ -6,11 +6,14 @@ import io.slicewatch.engine.RuleStats;
 import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.rules.syntax.TeamNames;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +24,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A rule <em>runs away</em> if, since it fell behind the others, it has taken far more steps
  * than its events and instances account for. So a great many deadlines or children, which end, are
  * no runaway, and nor is a rule that merely has more events than the cluster can check. Those slow
- * the other rules down instead, and lose nothing.
+ * the other rules down instead, and lose nothing. It is suspended once it has lost half a minute
+ * both to the clock and to the other rules. In a backlog all rules lose to the clock together, and
+ * after one the cheap rules may catch up first, so neither loss alone is a rule's own doing.
  *
  * <p>A node that is out of memory stops every rule. If that lasts, and one rule has most of the
  * instances, the others are not kept waiting for it.
@@ -32,7 +37,7 @@ final class RuleShares {
    */
   static final long MOST_LAG_NS = TimeUnit.SECONDS.toNanos(30);
 
-  /** A copy takes in little more than it has judged, so only a rule on its own lags by this. */
+  /** A rule's steps are counted against it while it is this far behind its own frontier. */
   private static final long BEHIND_NS = TimeUnit.SECONDS.toNanos(5);
 
   /** Time for idle rows to reach the disk, and for ranges to move to nodes that have room. */
@@ -55,11 +60,13 @@ final class RuleShares {
    *
    * @param stepsAtPace its steps a second, less those with which it caught up
    * @param spareSteps how many more it may take, while it stays behind, without running away
+   * @param othersNs the furthest cut of the other rules, or 0 if there is none
    * @param lostNs how much further it has fallen behind, in the periods in which it could work
    */
   private record Account(
       RuleStats stats,
       long cutNs,
+      long othersNs,
       double stepsPerSecond,
       double stepsAtPace,
       long spareSteps,
@@ -75,12 +82,26 @@ final class RuleShares {
 
   /** Takes stock after some time, and returns the rules to suspend, each with its reason. */
   Map<String, String> review(
-      Engine engine, Frontiers frontiers, boolean isOutOfMemory, long elapsedNs) {
+      Engine engine, IntToLongFunction frontierNs, boolean isOutOfMemory, long elapsedNs) {
     Map<Integer, Account> next = new HashMap<>();
+    List<RuleVersion> furthestFirst =
+        engine.program().rules().stream()
+            .filter(rule -> rule.untilNs() == Long.MAX_VALUE)
+            .filter(rule -> engine.cutNs(rule.index()) != Engine.ABANDONED)
+            .sorted(Comparator.comparingLong((RuleVersion rule) -> engine.cutNs(rule.index())).reversed())
+            .toList();
     for (RuleStats stats : engine.stats()) {
       long cutNs = Math.max(0, engine.cutNs(stats.rule()));
-      boolean isBehind = frontiers.ofRule(stats.rule()) - cutNs > BEHIND_NS;
-      next.put(stats.rule(), after(accounts.get(stats.rule()), stats, cutNs, isBehind, elapsedNs));
+      String name = engine.program().rule(stats.rule()).name();
+      long othersNs =
+          furthestFirst.stream()
+              .filter(other -> !other.name().equals(name))
+              .mapToLong(other -> Math.max(0, engine.cutNs(other.index())))
+              .findFirst()
+              .orElse(0);
+      boolean isBehind = frontierNs.applyAsLong(stats.rule()) - cutNs > BEHIND_NS;
+      Account before = accounts.get(stats.rule());
+      next.put(stats.rule(), after(before, stats, cutNs, othersNs, isBehind, elapsedNs));
     }
     accounts = next;
     fullNs = isOutOfMemory ? fullNs + elapsedNs : 0;
@@ -111,7 +132,7 @@ final class RuleShares {
   }
 
   private static Account after(
-      @Nullable Account before, RuleStats stats, long cutNs, boolean isBehind, long elapsedNs) {
+      @Nullable Account before, RuleStats stats, long cutNs, long othersNs, boolean isBehind, long elapsedNs) {
     long steps = before == null ? 0 : stats.steps() - before.stats.steps();
     long matches = before == null ? 0 : stats.matches() - before.stats.matches();
     double perSecond = (double) Math.max(0, steps + matches) * 1e9 / (double) elapsedNs;
@@ -119,17 +140,18 @@ final class RuleShares {
     double atPace = perSecond * (double) elapsedNs / (double) Math.max(elapsedNs, judgedNs);
     if (before == null || !isBehind) {
       long spareSteps = SPARE_STEPS + MOST_STEPS_EACH * LongStream.of(stats.byState()).sum();
-      return new Account(stats, cutNs, perSecond, atPace, spareSteps, 0);
+      return new Account(stats, cutNs, othersNs, perSecond, atPace, spareSteps, 0);
     }
     // With no step it waited, as for the verdict log, and that is not its own doing.
-    long lostNs = (steps > 0 ? elapsedNs : 0) - (cutNs - before.cutNs);
+    long dueNs = steps > 0 ? Math.clamp(othersNs - before.othersNs, 0, elapsedNs) : 0;
     return new Account(
         stats,
         cutNs,
+        othersNs,
         perSecond,
         atPace,
         before.spareSteps + MOST_STEPS_EACH * matches - steps,
-        Math.max(0, before.lostNs + lostNs));
+        Math.clamp(before.lostNs + dueNs - judgedNs, 0, Math.max(0, othersNs - cutNs)));
   }
 
   /** What the rules of metered teams used at the last review. */

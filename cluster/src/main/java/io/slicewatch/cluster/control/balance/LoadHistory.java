@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -177,22 +178,33 @@ public final class LoadHistory {
   /** The rules that every live copy of some range wants suspended, knowing the newest change. */
   public Map<String, String> rulesToSuspend(ClusterMap map) {
     Map<String, String> reasons = new TreeMap<>();
+    wantedByARange(
+            map,
+            load -> load.change() == map.inForce().number() ? load.rulesToSuspend() : Map.of())
+        .forEach(rule -> reasons.put(rule.getKey(), rule.getValue()));
+    return reasons;
+  }
+
+  /**
+   * The entries for the rules that every live copy of some range asks about. A rule is in no
+   * trouble while one copy keeps up with it, however far its twin trails.
+   */
+  private <K, V> List<Map.Entry<K, V>> wantedByARange(
+      ClusterMap map, Function<ShardLoad, Map<K, V>> asked) {
+    List<Map.Entry<K, V>> entries = new ArrayList<>();
     for (Range range : Range.of(map)) {
-      List<Map<String, String>> wanted =
+      List<Map<K, V>> wanted =
           range.copies().stream()
               .filter(copy -> copy.live() && map.isUp(copy.node()))
               .map(copy -> reports.get(copy.id()))
-              .map(load ->
-                  load == null || load.change() != map.inForce().number()
-                      ? Map.<String, String>of()
-                      : load.rulesToSuspend())
+              .map(load -> load == null ? Map.<K, V>of() : asked.apply(load))
               .toList();
       wanted.stream()
           .flatMap(each -> each.entrySet().stream())
           .filter(rule -> wanted.stream().allMatch(each -> each.containsKey(rule.getKey())))
-          .forEach(rule -> reasons.put(rule.getKey(), rule.getValue()));
+          .forEach(entries::add);
     }
-    return reasons;
+    return entries;
   }
 
   /** What the rules of metered teams use in all ranges, by one copy of each. */
@@ -208,12 +220,11 @@ public final class LoadHistory {
     return uses;
   }
 
-  /** The earliest of the copies' {@link ShardLoad#runawayStopsNs}, less those that the map has. */
+  /** The earliest of the ranges' {@link ShardLoad#runawayStopsNs}, less those that the map has. */
   public Map<Integer, Long> runawayStopsNs(ClusterMap map) {
     Map<Integer, Long> stopsNs = new TreeMap<>();
-    for (ShardLoad load : reports.values()) {
-      load.runawayStopsNs().forEach((rule, stopNs) -> stopsNs.merge(rule, stopNs, Math::min));
-    }
+    wantedByARange(map, ShardLoad::runawayStopsNs)
+        .forEach(stop -> stopsNs.merge(stop.getKey(), stop.getValue(), Math::min));
     stopsNs
         .entrySet()
         .removeIf(stop ->
