@@ -235,14 +235,17 @@ final class MetricRoutes {
     Samples steps = new Samples();
     Samples storms = new Samples();
     Samples suspended = new Samples();
+    Samples trail = Samples.of(0);
+    LeadingCopies leading = survey.leadingCopies();
     for (ShardCopy copy : survey.map().shards()) {
       ShardStatus shard = survey.shards().get(copy.id());
+      trail.raiseTo(shard == null || !copy.live() ? 0 : leading.trailNs(copy) / NS);
       for (ShardStatus.RuleStatus rule :
           shard == null || !(copy.live() || copy.founding())
               ? List.<ShardStatus.RuleStatus>of()
               : shard.rules()) {
         Long lagMs = AnswerText.lagMs(survey.nowNs(), rule.cutNs());
-        lag.raiseTo(lagMs == null ? 0 : lagMs / 1000.0, "rule", rule.rule());
+        lag.raiseTo(lagMs == null || leading.trails(copy) ? 0 : lagMs / 1000.0, "rule", rule.rule());
         steps.add(rule.stepsPerSecond(), "rule", rule.rule());
         suspended.add(0, "rule", rule.rule());
         storms.raiseTo(rule.isInStorm() ? 1 : 0, "rule", rule.rule());
@@ -254,8 +257,12 @@ final class MetricRoutes {
     }
     out.gauge(
         "rule_lag_seconds",
-        "How far behind the cluster's time a rule has been judged, at worst.",
+        "How far behind the cluster's time a rule has been judged, at worst, by the copies that lead.",
         lag);
+    out.gauge(
+        "twin_lag_seconds",
+        "How far this node's copies trail their twins, at worst. A failover would wait for that.",
+        trail);
     Samples stated = new Samples();
     StatedDelays.of(survey).msByRule().forEach((rule, ms) -> stated.add(ms / 1000.0, "rule", rule));
     out.gauge(

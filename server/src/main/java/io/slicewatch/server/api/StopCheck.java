@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Whether a node can be stopped now, with no pause in alerts and nothing left without a running
@@ -44,6 +45,7 @@ record StopCheck(boolean safe, List<String> reasons) {
         addLog(reasons, survey, log, node);
       }
     }
+    LeadingCopies leading = survey.leadingCopies();
     for (ShardCopy copy : map.shards().stream().filter(each -> each.node() == node).toList()) {
       List<ShardCopy> others =
           map.shards().stream()
@@ -52,6 +54,12 @@ record StopCheck(boolean safe, List<String> reasons) {
       others.forEach(other -> partners.add(other.node()));
       if (others.stream().anyMatch(other -> !other.live()) || others.isEmpty()) {
         reasons.add("the twin of shard " + copy.id() + " is being made");
+      }
+      long trailNs = others.stream().mapToLong(leading::trailNs).min().orElse(0);
+      if (trailNs > 0) {
+        reasons.add(
+            "the twin of shard %d is %d s behind it"
+                .formatted(copy.id(), TimeUnit.NANOSECONDS.toSeconds(trailNs)));
       }
     }
     partners.remove(node);

@@ -26,17 +26,20 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What the cluster's actors said about themselves at one moment. Those that did not answer in time
  * are missing.
  *
- * @param busyShardsJudgedNs how far the copies were that run, but were too busy to answer
+ * @param busyShardsJudgedNs how far the copies were that run, but were too busy to answer or
+ *     were not asked
  */
 record Survey(
     OperatorReply.NodeView view,
@@ -90,9 +93,26 @@ record Survey(
     map.shards()
         .forEach(
             copy -> ask.accept(Address.shard(copy.node(), copy.id()), new ShardStatus.Query()));
-    map.members()
-        .forEach(member -> ask.accept(Dispatcher.address(member.id()), new ShardStatus.Query()));
+    for (int node : nodesWithTwinsOf(map, chosen)) {
+      if (node == cluster.node() || map.isUp(node)) {
+        Address to = Dispatcher.address(node);
+        questions.add(new Question(to, cluster.ask(to, new ShardStatus.Query(), patience)));
+      }
+    }
     return collect(view, map, cluster, questions);
+  }
+
+  /** The nodes of all the ranges that have a copy on a chosen node. */
+  private static Set<Integer> nodesWithTwinsOf(ClusterMap map, IntPredicate chosen) {
+    Set<Long> starts =
+        map.shards().stream()
+            .filter(copy -> chosen.test(copy.node()))
+            .map(ShardCopy::firstPosition)
+            .collect(Collectors.toSet());
+    return map.shards().stream()
+        .filter(copy -> starts.contains(copy.firstPosition()))
+        .map(ShardCopy::node)
+        .collect(Collectors.toSet());
   }
 
   private record Question(Address to, CompletableFuture<Message> reply) {}
@@ -175,6 +195,16 @@ record Survey(
         : AnswerText.lagMs(nowNs, nowNs - shard.lagNs());
   }
 
+  LeadingCopies leadingCopies() {
+    Map<Long, Long> judgedNs = new TreeMap<>(busyShardsJudgedNs);
+    shards.forEach((copy, shard) ->
+        shard.rules().stream()
+            .mapToLong(ShardStatus.RuleStatus::cutNs)
+            .max()
+            .ifPresent(cutNs -> judgedNs.put(copy, cutNs)));
+    return new LeadingCopies(map.shards(), judgedNs);
+  }
+
   /** The leading copy of the range that is furthest behind, if any copy's lag is known. */
   Optional<ShardCopy> slowestCopy() {
     Map<Long, Long> lagsMs = new TreeMap<>();
@@ -182,7 +212,7 @@ record Survey(
     Comparator<ShardCopy> byLag = Comparator.comparing(copy -> lagsMs.getOrDefault(copy.id(), 0L));
     List<ShardCopy> known =
         map.shards().stream().filter(copy -> lagsMs.containsKey(copy.id())).sorted(byLag).toList();
-    return cover(known).stream().max(byLag);
+    return leadingCopies().cover(known).stream().max(byLag);
   }
 
   boolean hasEveryLane() {
@@ -191,7 +221,7 @@ record Survey(
 
   /** Whether each position has a copy that answered. */
   boolean hasEveryRange() {
-    return coversAll(answeringCover());
+    return LeadingCopies.coversAll(answeringCover());
   }
 
   /** One answer for each stretch of positions, so that sums count no twin twice. */
@@ -200,22 +230,11 @@ record Survey(
   }
 
   private List<ShardCopy> answeringCover() {
-    return cover(
+    return leadingCopies().cover(
         map.shards().stream()
             .filter(copy -> shards.containsKey(copy.id()))
             .sorted(Comparator.comparingLong(this::leastCutNs).reversed())
             .toList());
-  }
-
-  static boolean coversAll(List<ShardCopy> cover) {
-    long next = 0;
-    for (ShardCopy copy : cover) {
-      if (Long.compareUnsigned(copy.firstPosition(), next) > 0) {
-        return false;
-      }
-      next = copy.lastPosition() + 1;
-    }
-    return !cover.isEmpty() && next == 0;
   }
 
   private long leastCutNs(ShardCopy copy) {
@@ -223,23 +242,5 @@ record Survey(
         .mapToLong(ShardStatus.RuleStatus::cutNs)
         .min()
         .orElse(Long.MIN_VALUE);
-  }
-
-  /** As many of these copies as cover their positions once, preferring live and earlier ones. */
-  static List<ShardCopy> cover(List<ShardCopy> copies) {
-    List<ShardCopy> sorted = new ArrayList<>(copies);
-    sorted.removeIf(copy -> !copy.live() && !copy.founding());
-    sorted.sort(Comparator.comparing(ShardCopy::firstPosition, Long::compareUnsigned));
-    List<ShardCopy> cover = new ArrayList<>();
-    for (ShardCopy copy : sorted) {
-      if (cover.isEmpty()
-          || Long.compareUnsigned(copy.lastPosition(), cover.getLast().lastPosition()) > 0) {
-        if (!cover.isEmpty() && cover.getLast().firstPosition() == copy.firstPosition()) {
-          cover.removeLast();
-        }
-        cover.add(copy);
-      }
-    }
-    return cover;
   }
 }

@@ -1,0 +1,90 @@
+package io.slicewatch.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.cluster.control.ControllerStatus;
+import io.slicewatch.cluster.control.OperatorReply;
+import io.slicewatch.cluster.map.Change;
+import io.slicewatch.cluster.map.ClusterMap;
+import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.map.Settings;
+import io.slicewatch.cluster.map.ShardCopy;
+import io.slicewatch.cluster.shard.ShardStatus;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** A twin that rests is not taken for one that is level. */
+class RestingTwinTest {
+  private static final long SECOND_NS = 1_000_000_000;
+  private static final long NOW_NS = 1_800_000_000 * SECOND_NS;
+  private static final ShardCopy FIRST = new ShardCopy(1, 0, 0, -1, false, true, false, false);
+  private static final ShardCopy SECOND = new ShardCopy(2, 1, 0, -1, false, true, false, false);
+
+  @Test
+  void theLeadersNodeCannotStopUntilTheTwinIsLevel() {
+    String reason = "the twin of shard 2 is 25 s behind it";
+
+    assertThat(StopCheck.of(survey(status(FIRST, 26), status(SECOND, 1)), 1).reasons())
+        .contains(reason);
+    assertThat(StopCheck.of(survey(status(FIRST, 26), status(SECOND, 1)), 0).reasons())
+        .noneMatch(each -> each.contains("twin"));
+    assertThat(StopCheck.of(survey(status(FIRST, 2), status(SECOND, 1)), 1).reasons())
+        .noneMatch(each -> each.contains("twin"));
+  }
+
+  @Test
+  void theLeaderSpeaksForItsRangeEvenIfBothWaitForOneSource() {
+    ShardStatus leader = status(SECOND, 1, 29);
+
+    assertThat(survey(status(FIRST, 26, 29), leader).oneCopyOfEachRange()).containsExactly(leader);
+  }
+
+  @Test
+  void aCopyThatHasNotSaidHowFarItIsAnswersOnlyIfNoOtherCan() {
+    List<ShardCopy> twins = List.of(FIRST, SECOND);
+    LeadingCopies leading = new LeadingCopies(twins, Map.of(SECOND.id(), NOW_NS));
+
+    assertThat(leading.cover(twins)).containsExactly(SECOND);
+    assertThat(leading.cover(List.of(FIRST))).containsExactly(FIRST);
+    assertThat(leading.trailNs(FIRST)).isZero();
+  }
+
+  private static ShardStatus status(ShardCopy copy, long... secondsBehindByRule) {
+    List<ShardStatus.RuleStatus> rules =
+        LongStream.of(secondsBehindByRule)
+            .mapToObj(seconds ->
+                new ShardStatus.RuleStatus(
+                    "r" + seconds, "", NOW_NS - seconds * SECOND_NS, 0, 0, 0, false, false, -1, "", Map.of(), Map.of(), 0, 0, 0))
+            .toList();
+    long lagNs = secondsBehindByRule[0] * SECOND_NS;
+    return new ShardStatus(
+        copy.id(), "running", lagNs, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, rules, List.of());
+  }
+
+  private static Survey survey(ShardStatus first, ShardStatus second) {
+    ClusterMap map =
+        ClusterMap.empty(Settings.defaults(1))
+            .with(new Change(0, Map.of(), true, 0, Set.of(), true));
+    for (int node = 0; node < 3; node++) {
+      map = map.with(Member.of(node, "node-" + node, "machine-" + node, 4, 1L << 30));
+    }
+    map = map.with(FIRST).with(SECOND);
+    return new Survey(
+        new OperatorReply.NodeView(map, null, null),
+        map,
+        false,
+        List.of(),
+        new ControllerStatus(0, 1, List.of(), List.of(), List.of(), 0),
+        Map.of(),
+        Map.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        Map.of(first.copy(), first, second.copy(), second),
+        Map.of(),
+        null);
+  }
+}
