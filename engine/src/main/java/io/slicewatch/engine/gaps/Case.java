@@ -411,7 +411,7 @@ final class Case {
       boolean isRows = world.isPlain() && (drops.isEmpty() || base[level].only().covers(world));
       if (dueNs.low() <= timeNs && !isRows) {
         Value firesNs = Value.between(dueNs.low(), Math.min(dueNs.high(), timeNs));
-        new Step(shape, Step.TIMER, Map.of(), firesNs, false)
+        new Step(shape, Step.TIMER, Map.of(), firesNs, Step.Count.ONE)
             .moveAndCount(world, level, binding.mask(), possible, moves);
       }
     }

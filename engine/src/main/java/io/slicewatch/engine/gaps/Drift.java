@@ -205,7 +205,7 @@ final class Drift {
   private void follow(
       int trigger, World world, Value timeNs, int level, Belief[] visited, Visits visits) {
     moves.clear();
-    new Step(shape, trigger, Map.of(), timeNs, true)
+    new Step(shape, trigger, Map.of(), timeNs, Step.Count.ANY)
         .moveAndCount(world, level, mask, visited, moves);
     for (Move move : moves) {
       boolean changes =

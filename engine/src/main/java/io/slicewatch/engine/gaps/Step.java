@@ -19,15 +19,21 @@ import org.jspecify.annotations.Nullable;
  *
  * @param trigger the event's trigger, or {@link #TIMER}
  * @param fields those that are known
- * @param repeats whether it stands for any number of such steps
  */
-record Step(
-    RuleShape shape, int trigger, Map<String, Value> fields, Value timeNs, boolean repeats) {
+record Step(RuleShape shape, int trigger, Map<String, Value> fields, Value timeNs, Count count) {
   static final int TIMER = -1;
+
+  /** How many such steps one stands for. */
+  enum Count {
+    ONE,
+    /** A dropped record, which may have failed its event's {@code if}. */
+    AT_MOST_ONE,
+    ANY
+  }
 
   /** An event of which only the time is known. */
   Step(RuleShape shape, int trigger, long timeNs) {
-    this(shape, trigger, Map.of(), Value.of(timeNs), false);
+    this(shape, trigger, Map.of(), Value.of(timeNs), Count.ONE);
   }
 
   static Step deadline(RuleShape shape, long deadlineNs) {
@@ -44,7 +50,9 @@ record Step(
                 block.stepOffset(event, route),
                 block.flags(event) != 0)
             : Map.of();
-    return new Step(shape, route.trigger(), fields, Value.of(block.timeNs(event)), false);
+    boolean isSure = block.flags(event) == 0 || route.type().declaration().condition() == null;
+    Count count = isSure ? Count.ONE : Count.AT_MOST_ONE;
+    return new Step(shape, route.trigger(), fields, Value.of(block.timeNs(event)), count);
   }
 
   /**
@@ -52,7 +60,7 @@ record Step(
    * instance. They cannot have named that key, so there is none.
    */
   boolean isFirstOf(Belief belief, int level) {
-    return !repeats
+    return count == Count.ONE
         && (shape.mintedMask(trigger, timeNs.low()) & shape.levels[level]) != 0
         && belief.worlds().stream()
             .filter(World::isPlain)
@@ -162,7 +170,7 @@ record Step(
         return null;
       }
       variables[assignment.variable().index()] =
-          repeats ? shape.repeatedAssignments.repeated(assignment, value) : value;
+          count == Count.ANY ? shape.repeatedAssignments.repeated(assignment, value) : value;
     }
     int target = line.target();
     Value deadlineNs =

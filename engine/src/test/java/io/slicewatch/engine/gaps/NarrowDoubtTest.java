@@ -46,6 +46,25 @@ class NarrowDoubtTest extends Scenarios {
   }
 
   @Test
+  void aDroppedRecordThatMayHaveBeenNoEventMintsNothing() {
+    String rule =
+        """
+        event created(order: new key, op: text) if op == "insert"
+        event paid(order: key)
+        event shipped(order: key)
+        rule r per order { expect shipped only after paid within 30d until created }
+        """;
+    program = Program.of(RuleSet.compile(rule));
+    retire(1, 5, "paid");
+    trace.event(10, "created", Map.of("order", "old", "op", "update"));
+    trace.lost();
+    trace.event(11, "shipped", Map.of("order", "old"));
+
+    assertThat(run()).noneMatch(Verdict::isViolation);
+    assertThat(verdicts("r")).contains("old 11 inconclusive");
+  }
+
+  @Test
   void doubtAboutAParentStillReachesANewKey() {
     String rule =
         """

@@ -61,7 +61,7 @@ class StepTest {
   private static List<Move> moves(
       RuleShape shape, int trigger, int state, Value[] variables, Map<String, Value> fields) {
     List<Move> moves = new ArrayList<>();
-    new Step(shape, trigger, fields, Value.of(RandomCase.START_NS), false)
+    new Step(shape, trigger, fields, Value.of(RandomCase.START_NS), Step.Count.ONE)
         .move(new World(state, variables, World.NO_DEADLINE, null), 0, Case.nothing(shape), moves);
     return moves;
   }

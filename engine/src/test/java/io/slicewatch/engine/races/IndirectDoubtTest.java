@@ -76,6 +76,19 @@ final class IndirectDoubtTest extends StampedScenarios {
   }
 
   @Test
+  void aGuardOnTimeSteersOnceItsLineIsAdjustedToTakeMoreThanTheNext() {
+    emit(3000, 50, "x", "c");
+    emit(3990, 50, "y", "b", 200);
+    emit(7000, 50, "y", "d");
+    String body =
+        "var since: int = 0 state s { on c set since = time -> active }"
+            + " state active { on b if n > %s and time - since < 1s fail \"soon\" -> flagged"
+            + " on b if n > 500 -> flagged } state flagged { on d fail \"export\" }";
+
+    assertThat(failures(edited(body, 500, 100))).containsExactly("suspect 3990", "suspect 7000");
+  }
+
+  @Test
   void aDroppedSumThatIsStampedLaterMayHaveComeFirst() {
     emit(3000, 20, "x", "b");
     emit(3010, 20, "y", "a", 1);
