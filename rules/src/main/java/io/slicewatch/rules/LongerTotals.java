@@ -9,7 +9,9 @@ import io.slicewatch.rules.ast.Transition;
 import io.slicewatch.rules.ast.Variable;
 import io.slicewatch.rules.ast.Window;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -27,18 +29,40 @@ public final class LongerTotals {
   public static boolean mayHideFailures(Rule old, Rule next) {
     return Set.copyOf(old.parameters()).equals(Set.copyOf(next.parameters()))
         && addsUp(next)
-        && reachNs(next) > reachNs(old)
+        && (reachNs(next) > reachNs(old) || lengthensATotal(old, next))
         && !isOnlyLonger(old, next)
         && !countsTheSameToNoHigherLimit(old, next);
   }
 
   private static boolean addsUp(Rule text) {
     return text.isCountingForm()
-        || !text.windows().isEmpty()
-        || text.states().stream()
-            .flatMap(state -> state.on().stream())
-            .flatMap(line -> line.assignments().stream())
-            .anyMatch(LongerTotals::readsItsOwnVariable);
+        || !totalsNs(text).isEmpty();
+  }
+
+  /** A total with no namesake in the old text may have taken the place of any. */
+  private static boolean lengthensATotal(Rule old, Rule next) {
+    Map<String, Long> before = totalsNs(old);
+    long shortestNs = before.values().stream().reduce(Durations.ENDLESS, Math::min);
+    return totalsNs(next).entrySet().stream()
+        .anyMatch(total -> total.getValue() > before.getOrDefault(total.getKey(), shortestNs));
+  }
+
+  /** How long each window, and each state in which a variable adds up, remembers a quiet key. */
+  private static Map<String, Long> totalsNs(Rule text) {
+    Map<String, Long> totalsNs = new HashMap<>();
+    text.windows().forEach(window -> totalsNs.put("window " + window.name(), window.durationNs()));
+    for (State state : text.states()) {
+      if (state.on().stream()
+          .flatMap(line -> line.assignments().stream())
+          .anyMatch(LongerTotals::readsItsOwnVariable)) {
+        totalsNs.put("state " + state.name(), stayNs(state));
+      }
+    }
+    return totalsNs;
+  }
+
+  private static long stayNs(State state) {
+    return state.deadline() instanceof Deadline.After(long ns) ? ns : Durations.ENDLESS;
   }
 
   private static boolean readsItsOwnVariable(Transition.Assignment set) {
@@ -52,8 +76,7 @@ public final class LongerTotals {
     long longestNs = text.windows().stream().mapToLong(Window::durationNs).max().orElse(0);
     for (State state :
         text.states().subList(Lockstep.isOnlyAbsent(text) ? 1 : 0, stateCount(text))) {
-      long stayNs = state.deadline() instanceof Deadline.After(long ns) ? ns : Durations.ENDLESS;
-      longestNs = Math.max(longestNs, stayNs);
+      longestNs = Math.max(longestNs, stayNs(state));
     }
     return longestNs;
   }

@@ -48,6 +48,16 @@ final class ArraySums {
     }
   }
 
+  /** What a string holds as JSON, which is null if it is blank, or else the string itself. */
+  static JsonNode heldBy(JsonNode string) {
+    try {
+      JsonNode held = JSON.readTree(string.asString().isBlank() ? "null" : string.asString());
+      return held.isValueNode() && !held.isNull() ? string : held;
+    } catch (JacksonException notJson) {
+      return string;
+    }
+  }
+
   private static BigDecimal add(JsonNode value, String where, String rest, int places) {
     if (value.isNull()) {
       throw new TraceException(1, where, "is null");

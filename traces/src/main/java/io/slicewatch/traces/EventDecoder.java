@@ -163,11 +163,18 @@ final class EventDecoder {
   private boolean isWanted(int type, boolean keysOnly) {
     int offset = events.reserve();
     return requireNonNull(declared.selectors[type])
-        .wants(line, test -> fails(test, keysOnly, offset));
+        .mayWant(line, test -> fails(test, keysOnly, offset));
   }
 
   private void appendOfLine(int type, int first) {
     int offset = events.reserve();
+    boolean keysOnly = events.lost[first];
+    int untried =
+        requireNonNull(declared.selectors[type])
+            .untriedPattern(line, test -> fails(test, keysOnly, offset));
+    if (untried != Declarations.NONE) {
+      throw unread(untried, declared.spelling(type));
+    }
     events.repeatHead(first);
     append(type, offset);
   }
@@ -467,11 +474,7 @@ final class EventDecoder {
       if (layout.roles[field] == Role.OPTIONAL) {
         return write(Values.filler(type), offset);
       } else if (type != FieldType.TEXT || member < 0 || line.kind(member) != Kind.CELL) {
-        int whole = line.withoutPattern(id);
-        if (whole != id && line.hasValue(line.find(whole))) {
-          throw line.wrong(line.find(whole), "which does not fit its 'like'");
-        }
-        throw missing(whole, line.find(whole), "; '" + layout.spelling + "' declares it");
+        throw unread(id, layout.spelling);
       }
     }
     if (type == FieldType.KEY && line.kind(member) == Kind.ARRAY) {
@@ -488,6 +491,15 @@ final class EventDecoder {
     }
     int places = type == FieldType.INT ? 0 : Values.DECIMAL_PLACES;
     return Varints.writeSigned(ArraySums.sum(line, member, sumPath, places), target, offset);
+  }
+
+  /** Says why a line has no value for a member that an event of some spelling needs. */
+  private TraceException unread(int id, String spelling) {
+    int whole = line.withoutPattern(id);
+    if (whole != id && line.find(id) == Members.ABSENT && line.hasValue(line.find(whole))) {
+      return line.wrong(line.find(whole), "which does not fit its 'like'");
+    }
+    return missing(whole, line.find(whole), "; '" + spelling + "' declares it");
   }
 
   private int flag(boolean isTrue, int offset) {

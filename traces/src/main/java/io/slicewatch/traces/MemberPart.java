@@ -81,13 +81,20 @@ sealed interface MemberPart {
 
     @Override
     public int take(Members line, int whole, int id) {
-      return follow(line, treeOf(line, whole), line.name(whole), path, id);
+      boolean isBlank = line.kind(whole) == Kind.STRING && line.text(whole).isBlank();
+      return isBlank
+          ? Members.ABSENT
+          : follow(line, treeOf(line, whole), line.name(whole), path, id);
     }
 
     /** Adds what a path leads to from a value, which errors call by a name. */
     private static int follow(Members line, JsonNode start, String name, String path, int id) {
       JsonNode value = start;
       for (String rest = path; !rest.isEmpty() && !value.isNull(); ) {
+        value = value.isString() ? ArraySums.heldBy(value) : value;
+        if (value.isNull() || (value.isContainer() && value.isEmpty())) {
+          return Members.ABSENT;
+        }
         boolean isIndex = rest.charAt(0) == '[';
         if (isIndex ? !value.isArray() || value.equals(UnknownValue.node()) : !value.isObject()) {
           throw new TraceException(

@@ -292,6 +292,15 @@ final class Members {
     }
   }
 
+  /** Whether the text that a pattern is for is there, and fits it. */
+  boolean surelyFits(int id) {
+    try {
+      return find(id) != ABSENT;
+    } catch (TraceException unreadable) {
+      return false;
+    }
+  }
+
   /** Adds a member whose value was part of another's, and returns it. This moves {@link #bytes}. */
   @SuppressWarnings("ReferenceEquality") // It asks whose the array is, and not what it holds.
   int addPart(int id, Kind kind, String value) {

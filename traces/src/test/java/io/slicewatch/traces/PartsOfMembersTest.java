@@ -20,6 +20,7 @@ class PartsOfMembersTest {
           event ship from "POST"(shop: key from "url.path" like "/shops/{}/ship/*", n: int from "url.path" like "/shops/*/ship/{}")
           event said(order: key from "words[1]" like "*order {} is*", by: optional text like "user-{}")
           event moved(payer: key from "legs[0].to.account", amount: decimal from "legs[0].n", fee: optional int from "legs[1].n")
+          event last(leg: optional text from "legs[0].account")
           event header(order: key)
           event slow(k: key like "*-*-*-{}-*x")
           """);
@@ -40,6 +41,9 @@ class PartsOfMembersTest {
           moved  ; 'legs':[{'to':{'account':7},'n':1.50},{'n':2}]  ; moved(7|1.5|2|true)
           moved  ; 'legs':[{'to.account':'a','n':1e2}]             ; moved(a|100|0|false)
           moved  ; 'legs[0].to.account':'a','legs[0]':{'n':1.5}    ; moved(a|1.5|0|false)
+          moved  ; 'legs':[{'to':'{\\'account\\':7}','n':1},'']     ; moved(7|1|0|false)
+          moved  ; 'legs':['{\\'to.account\\':7,\\'n\\':1}',[]]       ; moved(7|1|0|false)
+          last   ; 'legs':''                                       ; last(|false)
           header ; 'order':['o1']                                  ; header(o1)
           """)
   void aPartIsRead(String event, String members, String expected) {

@@ -7,6 +7,7 @@ import io.slicewatch.rules.RepeatingTimers;
 import io.slicewatch.rules.RuleChange;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.EventDeclaration;
+import io.slicewatch.rules.ast.FieldPath;
 import io.slicewatch.rules.ast.Rule;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.RuleVersion;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -96,14 +98,42 @@ record ChangeHazard(List<String> rules, String harm, String remedy) {
           .map(route -> route.type().declaration())
           .anyMatch(old ->
               (reusesName(old, next) && !reusesName(old, present))
+                  || respellsHeir(old, present, next)
                   || revivesField(old, present, after))) {
         rules.add(change.rule());
       }
     }
     return new ChangeHazard(
         rules,
-        "this gives a former name to another event or field, or a renamed event another `from`. An old text goes by names, and would read the wrong one, in",
+        "this gives a former name to another event or field, or a renamed event another `from` or `like`. An old text goes by names, and would read the wrong one, in",
         "Choose a new name, or wait until `status` lists no old text. Or first apply the file without the rule: its instances are forgotten, and its past is a gap.");
+  }
+
+  /**
+   * Whether an edit moves a renamed event's pattern or optional field. Its former name keeps the
+   * spelling, and would pass over records, or find the field absent, with no gap.
+   */
+  private static boolean respellsHeir(EventDeclaration old, Program present, Program next) {
+    if (next.latest().declarations().containsKey(old.name())) {
+      return false;
+    }
+    EventDeclaration last = present.latestType(old.name()).declaration();
+    Set<String> silent =
+        IntStream.range(0, last.fieldSpellings().size())
+            .filter(i ->
+                last.schema().isOptional(i) || FieldPath.of(last.spelling(i)).pattern() != null)
+            .mapToObj(last::spelling)
+            .collect(Collectors.toSet());
+    for (String heir : present.renames().heirsOf(old.name())) {
+      List<String> before = present.latest().declaration(heir).fieldSpellings();
+      EventDeclaration edited = next.latest().declarations().get(heir);
+      List<String> after = edited == null ? List.of() : edited.fieldSpellings();
+      if (!before.containsAll(after)
+          && before.stream().anyMatch(each -> silent.contains(each) && !after.contains(each))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether a field that was removed comes back with another spelling. */

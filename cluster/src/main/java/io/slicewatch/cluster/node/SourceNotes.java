@@ -77,8 +77,8 @@ final class SourceNotes {
         .filter(path -> !before.declaration().patterns().contains(path))
         .forEach(path ->
             notes.add(
-                "A record is now a %s only if it fits %s. Others are ignored."
-                    .formatted(event.name(), path)));
+                "A record is now a %s only if it fits %s. Others are ignored, and one without %s is refused."
+                    .formatted(event.name(), path, RuleText.quote(path.member()))));
     List<EventSchema.Field> fields = after.schema().fields();
     for (int i = 0; i < fields.size(); i++) {
       EventSchema.Field field = fields.get(i);

@@ -87,6 +87,24 @@ public record EventDeclaration(
         .toList();
   }
 
+  /**
+   * The patterns that a record must fit to be this event, once it has been declared anew. Those of
+   * the new declaration hold, like all its spellings. An old one stays only if nothing has taken its
+   * place: its field is gone, and its member has no other pattern.
+   */
+  public List<FieldPath> patternsBeside(EventDeclaration newest) {
+    List<FieldPath> inForce = newest.patterns();
+    Set<String> kept =
+        newest.schema.declaredFields().stream()
+            .map(EventSchema.Field::name)
+            .collect(Collectors.toSet());
+    return Stream.concat(
+            inForce.stream(),
+            without(kept).patterns().stream()
+                .filter(old -> inForce.stream().noneMatch(now -> now.member().equals(old.member()))))
+        .toList();
+  }
+
   /** Whether only some records of its spelling are this event. */
   public boolean selects() {
     return condition != null || !patterns().isEmpty();

@@ -51,6 +51,29 @@ class RefusedEditsTest {
     assertThat(apply(operator, rule.formatted(after), true)).isEqualTo(APPLIED);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        """
+        var n2: int = 0
+        state start { on pay set n2 = 1 -> counting }
+        state counting { on pay if n2 >= %d fail "x" -> quiet  on pay set n2 = n2 + 1  after %s -> done }
+        state quiet { after 1h -> done }
+        """,
+        """
+        window hour = count(pay) in any 1h
+        window burst = count(pay) in any %2$s
+        state start { on pay if burst > %1$d or hour > 100 fail "x" }
+        """
+      })
+  void alsoBesideATimerOrAWindowThatIsLongerStill(String body) {
+    String rule = PAY + "rule r per id { " + body + " }";
+    Operator operator = found(Release.highestLevel(), rule.formatted(2, "2s"));
+
+    assertThat(apply(operator, rule.formatted(4, "1m"), false))
+        .contains("the old text has forgotten");
+  }
+
   @Test
   void aRenameBelowLevelTwoThatWouldRequireAnAddedField() {
     Operator operator = found(1, "event pay(id: key)");
@@ -78,6 +101,23 @@ class RefusedEditsTest {
     assertThat(apply(operator, "event paid from \"pay\"(id: key, n: int)", false))
         .isEqualTo(APPLIED);
     assertThat(apply(operator, PAY, false)).isEqualTo(APPLIED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/ship/, /v2/ship/, true", "\"by\", \"user\", true", "/pay/, /v2/pay/, false"})
+  void movingWhatTheFormerNameOfAnEventStillReads(String before, String after, boolean isRefused) {
+    String rules =
+        """
+        event paid from "POST"(id: key from "path" like "/pay/{}")
+        event shipped from "POST"(id: key from "path" like "/ship/{}", who: optional text from "by")
+        rule r per id { expect paid followed by shipped within 1m }
+        """;
+    Operator operator = found(Release.highestLevel(), rules);
+    String renamed = rules.replace("shipped", "dispatched");
+    assertThat(apply(operator, renamed, false)).isEqualTo(APPLIED);
+
+    assertThat(apply(operator, renamed.replace(before, after), false))
+        .contains(isRefused ? "a renamed event another" : APPLIED);
   }
 
   @Test
