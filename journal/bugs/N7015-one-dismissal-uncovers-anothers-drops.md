@@ -8,7 +8,9 @@ State: fixed
 
 **Cause.** To make [losses cheap](../cheap-loss.md), a lane moves a piece's start into what an earlier notice covers. That notice had another ID and source, and could be dismissed alone.
 
-**Fix.** A piece rests only on notices that name its own source, or several. Whoever dismisses one of those speaks for the piece's drops too.
+**Fix.** A start moves forward only within notices that name the piece's own source, or several. Whoever dismisses one of those speaks for the piece's drops too. Within another source's it moves only back.
+
+**A wrong guess.** The first version moved no start at all within another source's notice. `MassLossesTest` showed that sources which overflow in turn then have a start each, though moving back is always safe.
 
 | Not used | Why |
 |---|---|
@@ -18,4 +20,4 @@ State: fixed
 
 **Test.** `LoggedOverflowsTest.aPieceRestsOnlyOnNoticesWhoseDismissalSpeaksForItsSource`.
 
-**Cost.** Each source that overflows alone in its entry has a start of its own, until two share an entry. It was not timed.
+**Cost.** A source that is alone in its entry, and starts just after the frontier, may have a start of its own. It was not timed.

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The latest stretches that a lane has logged as mass losses by overflow.
@@ -14,11 +15,14 @@ import java.util.SequencedMap;
  * thousands of sources overflow in turn. So a piece that starts inside what is logged already is
  * given a round start, which it shares with the pieces of all lanes.
  *
- * <p>An earlier notice then stands for some of the piece's drops, and can be dismissed alone. So it
+ * <p>If that start is later than its own, an earlier notice stands for some of the piece's drops, and can be dismissed alone. So it
  * must be one that names the same source, or several: what an operator knows of one source says
  * nothing of another.
  */
 final class LoggedOverflows {
+  /** Suspects are sampled by a loss's size, so news of that is put off by no more than this. */
+  private static final long MOST_AHEAD_NS = TimeUnit.SECONDS.toNanos(8);
+
   private static final int MOST_SOURCES = 256;
 
   private OverflowStretches all = new OverflowStretches();
@@ -35,14 +39,7 @@ final class LoggedOverflows {
    * cover whatever a later start leaves out.
    */
   long add(String source, Collection<String> types, long fromNs, long untilNs, long frontierNs) {
-    long startNs = fromNs;
-    for (String named : List.of(Gap.SEVERAL_SOURCES, source)) {
-      OverflowStretches covering = bySource.get(named);
-      if (fromNs > frontierNs && covering != null && covering.reach(types, fromNs)) {
-        startNs = covering.startOf(types, fromNs, frontierNs);
-        break;
-      }
-    }
+    long startNs = fromNs > frontierNs ? startOf(source, types, fromNs, frontierNs) : fromNs;
     long coveredNs = Math.min(fromNs, startNs);
     all.add(types, coveredNs, untilNs);
     bySource.computeIfAbsent(source, _ -> new OverflowStretches()).add(types, coveredNs, untilNs);
@@ -50,6 +47,16 @@ final class LoggedOverflows {
       bySource.pollFirstEntry();
     }
     return startNs;
+  }
+
+  private long startOf(String source, Collection<String> types, long fromNs, long frontierNs) {
+    for (String named : List.of(Gap.SEVERAL_SOURCES, source)) {
+      OverflowStretches covering = bySource.get(named);
+      if (covering != null && covering.reach(types, fromNs)) {
+        return covering.startOf(types, fromNs, frontierNs, frontierNs + MOST_AHEAD_NS);
+      }
+    }
+    return all.startOf(types, fromNs, frontierNs, fromNs);
   }
 
   /** A gap that has been dismissed stands for no loss that is logged later. */

@@ -14,9 +14,6 @@ final class OverflowStretches {
   /** An overflow is taken to go on for this long after its last drop. */
   private static final long JOINED_WITHIN_NS = TimeUnit.SECONDS.toNanos(1);
 
-  /** Suspects are sampled by a loss's size, so news of that is put off by no more than this. */
-  private static final long MOST_AHEAD_NS = TimeUnit.SECONDS.toNanos(8);
-
   private static final int MOST_STRETCHES = 16;
 
   /**
@@ -53,9 +50,9 @@ final class OverflowStretches {
   }
 
   /** A round start for a piece, if these stretches cover all that it leaves out, or else its own. */
-  long startOf(Collection<String> types, long fromNs, long frontierNs) {
+  long startOf(Collection<String> types, long fromNs, long frontierNs, long latestNs) {
     long afterNs = frontierNs;
-    long lastNs = frontierNs + MOST_AHEAD_NS;
+    long lastNs = latestNs;
     for (String type : types) {
       Map.Entry<Long, Long> stretch = stretchAt(type, fromNs);
       if (stretch == null) {

@@ -68,8 +68,8 @@ class LoggedOverflowsTest {
     var _ = overflows.add("noisy", HOLD, 1001 * MS, 9000 * MS, 0);
 
     assertThat(overflows.add("noisy", HOLD, fromNs, 9000 * MS, 0)).isGreaterThan(fromNs);
-    assertThat(overflows.add("shop", HOLD, fromNs, 2200 * MS, 0)).isEqualTo(fromNs);
-    assertThat(overflows.add(SEVERAL_SOURCES, HOLD, fromNs, 9000 * MS, 0)).isEqualTo(fromNs);
+    assertThat(overflows.add("shop", HOLD, fromNs, 2200 * MS, 0)).isBetween(1001 * MS, fromNs);
+    assertThat(overflows.add(SEVERAL_SOURCES, HOLD, fromNs, 9000 * MS, 0)).isLessThanOrEqualTo(fromNs);
     assertThat(overflows.add("third", HOLD, fromNs, 9000 * MS, 0)).isGreaterThan(fromNs);
   }
 
