@@ -35,8 +35,7 @@ public final class LongerTotals {
   }
 
   private static boolean addsUp(Rule text) {
-    return text.isCountingForm()
-        || !totalsNs(text).isEmpty();
+    return text.isCountingForm() || !totalsNs(text).isEmpty();
   }
 
   /** A total with no namesake in the old text may have taken the place of any. */

@@ -80,8 +80,8 @@ final class Selector {
   }
 
   /**
-   * For a line that {@linkplain #mayWant may be wanted}, a pattern that would decide that and cannot
-   * be tried, or else {@link Declarations#NONE}.
+   * For a line that {@linkplain #mayWant may be wanted}, a pattern that would decide that and
+   * cannot be tried, or else {@link Declarations#NONE}.
    */
   int untriedPattern(Members line, Predicate<Test> fails) {
     int untried = Declarations.NONE;

@@ -15,9 +15,9 @@ import java.util.concurrent.TimeUnit;
  * thousands of sources overflow in turn. So a piece that starts inside what is logged already is
  * given a round start, which it shares with the pieces of all lanes.
  *
- * <p>If that start is later than its own, an earlier notice stands for some of the piece's drops, and can be dismissed alone. So it
- * must be one that names the same source, or several: what an operator knows of one source says
- * nothing of another.
+ * <p>If that start is later than its own, an earlier notice stands for some of the piece's drops,
+ * and can be dismissed alone. So it must be one that names the same source, or several: what an
+ * operator knows of one source says nothing of another.
  */
 final class LoggedOverflows {
   /** Suspects are sampled by a loss's size, so news of that is put off by no more than this. */

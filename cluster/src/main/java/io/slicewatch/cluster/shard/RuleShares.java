@@ -88,7 +88,9 @@ final class RuleShares {
         engine.program().rules().stream()
             .filter(rule -> rule.untilNs() == Long.MAX_VALUE)
             .filter(rule -> engine.cutNs(rule.index()) != Engine.ABANDONED)
-            .sorted(Comparator.comparingLong((RuleVersion rule) -> engine.cutNs(rule.index())).reversed())
+            .sorted(
+                Comparator.comparingLong((RuleVersion rule) -> engine.cutNs(rule.index()))
+                    .reversed())
             .toList();
     for (RuleStats stats : engine.stats()) {
       long cutNs = Math.max(0, engine.cutNs(stats.rule()));
@@ -132,7 +134,12 @@ final class RuleShares {
   }
 
   private static Account after(
-      @Nullable Account before, RuleStats stats, long cutNs, long othersNs, boolean isBehind, long elapsedNs) {
+      @Nullable Account before,
+      RuleStats stats,
+      long cutNs,
+      long othersNs,
+      boolean isBehind,
+      long elapsedNs) {
     long steps = before == null ? 0 : stats.steps() - before.stats.steps();
     long matches = before == null ? 0 : stats.matches() - before.stats.matches();
     double perSecond = (double) Math.max(0, steps + matches) * 1e9 / (double) elapsedNs;

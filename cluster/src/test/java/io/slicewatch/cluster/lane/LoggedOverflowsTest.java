@@ -31,7 +31,8 @@ class LoggedOverflowsTest {
       List<String> types = TYPES.get(random.nextInt(TYPES.size()));
       int fromMs = frontierMs + random.nextInt(1, 3000);
       int untilMs = fromMs + random.nextInt(longestMs);
-      long startNs = overflows.add(SEVERAL_SOURCES, types, fromMs * MS, untilMs * MS, frontierMs * MS);
+      long startNs =
+          overflows.add(SEVERAL_SOURCES, types, fromMs * MS, untilMs * MS, frontierMs * MS);
 
       assertThat(startNs).isGreaterThan(frontierMs * MS);
       int startMs = (int) Math.ceilDiv(startNs, MS);
@@ -47,7 +48,9 @@ class LoggedOverflowsTest {
   void aThousandSourcesThatOverflowInTenSecondsHaveAFewStarts() {
     Set<Long> startsNs = new HashSet<>();
     for (long fromMs = 10_000; fromMs < 20_000; fromMs += 10) {
-      startsNs.add(overflows.add(SEVERAL_SOURCES, HOLD, fromMs * MS, (fromMs + 20_000) * MS, fromMs * MS - 1));
+      startsNs.add(
+          overflows.add(
+              SEVERAL_SOURCES, HOLD, fromMs * MS, (fromMs + 20_000) * MS, fromMs * MS - 1));
     }
     assertThat(startsNs).contains(10_000 * MS).hasSizeLessThan(5);
   }
@@ -69,16 +72,20 @@ class LoggedOverflowsTest {
 
     assertThat(overflows.add("noisy", HOLD, fromNs, 9000 * MS, 0)).isGreaterThan(fromNs);
     assertThat(overflows.add("shop", HOLD, fromNs, 2200 * MS, 0)).isBetween(1001 * MS, fromNs);
-    assertThat(overflows.add(SEVERAL_SOURCES, HOLD, fromNs, 9000 * MS, 0)).isLessThanOrEqualTo(fromNs);
+    assertThat(overflows.add(SEVERAL_SOURCES, HOLD, fromNs, 9000 * MS, 0))
+        .isLessThanOrEqualTo(fromNs);
     assertThat(overflows.add("third", HOLD, fromNs, 9000 * MS, 0)).isGreaterThan(fromNs);
   }
 
   @Test
   void anotherTypeALaterLossAndOneAfterADismissalKeepTheirOwnStarts() {
     var _ = overflows.add(SEVERAL_SOURCES, HOLD, 1001 * MS, 9000 * MS, 0);
-    assertThat(overflows.add(SEVERAL_SOURCES, List.of("capture"), 2001 * MS, 9000 * MS, 0)).isEqualTo(2001 * MS);
-    assertThat(overflows.add(SEVERAL_SOURCES, HOLD, 10_001 * MS, 19_000 * MS, 0)).isEqualTo(10_001 * MS);
+    assertThat(overflows.add(SEVERAL_SOURCES, List.of("capture"), 2001 * MS, 9000 * MS, 0))
+        .isEqualTo(2001 * MS);
+    assertThat(overflows.add(SEVERAL_SOURCES, HOLD, 10_001 * MS, 19_000 * MS, 0))
+        .isEqualTo(10_001 * MS);
     overflows.forget();
-    assertThat(overflows.add(SEVERAL_SOURCES, HOLD, 11_001 * MS, 19_000 * MS, 0)).isEqualTo(11_001 * MS);
+    assertThat(overflows.add(SEVERAL_SOURCES, HOLD, 11_001 * MS, 19_000 * MS, 0))
+        .isEqualTo(11_001 * MS);
   }
 }

@@ -203,7 +203,8 @@ final class Replay {
     if (stepsHidden && beat.trigger() == Step.TIMER) {
       hidden = hidden();
     } else if (stepsHidden) {
-      hidden = stepped(new Step(shape, beat.trigger(), beat.fields(), Value.of(timeNs), Step.Count.ONE));
+      hidden =
+          stepped(new Step(shape, beat.trigger(), beat.fields(), Value.of(timeNs), Step.Count.ONE));
     }
     List<World> possible = new ArrayList<>(hidden);
     long states = deviations.at(beat.after().state());

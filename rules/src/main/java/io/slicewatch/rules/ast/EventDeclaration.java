@@ -89,8 +89,8 @@ public record EventDeclaration(
 
   /**
    * The patterns that a record must fit to be this event, once it has been declared anew. Those of
-   * the new declaration hold, like all its spellings. An old one stays only if nothing has taken its
-   * place: its field is gone, and its member has no other pattern.
+   * the new declaration hold, like all its spellings. An old one stays only if nothing has taken
+   * its place: its field is gone, and its member has no other pattern.
    */
   public List<FieldPath> patternsBeside(EventDeclaration newest) {
     List<FieldPath> inForce = newest.patterns();
@@ -101,7 +101,8 @@ public record EventDeclaration(
     return Stream.concat(
             inForce.stream(),
             without(kept).patterns().stream()
-                .filter(old -> inForce.stream().noneMatch(now -> now.member().equals(old.member()))))
+                .filter(
+                    old -> inForce.stream().noneMatch(now -> now.member().equals(old.member()))))
         .toList();
   }
 

@@ -56,7 +56,9 @@ final class LeadingCopies {
   List<ShardCopy> cover(List<ShardCopy> copies) {
     List<ShardCopy> sorted = new ArrayList<>(copies);
     sorted.removeIf(copy -> !copy.live() && !copy.founding());
-    sorted.sort(Comparator.comparing(ShardCopy::firstPosition, Long::compareUnsigned).thenComparing(this::trails));
+    sorted.sort(
+        Comparator.comparing(ShardCopy::firstPosition, Long::compareUnsigned)
+            .thenComparing(this::trails));
     List<ShardCopy> cover = new ArrayList<>();
     for (ShardCopy copy : sorted) {
       if (cover.isEmpty()

@@ -245,7 +245,8 @@ final class MetricRoutes {
               ? List.<ShardStatus.RuleStatus>of()
               : shard.rules()) {
         Long lagMs = AnswerText.lagMs(survey.nowNs(), rule.cutNs());
-        lag.raiseTo(lagMs == null || leading.trails(copy) ? 0 : lagMs / 1000.0, "rule", rule.rule());
+        lag.raiseTo(
+            lagMs == null || leading.trails(copy) ? 0 : lagMs / 1000.0, "rule", rule.rule());
         steps.add(rule.stepsPerSecond(), "rule", rule.rule());
         suspended.add(0, "rule", rule.rule());
         storms.raiseTo(rule.isInStorm() ? 1 : 0, "rule", rule.rule());

@@ -17,7 +17,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** Asks the leading copy of each range the same thing, and its twin where that one cannot answer. */
+/**
+ * Asks the leading copy of each range the same thing, and its twin where that one cannot answer.
+ */
 final class RangeQuestion {
   private static final Duration PATIENCE = Duration.ofSeconds(3);
 

@@ -38,8 +38,8 @@ import org.jspecify.annotations.Nullable;
  * What the cluster's actors said about themselves at one moment. Those that did not answer in time
  * are missing.
  *
- * @param busyShardsJudgedNs how far the copies were that run, but were too busy to answer or
- *     were not asked
+ * @param busyShardsJudgedNs how far the copies were that run, but were too busy to answer or were
+ *     not asked
  */
 record Survey(
     OperatorReply.NodeView view,
@@ -230,11 +230,12 @@ record Survey(
   }
 
   private List<ShardCopy> answeringCover() {
-    return leadingCopies().cover(
-        map.shards().stream()
-            .filter(copy -> shards.containsKey(copy.id()))
-            .sorted(Comparator.comparingLong(this::leastCutNs).reversed())
-            .toList());
+    return leadingCopies()
+        .cover(
+            map.shards().stream()
+                .filter(copy -> shards.containsKey(copy.id()))
+                .sorted(Comparator.comparingLong(this::leastCutNs).reversed())
+                .toList());
   }
 
   private long leastCutNs(ShardCopy copy) {

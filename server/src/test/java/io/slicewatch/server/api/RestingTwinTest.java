@@ -57,7 +57,21 @@ class RestingTwinTest {
         LongStream.of(secondsBehindByRule)
             .mapToObj(seconds ->
                 new ShardStatus.RuleStatus(
-                    "r" + seconds, "", NOW_NS - seconds * SECOND_NS, 0, 0, 0, false, false, -1, "", Map.of(), Map.of(), 0, 0, 0))
+                    "r" + seconds,
+                    "",
+                    NOW_NS - seconds * SECOND_NS,
+                    0,
+                    0,
+                    0,
+                    false,
+                    false,
+                    -1,
+                    "",
+                    Map.of(),
+                    Map.of(),
+                    0,
+                    0,
+                    0))
             .toList();
     long lagNs = secondsBehindByRule[0] * SECOND_NS;
     return new ShardStatus(

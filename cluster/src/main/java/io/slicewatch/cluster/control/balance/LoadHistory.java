@@ -179,8 +179,7 @@ public final class LoadHistory {
   public Map<String, String> rulesToSuspend(ClusterMap map) {
     Map<String, String> reasons = new TreeMap<>();
     wantedByARange(
-            map,
-            load -> load.change() == map.inForce().number() ? load.rulesToSuspend() : Map.of())
+            map, load -> load.change() == map.inForce().number() ? load.rulesToSuspend() : Map.of())
         .forEach(rule -> reasons.put(rule.getKey(), rule.getValue()));
     return reasons;
   }

@@ -31,7 +31,24 @@ class LoadHistoryTest {
     model.history.record(
         model.map,
         new ShardLoad(
-            copy.id(), 0, 0, 0, 0, 0, 1, 0, last.work(), last.rowSplit(), List.of(), List.of(),
-            Map.of(RULE, stopNs), 0, Map.of(), Map.of(), false, 1, 0));
+            copy.id(),
+            0,
+            0,
+            0,
+            0,
+            0,
+            1,
+            0,
+            last.work(),
+            last.rowSplit(),
+            List.of(),
+            List.of(),
+            Map.of(RULE, stopNs),
+            0,
+            Map.of(),
+            Map.of(),
+            false,
+            1,
+            0));
   }
 }
