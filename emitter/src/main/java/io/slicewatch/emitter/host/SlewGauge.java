@@ -24,7 +24,10 @@ final class SlewGauge {
   private static final int SPINS = 5;
   private static final int MOST_TRIES = 40;
 
-  /** No slew parts the clocks by this much between two prompt readings, and any loss of the core does. */
+  /**
+   * No slew parts the clocks by this much between two prompt readings, and any loss of the core
+   * does.
+   */
   private static final long JUMP_NS = 1000;
 
   private final LongSupplier monotonic;
@@ -90,7 +93,8 @@ final class SlewGauge {
   /** A reading that is slow overstates the lead. */
   private static Reading promptest(List<Reading> readings, int from) {
     return Collections.min(
-        readings.subList(from, from + READINGS_OF_AN_END), Comparator.comparingLong(Reading::leadNs));
+        readings.subList(from, from + READINGS_OF_AN_END),
+        Comparator.comparingLong(Reading::leadNs));
   }
 
   private Reading readBoth() {

@@ -42,9 +42,14 @@ final class KeptEventRoutes {
 
   List<HttpRoute> routes() {
     return List.of(
-        new HttpRoute("GET", "/v1/kept-events", Role.TEAM, 0, call ->
-            // A node that is behind may not have heard that they are kept.
-            keepsEvents() ? list() : cluster.whenCurrent(_ -> list()).handle(call)),
+        new HttpRoute(
+            "GET",
+            "/v1/kept-events",
+            Role.TEAM,
+            0,
+            call ->
+                // A node that is behind may not have heard that they are kept.
+                keepsEvents() ? list() : cluster.whenCurrent(_ -> list()).handle(call)),
         HttpRoute.team("/v1/kept-events/read", this::read).reservingItself());
   }
 
