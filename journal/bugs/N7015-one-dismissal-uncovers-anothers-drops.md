@@ -8,9 +8,11 @@ State: fixed
 
 **Cause.** To make [losses cheap](../cheap-loss.md), a lane moves a piece's start into what an earlier notice covers. That notice had another ID and source, and could be dismissed alone.
 
-**Fix.** A start moves forward only within notices that name the piece's own source, or several. Whoever dismisses one of those speaks for the piece's drops too. Within another source's it moves only back.
+**Fix.** A start moves forward only within notices that are logged under the same source. A piece that joins another source's loss is logged as of several, and the first such piece starts with that loss, or where it truly did if that start has been judged. Whoever dismisses a notice so speaks for all
+the drops that rest on it.
 
-**A wrong guess.** The first version moved no start at all within another source's notice. `MassLossesTest` showed that sources which overflow in turn then have a start each, though moving back is always safe.
+**Two wrong guesses.** The first version kept each piece's own source, and moved no start within another's notice. `MassLossesTest` showed that sources which overflow in turn then have a start each. The second moved such
+starts back, which is always safe. That alone shared too few, as a round time before each piece is seldom the same.
 
 | Not used | Why |
 |---|---|
@@ -20,4 +22,4 @@ State: fixed
 
 **Test.** `LoggedOverflowsTest.aPieceRestsOnlyOnNoticesWhoseDismissalSpeaksForItsSource`.
 
-**Cost.** A source that is alone in its entry, and starts just after the frontier, may have a start of its own. It was not timed.
+**Cost.** At most one more start for each stretch. A gap no longer names a source that joins another's loss, and may outlast the dismissal of the first source's over the time that they share.

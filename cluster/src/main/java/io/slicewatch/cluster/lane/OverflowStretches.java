@@ -14,6 +14,9 @@ final class OverflowStretches {
   /** An overflow is taken to go on for this long after its last drop. */
   private static final long JOINED_WITHIN_NS = TimeUnit.SECONDS.toNanos(1);
 
+  /** Suspects are sampled by a loss's size, so news of that is put off by no more than this. */
+  private static final long MOST_AHEAD_NS = TimeUnit.SECONDS.toNanos(8);
+
   private static final int MOST_STRETCHES = 16;
 
   /**
@@ -49,12 +52,10 @@ final class OverflowStretches {
     }
   }
 
-  /**
-   * A round start for a piece, if these stretches cover all that it leaves out, or else its own.
-   */
-  long startOf(Collection<String> types, long fromNs, long frontierNs, long latestNs) {
+  /** A round start for a piece, if these stretches cover all that it leaves out, or else its own. */
+  long startOf(Collection<String> types, long fromNs, long frontierNs) {
     long afterNs = frontierNs;
-    long lastNs = latestNs;
+    long lastNs = frontierNs + MOST_AHEAD_NS;
     for (String type : types) {
       Map.Entry<Long, Long> stretch = stretchAt(type, fromNs);
       if (stretch == null) {
@@ -64,6 +65,16 @@ final class OverflowStretches {
       lastNs = Math.min(lastNs, stretch.getValue());
     }
     return roundest(afterNs, Math.max(fromNs, lastNs));
+  }
+
+  /** The start of the stretch that a piece joins, unless that has been judged, or else its own. */
+  long earlierStartOf(Collection<String> types, long fromNs, long frontierNs) {
+    long startNs = Long.MIN_VALUE;
+    for (String type : types) {
+      Map.Entry<Long, Long> stretch = stretchAt(type, fromNs);
+      startNs = Math.max(startNs, stretch == null ? fromNs : stretch.getKey());
+    }
+    return startNs > frontierNs ? startNs : fromNs;
   }
 
   private static void join(NavigableMap<Long, Long> stretches, long fromNs, long untilNs) {

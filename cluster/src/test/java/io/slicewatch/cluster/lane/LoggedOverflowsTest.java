@@ -70,11 +70,12 @@ class LoggedOverflowsTest {
     long fromNs = 2001 * MS;
     var _ = overflows.add("noisy", HOLD, 1001 * MS, 9000 * MS, 0);
 
+    assertThat(overflows.sourceFor("noisy", HOLD, fromNs)).isEqualTo("noisy");
     assertThat(overflows.add("noisy", HOLD, fromNs, 9000 * MS, 0)).isGreaterThan(fromNs);
-    assertThat(overflows.add("shop", HOLD, fromNs, 2200 * MS, 0)).isBetween(1001 * MS, fromNs);
-    assertThat(overflows.add(SEVERAL_SOURCES, HOLD, fromNs, 9000 * MS, 0))
-        .isLessThanOrEqualTo(fromNs);
-    assertThat(overflows.add("third", HOLD, fromNs, 9000 * MS, 0)).isGreaterThan(fromNs);
+    assertThat(overflows.sourceFor("shop", HOLD, 20_000 * MS)).isEqualTo("shop");
+    assertThat(overflows.sourceFor("shop", HOLD, fromNs)).isEqualTo(SEVERAL_SOURCES);
+    assertThat(overflows.add(SEVERAL_SOURCES, HOLD, fromNs, 9000 * MS, 0)).isEqualTo(1001 * MS);
+    assertThat(overflows.add(SEVERAL_SOURCES, HOLD, fromNs, 9000 * MS, 0)).isGreaterThan(fromNs);
   }
 
   @Test
