@@ -14,8 +14,8 @@ import java.util.SequencedMap;
  * given a round start, which it shares with the pieces of all lanes.
  *
  * <p>An earlier notice then stands for some of the piece's drops, and can be dismissed alone. So it
- * must be one that names the same source, or like the piece several: what an operator knows of one source says
- * nothing of another.
+ * must be one that names the same source, or like the piece several: what an operator knows of one
+ * source says nothing of another.
  */
 final class LoggedOverflows {
   private static final int MOST_SOURCES = 256;

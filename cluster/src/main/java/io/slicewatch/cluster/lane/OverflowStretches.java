@@ -52,7 +52,9 @@ final class OverflowStretches {
     }
   }
 
-  /** A round start for a piece, if these stretches cover all that it leaves out, or else its own. */
+  /**
+   * A round start for a piece, if these stretches cover all that it leaves out, or else its own.
+   */
   long startOf(Collection<String> types, long fromNs, long frontierNs) {
     long afterNs = frontierNs;
     long lastNs = frontierNs + MOST_AHEAD_NS;
