@@ -15,16 +15,21 @@ import tools.jackson.core.JacksonException;
 
 /** Makes a relay's calls over HTTP. */
 final class RelayCalls implements Nodes {
-  /** A node that takes longer is paused or has lost its lane, so another is tried. */
-  private static final int BATCH_TIMEOUT_MS = 1500;
+  /**
+   * How long one node is waited for.
+   *
+   * @param leastMoment before a reading of the time or a log's first batch goes to another node
+   *     too. It is twice the last reading's time, if that is longer
+   * @param batchMs before a batch's node is given up
+   * @param timeMs the same for a reading
+   */
+  record Patience(Duration leastMoment, int batchMs, int timeMs) {}
 
   /**
-   * A reading of the time and a log's first batch wait this long for one node, or twice as long as
-   * the last reading took. Lanes pass a source that they have not heard of after 0.3 s.
+   * Lanes pass a source that they have not heard of after 0.3 s. A node that takes longer than this
+   * over a batch is paused, or has lost its lane.
    */
-  private static final long LEAST_MOMENT_NS = 100_000_000;
-
-  private static final int TIME_TIMEOUT_MS = 500;
+  private static final Patience USUAL = new Patience(Duration.ofMillis(100), 1500, 500);
 
   /** A node whose error is over this and still growing has lost touch with the others. */
   private static final long USUAL_ERROR_NS = 3_000_000;
@@ -33,6 +38,7 @@ final class RelayCalls implements Nodes {
   private static final String PATH_FOR_IDS = "/v1/relay/ids";
 
   private final ClusterClient client;
+  private final Patience patience;
 
   /** The client that reads the time, and whose node new logs start from. */
   private final ClusterClient first;
@@ -43,11 +49,12 @@ final class RelayCalls implements Nodes {
   private volatile long lastErrorNs = Long.MAX_VALUE;
   private volatile boolean hasRelayed;
 
-  RelayCalls(ClusterClient client) {
-    this(client, client, new AtomicLong());
+  RelayCalls(ClusterClient client, Patience patience) {
+    this(client, patience, client, new AtomicLong());
   }
 
-  private RelayCalls(ClusterClient client, ClusterClient first, AtomicLong readingNs) {
+  private RelayCalls(ClusterClient client, Patience patience, ClusterClient first, AtomicLong readingNs) {
+    this.patience = patience;
     this.client = client;
     this.first = first;
     this.readingNs = readingNs;
@@ -56,7 +63,7 @@ final class RelayCalls implements Nodes {
   static Nodes of(ClusterOption cluster) {
     // Every log keeps a connection, and Java would close all but five after each call.
     System.setProperty("http.maxConnections", "10000");
-    return new RelayCalls(cluster.client());
+    return new RelayCalls(cluster.client(), USUAL);
   }
 
   /** Waits for as long as no node answers. */
@@ -70,14 +77,14 @@ final class RelayCalls implements Nodes {
           throw failure;
         }
         down.warn("waiting for the cluster: " + failure.getMessage());
-        LockSupport.parkNanos(LEAST_MOMENT_NS);
+        LockSupport.parkNanos(USUAL.leastMoment.toNanos());
       }
     }
   }
 
   @Override
   public Nodes forLog(int nodesOn) {
-    return new RelayCalls(client.forAnotherCaller(nodesOn), first, readingNs);
+    return new RelayCalls(client.forAnotherCaller(nodesOn), patience, first, readingNs);
   }
 
   @Override
@@ -87,7 +94,7 @@ final class RelayCalls implements Nodes {
         call(
             (batch.header().ids() == null ? "/v1/relay" : PATH_FOR_IDS) + "?undeclared=true",
             batch.encode(),
-            BATCH_TIMEOUT_MS,
+            patience.batchMs,
             !hasRelayed,
             RelayBatch.Receipt.class);
     hasRelayed = true;
@@ -101,7 +108,7 @@ final class RelayCalls implements Nodes {
   @Override
   public RelayBatch.Time time() throws IOException {
     long askedNs = System.nanoTime();
-    RelayBatch.Time time = call("/v1/time", null, TIME_TIMEOUT_MS, true, RelayBatch.Time.class);
+    RelayBatch.Time time = call("/v1/time", null, patience.timeMs, true, RelayBatch.Time.class);
     readingNs.set(System.nanoTime() - askedNs);
     boolean isAdrift = time.errorNs() > Math.max(USUAL_ERROR_NS, lastErrorNs);
     lastErrorNs = isAdrift ? Long.MAX_VALUE : time.errorNs();
@@ -115,7 +122,7 @@ final class RelayCalls implements Nodes {
       String path, byte @Nullable [] body, int timeoutMs, boolean isUrgent, Class<T> type)
       throws IOException {
     try {
-      Duration moment = Duration.ofNanos(Math.max(LEAST_MOMENT_NS, 2 * readingNs.get()));
+      Duration moment = Duration.ofNanos(Math.max(patience.leastMoment.toNanos(), 2 * readingNs.get()));
       return Answer.JSON.readValue(
           isUrgent
               ? client.bytesSoon(path, body, timeoutMs, moment)

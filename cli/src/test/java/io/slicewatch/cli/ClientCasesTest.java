@@ -1,5 +1,6 @@
 package io.slicewatch.cli;
 
+import java.util.function.Supplier;
 import static io.slicewatch.cli.Processes.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -38,15 +39,16 @@ import tools.jackson.databind.json.JsonMapper;
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 @SuppressWarnings("NullAway.Init")
 class ClientCasesTest {
+  /** A lost event shows at an audit, so no case has to beat a deadline. */
   private static final String RULES =
       """
-      event hold(hold: key) event capture(hold: key) event release(hold: key)
+      event hold(hold: key) event capture(hold: key) event release(hold: key) event audit(hold: key)
       event refund(hold: key, amount: int, note: text)
       rule settled per hold {
         state start    { on hold -> open }
         state open     { on capture -> captured
                          on refund -> done
-                         after 3s fail "not captured" -> done }
+                         on audit fail "not captured" -> done }
         state captured { on release fail "released after capture" -> done }
       }
       """;
@@ -99,7 +101,7 @@ class ClientCasesTest {
     commands.keySet().forEach(name -> files.put(name, ownRules(name)));
     client.applyRules(files, false, false);
     startAgent();
-    clients = launchAll(_ -> List.of("hold", "capture", "release", "refund"));
+    clients = launchAll(_ -> List.of("hold", "capture", "release", "refund", "audit"));
   }
 
   @AfterAll
@@ -190,7 +192,6 @@ class ClientCasesTest {
       each.emit("refund", key + "-refunded", each.emit("hold", key + "-refunded"), "0", "");
       each.emit("hold", key + "-damaged");
       each.emit("refund", key + "-damaged", "0123456789abcdef0000", "12345678901", "");
-      // Its deadline is the last, so a false verdict on the two above would come before it.
       each.emit("hold", key + "-other");
       expected.add("violation " + key + "-other");
 
@@ -198,6 +199,9 @@ class ClientCasesTest {
       each.drop("refund", key + "-future", "2100-01-01T00:00:00.5+01:00", "0", "");
       each.drop("refund", key + "-large", "", "0", TOO_LARGE);
       var _ = each.ask("refund", key + "-wrong", "", "wrong", "");
+      for (String which : List.of("", "-future", "-large", "-wrong", "-refunded", "-damaged", "-other")) {
+        each.emit("audit", key + which);
+      }
     }
 
     assertVerdicts("drop-", expected);
@@ -245,7 +249,11 @@ class ClientCasesTest {
       }
     }
     startAgent();
+    for (String name : fillers.keySet()) {
+      client.call("POST", "/v1/events?on_arrival=true", Map.of("event", "audit_" + name, "hold", "full-" + name));
+    }
 
+    Processes.awaitJudged(client, fillers.keySet().stream().map(name -> "refunded_" + name).toArray(String[]::new));
     assertVerdicts(
         "full-", fillers.keySet().stream().map(name -> "inconclusive full-" + name).toList());
   }
@@ -273,6 +281,7 @@ class ClientCasesTest {
     for (var each : clientsOfTheAgent().entrySet()) {
       assertThat(each.getValue().ask("close")).containsExactly("closed");
       each.getValue().emit("hold", "closed-" + each.getKey());
+      each.getValue().emit("audit", "closed-" + each.getKey());
       expected.add("violation closed-" + each.getKey());
     }
 
@@ -288,6 +297,8 @@ class ClientCasesTest {
       each.getValue().emit("hold", key);
       each.getValue().emit("hold", key + "-captured");
       each.getValue().emit("capture", key + "-captured");
+      each.getValue().emit("audit", key + "-captured");
+      each.getValue().emit("audit", key);
       Children.kill(each.getValue().process());
       expected.add("violation " + key);
     }
@@ -300,15 +311,15 @@ class ClientCasesTest {
   }
 
   private static void assertVerdicts(String mentioning, List<String> expected) {
-    List<String> found =
-        eventually(
-            () ->
-                Processes.verdicts(client, mentioning).stream()
-                    .map(Processes::kindAndKey)
-                    .distinct()
-                    .toList(),
-            all -> all.size() >= expected.size());
-    assertThat(found).containsExactlyInAnyOrderElementsOf(expected);
+    Supplier<List<String>> found =
+        () ->
+            Processes.verdicts(client, mentioning).stream()
+                .map(Processes::kindAndKey)
+                .distinct()
+                .toList();
+    eventually(found, all -> all.size() >= expected.size());
+    Processes.awaitJudged(client, "settled");
+    assertThat(found.get()).containsExactlyInAnyOrderElementsOf(expected);
   }
 
   private static long clusterNs() {
@@ -329,7 +340,12 @@ class ClientCasesTest {
   private static String ownRules(String name) {
     return """
     event hold_%1$s(hold: key) event refund_%1$s(hold: key, amount: int, note: text)
-    rule refunded_%1$s per hold { expect hold_%1$s followed by refund_%1$s within 3s }
+    event audit_%1$s(hold: key)
+    rule refunded_%1$s per hold {
+      state start { on hold_%1$s -> open }
+      state open  { on refund_%1$s -> done
+                    on audit_%1$s fail "not refunded" -> done }
+    }
     """
         .formatted(name);
   }

@@ -148,11 +148,13 @@ class ClientsTest {
     Nodes nodes = RelayCalls.of(option);
     RelayedLog log = new RelayedLog("belfry", 1, List.of("ring"), null, 0, "a-host", null);
     byte[] json = "{\"@event\":\"ring\",\"bell\":\"counted\"}".getBytes(UTF_8);
+    // Once the log is open, no event of it is late, however long its batch takes.
+    var _ = nodes.relay(new RelayBatch(new RelayBatch.Header(log, 0, 100, 0, 0, 0, List.of(), false), List.of()));
     RelayBatch.Entry entry = new RelayBatch.Entry(nodes.time().timeNs() + 500_000_000, json);
     var _ =
         nodes.relay(
             new RelayBatch(
-                new RelayBatch.Header(log, 0, 500, 0, 0, 0, List.of(), false),
+                new RelayBatch.Header(log, 100, 500, 0, 0, 0, List.of(), false),
                 List.of(entry, entry)));
 
     assertThat(client.call("GET", "/v1/sources", null).path("sources"))
@@ -219,7 +221,9 @@ class ClientsTest {
     LockSupport.parkNanos(5_000_000_000L);
     post(warehouse, "/pack/end");
     expected.add("violation end");
-    assertThat(eventually(() -> verdicts("each_step_in_turn"), all -> all.containsAll(expected)))
+    eventually(() -> verdicts("each_step_in_turn"), all -> all.containsAll(expected));
+    Processes.awaitJudged(client, "each_step_in_turn");
+    assertThat(verdicts("each_step_in_turn"))
         .containsExactlyInAnyOrderElementsOf(expected);
   }
 

@@ -1,5 +1,6 @@
 package io.slicewatch.cli;
 
+import java.util.concurrent.locks.LockSupport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.URI;
@@ -39,9 +40,20 @@ final class Described {
     return call("GET", path, "");
   }
 
-  /** Headers are names and values in turn. */
+  /**
+   * Headers are names and values in turn. Events are sent again after a 429 or a 503, as the manual
+   * tells clients to, since any stall may cause one. {@link #call} gives the first answer.
+   */
   Reply post(String path, String body, String... headers) {
-    return call("POST", path, body, headers);
+    long giveUpNs = System.nanoTime() + Processes.PATIENCE.toNanos();
+    while (true) {
+      Reply reply = call("POST", path, body, headers);
+      boolean mustWait = path.startsWith("/v1/events") && List.of(429, 503).contains(reply.status());
+      if (!mustWait || System.nanoTime() - giveUpNs > 0) {
+        return reply;
+      }
+      LockSupport.parkNanos(100_000_000);
+    }
   }
 
   Reply call(String method, String path, String body, String... headers) {

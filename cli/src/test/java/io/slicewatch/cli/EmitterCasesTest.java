@@ -231,10 +231,9 @@ class EmitterCasesTest {
     }
   }
 
-  /** Returns the verdicts up to a last one, which is raised a second after all that came before. */
+  /** Returns the verdicts up to a last one, which is raised once all before it are stored. */
   private List<String> verdictsUpTo(App app) throws Exception {
-    awaitEveryShard();
-    Thread.sleep(1000);
+    Processes.awaitJudged(client, "settled");
     app.emit("capture last");
     String last = "violation last captured before the hold";
     List<String> verdicts = new ArrayList<>();
@@ -242,25 +241,6 @@ class EmitterCasesTest {
       nextPage().forEach(verdict -> verdicts.add(describe(verdict)));
     }
     return verdicts;
-  }
-
-  /** One shard's verdict says nothing of how far another has got. */
-  private void awaitEveryShard() {
-    long startNs = System.nanoTime();
-    var _ =
-        eventually(
-            () -> {
-              long waitedMs = (System.nanoTime() - startNs) / 1_000_000;
-              return client
-                  .call("GET", "/v1/status", null)
-                  .path("rules")
-                  .valueStream()
-                  .anyMatch(rule ->
-                      rule.path("name").asString().equals("settled")
-                          && !rule.path("partial").asBoolean(false)
-                          && rule.path("lag_ms").asLong(Long.MAX_VALUE) < waitedMs);
-            },
-            isJudged -> isJudged);
   }
 
   private List<JsonNode> nextPage() throws InterruptedException {

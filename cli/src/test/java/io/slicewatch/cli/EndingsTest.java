@@ -40,7 +40,7 @@ class EndingsTest {
                   .outIfOk())
           .contains("will hear of nothing");
       addSlackAndPagerDuty(chat, pager);
-      api.post("/v1/events", event("paid", "o1") + event("paid", "o2") + event("paid", "o3"));
+      api.post("/v1/events?on_arrival=true", event("paid", "o1") + event("paid", "o2") + event("paid", "o3"));
       Map<String, String> ids =
           eventually(() -> run("alerts", "--json", "--open").jsonIfOk(), open -> open.size() == 3)
               .stream()
@@ -53,7 +53,7 @@ class EndingsTest {
       page.navigate("http://" + nodes.getFirst() + "/#/alerts?verdict=open");
       PlaywrightAssertions.assertThat(page.locator("tbody tr")).hasCount(3);
 
-      api.post("/v1/events", event("shipped", "o1"));
+      api.post("/v1/events?on_arrival=true", event("shipped", "o1"));
       assertThat(run("alerts", "ack", acknowledged, "0".repeat(32)).err()).contains("nothing was");
       assertThat(run("alerts", "ack", acknowledged, "--note", NOTE).outIfOk())
           .contains("1 violation");

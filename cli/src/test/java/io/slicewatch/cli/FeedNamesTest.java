@@ -56,11 +56,9 @@ class FeedNamesTest {
       Processes.Ended checked =
           slicewatch("check", rules, "--events=" + table, "--event-column=Step", "--json");
       slicewatch("send", table.toString(), "--live", "--event-column=Step", cluster).outIfOk();
-      // Rules cannot wait for a post of types that have never been posted.
-      client.call("POST", "/v1/events?max_delay_ms=0&types=open,pay", List.of());
       client.call(
           "POST",
-          "/v1/events",
+          "/v1/events?on_arrival=true",
           Stream.of("Open Claim", "Pay Claim")
               .map(step ->
                   Map.of(
@@ -74,8 +72,8 @@ class FeedNamesTest {
 
       assertThat(checked.out()).hasLineCount(1).contains("\"violation\"", "{\"claim\":\"c1\"}");
       assertThat(checked.err()).contains("--lost-column Lost");
-      List<JsonNode> live =
-          eventually(() -> verdicts(client, "overpaid"), all -> all.toString().contains("posted"));
+      Processes.awaitJudged(client, "within_sum");
+      List<JsonNode> live = verdicts(client, "overpaid");
       assertThat(live)
           .as("%s", live)
           .map(found ->

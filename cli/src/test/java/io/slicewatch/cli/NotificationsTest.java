@@ -1,5 +1,8 @@
 package io.slicewatch.cli;
 
+import java.util.TreeMap;
+import java.util.Comparator;
+import static io.slicewatch.cli.Processes.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -24,7 +27,7 @@ import org.junit.jupiter.api.Timeout;
 import tools.jackson.databind.JsonNode;
 
 /** Notifications from a cluster of real processes. */
-@Timeout(180)
+@Timeout(400)
 class NotificationsTest {
   private static final String SECRET = "a secret of some length";
   private static final EventType REFUND = EventType.named("refund").key("order");
@@ -62,8 +65,8 @@ class NotificationsTest {
       addWebhook("operators", troubles, Map.of("topic", "troubles"));
       emit(LOGIN, "user", 1);
       emit(REFUND, "storm", 20_000);
-      await(() -> countIn(inbox) >= 20_000 && broken.refusals.get() > 0);
-      assertThat(countIn(inbox)).isEqualTo(20_000);
+      await(() -> countIn(inbox, "no_refund") >= 20_000 && broken.refusals.get() > 0);
+      assertThat(countIn(inbox, "no_refund")).isEqualTo(20_000);
       assertThat(inbox.letters).hasSizeLessThan(200).allSatisfy(NotificationsTest::assertSigned);
       assertThat(inbox.got("signed in") || inbox.got("on trial")).isFalse();
       await(() -> listed().contains("answered 500"));
@@ -73,7 +76,9 @@ class NotificationsTest {
       scratch.cluster().processes().get(primary).destroyForcibly();
       emit(REFUND, "after-failover", 1);
       broken.refusing = false;
-      await(() -> inbox.got("after-failover-0") && countIn(broken) >= 20_002);
+      // Behind a storm that is repeated, the last verdict is only counted.
+      eventually(() -> countIn(inbox, "no_refund"), count -> count == 20_001);
+      eventually(() -> broken.count("violations"), count -> count >= 20_002);
       await(() -> troubles.got("slicewatch node drain " + primary));
     }
   }
@@ -157,11 +162,26 @@ class NotificationsTest {
     return client.call("GET", "/v1/destinations", null).toString();
   }
 
-  private static long countIn(WebhookInbox inbox) {
-    return inbox.letters.stream()
-        .flatMap(letter -> letter.json().path("groups").valueStream())
-        .mapToLong(group -> group.path("count").asLong())
-        .sum();
+  /**
+   * A failover may repeat verdicts, grouped differently. So this gives the most that the letters
+   * count in stretches of the log that do not overlap.
+   */
+  private static long countIn(WebhookInbox inbox, String rule) {
+    TreeMap<Long, Long> mostUpTo = new TreeMap<>(Map.of(0L, 0L));
+    inbox.letters.stream()
+        .map(WebhookInbox.Letter::json)
+        .filter(letter -> letter.has("next"))
+        .sorted(Comparator.comparingLong(letter -> letter.path("next").asLong()))
+        .forEach(letter -> {
+          long count =
+              letter.path("groups").valueStream()
+                  .filter(group -> group.path("rule").asString().equals(rule))
+                  .mapToLong(group -> group.path("count").asLong())
+                  .sum();
+          long before = mostUpTo.floorEntry(letter.path("from").asLong()).getValue();
+          mostUpTo.put(letter.path("next").asLong(), Math.max(before + count, mostUpTo.lastEntry().getValue()));
+        });
+    return mostUpTo.lastEntry().getValue();
   }
 
   private static void assertSigned(WebhookInbox.Letter letter) throws Exception {

@@ -1,5 +1,6 @@
 package io.slicewatch.cli;
 
+import java.time.Instant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -116,6 +117,36 @@ final class Processes {
       assertThat(giveUpNs - System.nanoTime()).as("still waiting, with %s", answer).isPositive();
       LockSupport.parkNanos(100_000_000);
     }
+  }
+
+  /**
+   * Waits until every shard has judged some rules up to the present, and has stored what it found.
+   * One shard's verdict says nothing of how far another has got.
+   */
+  static void awaitJudged(ClusterClient client, String... rules) {
+    long nowNs = client.call("GET", "/v1/time", null).required("time_ns").asLong();
+    Instant now = Instant.ofEpochSecond(0, nowNs);
+    for (String rule : rules) {
+      eventually(client::status, status -> hasJudged(status, rule, now));
+    }
+    eventually(
+        client::status,
+        status ->
+            !status.path("partial").toString().contains("shards")
+                && status.findValues("unpublished_verdicts").stream()
+                    .allMatch(count -> count.asLong() == 0));
+  }
+
+  private static boolean hasJudged(JsonNode status, String name, Instant time) {
+    return status
+        .path("rules")
+        .valueStream()
+        .filter(rule -> rule.path("name").asString().equals(name))
+        .filter(rule -> rule.has("lag_ms") && !rule.path("partial").asBoolean(false))
+        .anyMatch(rule ->
+            Instant.parse(status.required("time").asString())
+                .minusMillis(rule.path("lag_ms").asLong() + 1)
+                .isAfter(time));
   }
 
   /** The stored verdicts that mention a text. */

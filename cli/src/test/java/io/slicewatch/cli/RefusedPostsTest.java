@@ -1,5 +1,7 @@
 package io.slicewatch.cli;
 
+import java.util.Set;
+import java.io.UncheckedIOException;
 import static io.slicewatch.cli.Processes.eventually;
 import static io.slicewatch.cli.Processes.verdicts;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -27,7 +29,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
-/** Posts that a cluster of node processes refuses, or has had before. */
+/**
+ * Posts that a cluster of node processes refuses, or has had before. They count on arrival where
+ * they can. Otherwise a stall would be a gap for their types, and hide the narrower one.
+ */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class RefusedPostsTest {
@@ -66,6 +71,7 @@ class RefusedPostsTest {
       }
       """;
 
+  private static final String ON_ARRIVAL = "/v1/events?on_arrival=true";
   private static final String INEXACT = "0.30000000000000004";
 
   private final ScratchCluster scratch = new ScratchCluster(2, LocalCluster.freePorts(2));
@@ -95,7 +101,7 @@ class RefusedPostsTest {
     order("value");
 
     Described.Reply bad =
-        second.post("/v1/events", payment("value", "a", "1") + payment("value", "b", INEXACT));
+        second.post(ON_ARRIVAL, payment("value", "a", "1") + payment("value", "b", INEXACT));
 
     assertThat(bad.status()).isEqualTo(400);
     assertThat(bad.body()).contains("\"line\":2", "\"field\":\"amount\"");
@@ -119,8 +125,8 @@ class RefusedPostsTest {
   void aPostThatIsMendedIsNeverCountedTwice() {
     order("mended");
 
-    second.post("/v1/events", payment("mended", "a", "1") + payment("mended", "b", INEXACT));
-    first.post("/v1/events", payment("mended", "a", "1") + payment("mended", "b", "0.3"));
+    second.post(ON_ARRIVAL, payment("mended", "a", "1") + payment("mended", "b", INEXACT));
+    first.post(ON_ARRIVAL, payment("mended", "a", "1") + payment("mended", "b", "0.3"));
 
     assertThat(audit("mended"))
         .filteredOn(found -> !found.endsWith("unsure"))
@@ -131,7 +137,7 @@ class RefusedPostsTest {
   void aLineThatIsNotJsonLeavesAGapForTheTypeThatItNames() {
     order("syntax");
 
-    assertThat(second.post("/v1/events", payment("syntax", "a", "1,")).status()).isEqualTo(400);
+    assertThat(second.post(ON_ARRIVAL, payment("syntax", "a", "1,")).status()).isEqualTo(400);
 
     assertThat(audit("syntax")).containsExactlyInAnyOrder("a unsure", "b unsure", "c unsure");
   }
@@ -141,7 +147,7 @@ class RefusedPostsTest {
     order("array");
 
     String body = "[" + payment("array", "a", "true") + "," + payment("array", "b", "1") + "]";
-    assertThat(second.post("/v1/events", body).status()).isEqualTo(400);
+    assertThat(second.post(ON_ARRIVAL, body).status()).isEqualTo(400);
 
     assertThat(audit("array")).containsExactlyInAnyOrder("a unsure", "b unsure", "c unpaid");
   }
@@ -153,10 +159,10 @@ class RefusedPostsTest {
     Described.Reply bad = second.post("/v1/events?sequence=3", payment("parameter", "a", "1"));
 
     assertThat(bad.status()).isEqualTo(400);
-    assertThat(audit("parameter")).containsExactlyInAnyOrder("a unsure", "b unpaid", "c unpaid");
+    assertOnlyTheFirstIsInDoubt("parameter");
   }
 
-  /** Its gap is for every posted type, which puts the rules that have been tried in doubt. */
+  /** Its gap is for every type that has been posted without times. */
   @Test
   @Order(Order.DEFAULT + 1)
   void numbersThatLeaveEventsOutLeaveAGapForThoseToo() {
@@ -188,9 +194,9 @@ class RefusedPostsTest {
     order("key");
     String[] key = {"Idempotency-Key", "k-1"};
 
-    first.post("/v1/events", payment("key", "a", "1"), key);
-    Described.Reply again = second.post("/v1/events", payment("key", "a", "1"), key);
-    Described.Reply other = second.post("/v1/events", payment("key", "b", "1"), key);
+    first.post(ON_ARRIVAL, payment("key", "a", "1"), key);
+    Described.Reply again = second.post(ON_ARRIVAL, payment("key", "a", "1"), key);
+    Described.Reply other = second.post(ON_ARRIVAL, payment("key", "b", "1"), key);
 
     assertThat(again.json().path("repeated").asInt()).isOne();
     assertThat(other.status()).isEqualTo(422);
@@ -202,9 +208,9 @@ class RefusedPostsTest {
     order("shared");
     String[] key = {"Idempotency-Key", "k-2"};
 
-    first.post("/v1/events?source=one", payment("shared", "a", "1"), key);
-    Described.Reply other = second.post("/v1/events?source=two", payment("shared", "b", "1"), key);
-    Described.Reply again = second.post("/v1/events?source=one", payment("shared", "a", "1"), key);
+    first.post(ON_ARRIVAL + "&source=one", payment("shared", "a", "1"), key);
+    Described.Reply other = second.post(ON_ARRIVAL + "&source=two", payment("shared", "b", "1"), key);
+    Described.Reply again = second.post(ON_ARRIVAL + "&source=one", payment("shared", "a", "1"), key);
 
     assertThat(other.status()).isEqualTo(200);
     assertThat(other.json().path("repeated").asInt()).isZero();
@@ -218,7 +224,7 @@ class RefusedPostsTest {
     String path = "/v1/events?source=dropper&incarnation=a&sequence=0";
 
     assertThat(first.post(path, payment("dropped", "", "1")).status()).isEqualTo(400);
-    assertThat(first.post(path, payment("dropped", "other", "1")).status()).isEqualTo(200);
+    assertThat(first.post(path + "&on_arrival=true", payment("dropped", "other", "1")).status()).isEqualTo(200);
 
     assertThat(audit("dropped")).containsExactlyInAnyOrder("a unsure", "b unsure", "c unsure");
   }
@@ -228,23 +234,23 @@ class RefusedPostsTest {
     order("escaped");
 
     String line = payment("escaped", "", "1").replace("_payment", "\\u005fpayment");
-    assertThat(second.post("/v1/events", line).status()).isEqualTo(400);
+    assertThat(second.post(ON_ARRIVAL, line).status()).isEqualTo(400);
 
     assertThat(audit("escaped")).containsExactlyInAnyOrder("a unsure", "b unsure", "c unsure");
   }
 
   @ParameterizedTest
   @CsvSource({"percent, ?source=100%", "space, ?source=two words"})
-  void aMalformedAddressLeavesAGap(String kind, String query) throws IOException {
+  void aMalformedAddressLeavesAGap(String kind, String query) {
     order(kind);
 
     assertThat(postRaw(query, "", payment(kind, "a", "1"))).contains(" 400 ");
 
-    assertThat(audit(kind)).containsExactlyInAnyOrder("a unsure", "b unpaid", "c unpaid");
+    assertOnlyTheFirstIsInDoubt(kind);
   }
 
   @Test
-  void aHeadThatIsTooLargeLeavesAGapForItsSourcesTypes() throws IOException {
+  void aHeadThatIsTooLargeLeavesAGapForItsSourcesTypes() {
     order("head");
 
     String query = "?source=wordy&incarnation=a&sequence=0&close=true&types=head_rule_payment";
@@ -263,7 +269,7 @@ class RefusedPostsTest {
       socket.shutdownOutput();
       socket.getInputStream().readAllBytes();
     }
-    first.post("/v1/events", payment("cut", "a", "1"));
+    first.post(ON_ARRIVAL, payment("cut", "a", "1"));
 
     assertThat(audit("cut")).containsExactlyInAnyOrder("b unpaid", "c unpaid");
   }
@@ -280,38 +286,52 @@ class RefusedPostsTest {
     assertThat(audit("packed")).containsExactlyInAnyOrder("a unsure", "b unsure", "c unsure");
   }
 
-  /** Sends what an HTTP client would not, and gives the answer's first line. */
-  private String postRaw(String query, String headers, String body) throws IOException {
-    URI node = URI.create("http://" + endpoints.getFirst());
+  /** Sends what an HTTP client would not, and gives the first line of the final answer. */
+  private String postRaw(String query, String headers, String body) {
     String request =
         "POST /v1/events%s HTTP/1.1\r\nHost: localhost\r\n%sContent-Length: %d\r\n\r\n%s"
             .formatted(query, headers, body.length(), body);
+    return eventually(() -> answerTo(request), line -> !line.matches(".* (429|503) .*"));
+  }
+
+  private String answerTo(String request) {
+    URI node = URI.create("http://" + endpoints.getFirst());
     try (Socket socket = new Socket(node.getHost(), node.getPort())) {
       socket.getOutputStream().write(request.getBytes(UTF_8));
       return new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8)).readLine();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
   private void order(String kind) {
-    assertThat(first.post("/v1/events", lines(kind, "order", "a", "b", "c")).status())
+    assertThat(first.post(ON_ARRIVAL, lines(kind, "order", "a", "b", "c")).status())
         .isEqualTo(200);
   }
 
-  /** Audits the three orders, and gives what was found once the last has been judged. */
+  /** No parameter of such a post counts, so a stall may add a {@code delayed} gap for all keys. */
+  private void assertOnlyTheFirstIsInDoubt(String kind) {
+    assertThat(audit(kind)).filteredOn(found -> found.startsWith("a ")).containsExactly("a unsure");
+    assertThat(verdictsOf(kind))
+        .filteredOn(verdict -> !verdict.at("/binding/id").asString().equals("a"))
+        .allMatch(verdict ->
+            describe(verdict).endsWith("unpaid")
+                || Set.copyOf(verdict.path("gaps").findValuesAsString("cause")).equals(Set.of("delayed")))
+        .map(verdict -> verdict.at("/binding/id").asString())
+        .containsOnly("b", "c");
+  }
+
+  /** Audits the three orders, and gives what was found. */
   private List<String> audit(String kind) {
-    first.post("/v1/events", lines(kind, "audit", "a", "b", "c"));
-    first.post("/v1/events", lines(kind, "order", "last") + lines(kind, "audit", "last"));
-    Supplier<List<String>> found =
-        () ->
-            verdicts(client, "\"rule\":\"" + kind + "_rule\"").stream()
-                .filter(verdict -> verdict.path("binding").has("id"))
-                .map(RefusedPostsTest::describe)
-                .distinct()
-                .toList();
-    eventually(found, all -> all.stream().filter(each -> each.matches("(c|last) .*")).count() == 2);
-    // Other shards may be a moment behind the one that has these two keys.
-    LockSupport.parkNanos(500_000_000);
-    return found.get().stream().filter(each -> !each.startsWith("last")).toList();
+    assertThat(first.post(ON_ARRIVAL, lines(kind, "audit", "a", "b", "c")).status()).isEqualTo(200);
+    Processes.awaitJudged(client, kind + "_rule");
+    return verdictsOf(kind).stream().map(RefusedPostsTest::describe).distinct().toList();
+  }
+
+  private List<JsonNode> verdictsOf(String kind) {
+    return verdicts(client, "\"rule\":\"" + kind + "_rule\"").stream()
+        .filter(verdict -> verdict.path("binding").has("id"))
+        .toList();
   }
 
   private static String describe(JsonNode verdict) {

@@ -28,6 +28,9 @@ import org.junit.jupiter.api.Timeout;
 class RelayCallsTest {
   private static final long MS = 1_000_000;
   private static final Duration MOMENT = Duration.ofMillis(100);
+  private static final int ENDLESS_MS = 600_000;
+  private static final RelayCalls.Patience ENDLESS =
+      new RelayCalls.Patience(Duration.ofMillis(ENDLESS_MS), ENDLESS_MS, ENDLESS_MS);
   private static final RelayBatch BATCH =
       new RelayBatch(
           new RelayBatch.Header(
@@ -41,7 +44,7 @@ class RelayCallsTest {
   private final HttpServer healthy = node(() -> MS, 200);
   private final ClusterClient client =
       new ClusterClient(List.of(endpointOf(cutOff), endpointOf(healthy)), null);
-  private final Nodes nodes = new RelayCalls(client);
+  private final Nodes nodes = new RelayCalls(client, ENDLESS);
 
   RelayCallsTest() throws IOException {}
 
@@ -78,7 +81,7 @@ class RelayCallsTest {
           new ClusterClient(
               List.of("127.0.0.1:" + paused.getLocalPort(), endpointOf(healthy)), null);
 
-      assertThat(caller.bytesSoon("/v1/relay", BATCH.encode(), 600_000, MOMENT)).isNotEmpty();
+      assertThat(caller.bytesSoon("/v1/relay", BATCH.encode(), ENDLESS_MS, MOMENT)).isNotEmpty();
       assertThat(caller.node()).isOne();
     }
   }
@@ -92,7 +95,7 @@ class RelayCallsTest {
           new ClusterClient(
               List.of("localhost:" + port, "127.0.0.1:" + port, endpointOf(healthy)), null);
 
-      assertThat(caller.bytesSoon("/v1/relay", BATCH.encode(), 600_000, MOMENT)).isNotEmpty();
+      assertThat(caller.bytesSoon("/v1/relay", BATCH.encode(), ENDLESS_MS, MOMENT)).isNotEmpty();
     }
   }
 
@@ -102,7 +105,7 @@ class RelayCallsTest {
     cutOff.createContext("/", this::answerSlowly);
     healthy.removeContext("/");
     healthy.createContext("/", this::answerSlowly);
-    Nodes log = nodes.forLog(0);
+    Nodes log = new RelayCalls(client, new RelayCalls.Patience(MOMENT, ENDLESS_MS, ENDLESS_MS)).forLog(0);
     for (int batches = 0; batches < 6; batches++) {
       log.relay(BATCH);
     }
@@ -114,7 +117,7 @@ class RelayCallsTest {
   void aBatchWithIdsWaitsForANodeThatKnowsTheirVersion() throws IOException {
     cutOff.removeContext("/");
     cutOff.createContext("/", this::answerAsAnOldNode);
-    Nodes old = new RelayCalls(new ClusterClient(List.of(endpointOf(cutOff)), null));
+    Nodes old = new RelayCalls(new ClusterClient(List.of(endpointOf(cutOff)), null), ENDLESS);
     RelayBatch withIds =
         new RelayBatch(
             new RelayBatch.Header(

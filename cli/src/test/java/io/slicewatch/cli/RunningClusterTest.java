@@ -1,5 +1,8 @@
 package io.slicewatch.cli;
 
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.MethodOrderer;
 import static io.slicewatch.cli.Processes.eventually;
 import static io.slicewatch.cli.Processes.isInstalled;
 import static io.slicewatch.cli.Processes.verdicts;
@@ -31,8 +34,10 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * The commands and the HTTP interface, against one cluster of node processes. Each test has its own
- * keys.
+ * keys. Once a type is posted without times, a stall is a gap for it. So the cases that expect no
+ * doubt post on arrival, and come first.
  */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class RunningClusterTest {
   private static final String TALLYFIN = "../examples/tallyfin.rules";
@@ -48,8 +53,9 @@ class RunningClusterTest {
                       on audit fail "wrong" -> done }
       }
       """;
+  private static final String ON_ARRIVAL = "/v1/events?on_arrival=true";
 
-  private final ScratchCluster scratch = new ScratchCluster(2, LocalCluster.freePorts(2));
+  private final ScratchCluster scratch = new ScratchCluster(2, LocalCluster.freePorts(2), "--source-wait=10m");
   private final List<String> endpoints = scratch.cluster().endpoints();
   private final ClusterClient client = new ClusterClient(endpoints, null);
   private final Described first = new Described(endpoints.get(0));
@@ -69,10 +75,11 @@ class RunningClusterTest {
   }
 
   @Test
+  @Order(0)
   void aViolationReachesAlertsWithItsEvidenceAndSafeText() {
     String hold = "esc\\u001b[2Jé";
     first.post(
-        "/v1/events",
+        ON_ARRIVAL,
         hold(hold, 5)
             + "{\"event\":\"capture\",\"source\":\"pay\",\"hold\":\""
             + hold
@@ -91,15 +98,16 @@ class RunningClusterTest {
   }
 
   @Test
+  @Order(0)
   void aRetryOnAnotherNodeCountsOnce() {
-    String path = "/v1/events?source=retrier&incarnation=a&sequence=";
+    String path = ON_ARRIVAL + "&source=retrier&incarnation=a&sequence=";
     assertThat(first.post(path + 0, ticks("retried", 3)).json().path("next_sequence").asInt())
         .isEqualTo(3);
 
     assertThat(second.post(path + 0, ticks("retried", 5)).json().path("repeated").asInt())
         .isEqualTo(3);
 
-    first.post("/v1/events?source=retrier&incarnation=b&sequence=0", ticks("retried", 2));
+    first.post(ON_ARRIVAL + "&source=retrier&incarnation=b&sequence=0", ticks("retried", 2));
     first.post(path + 5, audit("retried", 7));
     assertThat(second.post(path + 5, audit("retried", 7)).json().path("repeated").asInt())
         .isEqualTo(1);

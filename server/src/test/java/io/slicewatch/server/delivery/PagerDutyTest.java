@@ -129,7 +129,7 @@ class PagerDutyTest {
           IntStream.range(0, 5000)
               .mapToObj(number -> resolutionOf(violation(4999 - number)))
               .toArray(Verdict[]::new));
-      while (open.size() > 2) {
+      while (open.size() > 2 || service.accepted.size() < 22) {
         Thread.sleep(10);
       }
       assertThat(service.accepted).hasSize(22);
