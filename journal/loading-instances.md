@@ -1,6 +1,6 @@
 # Less doubt on an ordinary day
 
-Two things were to be added with no new way into a lane, and no new analysis of doubt. `docs/loading.md` and `docs/inconclusive.md` say how they are used.
+Two things were to be added with no new way into a lane, and no new analysis of doubt. The first is in `docs/inconclusive.md`. The second, `rules load`, [was taken out](#why-loading-was-taken-out) before any release had it.
 
 ## A time of death
 
@@ -41,3 +41,26 @@ Three nodes with 2 GiB each shared three busy cores with the command. Each figur
 | An export of 45 s, with a source wait of 30 s | No gap |
 | The command is killed, and run again 40 s later | One `silent` gap, which the second run ends |
 | A time of death, with 100 suspects and with 100,000 | All were listed as violations after 1.1 s and 12 s, which includes the commands that list them |
+
+## Why loading was taken out
+
+The first model that tested it found four ways to a false violation in half an hour, all in plain use with a whole and true list.
+
+| Case | Cause |
+|---|---|
+| The rule saw a key's second event before the load, and not its first | The instance that it made of half a history is in no list. It is left alive, and its doubt is dismissed |
+| The `load` line is added to a running rule, as the command advises | The command dismisses the past of every version, and the old text was not loaded |
+| An instance ends within the 0.9 s that the export is allowed | It is not listed, so it races with nothing |
+| A value that only a load gives, such as an account's limit, and then an edit, a resumption or a backtest | The new past leaves out loaded events, so the value is certain to be absent |
+
+With a stated delay, or when it was run again from another container, it also exited with 0 and left only suspects.
+
+My claim above, that each failure leaves doubt and no false violation, was about the command's failures. The fault is in its success. A dismissal says that a gap held no event, and that is false of a past which was just
+loaded. What a whole list says is "at this instant there is no other instance", and the engine has no such input. It would need a notice that ends all of a version's instances and doubts at one time, with an error bound that races with every
+key's events. That is a feature of the engine, with a level of its own.
+
+| Option | Why not |
+|---|---|
+| Keep only `--partial`, which dismisses nothing | It leaves the last case, and every loaded rule in doubt |
+| Mend each case | The first and third need that notice |
+| **Take it out** | Chosen. [The patch](loading-instances/rules-load.patch) puts it back, with its tests and its page |

@@ -5,11 +5,10 @@ import picocli.CommandLine.Command;
 /** The commands about rules. */
 @Command(
     name = "rules",
-    description = "Apply, load, list, roll back, mute, suspend, test and explain rules.",
+    description = "Apply, list, roll back, mute, suspend, test and explain rules.",
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
       ApplyCommand.class,
-      LoadCommand.class,
       RemoveRulesCommand.class,
       RuleListCommands.InForce.class,
       RuleTextCommands.Show.class,

@@ -6,12 +6,10 @@ import io.slicewatch.rules.syntax.RuleCompiler;
 import io.slicewatch.rules.syntax.RuleFile;
 import io.slicewatch.wire.EventSchema;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * Rule files that have been compiled together.
@@ -58,21 +56,6 @@ public record RuleSet(
   /** The whole declaration of an event type that is declared. */
   public EventDeclaration declaration(String name) {
     return Objects.requireNonNull(declarations.get(name), name);
-  }
-
-  /**
-   * The events that rules only load. No source is taken to have them unless it says so, since one
-   * that a gap hid could put any instance in any state.
-   */
-  public Set<String> loadedEvents() {
-    Set<String> loaded = new HashSet<>();
-    rules.forEach(rule -> loaded.addAll(rule.info().loads()));
-    for (Rule rule : loaded.isEmpty() ? List.<Rule>of() : rules) {
-      rule.eventNames().stream()
-          .filter(event -> !rule.info().loads().contains(event))
-          .forEach(loaded::remove);
-    }
-    return loaded;
   }
 
   /** The same events with other rules. */

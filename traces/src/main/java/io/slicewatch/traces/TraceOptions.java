@@ -83,23 +83,6 @@ public record TraceOptions(
     return Objects.requireNonNullElse(assumed, Set.of());
   }
 
-  /** The same, where no line has a source or a tag, which could move it to a later time. */
-  public TraceOptions withTimesAsTheyAre() {
-    return new TraceOptions(
-        eventColumn,
-        timeColumn,
-        NO_COLUMN,
-        NO_COLUMN,
-        lostColumn,
-        timeUnit,
-        zone,
-        exactKeys,
-        true,
-        eventsIn,
-        isDebezium,
-        assumed);
-  }
-
   /** Whether the input must go through an {@link Unwrapper}. */
   public boolean wrapsEvents() {
     return eventsIn != null || Boolean.TRUE.equals(isDebezium);

@@ -12,10 +12,8 @@ import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.cluster.services.Programs;
-import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.Renames;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -67,10 +65,7 @@ final class ChangeMarks {
 
   /** The event types that the newest change declares. */
   Set<String> newestTypes(ClusterMap map) {
-    RuleSet rules = programs.latest(map).latest();
-    Set<String> types = new LinkedHashSet<>(rules.events().keySet());
-    types.removeAll(rules.loadedEvents());
-    return types;
+    return programs.latest(map).latest().events().keySet();
   }
 
   Renames renames(ClusterMap map) {

@@ -26,11 +26,6 @@ final class NewForms {
         throw refusal("event " + event.name() + " has 'each'", Release.NEEDS_FOURTH_LEVEL);
       }
     }
-    for (Rule rule : rules.rules()) {
-      if (!rule.info().loads().isEmpty()) {
-        throw refusal("rule " + rule.name() + " loads instances", Release.NEEDS_FOURTH_LEVEL);
-      }
-    }
   }
 
   private static void refuseThirdLevel(RuleSet rules) {

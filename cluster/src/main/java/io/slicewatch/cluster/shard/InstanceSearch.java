@@ -7,7 +7,6 @@ import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.Instance;
 import io.slicewatch.engine.rows.AgeScan;
 import io.slicewatch.engine.rows.Engine;
-import io.slicewatch.rules.ast.RuleInfo;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -63,7 +62,7 @@ final class InstanceSearch implements AgeFilter, AutoCloseable {
 
   private boolean isAskedFor(String state) {
     String asked = query.state();
-    return asked == null || state.equals(asked) || state.equals(asked + RuleInfo.LOADED);
+    return asked == null || state.equals(asked);
   }
 
   /** Reads about so many more rows, and gives the answer once there is one. */

@@ -51,7 +51,6 @@ public record AppliedRules(
   /** Those of a rule's events that have a past, given a change's {@link #pastTypes}. */
   public static Set<String> eventsWithAPast(Rule rule, Set<String> pastTypes) {
     return rule.eventNames().stream()
-        .filter(event -> !rule.info().loads().contains(event))
         .filter(event -> pastTypes.contains(EVERY_TYPE) || pastTypes.contains(event))
         .collect(Collectors.toUnmodifiableSet());
   }

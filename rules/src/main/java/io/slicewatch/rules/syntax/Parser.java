@@ -39,7 +39,7 @@ final class Parser {
   private static final Set<String> STATE_PARTS =
       Set.of("event", "rule", "state", "}", "on", "after");
   private static final Set<String> INFO =
-      Set.of("about", "owner", "severity", "runbook", "shadow", "prompt", "show", "load");
+      Set.of("about", "owner", "severity", "runbook", "shadow", "prompt", "show");
   private static final List<String> RULE_WORDS =
       List.of(
           "state",
@@ -52,8 +52,7 @@ final class Parser {
           "runbook",
           "shadow",
           "prompt",
-          "show",
-          "load");
+          "show");
   private static final List<String> TYPES = List.of("key", "text", "int", "decimal", "bool");
 
   final List<EventDecl> events = new ArrayList<>();
@@ -199,12 +198,11 @@ final class Parser {
     tokens.expect("{", "put ',' between parameters and '{' after the last");
     RuleInfo info = RuleInfo.NONE;
     List<Token> shown = new ArrayList<>();
-    List<Syntax.LoadDecl> loads = new ArrayList<>();
     Machine machine =
         new Machine(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), List.of());
     Form form = null;
     try {
-      info = info(shown, loads);
+      info = info(shown);
       if (tokens.at("expect")) {
         form = new FormParser(tokens, terms, this).parse();
         machine = FormMachine.outline(form, Map.of());
@@ -220,7 +218,7 @@ final class Parser {
         file.substring(start.start(), name.start())
             + name.text()
             + file.substring(name.end(), tokens.previous().end());
-    rules.add(new RuleDecl(name, parameters, info, shown, loads, machine, form, text, skipped));
+    rules.add(new RuleDecl(name, parameters, info, shown, machine, form, text, skipped));
   }
 
   /** Reads a rule's name, and gives it with its team, which is the file's unless it is written. */
@@ -237,17 +235,11 @@ final class Parser {
         last.kind(), name, first.file(), first.start(), last.end(), first.line(), first.column());
   }
 
-  private RuleInfo info(List<Token> shown, List<Syntax.LoadDecl> loads) {
+  private RuleInfo info(List<Token> shown) {
     Map<String, String> given = new HashMap<>();
     while (!tokens.atEnd() && tokens.atAnyOrEnd(INFO)) {
       Token word = tokens.take();
       Token value = word;
-      if (word.is("load")) {
-        Token event = tokens.name("an event's name");
-        tokens.expect("->", "write load EVENT -> STATE");
-        loads.add(new Syntax.LoadDecl(event, tokens.name("a state's name")));
-        continue;
-      }
       if (word.is("show")) {
         do {
           shown.add(tokens.name("a variable or a field"));
@@ -269,8 +261,7 @@ final class Parser {
         given.getOrDefault("severity", ""),
         given.getOrDefault("runbook", ""),
         given.containsKey("shadow"),
-        given.containsKey("prompt"),
-        loads.stream().map(load -> load.event().text()).toList());
+        given.containsKey("prompt"));
   }
 
   private void body(Machine machine) {

@@ -214,8 +214,7 @@ public final class RuleCompiler {
               : rule.asOutlineOf(machine.states(), checker.triggers().asWritten());
     }
     if (rule != null) {
-      rule = LoadLines.addTo(lookups.addTo(rule), declared.loads(), declarations, errors);
-      rules.add(rule);
+      rules.add(lookups.addTo(rule));
       refuseIf(
           rules.getLast().lookups().size() > Rule.MAX_LOOKUPS,
           name,

@@ -62,13 +62,12 @@ final class Syntax {
       List<Token> parameters,
       RuleInfo info,
       List<Token> shown,
-      List<LoadDecl> loads,
       Machine machine,
       @Nullable Form form,
       String text,
       boolean broken) {
     RuleDecl withMachine(Machine other) {
-      return new RuleDecl(name, parameters, info, shown, loads, other, form, text, broken);
+      return new RuleDecl(name, parameters, info, shown, other, form, text, broken);
     }
   }
 
@@ -80,9 +79,6 @@ final class Syntax {
       List<WindowDecl> windows,
       List<StateDecl> states,
       List<Covers> covers) {}
-
-  /** {@code load EVENT -> STATE}. */
-  record LoadDecl(Token event, Token state) {}
 
   /** Demands that {@code later} binds every parameter that {@code earlier} does. */
   record Covers(EventRef later, EventRef earlier) {}

@@ -82,7 +82,6 @@ final class Readings {
     Stream.concat(spelt.stream(), outspelt.stream().flatMap(List::stream))
         .filter(reading -> reading.untilNs() == Long.MAX_VALUE)
         .forEach(reading -> present.putIfAbsent(reading.type().name(), reading.type().schema()));
-    program.latest().loadedEvents().forEach(present::remove);
   }
 
   private static boolean isRecent(Change change, long nowNs) {

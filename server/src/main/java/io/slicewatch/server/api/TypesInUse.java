@@ -26,7 +26,6 @@ final class TypesInUse {
             past -> past.firstUseNs().forEach((type, ns) -> firstUseNs.merge(type, ns, Math::min)));
     Set<String> inUse = RuleView.declaredTypes(survey);
     inUse.addAll(PastTypes.of(firstUseNs, RulesInForce.programOf(survey.view()), rules.ruleSet()));
-    inUse.addAll(rules.ruleSet().loadedEvents());
     return type -> !inUse.contains(type);
   }
 }

@@ -30,19 +30,11 @@ final class WarehouseCheck {
   private final List<Entry> history;
   private final PromiseResults findings;
   private final Map<String, Long> waitsNs = new HashMap<>();
-  private final Set<String> perhapsLoaded = new HashSet<>();
 
   WarehouseCheck(List<Entry> history, PromiseResults findings) {
     this.history = history;
     this.findings = findings;
     only(Entry.Boxed.class, history).forEach(box -> waitsNs.put(box.item(), box.waitedNs()));
-    for (Entry.Loaded load : only(Entry.Loaded.class, history)) {
-      if (load.status() == 0) {
-        load.items().forEach(item -> waitsNs.put(item, Long.MAX_VALUE));
-      } else {
-        perhapsLoaded.addAll(load.items());
-      }
-    }
   }
 
   void check(Collection<ReceivedVerdict> all) {
@@ -79,8 +71,7 @@ final class WarehouseCheck {
     Set<String> reported = new HashSet<>();
     for (ReceivedVerdict verdict : verdicts) {
       boolean mayFail =
-          perhapsLoaded.contains(verdict.key())
-              || waitsNs.getOrDefault(verdict.key(), 0L) > DEADLINE_NS - ERROR_NS;
+          waitsNs.getOrDefault(verdict.key(), 0L) > DEADLINE_NS - ERROR_NS;
       if (verdict.violation()) {
         findings.require(
             Promise.EXACTLY_ONCE_IN_ORDER, verdict.rule().equals("scans"), verdict::toString);

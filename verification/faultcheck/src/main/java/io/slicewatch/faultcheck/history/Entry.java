@@ -82,9 +82,6 @@ public sealed interface Entry {
   /** An item in the warehouse's log, which was scanned so long after, or for the greatest never. */
   record Boxed(String item, long waitedNs) implements Entry {}
 
-  /** A {@code rules load} of items that are never scanned ended with this status. */
-  record Loaded(List<String> items, int status) implements Entry {}
-
   /** The warehouse's agent was killed, and its successor was ready so long after. */
   record AgentAway(long forMs) implements Entry {}
 

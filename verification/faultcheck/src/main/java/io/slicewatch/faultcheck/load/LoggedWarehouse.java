@@ -17,22 +17,18 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.LongSupplier;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * A warehouse that is known only through its log file, which is rotated, and whose agent is killed.
- * Its lines have arrays of items, and keys inside paths. An operator loads more items now and then.
+ * Its lines have arrays of items, and keys inside paths.
  */
 final class LoggedWarehouse implements AutoCloseable {
   private static final String RULES =
       """
       event boxed from "box packed" each "items"(item: new key from "items[].sku")
       event scanned from "GET"(item: key from "url.path" like "/scan/{}")
-      event unscanned(item: key, since: int)
       rule scans per item {
         owner "warehouse"
-        load unscanned -> waiting
         expect boxed followed by scanned within 5s, open until scanned for 1h
       }
       rule boxed_once per item { expect boxed at most once in any 1h }
@@ -93,29 +89,17 @@ final class LoggedWarehouse implements AutoCloseable {
     Files.writeString(log, line, CREATE, APPEND);
   }
 
-  /** Takes turns at killing the agent and at loading items that will never be scanned. */
+  /** Kills the agent now and then. */
   void operate() throws IOException, InterruptedException {
-    for (int turn = 0; run.playing(); turn++) {
+    while (run.playing()) {
       long killedMs = System.currentTimeMillis();
       agent.destroyForcibly().waitFor();
       agent = startAgent();
       run.history.add(new Entry.AgentAway(System.currentTimeMillis() - killedMs));
-      load(run.name("loaded" + turn + "-"));
       for (int second = 0; second < 20 && run.playing(); second++) {
         Thread.sleep(1000);
       }
     }
-  }
-
-  private void load(String prefix) throws IOException, InterruptedException {
-    List<String> items = IntStream.range(0, 2).mapToObj(n -> prefix + n).toList();
-    String export =
-        items.stream()
-            .map(item -> "echo unscanned,$SLICEWATCH_AS_OF," + item)
-            .collect(Collectors.joining("; ", "echo event,time,item; ", ""));
-    ProcessBuilder builder = builder("rules", "load", "scans", "--partial", "--export", export);
-    int status = builder.redirectOutput(Redirect.DISCARD).start().waitFor();
-    run.history.add(new Entry.Loaded(items, status));
   }
 
   private Process startAgent() throws IOException {

@@ -58,7 +58,6 @@ public record RecordedWorkload(
   public static boolean isSlowOnPurpose(String source) {
     return source.endsWith("-straggler")
         || source.contains("-vanishing")
-        || source.endsWith("-logs")
-        || source.startsWith("load:");
+        || source.endsWith("-logs");
   }
 }

@@ -153,13 +153,10 @@ class RefusedEditsTest {
     assertThat(apply(found(2, PAY), PAY + form, false)).contains(Release.NEEDS_THIRD_LEVEL);
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "event line each \"items\"(id: key)",
-        "event ship(id: key) event owed(id: key, since: int) rule r per id { load owed -> waiting expect pay followed by ship within 1s }"
-      })
-  void aFormThatNodesOfLevelThreeCannotCompile(String form) {
+  @Test
+  void aFormThatNodesOfLevelThreeCannotCompile() {
+    String form = "event line each \"items\"(id: key)";
+
     assertThat(apply(found(3, PAY), PAY + form, false)).contains(Release.NEEDS_FOURTH_LEVEL);
   }
 
