@@ -70,8 +70,7 @@ final class WarehouseCheck {
             || only(Entry.AgentAway.class, history).stream().anyMatch(a -> a.forMs() > BRIEF_MS);
     Set<String> reported = new HashSet<>();
     for (ReceivedVerdict verdict : verdicts) {
-      boolean mayFail =
-          waitsNs.getOrDefault(verdict.key(), 0L) > DEADLINE_NS - ERROR_NS;
+      boolean mayFail = waitsNs.getOrDefault(verdict.key(), 0L) > DEADLINE_NS - ERROR_NS;
       if (verdict.violation()) {
         findings.require(
             Promise.EXACTLY_ONCE_IN_ORDER, verdict.rule().equals("scans"), verdict::toString);
