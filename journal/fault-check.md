@@ -191,6 +191,8 @@ was also late news, as [the manual](../docs/reference/http.md) says. The check d
 A first change allowed any doubt about the keys of that post, and a reviewing model rejected it as too broad. `FirstPost` allows only doubt that blames a `late` gap, for the keys of that one post or for its rule at its time, and only if a fault overlaps it.
 `HistoryCheckerTest` shows each of those bounds. The failed history was not kept, and 15 runs with the fault moved about that moment did not make the post late again, so this form has met only planted histories.
 
+It then failed again with no fault near: at a load of 150, the first `ship` took 0.2 s ([N7102](bugs/N7102-tests-that-counted-on-a-quick-machine.md)). The shop now announces its types before the load, as the manual asks, and `FirstPost` with its excuse is gone.
+
 ## Two tests that failed by chance
 
 | Test | Why | Now |

@@ -30,7 +30,6 @@ final class VerdictCheck {
   private final PromiseResults findings;
   private final VerdictOracle oracle;
   private final GapOracle gapOracle;
-  private final List<FirstPost> firstPosts;
 
   /** Slices that fail, but that a reported mass loss could have saved. */
   private final Set<Slice> inMassLoss = new HashSet<>();
@@ -43,9 +42,6 @@ final class VerdictCheck {
     this.findings = findings;
     this.oracle = new VerdictOracle(history);
     this.gapOracle = new GapOracle(history, oracle);
-    this.firstPosts =
-        List.of(
-            new FirstPost("quote", "quoted", history), new FirstPost("ship", "shipped", history));
   }
 
   void check(Collection<ReceivedVerdict> all) {
@@ -241,7 +237,6 @@ final class VerdictCheck {
             oracle.doubtful.contains(doubt.slice())
                 || suspectedInMassLoss.contains(new Failure(doubt.slice(), doubt.message()));
       }
-      explained |= firstPosts.stream().anyMatch(post -> post.explains(doubt));
       findings.require(Promise.NO_NEEDLESS_DOUBT, explained, doubt::toString);
       findings.require(
           Promise.DROPS_ARE_REPORTED, doubt.hasReason(), () -> "no reason in " + doubt);

@@ -1,5 +1,6 @@
 package io.slicewatch.faultcheck.load;
 
+import java.io.IOException;
 import static io.slicewatch.faultcheck.history.Timestamps.MILLISECOND;
 import static io.slicewatch.faultcheck.history.Timestamps.SECOND;
 
@@ -30,8 +31,13 @@ final class Shop {
   private final BlockingQueue<Happened> shipments = new LinkedBlockingQueue<>();
   private volatile boolean open = true;
 
-  Shop(RunContext run) {
+  Shop(RunContext run) throws IOException, InterruptedException {
     this.run = run;
+    // Rules wait only for types that they know to be posted, so a slow first post would be late.
+    ClusterApi.Answer announced = run.api.insist("POST", "/v1/events?max_delay_ms=0&types=quote,ship", "");
+    if (announced.status() != 200) {
+      throw new IOException("the shop's types were refused: " + announced.body());
+    }
     orders = run.connect("orders", Types.ORDER);
     orders.emitter.connected().join();
   }

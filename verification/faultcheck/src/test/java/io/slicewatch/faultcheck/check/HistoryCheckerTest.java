@@ -99,25 +99,16 @@ class HistoryCheckerTest {
     assertThat(HistoryChecker.check(story.history()).broken()).isEmpty();
   }
 
-  @Test
-  void aRulesFirstPostMayBeLateOnlyIfItMetAFault() {
-    Story story = withFirstShipment();
-    story.doubt("x", "shipped", "r-first", 600, "late");
-    story.doubt("y", "shipped", "", 0, "late");
-    assertThat(HistoryChecker.check(story.history()).broken())
-        .containsExactly(Promise.NO_NEEDLESS_DOUBT);
-    story.entries.add(new Entry.Fault("kill", 550, 700, false));
-    assertThat(HistoryChecker.check(story.history()).broken()).isEmpty();
-  }
-
   @ParameterizedTest
   @CsvSource({
+    "shipped, r-first, 600, late",
+    "shipped, '', 0, late",
     "shipped, r-first, 600, silent",
     "shipped, r-second, 650, late",
     "shipped, '', 2000, late",
     "quoted, r-first, 600, late"
   })
-  void andThatExcusesNoOtherDoubt(String rule, String key, long timeMs, String cause) {
+  void aFaultThatMeetsAFirstPostExcusesNoDoubt(String rule, String key, long timeMs, String cause) {
     Story story = withFirstShipment();
     story.entries.add(new Entry.Fault("kill", 550, 700, false));
     story.doubt("x", rule, key, timeMs, cause);
