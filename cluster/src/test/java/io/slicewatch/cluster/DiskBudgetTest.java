@@ -3,6 +3,7 @@ package io.slicewatch.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.services.DiskBudget;
+import io.slicewatch.cluster.services.DiskRoom;
 import org.junit.jupiter.api.Test;
 
 class DiskBudgetTest {
@@ -13,7 +14,7 @@ class DiskBudgetTest {
     DiskBudget budget = new DiskBudget();
     budget.expect(1, GIB);
     budget.expect(2, GIB);
-    assertThat(budget.roomForLogs(2 * GIB)).isZero();
+    assertThat(budget.room(2 * GIB).freeBytes()).isZero();
 
     assertThat(budget.claim(1, 2 * GIB)).isTrue();
     assertThat(budget.claim(2, 2 * GIB)).isFalse();
@@ -22,6 +23,45 @@ class DiskBudgetTest {
 
     budget.forget(1);
     budget.forget(2);
-    assertThat(budget.roomForLogs(2 * GIB)).isEqualTo(2 * GIB);
+    assertThat(budget.room(2 * GIB).freeBytes()).isEqualTo(2 * GIB);
+  }
+
+  @Test
+  void tilesAndLargeSpillsLeaveTheRoomOfCheckpoints() {
+    DiskBudget budget = new DiskBudget();
+    budget.expect(1, 4 * GIB);
+
+    assertThat(budget.room(7 * GIB).takesTiles(1 << 20)).isTrue();
+    assertThat(budget.room(6 * GIB).takesTiles(1 << 20)).isFalse();
+    assertThat(budget.takesSpill(2 * GIB, 7 * GIB)).isTrue();
+    assertThat(budget.takesSpill(2 * GIB, 6 * GIB)).isFalse();
+    assertThat(budget.takesSpill(64 << 20, 6 * GIB)).isTrue();
+  }
+
+  @Test
+  void theShareOfVerdictsOutlastsABacklogAndTheTimeThatItsFilesTakeToGo() {
+    DiskBudget budget = new DiskBudget();
+    long shareBytes = budget.room(50 * GIB).shareOfVerdicts(40 * GIB);
+
+    budget.hold("lane", 30 * GIB);
+    assertThat(budget.room(20 * GIB).shareOfVerdicts(40 * GIB)).isEqualTo(shareBytes);
+    budget.hold("lane", 0);
+    budget.tick();
+    assertThat(budget.room(20 * GIB).shareOfVerdicts(40 * GIB)).isEqualTo(shareBytes);
+
+    for (int second = 0; second < 10; second++) {
+      budget.tick();
+    }
+    assertThat(budget.room(50 * GIB).shareOfVerdicts(40 * GIB)).isEqualTo(shareBytes);
+  }
+
+  /** Shards would otherwise wait to publish, and the lanes for the shards. */
+  @Test
+  void verdictsThatMustWaitForRoomMakeItThemselves() {
+    DiskRoom full = new DiskRoom(60 << 20, 30 * GIB);
+
+    assertThat(full.takesVerdicts()).isFalse();
+    long freedBytes = GIB - full.shareOfVerdicts(GIB);
+    assertThat(new DiskRoom(full.freeBytes() + freedBytes, 30 * GIB).takesVerdicts()).isTrue();
   }
 }

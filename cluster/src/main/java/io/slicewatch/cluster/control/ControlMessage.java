@@ -11,6 +11,7 @@ import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.PackedMap;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.cluster.runtime.MessageCodec;
+import io.slicewatch.cluster.services.DiskRoom;
 import io.slicewatch.cluster.shard.CopyCheckpointed;
 import io.slicewatch.cluster.shard.ShardLoad;
 import java.util.List;
@@ -62,7 +63,7 @@ public sealed interface ControlMessage extends Message {
    *
    * @param roomBytes what its logs may still write
    * @param diskIsStuck whether a small write has taken many seconds, as on a full or hung disk
-   * @param lacksRoom whether its disk has had no room for a checkpoint for as long
+   * @param lacksRoom whether its disk has had no room for a checkpoint or a spill for as long
    * @param unreachable members that it needs, and that do not answer it
    * @param foundRunning members that are down in the map, but answer it
    * @param foundSlow members that keep answering it late, while others do not
@@ -71,6 +72,7 @@ public sealed interface ControlMessage extends Message {
    * @param isStopping whether its process has been told to end
    * @param holdsKeptEvents whether it has any that a drain must hand on first
    * @param diskIsSlow whether its last small write took so long that a log would leave it
+   * @param passingBytes see {@link DiskRoom}. Release 0.4.0 leaves it out
    */
   record Health(
       long roomBytes,
@@ -83,7 +85,12 @@ public sealed interface ControlMessage extends Message {
       boolean isSlow,
       boolean isStopping,
       boolean holdsKeptEvents,
-      boolean diskIsSlow) {}
+      boolean diskIsSlow,
+      long passingBytes) {
+    DiskRoom room() {
+      return new DiskRoom(roomBytes, passingBytes);
+    }
+  }
 
   /** Between agents, to time a link. The receiver of one that doubts it times its own links too. */
   record Ping(long round, boolean doubts) implements ControlMessage {}

@@ -30,9 +30,6 @@ final class Shunning {
 
   private static final int ROUNDS_TO_FORGIVE = 15;
 
-  /** Disks that fill together gain nothing from passing work around. */
-  private static final long HEIRS_ROOM_BYTES = 256L << 20;
-
   private final int self;
   private final Liveness liveness;
   private final Map<Integer, Health> reports = new TreeMap<>();
@@ -185,7 +182,8 @@ final class Shunning {
     return member != null && member.shunned();
   }
 
+  /** Disks that fill together gain nothing from passing work around. */
   private static boolean hasRoom(@Nullable Health health) {
-    return health == null || health.roomBytes() >= HEIRS_ROOM_BYTES;
+    return health == null || health.room().takesEvents();
   }
 }

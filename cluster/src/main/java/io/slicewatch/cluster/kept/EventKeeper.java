@@ -226,7 +226,7 @@ public final class EventKeeper implements Actor {
   }
 
   private long roomBytes() {
-    return services.diskBudget().roomForLogs(context.disk().freeBytes());
+    return services.diskBudget().room(context.disk().freeBytes()).freeBytes();
   }
 
   /** Of each lane's files, only the one that appeared last and the youngest can grow. */

@@ -138,7 +138,7 @@ public final class KeptWriter implements EntryArchive, LogArchive {
 
   /** Each new start costs a head, so trouble makes one long pause and not many short ones. */
   private boolean canWrite(EventRetention wanted) {
-    long roomBytes = services.diskBudget().roomForLogs(context.disk().freeBytes());
+    long roomBytes = services.diskBudget().room(context.disk().freeBytes()).freeBytes();
     boolean isBehind =
         unwrittenBytes > Math.max(LEAST_UNWRITTEN_BYTES, services.memoryBytes() / 256);
     if (!isPaused && (isBehind || wanted.allowedBytes(roomBytes) == 0)) {

@@ -1,8 +1,10 @@
 package io.slicewatch.cluster.log;
 
 import io.slicewatch.cluster.map.Loss;
+import io.slicewatch.cluster.services.DiskRoom;
 import java.util.List;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link LogOwner} can do while it leads. No callback runs after it has resigned. */
@@ -21,14 +23,19 @@ public interface Log extends CommittedLog {
   /** Bytes appended and not yet committed. The owner keeps this bounded. */
   long uncommittedBytes();
 
-  /** The least free space on the two disks. */
+  /** The least {@link DiskRoom#freeBytes} of the two disks. */
   long freeBytes();
 
   /** One of the two disks that the log is written to. Older entries may lie on others. */
-  record LogDisk(long freeBytes, LongPredicate holdsOffset) {}
+  record LogDisk(DiskRoom room, LongPredicate holdsOffset) {}
 
   default List<LogDisk> openDisks() {
-    return List.of(new LogDisk(freeBytes(), _ -> true));
+    return List.of(new LogDisk(new DiskRoom(freeBytes(), 0), _ -> true));
+  }
+
+  /** Whether either of the two disks is such. */
+  default boolean anyDisk(Predicate<DiskRoom> isSuch) {
+    return openDisks().stream().map(LogDisk::room).anyMatch(isSuch);
   }
 
   /** Whether the backup still follows this primary, as of half a second ago. */

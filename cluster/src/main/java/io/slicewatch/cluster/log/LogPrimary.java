@@ -3,11 +3,13 @@ package io.slicewatch.cluster.log;
 import io.slicewatch.cluster.log.LogMessage.Append;
 import io.slicewatch.cluster.log.LogMessage.Beat;
 import io.slicewatch.cluster.log.LogMessage.InSegment;
+import io.slicewatch.cluster.log.LogMessage.Passing;
 import io.slicewatch.cluster.log.LogMessage.Resend;
 import io.slicewatch.cluster.log.LogMessage.SaveHead;
 import io.slicewatch.cluster.log.LogMessage.Synced;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.Loss;
+import io.slicewatch.cluster.services.DiskRoom;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +31,7 @@ final class LogPrimary extends Replica implements Log {
   private DiskWatch disks;
   private boolean fenced;
   private long backupSynced;
-  private long backupFreeBytes = Long.MAX_VALUE;
+  private DiskRoom backupRoom = DiskRoom.AMPLE;
   private int standbyRoom;
   private long bytesSinceHead;
   private int ticksSinceResend = RESEND_EVERY_TICKS;
@@ -63,7 +65,7 @@ final class LogPrimary extends Replica implements Log {
     disks = new DiskWatch();
     fenced = false;
     backupSynced = tail.end();
-    backupFreeBytes = Long.MAX_VALUE;
+    backupRoom = DiskRoom.AMPLE;
     bytesSinceHead = 0;
     copy.onSynced(this::commit);
   }
@@ -77,7 +79,7 @@ final class LogPrimary extends Replica implements Log {
   }
 
   long backupFreeBytes() {
-    return backupFreeBytes;
+    return backupRoom.freeBytes();
   }
 
   @Override
@@ -102,15 +104,15 @@ final class LogPrimary extends Replica implements Log {
 
   @Override
   public long freeBytes() {
-    return Math.min(site.roomBytes(), backupFreeBytes);
+    return Math.min(site.room().freeBytes(), backupRoom.freeBytes());
   }
 
   @Override
   public List<LogDisk> openDisks() {
     LogChain chain = site.chain();
     return List.of(
-        new LogDisk(site.roomBytes(), offset -> chain.isHeldBy(site.node(), offset)),
-        new LogDisk(backupFreeBytes, offset -> chain.isHeldBy(site.peer(), offset)));
+        new LogDisk(site.room(), offset -> chain.isHeldBy(site.node(), offset)),
+        new LogDisk(backupRoom, offset -> chain.isHeldBy(site.peer(), offset)));
   }
 
   @Override
@@ -153,10 +155,12 @@ final class LogPrimary extends Replica implements Log {
     if (message instanceof Synced synced) {
       watch.heard(synced.hearsYou());
       backupSynced = Math.max(backupSynced, synced.end());
-      backupFreeBytes = synced.freeBytes();
+      backupRoom = new DiskRoom(synced.freeBytes(), backupRoom.passingBytes());
       standbyRoom = synced.standbyRoom();
       disks.backupTakes(synced.syncTicks());
       commit();
+    } else if (message instanceof Passing passing) {
+      backupRoom = new DiskRoom(backupRoom.freeBytes(), passing.bytes());
     } else if (message instanceof Resend resend && ticksSinceResend >= RESEND_EVERY_TICKS) {
       ticksSinceResend = 0;
       long offset = tail.committed();

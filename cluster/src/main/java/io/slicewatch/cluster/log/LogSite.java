@@ -8,6 +8,7 @@ import io.slicewatch.cluster.map.Segment;
 import io.slicewatch.cluster.map.Voucher;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
+import io.slicewatch.cluster.services.DiskRoom;
 import io.slicewatch.cluster.services.NodeServices;
 import java.util.List;
 import java.util.function.Function;
@@ -43,9 +44,18 @@ final class LogSite {
     return context;
   }
 
-  /** The free space on this node, less what its checkpoints need. */
-  long roomBytes() {
-    return services.diskBudget().roomForLogs(context.disk().freeBytes());
+  DiskRoom room() {
+    return services.diskBudget().room(context.disk().freeBytes());
+  }
+
+  /** Tells the disk's budget what a lane holds. Verdicts stay, so they are not passing. */
+  void account() {
+    services.diskBudget().hold(this, chain.id() == LogChain.VERDICTS ? 0 : folder.sizeBytes());
+  }
+
+  void close() {
+    services.diskBudget().hold(this, 0);
+    folder.close();
   }
 
   long nowNs() {

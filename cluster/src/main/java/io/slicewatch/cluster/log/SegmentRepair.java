@@ -8,7 +8,7 @@ import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.LogCommand;
 import io.slicewatch.cluster.map.Segment;
 import io.slicewatch.cluster.map.Voucher;
-import io.slicewatch.cluster.services.DiskBudget;
+import io.slicewatch.cluster.services.DiskRoom;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -186,10 +186,6 @@ final class SegmentRepair {
       return;
     }
     ranges.put(turn.getKey(), range);
-    if (segment.joining().contains(site.node()) && lacksRoomToCopy()) {
-      pause(RETRY_NS);
-      return;
-    }
     long offset = range.next;
     long end = range.end;
     SegmentFiles files = site.folder().segment(segment.epoch());
@@ -198,8 +194,10 @@ final class SegmentRepair {
         end,
         BLOCK_BYTES,
         entries -> {
-          if (entries.isEmpty()) {
-            range.inDoubt = true;
+          range.inDoubt |= entries.isEmpty();
+          if (entries.isEmpty() && !hasRoomFor(segment)) {
+            pause(RETRY_NS);
+          } else if (entries.isEmpty()) {
             reader.fetch(
                 segment,
                 offset,
@@ -213,16 +211,15 @@ final class SegmentRepair {
         });
   }
 
-  /**
-   * A node that took on more than its share of verdicts would have them deleted, on every node. One
-   * that filled up with a lane's backlog could write no checkpoint, and so never trim it.
-   */
-  private boolean lacksRoomToCopy() {
-    if (site.chain().id() != LogChain.VERDICTS) {
-      return site.roomBytes() < DiskBudget.COPY_RESERVE_BYTES;
+  private boolean hasRoomFor(Segment segment) {
+    site.account();
+    DiskRoom room = site.room();
+    if (!segment.joining().contains(site.node())) {
+      return room.takesRepairs();
     }
-    long heldBytes = site.folder().sizeBytes();
-    return heldBytes > DiskBudget.shareOfVerdicts(heldBytes, site.roomBytes());
+    return site.chain().id() == LogChain.VERDICTS
+        ? room.takesVerdictCopies(site.folder().sizeBytes())
+        : room.takesLaneCopies();
   }
 
   private void repair(Segment segment, Range range, long offset, List<byte[]> entries) {

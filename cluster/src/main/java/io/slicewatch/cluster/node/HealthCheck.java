@@ -8,6 +8,7 @@ import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.services.DiskBudget;
+import io.slicewatch.cluster.services.DiskRoom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -77,6 +78,7 @@ final class HealthCheck {
                 diskIsSlow = context.monotonicNs() - startNs >= SLOW_PROBE_NS;
               });
     }
+    budget.tick();
     ticksWithoutRoom = budget.lacksRoom(context.disk().freeBytes()) ? ticksWithoutRoom + 1 : 0;
     knocks.keySet().removeIf(node -> map == null || !map.isUp(node));
     knocks.replaceAll((_, count) -> count + 1);
@@ -103,8 +105,9 @@ final class HealthCheck {
             .filter(each -> each.getValue() > LINK_TICKS)
             .map(Map.Entry::getKey)
             .toList();
+    DiskRoom room = budget.room(context.disk().freeBytes());
     return new Health(
-        budget.roomForLogs(context.disk().freeBytes()),
+        room.freeBytes(),
         probing && ticksSinceProbe >= DISK_TICKS,
         ticksWithoutRoom >= DISK_TICKS,
         unreachable,
@@ -114,6 +117,7 @@ final class HealthCheck {
         links.isSelfSlow(),
         isStopping,
         keeping.holdsEvents(),
-        diskIsSlow);
+        diskIsSlow,
+        room.passingBytes());
   }
 }

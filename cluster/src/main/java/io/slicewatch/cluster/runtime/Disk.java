@@ -3,13 +3,14 @@ package io.slicewatch.cluster.runtime;
 import io.slicewatch.engine.memory.TileFiles;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A node's data folder. Paths are relative and use {@code /}; folders appear as needed.
  *
  * <p>No call reports an error. A failed read, write or sync stops the node, and a write to a full
- * disk waits for room. Bytes that come back may still be torn, flipped or old: checksum them.
+ * disk waits for room. To all but the controller it is full a little early. Bytes that come back may still be torn, flipped or old: checksum them.
  */
 public interface Disk {
   /** Opens a file, creating it if needed. Its name is durable after its first sync. */
@@ -38,8 +39,10 @@ public interface Disk {
   /**
    * Returns the tiles in a folder. Unlike the rest of the disk they answer at once, and so may make
    * the actor wait.
+   *
+   * @param hasRoom answers {@link TileFiles#hasRoom}, on any thread
    */
-  TileFiles tiles(String folder);
+  TileFiles tiles(String folder, LongPredicate hasRoom);
 
   /**
    * Runs a job on another thread, and then calls back. The job may touch nothing that the actor

@@ -1,45 +1,76 @@
 package io.slicewatch.cluster.services;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 
 /**
- * Keeps a node's logs from taking the room that its checkpoints need. A log is trimmed only after
- * new checkpoints, and an old checkpoint goes only after its successor is written, so a disk that
- * the log had filled would stay full for ever. Any of the node's threads may call this.
+ * The accounts of a node's disk, from which each writer learns its {@link DiskRoom}.
+ *
+ * <p>Checkpoints come first. A log is trimmed only after new checkpoints, and an old checkpoint
+ * goes only after its successor is written, so a disk that anything else had filled would stay full
+ * for ever. Any of the node's threads may call this.
  */
 public final class DiskBudget {
-  /**
-   * With less room than this for logs, a disk is low: it takes no backlog, and is trimmed often.
-   */
-  public static final long LOW_BYTES = 2L << 30;
-
-  /** With less room than this, a log moves to a pair of disks that have more, if there is one. */
-  public static final long NEARLY_FULL_BYTES = 1L << 30;
-
-  /** What verdicts leave free in any case: twice what lanes need to accept events. */
-  public static final long VERDICT_RESERVE_BYTES = 512L << 20;
-
-  /** What verdicts may take of any disk. */
-  public static final long LEAST_VERDICT_BYTES = 32L << 20;
-
-  /** What copies of a lost node's lanes leave free. New events leave more, so they wait first. */
-  public static final long COPY_RESERVE_BYTES = 128L << 20;
-
   /** Left for frontiers and for the controller, which must be able to record a trim. */
-  private static final long LAST_BYTES = 64L << 20;
+  static final long LAST_BYTES = 64L << 20;
+
+  private static final int SMALL_SPILL_PARTS = 4;
+
+  /** Deleted files may take this many seconds to show as free space. */
+  private static final int SECONDS_TO_FREE = 10;
 
   private final Map<Long, Long> sizes = new HashMap<>();
   private final Map<Long, Long> claims = new HashMap<>();
-  private final Set<Long> starved = new HashSet<>();
+  private final Set<Object> starved = new HashSet<>();
+  private final Map<Object, Long> passing = new HashMap<>();
+
+  /** The most that was passing in each of the last seconds. */
+  private final long[] peakBytes = new long[SECONDS_TO_FREE];
+
+  private int second;
+  private long passingBytes;
+  private volatile long recentPeakBytes;
   private volatile long reservedBytes;
   private volatile boolean clusterIsLow;
 
-  /** What the logs may count on, of what the disk has free. */
-  public long roomForLogs(long freeBytes) {
-    return Math.max(0, freeBytes - reservedBytes);
+  /** What there is to draw on, given what the disk has free. */
+  public DiskRoom room(long freeBytes) {
+    return new DiskRoom(Math.max(0, freeBytes - reservedBytes), recentPeakBytes);
+  }
+
+  /** Notes how much a lane or a spill holds now. It must say 0 in the end. */
+  public synchronized void hold(Object holder, long bytes) {
+    Long before = bytes == 0 ? passing.remove(holder) : passing.put(holder, bytes);
+    passingBytes += bytes - (before == null ? 0 : before);
+    peakBytes[second] = Math.max(peakBytes[second], passingBytes);
+    recentPeakBytes = Math.max(recentPeakBytes, passingBytes);
+  }
+
+  /** Call it once a second. */
+  public synchronized void tick() {
+    second = (second + 1) % SECONDS_TO_FREE;
+    peakBytes[second] = passingBytes;
+    recentPeakBytes = Arrays.stream(peakBytes).max().orElseThrow();
+  }
+
+  /**
+   * Whether a spill of some size may grow. A small one may borrow what checkpoints need, since a
+   * shard that cannot sort its next block would never let the lanes be trimmed.
+   */
+  public boolean takesSpill(long heldBytes, long freeBytes) {
+    return room(freeBytes).takesRepairs() || heldBytes < freeBytes / SMALL_SPILL_PARTS;
+  }
+
+  /** Notes whether something that a shard cannot go on without has found no room. */
+  public synchronized void setStarved(Object writer, boolean isStarved) {
+    if (isStarved) {
+      starved.add(writer);
+    } else {
+      starved.remove(writer);
+    }
   }
 
   /**
@@ -56,10 +87,7 @@ public final class DiskBudget {
   public synchronized boolean claim(long copy, long freeBytes) {
     long bytes = sizes.getOrDefault(copy, 0L);
     long claimed = claims.values().stream().mapToLong(Long::longValue).sum();
-    starved.remove(copy);
-    if (freeBytes - bytes < LAST_BYTES) {
-      starved.add(copy);
-    }
+    setStarved(copy, freeBytes - bytes < LAST_BYTES);
     if (freeBytes - claimed - bytes < LAST_BYTES) {
       return false;
     }
@@ -67,7 +95,7 @@ public final class DiskBudget {
     return true;
   }
 
-  /** Whether some checkpoint, or any that a new copy would need, does not fit even alone. */
+  /** Whether a spill or a checkpoint does not fit even alone, or a new copy would find no room. */
   public synchronized boolean lacksRoom(long freeBytes) {
     return freeBytes < LAST_BYTES || !starved.isEmpty();
   }
@@ -91,11 +119,5 @@ public final class DiskBudget {
 
   public void setClusterIsLow(boolean low) {
     clusterIsLow = low;
-  }
-
-  /** The most that verdicts may take of a disk: as much as they leave free, after the reserve. */
-  public static long shareOfVerdicts(long verdictBytes, long roomBytes) {
-    return Math.max(
-        LEAST_VERDICT_BYTES, verdictBytes / 2 + (roomBytes - VERDICT_RESERVE_BYTES) / 2);
   }
 }

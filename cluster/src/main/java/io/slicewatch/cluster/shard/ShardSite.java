@@ -5,6 +5,7 @@ import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.runtime.Context;
+import io.slicewatch.cluster.services.DiskRoom;
 import io.slicewatch.cluster.services.HeapShare;
 import io.slicewatch.cluster.services.NodeServices;
 import io.slicewatch.cluster.services.StageLog;
@@ -71,9 +72,16 @@ final class ShardSite implements VerdictSink {
     this.inputSources = services.sources().join(copy.id());
     this.sources = inputSources.sources();
     this.publisher = new VerdictPublisher(context);
-    this.tiles = new TileFolder(context.disk().tiles(folder() + "/tiles"), context.random());
+    this.tiles =
+        new TileFolder(
+            context.disk().tiles(folder() + "/tiles", bytes -> diskRoom().takesTiles(bytes)),
+            context.random());
     this.checkpointedTiles = tiles.hold(tiles.files.names());
     limitVerdicts();
+  }
+
+  DiskRoom diskRoom() {
+    return services.diskBudget().room(context.disk().freeBytes());
   }
 
   static PositionRange rangeOf(ShardCopy copy) {

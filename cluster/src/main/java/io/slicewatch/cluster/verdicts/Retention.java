@@ -1,7 +1,7 @@
 package io.slicewatch.cluster.verdicts;
 
 import io.slicewatch.cluster.map.Settings;
-import io.slicewatch.cluster.services.DiskBudget;
+import io.slicewatch.cluster.services.DiskRoom;
 
 /**
  * How much of the verdict log an operator wants kept. Whatever this says, the log also gives way
@@ -16,7 +16,7 @@ public record Retention(long ageNs, long maxBytes) {
   public static final String SIZE_KEY = "verdicts/max-bytes";
 
   /** The log is never trimmed below this for its size. Its files are this large too. */
-  public static final long LEAST_BYTES = DiskBudget.LEAST_VERDICT_BYTES;
+  public static final long LEAST_BYTES = DiskRoom.LEAST_VERDICT_BYTES;
 
   public static Retention of(Settings settings) {
     return new Retention(

@@ -2,19 +2,15 @@ package io.slicewatch.cluster.verdicts;
 
 import io.slicewatch.cluster.log.Log;
 import io.slicewatch.cluster.log.Log.LogDisk;
-import io.slicewatch.cluster.services.DiskBudget;
+import io.slicewatch.cluster.services.DiskRoom;
 import java.util.Iterator;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Decides how much of the verdict log to keep. Beyond the operator's {@link Retention}, verdicts
- * take no more room on a disk than they leave free for events, after a reserve.
+ * take no more of a disk than {@linkplain DiskRoom#shareOfVerdicts their share}.
  */
 final class Trimming {
-
-  /** With less free than this, new verdicts wait for the trim, so that lanes never have to. */
-  private static final long CROWDED_BYTES = 384L << 20;
-
   /**
    * A shard that restarts repeats the verdicts since its checkpoint, which may be 18 minutes old.
    * So expired verdicts stay in the log until they are this old, unless their room is needed.
@@ -64,7 +60,7 @@ final class Trimming {
   private long limitBytesOf(LogDisk disk) {
     long heldBytes = bytesOn(disk);
     long excessBytes =
-        heldBytes - DiskBudget.shareOfVerdicts(heldBytes + bytesNotYetFreed, disk.freeBytes());
+        heldBytes - disk.room().shareOfVerdicts(heldBytes + bytesNotYetFreed);
     long limitBytes = runs.bytes() - excessBytes;
     for (Iterator<Bundles.Place> places = runs.places().iterator();
         excessBytes > 0 && places.hasNext(); ) {
@@ -87,14 +83,14 @@ final class Trimming {
 
   /** The free room that keeps the log clear of its limit, with a quarter to spare. */
   long wantedFreeBytes() {
-    return DiskBudget.VERDICT_RESERVE_BYTES + runs.bytes() * 5 / 4;
+    return DiskRoom.VERDICT_RESERVE_BYTES + runs.bytes() * 5 / 4;
   }
 
+  /** Whether new verdicts must wait for the trim, so that lanes never have to. */
   boolean mustWaitForRoom() {
-    return log.freeBytes() < CROWDED_BYTES
-        && log.openDisks().stream()
+    return log.openDisks().stream()
             .anyMatch(disk ->
-                disk.freeBytes() < CROWDED_BYTES && bytesOn(disk) > Retention.LEAST_BYTES * 3 / 2);
+                !disk.room().takesVerdicts() && bytesOn(disk) > Retention.LEAST_BYTES * 3 / 2);
   }
 
   /** Files are deleted a second or two after a trim, and must not be counted as lost till then. */
@@ -129,7 +125,6 @@ final class Trimming {
       firstWanted = isOld ? firstWanted : Math.min(firstWanted, run.firstOffset());
       boolean isUnwanted = isOld || bytes > retention.maxBytes();
       if (!isUnwanted && bytes <= diskLimitBytes) {
-
         break;
       }
       isCutByDisk |= !isUnwanted;

@@ -7,6 +7,7 @@ import io.slicewatch.cluster.runtime.DiskFile;
 import io.slicewatch.engine.memory.TileFiles;
 import io.slicewatch.server.process.Machine;
 import io.slicewatch.server.process.Threads;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +26,8 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,33 +39,30 @@ import org.jspecify.annotations.Nullable;
  * that borrows a thread while it has work. So a slow file delays no other.
  */
 public final class FileDisk implements AutoCloseable {
-  private static final long FREE_SPACE_AGE_NS = 500_000_000;
-
   /**
    * Files with descriptors, of which each has two at most, are this part of the process's limit.
    */
   private static final int LIMIT_PARTS = 32;
 
   final OpenFiles openFiles;
+  final FreeSpace space;
   private final Path root;
   private final FileOperations operations;
   private final TileDisk tiles;
   private final ExecutorService threads = Executors.newCachedThreadPool(Threads.named("disk"));
   private final NavigableMap<String, AtomicLong> sizes = new TreeMap<>();
   private final Map<String, PathQueue> queues = new HashMap<>();
-  private final AtomicLong freeCheckedNs = new AtomicLong(System.nanoTime());
   private final boolean writesDirectly;
-  private volatile long freeBytes;
 
   /**
    * Reads the names under {@code folder}, which may be a link. {@code onFailure} must not let the
    * node go on.
    */
   public FileDisk(Path folder, BiConsumer<String, Throwable> onFailure) throws IOException {
-    this(folder, onFailure, Math.clamp(Machine.openFileLimit() / LIMIT_PARTS, 16, 256));
+    this(folder, onFailure, Math.clamp(Machine.openFileLimit() / LIMIT_PARTS, 16, 256), File::getUsableSpace);
   }
 
-  FileDisk(Path folder, BiConsumer<String, Throwable> onFailure, int mostOpenFiles)
+  FileDisk(Path folder, BiConsumer<String, Throwable> onFailure, int mostOpenFiles, ToLongFunction<File> usableBytes)
       throws IOException {
     this.openFiles = new OpenFiles(mostOpenFiles);
     this.root = Files.exists(folder) ? folder.toRealPath() : folder;
@@ -83,7 +83,7 @@ public final class FileDisk implements AutoCloseable {
         }
       }
     }
-    freeBytes = root.toFile().getUsableSpace();
+    this.space = new FreeSpace(() -> usableBytes.applyAsLong(root.toFile()));
     // Releases before 0.4.0 cached idle rows there.
     delete("cold");
   }
@@ -94,12 +94,17 @@ public final class FileDisk implements AutoCloseable {
   }
 
   public long freeBytes() {
-    long checkedNs = freeCheckedNs.get();
-    long nowNs = System.nanoTime();
-    if (nowNs - checkedNs > FREE_SPACE_AGE_NS && freeCheckedNs.compareAndSet(checkedNs, nowNs)) {
-      threads.execute(() -> freeBytes = root.toFile().getUsableSpace());
-    }
-    return freeBytes;
+    return space.bytes(threads);
+  }
+
+  /** Waits until some bytes may be written to a file. */
+  void awaitRoom(String path, long bytes) throws IOException {
+    operations.withRoom(() -> {
+      if (bytes > 0 && !space.take(path, bytes)) {
+        throw new IOException(FileOperations.NO_SPACE);
+      }
+      return bytes;
+    });
   }
 
   public synchronized long usedBytes() {
@@ -198,6 +203,7 @@ public final class FileDisk implements AutoCloseable {
         path,
         queue -> {
           keepOpen(path);
+          awaitRoom(path, content.length);
           operations.replace(root.resolve(path), content);
           queue.callBack(done);
         });
@@ -266,8 +272,8 @@ public final class FileDisk implements AutoCloseable {
     }
 
     @Override
-    public TileFiles tiles(String folder) {
-      return tiles.folder(folder);
+    public TileFiles tiles(String folder, LongPredicate hasRoom) {
+      return tiles.folder(folder, hasRoom);
     }
 
     @Override

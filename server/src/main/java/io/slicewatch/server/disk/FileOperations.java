@@ -24,6 +24,7 @@ import org.slf4j.LoggerFactory;
  */
 final class FileOperations {
   static final String DRAFT_SUFFIX = ".~draft";
+  static final String NO_SPACE = "No space left";
 
   private static final Logger LOG = LoggerFactory.getLogger(FileOperations.class);
   private static final long FULL_RETRY_NS = 200_000_000;
@@ -167,7 +168,7 @@ final class FileOperations {
   /** Java gives no error number, and the message depends on the locale, so look at both. */
   boolean isFull(IOException e) {
     String message = String.valueOf(e.getMessage());
-    return message.contains("No space left")
+    return message.contains(NO_SPACE)
         || message.contains("quota exceeded")
         || (!(e instanceof NoSuchFileException)
             && Files.isDirectory(root)

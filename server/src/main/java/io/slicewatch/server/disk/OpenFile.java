@@ -87,10 +87,12 @@ final class OpenFile implements DiskFile {
   private PathQueue.Operation takeGathered() {
     List<ByteBuffer> pieces = gathered;
     long position = gatheredFrom;
-    boolean isLarge = !isScratch && gatheredUntil - gatheredFrom >= DirectWrites.LEAST_BYTES;
+    long length = gatheredUntil - gatheredFrom;
+    boolean isLarge = !isScratch && length >= DirectWrites.LEAST_BYTES;
     gathered = new ArrayList<>();
     gatheredFrom = gatheredUntil;
     return queue -> {
+      disk.awaitRoom(name, length);
       isDirty |= !isScratch && !pieces.isEmpty();
       if (isLarge && !triedDirect && !hasLostName && disk.writesDirectly()) {
         triedDirect = true;

@@ -24,6 +24,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,9 +38,6 @@ import org.slf4j.LoggerFactory;
 final class TileDisk implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TileDisk.class);
   private static final String SUFFIX = ".tile";
-
-  /** With less free than this no tile is started, which leaves the rest to logs and checkpoints. */
-  private static final long RESERVED_BYTES = 1L << 30;
 
   /** The tiles that stay open are at most this part of the process's limit. */
   private static final int OPEN_FILE_PARTS = 8;
@@ -69,8 +67,8 @@ final class TileDisk implements AutoCloseable {
     this.operations = operations;
   }
 
-  TileFiles folder(String folder) {
-    return new Folder(folder);
+  TileFiles folder(String folder, LongPredicate hasRoom) {
+    return new Folder(folder, hasRoom);
   }
 
   private interface Use {
@@ -151,10 +149,11 @@ final class TileDisk implements AutoCloseable {
 
   private final class Folder implements TileFiles {
     private final String folder;
-
+    private final LongPredicate hasRoom;
     private boolean closed;
 
-    Folder(String folder) {
+    Folder(String folder, LongPredicate hasRoom) {
+      this.hasRoom = hasRoom;
       this.folder = folder;
     }
 
@@ -177,13 +176,13 @@ final class TileDisk implements AutoCloseable {
 
     @Override
     public boolean hasRoom(long bytes) {
-      return disk.freeBytes() - bytes >= RESERVED_BYTES;
+      return hasRoom.test(bytes);
     }
 
     @Override
     public boolean write(long name, long position, byte[] bytes, int offset, int length) {
       String path = path(name);
-      if (!reserve(name, position + length)) {
+      if (!disk.space.take(path, length) || !reserve(name, position + length)) {
         return false;
       }
       try {

@@ -21,6 +21,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -117,6 +120,42 @@ class FileDiskTest {
   }
 
   @Test
+  void theEndOfTheDiskIsKeptForTheController() throws Exception {
+    AtomicLong usableBytes = new AtomicLong(FreeSpace.CONTROLLERS_BYTES + 1000);
+    CompletableFuture<Long> refused = new CompletableFuture<>();
+    CompletableFuture<Long> usableAtSync = new CompletableFuture<>();
+    CompletableFuture<Boolean> committed = new CompletableFuture<>();
+    AtomicInteger readings = new AtomicInteger();
+    ToLongFunction<File> system =
+        _ -> {
+          long bytes = usableBytes.get();
+          // One is taken at the start and one for each try, so the log has then been turned away.
+          if (readings.incrementAndGet() == 3) {
+            refused.complete(bytes);
+          }
+          return bytes;
+        };
+    try (FileDisk files = new FileDisk(root, (what, _) -> failures.add(what), 16, system)) {
+      Disk disk = files.viewFor(Runnable::run);
+      DiskFile log = disk.open("log/0/entries");
+      log.write(0, new byte[2000], 0, 2000);
+      log.sync(() -> usableAtSync.complete(usableBytes.get()));
+      CompletableFuture.anyOf(refused, usableAtSync).get();
+
+      boolean tookTile = disk.tiles("tiles", _ -> true).write(1, 0, new byte[2000], 0, 2000);
+      DiskFile ledger = disk.open("controller/1");
+      ledger.write(0, new byte[2000], 0, 2000);
+      ledger.sync(() -> committed.complete(true));
+      committed.get();
+      usableBytes.set(1L << 30);
+
+      assertThat(tookTile).isFalse();
+      assertThat(usableAtSync.get()).isEqualTo(1L << 30);
+    }
+    assertThat(failures).isEmpty();
+  }
+
+  @Test
   void aRestartFindsNamesSizesAndContents() throws IOException {
     byte[] large = new byte[20 << 20];
     new Random(1).nextBytes(large);
@@ -194,7 +233,7 @@ class FileDiskTest {
   @Test
   void manyOpenFilesHoldFewDescriptorsAndKeepTheirContent() throws Exception {
     BlockingQueue<String> seen = new LinkedBlockingQueue<>();
-    try (FileDisk files = new FileDisk(root, (what, _) -> failures.add(what), 4)) {
+    try (FileDisk files = new FileDisk(root, (what, _) -> failures.add(what), 4, File::getUsableSpace)) {
       Disk disk = files.viewFor(Runnable::run);
       List<DiskFile> all = IntStream.range(0, 100).mapToObj(i -> disk.open("log/" + i)).toList();
       for (int i = 0; i < all.size(); i++) {

@@ -30,13 +30,13 @@ class TileDiskTest {
     byte[] bytes = new byte[1 << 20];
     new SplittableRandom(1).nextBytes(bytes);
     try (FileDisk disk = open()) {
-      TileFiles files = disk.viewFor(Runnable::run).tiles("shard/1/tiles");
+      TileFiles files = disk.viewFor(Runnable::run).tiles("shard/1/tiles", _ -> true);
       assertThat(files.write(7, 0, bytes, 0, bytes.length) && files.sync(7)).isTrue();
     }
 
     try (FileDisk disk = open()) {
       Disk view = disk.viewFor(Runnable::run);
-      TileFiles files = view.tiles("shard/1/tiles");
+      TileFiles files = view.tiles("shard/1/tiles", _ -> true);
       assertThat(files.names()).containsExactly(7L);
       assertThat(files.size(7)).isEqualTo(bytes.length);
       List<TileFiles.Read> reads =

@@ -7,7 +7,7 @@ import io.slicewatch.cluster.map.LaneLoad;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.ShardCopy;
-import io.slicewatch.cluster.services.DiskBudget;
+import io.slicewatch.cluster.services.DiskRoom;
 import io.slicewatch.cluster.shard.ShardLoad;
 import io.slicewatch.engine.PositionRange;
 import java.time.Duration;
@@ -73,13 +73,13 @@ public final class LoadHistory {
   }
 
   /** Takes what a node's logs may still write. */
-  public void recordRoom(int node, long bytes) {
-    if (bytes < DiskBudget.LOW_BYTES) {
+  public void recordRoom(int node, DiskRoom room) {
+    if (room.isLow()) {
       lowDisks.add(node);
     } else {
       lowDisks.remove(node);
     }
-    if (bytes < DiskBudget.NEARLY_FULL_BYTES) {
+    if (room.isNearlyFull()) {
       fullDisks.add(node);
     } else {
       fullDisks.remove(node);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.Segment;
 import io.slicewatch.cluster.map.ShardCopy;
+import io.slicewatch.cluster.services.DiskRoom;
 import io.slicewatch.engine.PositionRange;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -61,7 +62,7 @@ class FailoverReadinessTest {
     model.run(1);
     model.waitsForNodesThatAreDown = true;
     model.setState(3, false, false);
-    model.history.recordRoom(2, 100 << 20);
+    model.history.recordRoom(2, new DiskRoom(100 << 20, 0));
     int moves = 0;
     for (int second = 0; second < 20; second++) {
       for (LogChain lane : model.map.lanes()) {

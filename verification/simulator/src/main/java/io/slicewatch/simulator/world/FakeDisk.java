@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +41,7 @@ public final class FakeDisk {
   private final Map<String, Queue> queues = new HashMap<>();
   private long syncNs = 1_000_000;
   private int longestRead;
-  private long tileReserveBytes = 1L << 30;
+  private long tileReserveBytes;
   private Predicate<String> spoiled = _ -> false;
   private long capacityBytes = 100L << 30;
 
@@ -273,8 +274,8 @@ public final class FakeDisk {
     }
 
     @Override
-    public TileFiles tiles(String folder) {
-      return new Tiles(this, folder);
+    public TileFiles tiles(String folder, LongPredicate hasRoom) {
+      return new Tiles(this, folder, hasRoom);
     }
 
     @Override
@@ -291,9 +292,11 @@ public final class FakeDisk {
   private final class Tiles implements TileFiles {
     private final View view;
     private final String folder;
+    private final LongPredicate hasRoom;
     private boolean closed;
 
-    Tiles(View view, String folder) {
+    Tiles(View view, String folder, LongPredicate hasRoom) {
+      this.hasRoom = hasRoom;
       this.view = view;
       this.folder = folder;
     }
@@ -315,7 +318,7 @@ public final class FakeDisk {
 
     @Override
     public boolean hasRoom(long bytes) {
-      return view.freeBytes() - bytes >= tileReserveBytes;
+      return hasRoom.test(bytes) && view.freeBytes() - bytes >= tileReserveBytes;
     }
 
     @Override

@@ -6,9 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.lane.LaneStatus;
+import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.Member;
 import io.slicewatch.cluster.map.ShardCopy;
+import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.shard.ShardStatus;
+import io.slicewatch.cluster.verdicts.VerdictMessage.Summary;
+import io.slicewatch.cluster.verdicts.VerdictMessage;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.FakeDisk;
@@ -40,6 +44,10 @@ class SmallDisksTest {
       }
       """;
 
+  private static final long MIB = 1 << 20;
+  private static final String BODY = "x".repeat(15_000);
+  private static final Shape THREE_NODES = new Shape(3, 3, 1, 2, 1L << 30, Duration.ofSeconds(30));
+
   @Test
   void aLogThatOutgrowsTheDisksIsHeldBackTrimmedAndFinished() {
     try (ShardRig rig = new ShardRig(RULES)) {
@@ -56,10 +64,7 @@ class SmallDisksTest {
 
       String body = "x".repeat(200);
       rig.play(BLOBS, 2, i -> source.emit("blob", Map.of("id", "b" + i, "body", body)));
-      assertThat(rig.cluster.map().lanes())
-          .extracting(lane ->
-              rig.ask(lane.primary(), new LaneMessage.Query(false), LaneStatus.class).pressure())
-          .contains(LaneStatus.Pressure.DISK);
+      assertThat(pressures(rig)).contains(LaneStatus.Pressure.DISK);
 
       source.emit("audit", Map.of("id", "k7"));
       rig.run(120);
@@ -72,8 +77,7 @@ class SmallDisksTest {
   /** Only checkpoints let the lanes be trimmed, so without room for them nothing would be freed. */
   @Test
   void copyingALostNodesBacklogLeavesRoomForCheckpoints() {
-    Shape threeNodes = new Shape(3, 3, 1, 2, 1L << 30, Duration.ofSeconds(30));
-    try (ShardRig rig = new ShardRig(RULES, threeNodes)) {
+    try (ShardRig rig = new ShardRig(RULES, THREE_NODES)) {
       Application source = rig.source("till", "keep", "blob", "audit");
       source.emit("keep", Map.of("id", "k"));
       rig.run(10);
@@ -98,6 +102,64 @@ class SmallDisksTest {
       assertThat(rig.cluster.hosts())
           .filteredOn(host -> !host.equals(lost))
           .allMatch(host -> host.disk().usedBytes() < 5 << 20);
+    }
+  }
+
+  @Test
+  void copyingALostNodesLanesLeavesRoomForEvents() {
+    try (ShardRig rig = new ShardRig(RULES, THREE_NODES)) {
+      Application source = rig.sourceOfLargeEvents("till", "blob");
+      stallShards(rig);
+      sendBlobs(rig, source, 30 * MIB, 10);
+      Host lost =
+          Collections.max(rig.cluster.hosts(), comparingLong(host -> host.disk().usedBytes()));
+      leaveFree(rig, LANES_RESERVE_BYTES + 12 * MIB);
+
+      lost.kill();
+      rig.run(40);
+
+      assertThat(pressures(rig)).doesNotContain(LaneStatus.Pressure.DISK);
+    }
+  }
+
+  @Test
+  void aBacklogStopsWhileTheSurvivorsCouldStillCopyALostNodesShare() {
+    try (ShardRig rig = new ShardRig(RULES, THREE_NODES)) {
+      Application source = rig.sourceOfLargeEvents("till", "blob");
+      leaveFree(rig, (2L << 30) + 60 * MIB);
+      stallShards(rig);
+      for (int second = 0; pressures(rig).contains(LaneStatus.Pressure.NONE); second++) {
+        assertThat(second).isLessThan(100);
+        sendBlobs(rig, source, MIB, 1);
+      }
+
+      // Credit that was given is used up, which takes some seconds.
+      long fullestBytes =
+          rig.cluster.hosts().stream().mapToLong(host -> host.disk().usedBytes()).max().orElse(0);
+      assertThat(fullestBytes).isBetween(38 * MIB, 48 * MIB);
+    }
+  }
+
+  @Test
+  void whatWaitsInTheLanesCostsNoStoredVerdict() {
+    String rules =
+        RULES + "event boom(id: key, body: text) rule loud per id { state start { on boom fail \"boom\" } }";
+    try (ShardRig rig = new ShardRig(rules, THREE_NODES)) {
+      Application source = rig.sourceOfLargeEvents("till", "blob", "boom");
+      rig.play(3000, 10, i -> source.emit("boom", Map.of("id", "b" + i, "body", BODY)));
+      rig.run(150);
+      Summary before = verdicts(rig);
+      assertThat(before.bytes()).isGreaterThan(40 * MIB);
+      leaveFree(rig, 512 * MIB + before.bytes() + 4 * MIB);
+
+      stallShards(rig);
+      sendBlobs(rig, source, 24 * MIB, 3);
+      rig.run(30);
+      assertThat(verdicts(rig).verdicts()).isEqualTo(before.verdicts());
+
+      rig.world.network().setFilter((_, _, _) -> false);
+      rig.run(60);
+      assertThat(verdicts(rig).verdicts()).isEqualTo(before.verdicts());
     }
   }
 
@@ -134,5 +196,30 @@ class SmallDisksTest {
       rig.await(() -> rig.violated("kept", "id").equals(List.of("k")));
       assertThat(source.dropped()).isZero();
     }
+  }
+
+  private static void stallShards(ShardRig rig) {
+    rig.world.network().setFilter((_, _, message) -> message instanceof Delivery);
+  }
+
+  private static void sendBlobs(ShardRig rig, Application source, long bytes, int seconds) {
+    int count = (int) (bytes / BODY.length());
+    rig.play(count, seconds, i -> source.emit("blob", Map.of("id", "b" + i, "body", BODY)));
+  }
+
+  private static void leaveFree(ShardRig rig, long bytes) {
+    rig.cluster.hosts().forEach(host -> host.disk().setCapacity(host.disk().usedBytes() + bytes));
+  }
+
+  private static List<LaneStatus.Pressure> pressures(ShardRig rig) {
+    return rig.cluster.map().lanes().stream()
+        .map(lane -> rig.ask(lane.primary(), new LaneMessage.Query(false), LaneStatus.class))
+        .map(LaneStatus::pressure)
+        .toList();
+  }
+
+  private static Summary verdicts(ShardRig rig) {
+    Address store = rig.cluster.map().log(LogChain.VERDICTS).primary();
+    return rig.ask(store, new VerdictMessage.Query(), Summary.class);
   }
 }
