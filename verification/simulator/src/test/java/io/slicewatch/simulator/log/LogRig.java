@@ -4,6 +4,7 @@ import io.slicewatch.cluster.log.LogActor;
 import io.slicewatch.cluster.log.LogMessage;
 import io.slicewatch.cluster.log.LogOwner;
 import io.slicewatch.cluster.log.LogStatus;
+import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.LogCommand;
@@ -24,7 +25,9 @@ import io.slicewatch.simulator.world.SimulatedWorld;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -53,7 +56,8 @@ final class LogRig {
     this.log = log;
     this.owners = owners;
     this.nodes = IntStream.range(0, nodeCount).boxed().toList();
-    map = ClusterMap.empty(settings).with(LogChain.create(log, 0, nodes.subList(0, 2)));
+    Change founding = new Change(0, Map.of(), true, 0, Set.of(), true);
+    map = ClusterMap.empty(settings).with(founding).with(LogChain.create(log, 0, nodes.subList(0, 2)));
     for (int node : nodes) {
       map = map.with(Member.of(node, "host-" + node + ":7000", "machine-" + node, 1, 1L << 30));
       world.addHost(node);

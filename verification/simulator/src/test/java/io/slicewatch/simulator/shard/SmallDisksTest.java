@@ -150,10 +150,11 @@ class SmallDisksTest {
       rig.run(150);
       Summary before = verdicts(rig);
       assertThat(before.bytes()).isGreaterThan(40 * MIB);
-      leaveFree(rig, 512 * MIB + before.bytes() + 4 * MIB);
+      // What is to spare is for the shards' state, which grows by 10 MiB and has room kept for it.
+      leaveFree(rig, 512 * MIB + before.bytes() + 20 * MIB);
 
       stallShards(rig);
-      sendBlobs(rig, source, 24 * MIB, 3);
+      sendBlobs(rig, source, 48 * MIB, 3);
       rig.run(30);
       assertThat(verdicts(rig).verdicts()).isEqualTo(before.verdicts());
 
