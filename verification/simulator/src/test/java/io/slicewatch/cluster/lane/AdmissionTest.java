@@ -116,6 +116,18 @@ class AdmissionTest implements Log {
   }
 
   @Test
+  void anOldLaneWhoseShardsFallSilentKeepsItsWholeBacklog() {
+    tick(20_000, true);
+    long silentNs = nowNs;
+    shards = _ -> Long.MIN_VALUE;
+    tick(6000, true);
+    assertThat(admission.creditNs(nowNs)).isEqualTo(Reply.Credit.UNLIMITED);
+
+    tick(100, true);
+    assertThat(admission.creditNs(nowNs)).isEqualTo(silentNs + 605 * SECOND);
+  }
+
+  @Test
   void aLowDiskTakesNoMoreBacklogButNoCreditIsTakenBack() {
     stopShards();
     tick(600, true);

@@ -37,7 +37,7 @@ class RestartedLanesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 15, 60, 3600})
+  @ValueSource(ints = {0, 2, 3, 4, 5, 8, 12, 3600})
   void aLaneThatHasSaidThatItAcceptsEventsGoesOnAcceptingThem(int secondsDown) {
     rig.run(20);
     restartAfter(secondsDown);

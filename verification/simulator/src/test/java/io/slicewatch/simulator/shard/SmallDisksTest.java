@@ -142,16 +142,20 @@ class SmallDisksTest {
 
   @Test
   void whatWaitsInTheLanesCostsNoStoredVerdict() {
+    // No rule reads the blobs, so the state does not grow, nor the room that is kept for it.
     String rules =
-        RULES + "event boom(id: key, body: text) rule loud per id { state start { on boom fail \"boom\" } }";
+        """
+        event blob(id: key, body: text)
+        event boom(id: key, body: text)
+        rule loud per id { state start { on boom fail "boom" } }
+        """;
     try (ShardRig rig = new ShardRig(rules, THREE_NODES)) {
       Application source = rig.sourceOfLargeEvents("till", "blob", "boom");
       rig.play(3000, 10, i -> source.emit("boom", Map.of("id", "b" + i, "body", BODY)));
       rig.run(150);
       Summary before = verdicts(rig);
       assertThat(before.bytes()).isGreaterThan(40 * MIB);
-      // What is to spare is for the shards' state, which grows by 10 MiB and has room kept for it.
-      leaveFree(rig, 512 * MIB + before.bytes() + 20 * MIB);
+      leaveFree(rig, 512 * MIB + before.bytes() + 4 * MIB);
 
       stallShards(rig);
       sendBlobs(rig, source, 48 * MIB, 3);
