@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.annotation.JsonDeserialize;
 import tools.jackson.databind.annotation.JsonSerialize;
 import tools.jackson.databind.util.StdConverter;
@@ -33,6 +34,7 @@ import tools.jackson.databind.util.StdConverter;
  *     and those that show more types
  * @param awaitsFinalize unused. Release 0.3.0 expects it in this message
  * @param statedDelayNsByType how long senders and relayed logs say that they may hold events
+ * @param allowance null from a lane of release 0.4.0
  */
 public record LaneStatus(
     int lane,
@@ -52,7 +54,8 @@ public record LaneStatus(
     @JsonSerialize(converter = Packing.class) @JsonDeserialize(converter = Unpacking.class)
         List<SourceStatus> sources,
     boolean awaitsFinalize,
-    Map<String, Long> statedDelayNsByType)
+    Map<String, Long> statedDelayNsByType,
+    @Nullable Allowance allowance)
     implements Message {
   public static final int MAX_SOURCES = 200;
 
@@ -61,10 +64,13 @@ public record LaneStatus(
     statedDelayNsByType = Objects.requireNonNullElse(statedDelayNsByType, Map.of());
   }
 
+  /** How much more of a backlog the lane takes. It stops when either figure is down to 0. */
+  public record Allowance(long leftNs, long leftBytes) {}
+
   /** Why a lane is refusing its newest events for now. */
   public enum Pressure {
     NONE,
-    /** Some shard has not taken in what is in the log already. */
+    /** The {@link Allowance} is used up, or else older events of other sources come first. */
     SHARDS,
     /** The log's copies are not syncing fast enough. */
     LOG,

@@ -32,10 +32,11 @@ final class LoggedOverflows {
    */
   private final Map<String, NavigableMap<Long, Long>> stretchesByType = new HashMap<>();
 
-  /** Whether all of some types are overflowing at a time. */
-  boolean reach(Collection<String> types, long timeNs) {
+  /** Whether all of some types are known to overflow from one time to another. */
+  boolean cover(Collection<String> types, long fromNs, long untilNs) {
     for (String type : types) {
-      if (stretchAt(type, timeNs) == null) {
+      Map.Entry<Long, Long> stretch = stretchAt(type, fromNs);
+      if (stretch == null || stretch.getValue() < Math.max(fromNs, untilNs)) {
         return false;
       }
     }

@@ -55,7 +55,7 @@ final class MassLoss {
    * Counts some drops of a source, and tells whether they are part of a mass loss.
    *
    * @param timeNs the time of the last of them
-   * @param isInOne whether they lie in a mass loss of their types that is logged already
+   * @param isInOne whether they lie wholly in a mass loss of their types that is logged already
    */
   boolean includes(Source source, long stated, long timeNs, boolean isInOne, long nowNs) {
     long count = Math.clamp(stated, 1, Integer.MAX_VALUE);

@@ -189,7 +189,7 @@ final class SourceGaps {
    */
   boolean takeIfMassLoss(
       Source source, List<String> types, long count, long fromNs, long untilNs, Gap.Reason reason) {
-    boolean isInOne = reason == Gap.Reason.OVERFLOW && overflows.reach(types, fromNs);
+    boolean isInOne = reason == Gap.Reason.OVERFLOW && overflows.cover(types, fromNs, untilNs);
     boolean isMassLoss = massLoss.includes(source, count, untilNs, isInOne, clock.nowNs());
     if (isMassLoss) {
       pool.add(

@@ -14,6 +14,7 @@ import io.slicewatch.cluster.runtime.Message;
  * @param catchingUp whether this node is still checking or fetching sealed entries that it should
  *     hold
  * @param unreadable whether this node needs entries that no copy can give now
+ * @param awaitsRoom whether it has stopped fetching entries, because its disk has no room for them
  */
 public record LogStatus(
     int log,
@@ -26,7 +27,8 @@ public record LogStatus(
     long storedBytes,
     long repairedEntries,
     boolean catchingUp,
-    boolean unreadable)
+    boolean unreadable,
+    boolean awaitsRoom)
     implements Message {
   /** Asks a log actor for its status. */
   public record Query() implements Message {}

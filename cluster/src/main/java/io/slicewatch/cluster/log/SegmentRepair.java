@@ -41,6 +41,7 @@ final class SegmentRepair {
     long next = Long.MAX_VALUE;
     long end;
     boolean stuck;
+    boolean awaitsRoom;
 
     /** Whether entries may be missing here, as they are not expected to be in a scrub. */
     boolean inDoubt;
@@ -84,6 +85,10 @@ final class SegmentRepair {
 
   boolean isStuck() {
     return ranges.values().stream().anyMatch(range -> range.stuck);
+  }
+
+  boolean awaitsRoom() {
+    return ranges.values().stream().anyMatch(range -> range.awaitsRoom);
   }
 
   /** Whether this node cannot yet say that it holds all that the map gives it. */
@@ -195,7 +200,8 @@ final class SegmentRepair {
         BLOCK_BYTES,
         entries -> {
           range.inDoubt |= entries.isEmpty();
-          if (entries.isEmpty() && !hasRoomFor(segment)) {
+          range.awaitsRoom = entries.isEmpty() && !hasRoomFor(segment);
+          if (range.awaitsRoom) {
             pause(RETRY_NS);
           } else if (entries.isEmpty()) {
             reader.fetch(

@@ -22,14 +22,11 @@ final class Reports {
   private static final int ROW_SAMPLE = 64;
   private static final long USUAL_DELAY_NS = 700_000_000;
 
-  /** Credit rises in steps, so the speed that an operator sees is a mean over about 20 s. */
-  private static final double WEIGHT_OF_LAST_SPEED = 0.1;
-
   private final ShardSite site;
   private final Checker checker;
+  private final Headway headway = new Headway();
   private final LoadSample sample;
   private long lastNs;
-  private double meanSpeed = 1;
   private long lastCpuNs;
   private long lastEvents;
   private long lastLagNs;
@@ -54,10 +51,7 @@ final class Reports {
     double eventsPerSecond = (checker.intake().events() - lastEvents) * 1e9 / elapsedNs;
     long lagNs = lagNs();
     double speed = 1 - (lagNs - lastLagNs) / elapsedNs;
-    // A copy's first report, and its first input, are leaps in its lag that are no speed.
-    if (lastEvents > 0) {
-      meanSpeed += WEIGHT_OF_LAST_SPEED * (Math.max(0, speed) - meanSpeed);
-    }
+    headway.note(checker.parts().latestCutNs(), nowNs);
     // Work that waits for a source is only put off, so its range must not look idle meanwhile.
     long overdueNs = checker.intake().frontiers().overdueNs();
     speed -= (overdueNs - lastOverdueNs) / elapsedNs;
@@ -149,7 +143,7 @@ final class Reports {
         site.copy.id(),
         phase(),
         Math.max(0, site.services.clock().nowNs() - Math.max(0, leadNs)),
-        meanSpeed,
+        headway.speed(),
         checker.intake().events(),
         parts.rows(),
         parts.bytes(),

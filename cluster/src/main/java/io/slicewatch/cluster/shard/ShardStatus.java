@@ -10,7 +10,7 @@ import java.util.Map;
  *
  * @param phase what the copy is doing, in words: "running" once it has its state
  * @param lagNs cluster time less the cut of the rule that is furthest ahead
- * @param speed see {@link ShardLoad#speed}
+ * @param speed how many seconds of events it has lately judged in a second
  * @param heldBytes input that waits in memory for a frontier
  * @param spilledBytes input that waits on disk for a stalled rule
  * @param checkpointAgeNs -1 if there is no checkpoint

@@ -192,6 +192,13 @@ class SubscribersTest {
   }
 
   @Test
+  void aNewCopyThatHasNeverBeenIdleIsAsFarAsItHasJudged() {
+    subscribe(1, PositionRange.ALL, 500, -1);
+
+    assertThat(subscribers.intakeLimitNs(0)).isEqualTo(500 * SECOND);
+  }
+
+  @Test
   void theLaneIsHeldBackByTheBestCopyOfTheWorstPosition() {
     subscribe(1, LOW, 0, 50);
     assertThat(subscribers.intakeLimitNs(0)).isEqualTo(Long.MIN_VALUE);

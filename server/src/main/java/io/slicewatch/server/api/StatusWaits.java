@@ -1,7 +1,6 @@
 package io.slicewatch.server.api;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
@@ -19,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -46,7 +46,6 @@ final class StatusWaits {
   static final String OTHER_RELEASE =
       "some nodes run another release, which cannot work with this one. Restart them on the newer release";
 
-  private static final double LEAST_GAINING_SPEED = 1.05;
   private static final int MAX_SOURCES = 20;
   private static final long NOTABLE_NS = Duration.ofSeconds(10).toNanos();
   private static final Set<String> WORKING_PHASES = Set.of("running", "merging");
@@ -71,16 +70,13 @@ final class StatusWaits {
     survey.map().lanes().forEach(lane -> addLane(waits, lane, survey));
     sources.stream().limit(MAX_SOURCES).forEach(source -> addSource(waits, source));
     StatedDelays delays = StatedDelays.of(survey);
-    if (waits.isEmpty()
-        || hasBacklog(survey, delays)
-        || survey.lanes().values().stream()
-            .anyMatch(lane -> lane.pressure() == LaneStatus.Pressure.SHARDS)) {
-      addLag(waits, survey, delays);
-    }
-    rules.forEach(rule -> addRule(waits, rule, survey, delays));
-    if (waits.isEmpty()) {
+    int beforeLags = waits.size();
+    addLag(waits, survey, delays);
+    rules.forEach(rule -> addOverworked(waits, rule, survey, delays));
+    if (waits.size() == beforeLags) {
       ofLateRule(rules, delays).ifPresent(waits::add);
     }
+    rules.forEach(rule -> addSuspended(waits, rule));
     if (!waits.isEmpty() && !survey.refusers().isEmpty()) {
       waits.replaceAll(wait ->
           Collections.disjoint(wait.nodes(), survey.refusers())
@@ -238,7 +234,10 @@ final class StatusWaits {
     } else if (log.role() == LogStatus.Role.FAILING_OVER) {
       waits.add(Wait.onNodes(name + " is looking for two nodes to go on with", List.of(), ""));
     }
-    if (log.catchingUp()) {
+    if (log.awaitsRoom()) {
+      String reason = "node " + log.node() + " has no room to fetch its copies of the logs";
+      waits.add(Wait.onNodes(reason, List.of(log.node()), ""));
+    } else if (log.catchingUp()) {
       String reason = "node " + log.node() + " is checking and fetching its copies of the logs";
       waits.add(Wait.onNodes(reason, List.of(log.node()), ""));
     }
@@ -248,28 +247,21 @@ final class StatusWaits {
     }
   }
 
-  /** Whether checking is well behind what every lane has logged, whatever else it waits for. */
-  private static boolean hasBacklog(Survey survey, StatedDelays delays) {
-    long checkedNs = survey.nowNs() - MILLISECONDS.toNanos(unstatedLagMs(survey, delays));
-    return survey.hasEveryLane()
-        && survey.lanes().values().stream()
-            .allMatch(lane -> lane.frontier().leastNs() - checkedNs > NOTABLE_NS);
-  }
-
-  /** Checking can fall behind for reasons that no other wait knows of. */
+  /** Says how far checking is behind, whatever else the cluster waits for. */
   private static void addLag(List<Wait> waits, Survey survey, StatedDelays delays) {
     ShardCopy slowest = survey.slowestCopy().orElse(null);
     long lagMs = unstatedLagMs(survey, delays);
     if (slowest != null && lagMs > NANOSECONDS.toMillis(NOTABLE_NS)) {
       ShardStatus shard = survey.shards().get(slowest.id());
-      String outlook =
-          shard == null || shard.speed() < LEAST_GAINING_SPEED
-              ? "is not gaining"
-              : "at this pace will catch up in "
-                  + Math.round((double) lagMs / 1000 / (shard.speed() - 1))
-                  + " s";
-      waits.add(
-          Wait.onNodes("checking is " + lagMs / 1000 + " s behind, and " + outlook, List.of(), ""));
+      String reason =
+          BacklogText.of(
+              lagMs,
+              shard == null ? 1 : shard.speed(),
+              survey.lanes().values().stream()
+                  .map(LaneStatus::allowance)
+                  .filter(Objects::nonNull)
+                  .toList());
+      waits.add(Wait.onNodes(reason, List.of(), ""));
     }
   }
 
@@ -303,27 +295,28 @@ final class StatusWaits {
         .orElse(0L);
   }
 
-  private static void addRule(List<Wait> waits, RuleView rule, Survey survey, StatedDelays delays) {
-    String reason = null;
-    String command = "slicewatch rules suspend " + rule.name();
-    if (rule.suspended() != null) {
-      reason = "is suspended, because " + rule.suspended();
-      command = "slicewatch rules resume " + rule.name();
-    } else if (RuleView.OWN_WORK.equals(rule.waitsFor())
+  private static void addOverworked(
+      List<Wait> waits, RuleView rule, Survey survey, StatedDelays delays) {
+    if (rule.suspended() == null
+        && RuleView.OWN_WORK.equals(rule.waitsFor())
         && rule.lagMs() != null
         && rule.lagMs() - delays.ofRuleMs(rule.name()) - unstatedLagMs(survey, delays)
             > NANOSECONDS.toMillis(NOTABLE_NS)) {
-      reason = "is " + rule.lagMs() / 1000 + " s behind, with more work than a rule's share";
+      String reason = "is " + rule.lagMs() / 1000 + " s behind, with more work than a rule's share";
+      waits.add(ofRule(rule, reason, "suspend"));
     }
-    if (reason != null) {
-      waits.add(
-          new Wait(
-              "rule " + rule.name() + " " + reason,
-              List.of(),
-              null,
-              List.of(rule.name()),
-              command));
+  }
+
+  private static void addSuspended(List<Wait> waits, RuleView rule) {
+    if (rule.suspended() != null) {
+      waits.add(ofRule(rule, "is suspended, because " + rule.suspended(), "resume"));
     }
+  }
+
+  private static Wait ofRule(RuleView rule, String reason, String verb) {
+    String command = "slicewatch rules " + verb + " " + rule.name();
+    return new Wait(
+        "rule " + rule.name() + " " + reason, List.of(), null, List.of(rule.name()), command);
   }
 
   /** Takes what a lane's primary says of the lane and of its log. Null if it accepts events. */
@@ -341,7 +334,7 @@ final class StatusWaits {
     }
     return switch (lane.pressure()) {
       case NONE -> null;
-      case SHARDS -> "applies backpressure, because shards are behind";
+      case SHARDS -> "applies backpressure, " + BacklogText.whyHeldBack(lane.allowance());
       case LOG -> "applies backpressure, because its disks sync too slowly";
       case DISK -> "applies backpressure, because a disk is nearly full";
     };

@@ -2,6 +2,7 @@ package io.slicewatch.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.cluster.lane.LaneStatus.Allowance;
 import io.slicewatch.cluster.shard.ShardStatus;
 import io.slicewatch.cluster.shard.ShardStatus.RuleStatus;
 import io.slicewatch.rules.RuleSet;
@@ -11,6 +12,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What {@code status} makes of how far rules have been judged. */
 class ReportedLagsTest {
@@ -60,6 +63,32 @@ class ReportedLagsTest {
 
     assertThat(StatusReport.lagMs(491L, rules)).isEqualTo(60_000);
     assertThat(StatusWaits.ofLateRule(rules, DELAYS)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, stands still",
+    "0.5, loses 30 s a minute",
+    "1, is not gaining",
+    "3, at this pace will catch up in 20 s",
+    "1000, at this pace will catch up in 1 s"
+  })
+  void aBacklogHasItsTrendAndTheLeastAllowanceOfAnyLane(double speed, String trend) {
+    List<Allowance> lanes =
+        List.of(new Allowance(565_000 * MS, 9L << 30), new Allowance(570_000 * MS, 3L << 30));
+
+    assertThat(BacklogText.of(40_000, speed, lanes))
+        .isEqualTo(
+            "checking is 40 s behind, and "
+                + trend
+                + ". The backlog may grow by 565 s, or by 3072 MiB on the fullest disk");
+  }
+
+  @Test
+  void aLaneBlamesTheShardsOnlyIfTheyHaveUsedUpItsAllowance() {
+    assertThat(BacklogText.whyHeldBack(new Allowance(MS, 1))).contains("older events");
+    assertThat(BacklogText.whyHeldBack(new Allowance(0, 1))).endsWith("shards are behind");
+    assertThat(BacklogText.whyHeldBack(new Allowance(0, 0))).contains("a disk is too low");
   }
 
   private static RuleView rule(

@@ -94,6 +94,29 @@ class MassLossesTest {
     assertThat(subscriber.verdicts()).anyMatch(verdict -> verdict.lostEvents() > 1_000);
   }
 
+  @Test
+  void shortRunsOfDropsAfterAMassLossKeepTheirKeys() {
+    Application holds = connect("holds", "hold", 1 << 16);
+    Application flooded = connect("flooded", "capture", 1 << 12);
+    Application leaky = connect("leaky", "capture", 1 << 12);
+    emit(flooded, "capture", 5_000);
+    for (int round = 0; round < 20; round++) {
+      int dropped = leaky.dropped();
+      for (int i = 0; leaky.dropped() < dropped + 6; i++) {
+        leaky.emit("capture", Map.of("hold", "other" + i));
+      }
+      if (round == 10) {
+        holds.emit("hold", Map.of("hold", "unrelated"));
+      }
+      world.runFor(Duration.ofMillis(500));
+    }
+    run(40);
+
+    assertThat(subscriber.violations())
+        .extracting(Verdict::binding)
+        .containsExactly(Map.of("hold", "unrelated"));
+  }
+
   /** Each start of a gap sends every key with an event nearby from the sieve to the engine. */
   @Test
   void sourcesThatOverflowInTurnShareTheStartsOfTheirGaps() {

@@ -6,15 +6,11 @@ import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.lane.LaneStatus;
 import io.slicewatch.cluster.lane.LaneStatus.Pressure;
 import io.slicewatch.simulator.cluster.Shape;
-import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.Host;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.function.IntConsumer;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -23,13 +19,11 @@ class RestartedLanesTest {
   private static final String RULES =
       """
       event pay(id: key)
-      event note(id: key, body: text)
       rule once per id { expect pay at most once in any 1s }
       """;
 
   private final ShardRig rig =
       new ShardRig(RULES, new Shape(3, 3, 1, 2, 1L << 30, Duration.ofSeconds(2)));
-  private int sent;
 
   @AfterEach
   void shutDown() {
@@ -45,33 +39,6 @@ class RestartedLanesTest {
     List<Pressure> seen = new ArrayList<>();
     for (int i = 0; i < 200; i++) {
       rig.world.runFor(Duration.ofMillis(100));
-      notePressure(seen);
-    }
-
-    assertThat(seen).containsOnly(Pressure.NONE);
-  }
-
-  @Test
-  void copiesThatAreBusyFromTheirFirstTurnHoldNothingBack() {
-    Application source = rig.sourceOfLargeEvents("till", "pay", "note");
-    String body = "x".repeat(10_000);
-    IntConsumer send =
-        i -> {
-          source.emit("pay", Map.of("id", "p" + sent++));
-          if (i % 20 == 0) {
-            source.emit("note", Map.of("id", "n", "body", body));
-          }
-        };
-    rig.world.costs().startCounting();
-    rig.play(2000, 4, send);
-    rig.world.costs().setPrices(Duration.ofSeconds(2).toNanos(), 0);
-    rig.play(160_000, 40, send);
-    restartAfter(1);
-    rig.play(40_000, 10, send);
-
-    List<Pressure> seen = new ArrayList<>();
-    for (int second = 0; second < 20; second++) {
-      rig.play(4000, 1, send);
       notePressure(seen);
     }
 
