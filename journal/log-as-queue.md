@@ -86,7 +86,7 @@ The 128 bytes are reasoned from the costs of a replay and a move, and not measur
 ## Left
 
 - A dismissal comes after the backlog, so a shard that runs out of memory with minutes of it ahead may not get there. Suspending the rule does free the memory.
-- A backlog takes room from the verdict log, which may keep only as much as is free. At the 2 GiB where a backlog stops, that is 1.5 GiB of verdicts on each disk. That was left, since the other choice is to drop new events for the sake of old verdicts.
+- A backlog took room from the verdict log. That was left at first, since the other choice seemed to be to drop new events for the sake of old verdicts. [N7301](bugs/N7301-a-backlog-deletes-verdicts.md) found a third.
 - One range that is slow on both twins sets the pace for all, once its queues are full.
 - A backup that feeds its own zone does not hear of the twins elsewhere, so there a slow node holds up its zone. Their twins raise the alerts. This was reasoned, and not tested.
 - Once a disk is full, lanes wait for checkpoints that come every 15 s, and the cores may idle meanwhile.

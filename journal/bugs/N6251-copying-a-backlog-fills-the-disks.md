@@ -9,7 +9,7 @@ State: fixed
 **Cause.** Lanes stop taking a backlog at 2 GiB, and any event at 256 MiB. But the survivors then copy the lost node's share of that backlog, and nothing bounded that. It took the room of the checkpoints, without which no log is trimmed.
 The simulator shows this. That it is all that happened in the run is not proved, since instances grew there too.
 
-**Fix.** The copying waits while under 128 MiB are left beyond the room for checkpoints. New events wait before it does.
+**Fix.** The copying waits while under 128 MiB are left beyond the room for checkpoints. New events wait before it does. [N7300](N7300-a-lost-nodes-copies-stop-events.md) has since turned that order round, and keeps room from the start.
 
 | Option | Why not |
 |---|---|

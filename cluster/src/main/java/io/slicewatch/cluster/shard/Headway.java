@@ -5,14 +5,14 @@ import java.util.List;
 
 /** How many seconds of events a copy judges in a second, as an operator is told. */
 final class Headway {
-  private static final int SAMPLES = 20;
-  private static final int RECENT_SAMPLES = 5;
+  private static final int SAMPLES = 10;
+  private static final int RECENT_SAMPLES = 3;
 
   private record Sample(long atNs, long cutNs) {}
 
   private final List<Sample> samples = new ArrayList<>();
 
-  /** Takes the copy's latest cut, about once a second. A cut of 0 is no time. */
+  /** Takes the copy's latest cut, about every two seconds. A cut of 0 is no time. */
   void note(long cutNs, long nowNs) {
     if (cutNs > 0) {
       samples.add(new Sample(nowNs, cutNs));

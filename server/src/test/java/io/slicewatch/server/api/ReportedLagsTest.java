@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** What {@code status} makes of how far rules have been judged. */
 class ReportedLagsTest {
   private static final long MS = 1_000_000;
-  private static final long NOW_NS = 1_800_000_000_000L * MS;
+  static final long NOW_NS = 1_800_000_000_000L * MS;
   private static final StatedDelays DELAYS = new StatedDelays(Map.of("held", 30_000L));
 
   @Test
@@ -91,7 +91,7 @@ class ReportedLagsTest {
     assertThat(BacklogText.whyHeldBack(new Allowance(0, 0))).contains("a disk is too low");
   }
 
-  private static RuleView rule(
+  static RuleView rule(
       String name, long lagMs, @Nullable String waitsFor, @Nullable String suspended) {
     return new RuleView(
         name, "", false, 0, 0, 0, Map.of(), Map.of(), 0, lagMs, 0, waitsFor, suspended, List.of(),
@@ -117,12 +117,12 @@ class ReportedLagsTest {
     assertThat(delays.leastMs(Set.of("once"))).isEqualTo(20_000);
   }
 
-  private static ShardStatus shardAt(long cutNs) {
+  static ShardStatus shardAt(long cutNs) {
     return new ShardStatus(
         1,
         "running",
         NOW_NS - cutNs,
-        1,
+        0,
         0,
         0,
         0,
