@@ -37,6 +37,7 @@ class BacklogInStatusTest implements ClusterClock {
     ClusterMap map =
         ClusterMap.empty(Settings.defaults(1))
             .with(new Change(0, Map.of(), true, 0, Set.of(), true))
+            .with(LogChain.create(LogChain.VERDICTS, 0, List.of(0, 1)))
             .with(LogChain.create(0, 0, List.of(0, 1)))
             .with(new ShardCopy(1, 0, 0, -1, true, true, false));
     NodeServices services = new NodeServices(0, this, 1, 1L << 30, new Programs());
