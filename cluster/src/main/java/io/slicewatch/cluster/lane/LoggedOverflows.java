@@ -29,9 +29,9 @@ final class LoggedOverflows {
   private final SequencedMap<String, OverflowStretches> bySource =
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
 
-  /** See {@link OverflowStretches#cover}. */
+  /** Whether all of some types are known to overflow from one time to another. */
   boolean cover(Collection<String> types, long fromNs, long untilNs) {
-    return all.cover(types, fromNs, untilNs);
+    return all.cover(types, fromNs, Math.max(fromNs, untilNs));
   }
 
   /**

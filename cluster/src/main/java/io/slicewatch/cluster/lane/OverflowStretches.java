@@ -22,11 +22,16 @@ final class OverflowStretches {
    */
   private final Map<String, NavigableMap<Long, Long>> stretchesByType = new HashMap<>();
 
-  /** Whether all of some types are known to overflow from one time to another. */
+  /** Whether all of some types are overflowing at a time, or have only just stopped. */
+  boolean reach(Collection<String> types, long timeNs) {
+    return cover(types, timeNs, Long.MIN_VALUE);
+  }
+
+  /** Whether they also are known to go on until another time. */
   boolean cover(Collection<String> types, long fromNs, long untilNs) {
     for (String type : types) {
       Map.Entry<Long, Long> stretch = stretchAt(type, fromNs);
-      if (stretch == null || stretch.getValue() < Math.max(fromNs, untilNs)) {
+      if (stretch == null || stretch.getValue() < untilNs) {
         return false;
       }
     }
