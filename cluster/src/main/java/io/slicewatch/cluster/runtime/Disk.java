@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * A node's data folder. Paths are relative and use {@code /}; folders appear as needed.
  *
  * <p>No call reports an error. A failed read, write or sync stops the node, and a write to a full
- * disk waits for room. To all but the controller it is full a little early. Bytes that come back may still be torn, flipped or old: checksum them.
+ * disk waits for room. To all but the controller it is full a little early. Bytes that come back
+ * may still be torn, flipped or old: checksum them.
  */
 public interface Disk {
   /** Opens a file, creating it if needed. Its name is durable after its first sync. */

@@ -59,8 +59,7 @@ final class Trimming {
    */
   private long limitBytesOf(LogDisk disk) {
     long heldBytes = bytesOn(disk);
-    long excessBytes =
-        heldBytes - disk.room().shareOfVerdicts(heldBytes + bytesNotYetFreed);
+    long excessBytes = heldBytes - disk.room().shareOfVerdicts(heldBytes + bytesNotYetFreed);
     long limitBytes = runs.bytes() - excessBytes;
     for (Iterator<Bundles.Place> places = runs.places().iterator();
         excessBytes > 0 && places.hasNext(); ) {
@@ -89,8 +88,8 @@ final class Trimming {
   /** Whether new verdicts must wait for the trim, so that lanes never have to. */
   boolean mustWaitForRoom() {
     return log.openDisks().stream()
-            .anyMatch(disk ->
-                !disk.room().takesVerdicts() && bytesOn(disk) > Retention.LEAST_BYTES * 3 / 2);
+        .anyMatch(
+            disk -> !disk.room().takesVerdicts() && bytesOn(disk) > Retention.LEAST_BYTES * 3 / 2);
   }
 
   /** Files are deleted a second or two after a trim, and must not be counted as lost till then. */

@@ -59,10 +59,18 @@ public final class FileDisk implements AutoCloseable {
    * node go on.
    */
   public FileDisk(Path folder, BiConsumer<String, Throwable> onFailure) throws IOException {
-    this(folder, onFailure, Math.clamp(Machine.openFileLimit() / LIMIT_PARTS, 16, 256), File::getUsableSpace);
+    this(
+        folder,
+        onFailure,
+        Math.clamp(Machine.openFileLimit() / LIMIT_PARTS, 16, 256),
+        File::getUsableSpace);
   }
 
-  FileDisk(Path folder, BiConsumer<String, Throwable> onFailure, int mostOpenFiles, ToLongFunction<File> usableBytes)
+  FileDisk(
+      Path folder,
+      BiConsumer<String, Throwable> onFailure,
+      int mostOpenFiles,
+      ToLongFunction<File> usableBytes)
       throws IOException {
     this.openFiles = new OpenFiles(mostOpenFiles);
     this.root = Files.exists(folder) ? folder.toRealPath() : folder;

@@ -233,7 +233,8 @@ class FileDiskTest {
   @Test
   void manyOpenFilesHoldFewDescriptorsAndKeepTheirContent() throws Exception {
     BlockingQueue<String> seen = new LinkedBlockingQueue<>();
-    try (FileDisk files = new FileDisk(root, (what, _) -> failures.add(what), 4, File::getUsableSpace)) {
+    try (FileDisk files =
+        new FileDisk(root, (what, _) -> failures.add(what), 4, File::getUsableSpace)) {
       Disk disk = files.viewFor(Runnable::run);
       List<DiskFile> all = IntStream.range(0, 100).mapToObj(i -> disk.open("log/" + i)).toList();
       for (int i = 0; i < all.size(); i++) {

@@ -57,7 +57,10 @@ final class LogRig {
     this.owners = owners;
     this.nodes = IntStream.range(0, nodeCount).boxed().toList();
     Change founding = new Change(0, Map.of(), true, 0, Set.of(), true);
-    map = ClusterMap.empty(settings).with(founding).with(LogChain.create(log, 0, nodes.subList(0, 2)));
+    map =
+        ClusterMap.empty(settings)
+            .with(founding)
+            .with(LogChain.create(log, 0, nodes.subList(0, 2)));
     for (int node : nodes) {
       map = map.with(Member.of(node, "host-" + node + ":7000", "machine-" + node, 1, 1L << 30));
       world.addHost(node);

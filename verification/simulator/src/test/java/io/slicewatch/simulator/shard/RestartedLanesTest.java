@@ -53,7 +53,10 @@ class RestartedLanesTest {
 
   private void notePressure(List<Pressure> seen) {
     rig.operator
-        .await(rig.cluster.map().log(0).primary(), new LaneMessage.Query(false), Duration.ofMillis(100))
+        .await(
+            rig.cluster.map().log(0).primary(),
+            new LaneMessage.Query(false),
+            Duration.ofMillis(100))
         .filter(LaneStatus.class::isInstance)
         .ifPresent(status -> seen.add(((LaneStatus) status).pressure()));
   }
