@@ -53,7 +53,8 @@ final class RelayCalls implements Nodes {
     this(client, patience, client, new AtomicLong());
   }
 
-  private RelayCalls(ClusterClient client, Patience patience, ClusterClient first, AtomicLong readingNs) {
+  private RelayCalls(
+      ClusterClient client, Patience patience, ClusterClient first, AtomicLong readingNs) {
     this.patience = patience;
     this.client = client;
     this.first = first;
@@ -122,7 +123,8 @@ final class RelayCalls implements Nodes {
       String path, byte @Nullable [] body, int timeoutMs, boolean isUrgent, Class<T> type)
       throws IOException {
     try {
-      Duration moment = Duration.ofNanos(Math.max(patience.leastMoment.toNanos(), 2 * readingNs.get()));
+      Duration moment =
+          Duration.ofNanos(Math.max(patience.leastMoment.toNanos(), 2 * readingNs.get()));
       return Answer.JSON.readValue(
           isUrgent
               ? client.bytesSoon(path, body, timeoutMs, moment)

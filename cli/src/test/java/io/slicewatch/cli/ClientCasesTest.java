@@ -1,6 +1,5 @@
 package io.slicewatch.cli;
 
-import java.util.function.Supplier;
 import static io.slicewatch.cli.Processes.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -24,6 +23,7 @@ import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -199,7 +199,8 @@ class ClientCasesTest {
       each.drop("refund", key + "-future", "2100-01-01T00:00:00.5+01:00", "0", "");
       each.drop("refund", key + "-large", "", "0", TOO_LARGE);
       var _ = each.ask("refund", key + "-wrong", "", "wrong", "");
-      for (String which : List.of("", "-future", "-large", "-wrong", "-refunded", "-damaged", "-other")) {
+      for (String which :
+          List.of("", "-future", "-large", "-wrong", "-refunded", "-damaged", "-other")) {
         each.emit("audit", key + which);
       }
     }
@@ -250,10 +251,14 @@ class ClientCasesTest {
     }
     startAgent();
     for (String name : fillers.keySet()) {
-      client.call("POST", "/v1/events?on_arrival=true", Map.of("event", "audit_" + name, "hold", "full-" + name));
+      client.call(
+          "POST",
+          "/v1/events?on_arrival=true",
+          Map.of("event", "audit_" + name, "hold", "full-" + name));
     }
 
-    Processes.awaitJudged(client, fillers.keySet().stream().map(name -> "refunded_" + name).toArray(String[]::new));
+    Processes.awaitJudged(
+        client, fillers.keySet().stream().map(name -> "refunded_" + name).toArray(String[]::new));
     assertVerdicts(
         "full-", fillers.keySet().stream().map(name -> "inconclusive full-" + name).toList());
   }

@@ -149,7 +149,10 @@ class ClientsTest {
     RelayedLog log = new RelayedLog("belfry", 1, List.of("ring"), null, 0, "a-host", null);
     byte[] json = "{\"@event\":\"ring\",\"bell\":\"counted\"}".getBytes(UTF_8);
     // Once the log is open, no event of it is late, however long its batch takes.
-    var _ = nodes.relay(new RelayBatch(new RelayBatch.Header(log, 0, 100, 0, 0, 0, List.of(), false), List.of()));
+    var _ =
+        nodes.relay(
+            new RelayBatch(
+                new RelayBatch.Header(log, 0, 100, 0, 0, 0, List.of(), false), List.of()));
     RelayBatch.Entry entry = new RelayBatch.Entry(nodes.time().timeNs() + 500_000_000, json);
     var _ =
         nodes.relay(
@@ -223,8 +226,7 @@ class ClientsTest {
     expected.add("violation end");
     eventually(() -> verdicts("each_step_in_turn"), all -> all.containsAll(expected));
     Processes.awaitJudged(client, "each_step_in_turn");
-    assertThat(verdicts("each_step_in_turn"))
-        .containsExactlyInAnyOrderElementsOf(expected);
+    assertThat(verdicts("each_step_in_turn")).containsExactlyInAnyOrderElementsOf(expected);
   }
 
   /** The index of the node that takes a source's events. */

@@ -1,6 +1,5 @@
 package io.slicewatch.cli;
 
-import java.util.concurrent.locks.LockSupport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.URI;
@@ -9,6 +8,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.locks.LockSupport;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.MissingNode;
@@ -48,7 +48,8 @@ final class Described {
     long giveUpNs = System.nanoTime() + Processes.PATIENCE.toNanos();
     while (true) {
       Reply reply = call("POST", path, body, headers);
-      boolean mustWait = path.startsWith("/v1/events") && List.of(429, 503).contains(reply.status());
+      boolean mustWait =
+          path.startsWith("/v1/events") && List.of(429, 503).contains(reply.status());
       if (!mustWait || System.nanoTime() - giveUpNs > 0) {
         return reply;
       }

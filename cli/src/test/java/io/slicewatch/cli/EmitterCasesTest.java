@@ -1,6 +1,5 @@
 package io.slicewatch.cli;
 
-import static io.slicewatch.cli.Processes.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;

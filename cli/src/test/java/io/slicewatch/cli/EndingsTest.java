@@ -40,7 +40,9 @@ class EndingsTest {
                   .outIfOk())
           .contains("will hear of nothing");
       addSlackAndPagerDuty(chat, pager);
-      api.post("/v1/events?on_arrival=true", event("paid", "o1") + event("paid", "o2") + event("paid", "o3"));
+      api.post(
+          "/v1/events?on_arrival=true",
+          event("paid", "o1") + event("paid", "o2") + event("paid", "o3"));
       Map<String, String> ids =
           eventually(() -> run("alerts", "--json", "--open").jsonIfOk(), open -> open.size() == 3)
               .stream()

@@ -1,6 +1,5 @@
 package io.slicewatch.cli;
 
-import static io.slicewatch.cli.Processes.eventually;
 import static io.slicewatch.cli.Processes.slicewatch;
 import static io.slicewatch.cli.Processes.verdicts;
 import static java.nio.charset.StandardCharsets.UTF_8;

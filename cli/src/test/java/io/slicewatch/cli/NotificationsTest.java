@@ -1,7 +1,5 @@
 package io.slicewatch.cli;
 
-import java.util.TreeMap;
-import java.util.Comparator;
 import static io.slicewatch.cli.Processes.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -15,9 +13,11 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
@@ -174,12 +174,16 @@ class NotificationsTest {
         .sorted(Comparator.comparingLong(letter -> letter.path("next").asLong()))
         .forEach(letter -> {
           long count =
-              letter.path("groups").valueStream()
+              letter
+                  .path("groups")
+                  .valueStream()
                   .filter(group -> group.path("rule").asString().equals(rule))
                   .mapToLong(group -> group.path("count").asLong())
                   .sum();
           long before = mostUpTo.floorEntry(letter.path("from").asLong()).getValue();
-          mostUpTo.put(letter.path("next").asLong(), Math.max(before + count, mostUpTo.lastEntry().getValue()));
+          mostUpTo.put(
+              letter.path("next").asLong(),
+              Math.max(before + count, mostUpTo.lastEntry().getValue()));
         });
     return mostUpTo.lastEntry().getValue();
   }

@@ -1,7 +1,5 @@
 package io.slicewatch.cli;
 
-import java.util.Set;
-import java.io.UncheckedIOException;
 import static io.slicewatch.cli.Processes.eventually;
 import static io.slicewatch.cli.Processes.verdicts;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -10,13 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.Supplier;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -209,8 +207,10 @@ class RefusedPostsTest {
     String[] key = {"Idempotency-Key", "k-2"};
 
     first.post(ON_ARRIVAL + "&source=one", payment("shared", "a", "1"), key);
-    Described.Reply other = second.post(ON_ARRIVAL + "&source=two", payment("shared", "b", "1"), key);
-    Described.Reply again = second.post(ON_ARRIVAL + "&source=one", payment("shared", "a", "1"), key);
+    Described.Reply other =
+        second.post(ON_ARRIVAL + "&source=two", payment("shared", "b", "1"), key);
+    Described.Reply again =
+        second.post(ON_ARRIVAL + "&source=one", payment("shared", "a", "1"), key);
 
     assertThat(other.status()).isEqualTo(200);
     assertThat(other.json().path("repeated").asInt()).isZero();
@@ -224,7 +224,8 @@ class RefusedPostsTest {
     String path = "/v1/events?source=dropper&incarnation=a&sequence=0";
 
     assertThat(first.post(path, payment("dropped", "", "1")).status()).isEqualTo(400);
-    assertThat(first.post(path + "&on_arrival=true", payment("dropped", "other", "1")).status()).isEqualTo(200);
+    assertThat(first.post(path + "&on_arrival=true", payment("dropped", "other", "1")).status())
+        .isEqualTo(200);
 
     assertThat(audit("dropped")).containsExactlyInAnyOrder("a unsure", "b unsure", "c unsure");
   }
@@ -305,8 +306,7 @@ class RefusedPostsTest {
   }
 
   private void order(String kind) {
-    assertThat(first.post(ON_ARRIVAL, lines(kind, "order", "a", "b", "c")).status())
-        .isEqualTo(200);
+    assertThat(first.post(ON_ARRIVAL, lines(kind, "order", "a", "b", "c")).status()).isEqualTo(200);
   }
 
   /** No parameter of such a post counts, so a stall may add a {@code delayed} gap for all keys. */
@@ -316,7 +316,8 @@ class RefusedPostsTest {
         .filteredOn(verdict -> !verdict.at("/binding/id").asString().equals("a"))
         .allMatch(verdict ->
             describe(verdict).endsWith("unpaid")
-                || Set.copyOf(verdict.path("gaps").findValuesAsString("cause")).equals(Set.of("delayed")))
+                || Set.copyOf(verdict.path("gaps").findValuesAsString("cause"))
+                    .equals(Set.of("delayed")))
         .map(verdict -> verdict.at("/binding/id").asString())
         .containsOnly("b", "c");
   }

@@ -105,7 +105,8 @@ class RelayCallsTest {
     cutOff.createContext("/", this::answerSlowly);
     healthy.removeContext("/");
     healthy.createContext("/", this::answerSlowly);
-    Nodes log = new RelayCalls(client, new RelayCalls.Patience(MOMENT, ENDLESS_MS, ENDLESS_MS)).forLog(0);
+    Nodes log =
+        new RelayCalls(client, new RelayCalls.Patience(MOMENT, ENDLESS_MS, ENDLESS_MS)).forLog(0);
     for (int batches = 0; batches < 6; batches++) {
       log.relay(BATCH);
     }

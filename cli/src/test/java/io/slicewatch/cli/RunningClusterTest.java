@@ -1,8 +1,5 @@
 package io.slicewatch.cli;
 
-import org.junit.jupiter.api.TestMethodOrder;
-import org.junit.jupiter.api.Order;
-import org.junit.jupiter.api.MethodOrderer;
 import static io.slicewatch.cli.Processes.eventually;
 import static io.slicewatch.cli.Processes.isInstalled;
 import static io.slicewatch.cli.Processes.verdicts;
@@ -28,8 +25,11 @@ import java.util.TreeSet;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -55,7 +55,8 @@ class RunningClusterTest {
       """;
   private static final String ON_ARRIVAL = "/v1/events?on_arrival=true";
 
-  private final ScratchCluster scratch = new ScratchCluster(2, LocalCluster.freePorts(2), "--source-wait=10m");
+  private final ScratchCluster scratch =
+      new ScratchCluster(2, LocalCluster.freePorts(2), "--source-wait=10m");
   private final List<String> endpoints = scratch.cluster().endpoints();
   private final ClusterClient client = new ClusterClient(endpoints, null);
   private final Described first = new Described(endpoints.get(0));

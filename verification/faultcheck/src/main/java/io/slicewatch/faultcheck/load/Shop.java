@@ -1,11 +1,11 @@
 package io.slicewatch.faultcheck.load;
 
-import java.io.IOException;
 import static io.slicewatch.faultcheck.history.Timestamps.MILLISECOND;
 import static io.slicewatch.faultcheck.history.Timestamps.SECOND;
 
 import io.slicewatch.faultcheck.history.Entry;
 import io.slicewatch.faultcheck.history.TimeSpan;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -34,7 +34,8 @@ final class Shop {
   Shop(RunContext run) throws IOException, InterruptedException {
     this.run = run;
     // Rules wait only for types that they know to be posted, so a slow first post would be late.
-    ClusterApi.Answer announced = run.api.insist("POST", "/v1/events?max_delay_ms=0&types=quote,ship", "");
+    ClusterApi.Answer announced =
+        run.api.insist("POST", "/v1/events?max_delay_ms=0&types=quote,ship", "");
     if (announced.status() != 200) {
       throw new IOException("the shop's types were refused: " + announced.body());
     }
