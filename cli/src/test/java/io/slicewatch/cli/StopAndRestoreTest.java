@@ -129,7 +129,7 @@ class StopAndRestoreTest {
 
   /** {@link OldDataFoldersTest} writes these backups. Never replace one. */
   @ParameterizedTest
-  @ValueSource(strings = {"c0e276ff", "18d8358e"})
+  @ValueSource(strings = {"c0e276ff", "18d8358e", "a32f0e7a"})
   void theBackupOfAnEarlierReleaseGivesItsRulesTeamsAndDestinations(String release)
       throws IOException {
     try (WebhookInbox inbox = new WebhookInbox();

@@ -3,7 +3,7 @@ package io.slicewatch.engine;
 /** How a snapshot carries the rows that are in tiles. */
 public enum TileCarriage {
   /**
-   * As if they were in memory. It reads them all, and is what releases before 0.4.0 can restore.
+   * As if they were in memory. It reads them all, and is what releases before 0.5.0 can restore.
    */
   ROWS,
 

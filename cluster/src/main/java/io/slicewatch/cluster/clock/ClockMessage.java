@@ -10,7 +10,12 @@ public sealed interface ClockMessage extends Message {
   /** How often a node looks at its clock, and in a small cluster probes the leader's. */
   long LOOK_PERIOD_NS = Duration.ofMillis(200).toNanos();
 
-  /** The time between a node's probes. In a large cluster they share its heartbeat's packets. */
+  /** The time between probes that go by themselves. The leader gets at most some 660 a second. */
+  static long unsharedPeriodNs(int members) {
+    return Math.max(LOOK_PERIOD_NS, Duration.ofMillis(3L * members / 2).toNanos());
+  }
+
+  /** The longest time between a node's probes. In a large cluster they share its heartbeat's packets. */
   static long probePeriodNs(int members) {
     return ClusterMap.isLarge(members) ? ClusterMap.heartbeatPeriodNs(members) : LOOK_PERIOD_NS;
   }

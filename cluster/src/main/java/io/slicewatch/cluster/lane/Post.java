@@ -261,6 +261,9 @@ public record Post(
       int offset,
       int length,
       long tagGiver) {
+    /** In place of a tag's time. Release 0.4.0 takes it for no tag, and compares the same IDs. */
+    private static final long NO_IDENTITY = Tags.NONE - 1;
+
     /** An event with no tag, or one that is only a time. */
     public Line(
         int number,
@@ -277,12 +280,15 @@ public record Post(
     /**
      * Gives a line with no tag the ID that its record's repeats share. See {@link RelayedIds}.
      *
+     * @param hasIdentity see {@link #lacksIdentity}
      * @param isForgotten whether its relay may have sent that record before
      * @param version of the way in which the hash was made. Only its lowest bit is kept
      */
-    public Line withId(long hash, boolean isForgotten, int version) {
+    public Line withId(long hash, boolean hasIdentity, boolean isForgotten, int version) {
       long marks = version % 2 == 1 ? 2 : Long.MIN_VALUE;
-      return withGiver((hash << 2) | marks | (isForgotten ? 1 : 0));
+      long giver = (hash << 2) | marks | (isForgotten ? 1 : 0);
+      long noTagNs = hasIdentity ? Tags.NONE : NO_IDENTITY;
+      return new Line(number, schema, timeNs, noTagNs, lost, traceOffset, offset, length, giver);
     }
 
     int idVersion() {
@@ -291,7 +297,7 @@ public record Post(
 
     /** Whether its ID was made from its content, which a retry's route may have added to. */
     boolean lacksIdentity() {
-      return idVersion() == 0 && (tagGiver & 4) != 0;
+      return tagNs == NO_IDENTITY;
     }
 
     boolean hasId() {

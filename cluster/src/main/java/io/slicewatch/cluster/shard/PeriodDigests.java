@@ -38,7 +38,7 @@ final class PeriodDigests {
     }
     OptionalLong ofSteps = engine.stepDigests().since(rule, cutNs - TwinDigests.PERIOD_NS);
     engine.stepDigests().start(rule, cutNs);
-    // Release 0.3.0 also hashes the events that windows ignore, so its scope must be another.
+    // Release 0.4.0 also hashes the events that windows ignore, so its scope must be another.
     long weight =
         Positions.eventHash(rule.key(), rule.hasWindows() ? ~rule.index() : rule.index()) | 1;
     return ofSteps.isEmpty()

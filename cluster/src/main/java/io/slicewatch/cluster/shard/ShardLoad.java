@@ -24,7 +24,7 @@ import java.util.Map;
  * @param rulesToSuspend each with its reason. See {@link RuleShares}
  * @param useByRule what each rule uses whose team has a quota of instances or steps
  * @param hasGivenUp whether it has abandoned a rule that is in force. See {@link RuleCrashes}
- * @param heldRows see {@code Engine.heldRows}. It is 0 only from releases before 0.4.0
+ * @param heldRows see {@code Engine.heldRows}. It is 0 only from releases before 0.5.0
  */
 public record ShardLoad(
     long copy,

@@ -22,13 +22,16 @@ public record ClockNote(long readNs, long lowNs, long highNs, long slewedNs, lon
   private static final int HIGH = 216;
   private static final int SLEWED = 224;
 
+  /** Release 0.4.0 adds moments to a note's offsets, and may adopt a spool of this one. */
+  private static final long UNBOUNDED_NS = Long.MAX_VALUE / 2;
+
   /** The note of a process that has no reading to go by, as in an outage of the cluster. */
   public static ClockNote withoutReading(long slewedNs, long watchedUntilNs) {
-    return new ClockNote(0, Long.MIN_VALUE, Long.MAX_VALUE, slewedNs, watchedUntilNs);
+    return new ClockNote(0, -UNBOUNDED_NS, UNBOUNDED_NS, slewedNs, watchedUntilNs);
   }
 
   public boolean hasReading() {
-    return lowNs != Long.MIN_VALUE;
+    return lowNs != -UNBOUNDED_NS;
   }
 
   public static @Nullable ClockNote of(Spool spool) {

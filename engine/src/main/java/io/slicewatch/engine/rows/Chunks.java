@@ -18,7 +18,7 @@ import java.util.zip.CRC32C;
  * RINGS  = a piece of the rows in the rings, as in RingSnapshot
  * WINDOWS = a piece of what windows hold
  * LOOKUPS = a piece of what look-ups hold
- * TILES  = a piece of the rings' tiles, as in ColdSnapshot. Releases before 0.4.0 cannot read it
+ * TILES  = a piece of the rings' tiles, as in ColdSnapshot. Releases before 0.5.0 cannot read it
  * END    = how many rows the ROWS had
  * </pre>
  */

@@ -5,7 +5,6 @@ import com.dynatrace.hash4j.hashing.HashStream128;
 import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.traces.Repeats;
-import io.slicewatch.traces.relay.RelayBatch;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
@@ -57,11 +56,6 @@ final class OtlpIds {
             .putLong(resourceHash)
             .getAsLong(),
         null);
-  }
-
-  /** What lanes compare. See {@link RelayBatch.Ids}. */
-  static long forLanes(Repeats.Id id, boolean hasIdentity) {
-    return id.hash().getLeastSignificantBits() << 1 | (hasIdentity ? 0 : 1);
   }
 
   /** Whether a log's span and time are so exact that another request would hardly share them. */

@@ -16,6 +16,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.SequencedSet;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -177,9 +179,14 @@ final class ReceiverLog {
   private boolean send(List<Unsent> unsent, List<RelayBatch.Loss> gaps, long settledUntilNs) {
     List<OtlpRecord> records = unsent.stream().map(Unsent::record).toList();
     long unvouchedNs = Long.MIN_VALUE;
-    for (OtlpRecord record : records) {
-      if (!record.hasIdentity() && noteTypeAndTime(record)) {
-        unvouchedNs = Math.max(unvouchedNs, record.timeNs());
+    Set<Integer> unnamed = new TreeSet<>();
+    for (int i = 0; i < records.size(); i++) {
+      OtlpRecord record = records.get(i);
+      if (!record.hasIdentity()) {
+        unnamed.add(i);
+        if (noteTypeAndTime(record)) {
+          unvouchedNs = Math.max(unvouchedNs, record.timeNs());
+        }
       }
     }
     long nowNs = clock.getAsLong();
@@ -211,10 +218,11 @@ final class ReceiverLog {
             open.isInGrace() ? RelayBatch.ANY_TIME : null,
             new RelayBatch.Ids(
                 records.stream()
-                    .map(record -> OtlpIds.forLanes(record.id(), record.hasIdentity()))
+                    .map(record -> record.id().hash().getLeastSignificantBits())
                     .toList(),
                 Math.max(seen.forgotten().timeNs(), unvouchedNs),
-                RelayBatch.Ids.VERSION));
+                RelayBatch.Ids.VERSION,
+                unnamed));
     RelayBatch batch =
         new RelayBatch(
             header.inWholeSecondsIf(settings.hasWholeSeconds()),

@@ -22,7 +22,10 @@ class ReleasedFoldersTest {
         "c0e276ff-go",
         "18d8358e-python",
         "18d8358e-node",
-        "18d8358e-go"
+        "18d8358e-go",
+        "a32f0e7a-python",
+        "a32f0e7a-node",
+        "a32f0e7a-go"
       })
   void theAgentReadsEveryEvent(String name) throws IOException {
     ClientFolder folder = new ClientFolder(Path.of("src/test/client-folders", name));

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -33,6 +34,7 @@ class RepeatedRecordsTest implements Nodes {
 
   private final List<String> relayed = new ArrayList<>();
   private final List<Boolean> isVouchedFor = new ArrayList<>();
+  private final List<RelayBatch.Ids> sentIds = new ArrayList<>();
   private final ReceiverLog log =
       new ReceiverLog(
           new OtlpSettings(
@@ -68,6 +70,17 @@ class RepeatedRecordsTest implements Nodes {
     send(span("a", SPAN.replace("eee", "fff"), "order=1", "region=north"));
     send(span("a", SPAN + ",'kind':3", "order=1", "region=north"));
     assertThat(relayed).containsExactly("event", "event", "event");
+  }
+
+  /** These are what release 0.4.0 sends. A retry may go to a receiver of either release. */
+  @Test
+  void idsKeepTheirValuesWhileTheyKeepTheirVersion() throws Exception {
+    send(span("a", SPAN, "order=1"));
+    send(log("a", LOG, "order=1"));
+
+    assertThat(sentIds).map(RelayBatch.Ids::version).containsOnly(2);
+    assertThat(sentIds).flatMap(RelayBatch.Ids::hashes).containsExactly(-7445966048390387065L, 4771817871864852236L);
+    assertThat(sentIds).map(RelayBatch.Ids::unnamed).containsExactly(Set.of(), Set.of(0));
   }
 
   @Test
@@ -199,6 +212,7 @@ class RepeatedRecordsTest implements Nodes {
   @Override
   public RelayBatch.Receipt relay(RelayBatch batch) {
     for (RelayBatch.Entry entry : batch.records()) {
+      sentIds.add(requireNonNull(batch.header().ids()));
       relayed.add(new String(entry.value(), UTF_8).contains(OtlpRecord.UNUSABLE) ? "gap" : "event");
       isVouchedFor.add(entry.timeNs() > requireNonNull(batch.header().ids()).forgottenUntilNs());
     }

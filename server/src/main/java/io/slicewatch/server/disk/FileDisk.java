@@ -84,7 +84,7 @@ public final class FileDisk implements AutoCloseable {
       }
     }
     freeBytes = root.toFile().getUsableSpace();
-    // Releases before 0.4.0 cached idle rows there.
+    // Releases before 0.5.0 cached idle rows there.
     delete("cold");
   }
 

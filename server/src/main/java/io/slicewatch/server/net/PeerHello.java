@@ -34,11 +34,29 @@ record PeerHello(
   /** The only answer that a hello can get: another process has the sender's ID. */
   static final byte ID_IS_TAKEN = (byte) 0x8C;
 
-  /** May follow that: the other has replaced the sender. Earlier releases do not read it. */
-  static final byte IS_REPLACED = (byte) 0x8D;
+  /**
+   * May follow that, with the version of a map that lists the other's folder. Only {@link
+   * #ANY_VERSION} proves that the sender has been replaced. Release 0.4.0 gives other versions to a
+   * true successor too.
+   */
+  private static final byte OTHER_IS_LISTED = (byte) 0x8D;
+
+  private static final long ANY_VERSION = Long.MAX_VALUE;
 
   private static final int FIXED_BYTES = 3 * Long.BYTES + 2 * Integer.BYTES + 1;
   private static final int MAX_BYTES = 512;
+
+  /** The answer to a process that another has replaced. */
+  static ByteBuf replaced() {
+    return Unpooled.buffer().writeByte(ID_IS_TAKEN).writeByte(OTHER_IS_LISTED).writeLong(ANY_VERSION);
+  }
+
+  /** Whether what follows {@link #ID_IS_TAKEN} is the rest of that answer. */
+  static boolean saysReplaced(ByteBuf rest) {
+    return rest.isReadable(1 + Long.BYTES)
+        && rest.readByte() == OTHER_IS_LISTED
+        && rest.readLong() == ANY_VERSION;
+  }
 
   PeerHello with(long newBranch, int newTo) {
     return new PeerHello(clusterId, newBranch, folder, from, newTo, traffic, endpoint);

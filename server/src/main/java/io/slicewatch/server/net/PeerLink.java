@@ -286,7 +286,7 @@ final class PeerLink {
           && bytes.isReadable()
           && bytes.readByte() == PeerHello.ID_IS_TAKEN) {
         peers.displaced(
-            hello.to(), bytes.isReadable() && bytes.readByte() == PeerHello.IS_REPLACED);
+            hello.to(), PeerHello.saysReplaced(bytes));
       }
       ReferenceCountUtil.release(message);
     }

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
@@ -152,15 +153,23 @@ public record RelayBatch(Header header, List<Entry> records) {
    * Tells repeats from new records, in all of a lane's logs that have one incarnation. The bookmark
    * of such a log is no earlier than any of its records.
    *
-   * @param hashes for each record, what its repeats share. There are none if positions are enough.
-   *     From version 2 on, an odd one is of a record with no identity, whose repeats may have
-   *     others
+   * @param hashes for each record, what its repeats share. There are none if positions are enough
    * @param forgottenUntilNs the relay has left out its own repeats of records later than this
    * @param version of the way in which hashes are made. Release 0.3.0 gives none
+   * @param unnamed the indexes of the records with no identity, whose repeats may have other hashes.
+   *     Releases before 0.5.0 neither give nor read it
    */
-  public record Ids(List<Long> hashes, long forgottenUntilNs, @Nullable Integer version) {
+  public record Ids(
+      List<Long> hashes,
+      long forgottenUntilNs,
+      @Nullable Integer version,
+      @Nullable Set<Integer> unnamed) {
     public static final int VERSION = 2;
-    public static final Ids NONE = new Ids(List.of(), 0, VERSION);
+    public static final Ids NONE = new Ids(List.of(), 0, VERSION, null);
+
+    public boolean hasIdentity(int record) {
+      return unnamed == null || !unnamed.contains(record);
+    }
   }
 
   /** One JSON object, and the time that it has unless it gives its own. */

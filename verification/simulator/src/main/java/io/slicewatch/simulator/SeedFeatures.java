@@ -70,6 +70,9 @@ record SeedFeatures(
     if (!isUpgraded) {
       return Release.highestLevel();
     }
+    if (seed / RANGE >= 13) {
+      return Release.THIRD_LEVEL;
+    }
     return seed / RANGE >= 12 ? Release.SECOND_LEVEL : Release.lowestLevel();
   }
 

@@ -7,6 +7,7 @@ import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
@@ -46,9 +47,13 @@ final class Pingers implements AutoCloseable {
   }
 
   Pingers(int nodes, int lanes, int zones, long seed) {
+    this(nodes, lanes, zones, seed, Release.highestLevel());
+  }
+
+  Pingers(int nodes, int lanes, int zones, long seed, int level) {
     world = new SimulatedWorld(seed);
     Shape shape = new Shape(nodes, nodes, lanes, nodes, 1L << 30, Duration.ofSeconds(30));
-    cluster = new SimulatedCluster(world, shape, Map.of("all", RULES), zones);
+    cluster = new SimulatedCluster(world, shape, Map.of("all", RULES), zones, level);
     subscriber = new SimulatedSubscriber(cluster);
     operator = new Operator(cluster);
     world.runFor(Duration.ofSeconds(5));

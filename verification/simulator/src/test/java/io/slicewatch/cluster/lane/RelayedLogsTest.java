@@ -8,6 +8,7 @@ import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.Posted;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -19,6 +20,7 @@ class RelayedLogsTest {
   private final LaneRig rig = new LaneRig();
 
   private int idVersion = 1;
+  private LongPredicate hasIdentity = _ -> true;
 
   @Test
   void aBatchWithoutRecordsThatIsSentAgainMakesItsGapOnce() {
@@ -86,6 +88,7 @@ class RelayedLogsTest {
   @Test
   void aRecordWithNoIdentityIsAGapIfItReadsLikeAnEarlierOneOfItsTime() {
     idVersion = 2;
+    hasIdentity = id -> id % 2 == 0;
     long timeNs = rig.nowNs() + 500 * MS;
     export("a", 0, "first", 7, timeNs, 0);
     export("b", 0, "first", 7, timeNs, 0);
@@ -122,7 +125,7 @@ class RelayedLogsTest {
             1,
             position,
             part.ownTimes(),
-            List.of(part.lines().getFirst().withId(id, timeNs <= forgottenUntilNs, idVersion)));
+            List.of(part.lines().getFirst().withId(id, hasIdentity.test(id), timeNs <= forgottenUntilNs, idVersion)));
     Post.Relay relay = new Post.Relay(position + 1, 0, false, List.of(), Set.of(), null, timeNs);
     send(new Post(post.schemas(), List.of(part), post.values(), null, relay));
   }
