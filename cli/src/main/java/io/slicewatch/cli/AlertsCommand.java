@@ -136,6 +136,10 @@ final class AlertsCommand implements Callable<Integer> {
   }
 
   private void print(ClusterClient.VerdictPage page) {
+    // A node of 0.3.0 ignores the filter. It has no endings, so violations alone are all open.
+    if (open && !page.verdicts().hasOnlyViolations()) {
+      throw CommandFailure.olderRelease();
+    }
     if (page.hasSkipped() && page.completeFrom() > completeFrom) {
       hasSkipped = true;
       System.err.println(

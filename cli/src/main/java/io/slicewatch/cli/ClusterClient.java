@@ -271,7 +271,7 @@ final class ClusterClient {
     if (cluster == null) {
       throw CommandFailure.unfinished("what answers at --cluster is not a Slicewatch node");
     } else if (!CompactPage.MEDIA_TYPE.equals(answer.headers().getContentType())) {
-      throw CommandFailure.unfinished("the cluster is of an older release than this command");
+      throw CommandFailure.olderRelease();
     }
     return new VerdictPage(
         CompactPage.of(answer.body()),

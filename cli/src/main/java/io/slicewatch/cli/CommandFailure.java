@@ -34,6 +34,10 @@ final class CommandFailure extends RuntimeException {
     return httpStatus == 404;
   }
 
+  static CommandFailure olderRelease() {
+    return unfinished("the node that answered is of an older release than this command");
+  }
+
   /** The command could not finish. */
   static CommandFailure unfinished(String message) {
     return new CommandFailure(UNFINISHED, message);

@@ -77,6 +77,9 @@ final class InspectCommand implements Callable<Integer> {
       return 0;
     } else if (!result.has("missing_keys")) {
       return list(client, path.toString(), result);
+    } else if ((state != null || olderThan != null) && !result.has("suspended")) {
+      // A node of 0.3.0 ignores both, and looks the keys up.
+      throw CommandFailure.olderRelease();
     }
     result
         .path("instances")

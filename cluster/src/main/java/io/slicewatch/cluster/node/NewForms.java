@@ -11,12 +11,12 @@ import io.slicewatch.rules.ast.State;
 final class NewForms {
   private NewForms() {}
 
-  static void requireLevel(RuleSet rules, int level) {
+  static void requireLevel(RuleSet before, RuleSet rules, int level) {
     if (level < Release.FOURTH_LEVEL) {
       refuseFourthLevel(rules);
     }
     if (level < Release.THIRD_LEVEL) {
-      refuseThirdLevel(rules);
+      refuseThirdLevel(before, rules);
     }
   }
 
@@ -33,9 +33,12 @@ final class NewForms {
     }
   }
 
-  private static void refuseThirdLevel(RuleSet rules) {
+  private static void refuseThirdLevel(RuleSet before, RuleSet rules) {
     for (EventDeclaration event : rules.declarations().values()) {
+      // Release 0.3.0 took a member named "a[0]", so one may be in force.
+      EventDeclaration old = before.declarations().get(event.name());
       if (event.fieldSpellings().stream()
+          .filter(spelling -> old == null || !old.fieldSpellings().contains(spelling))
           .map(FieldPath::of)
           .anyMatch(path -> path.pattern() != null || path.array() != null)) {
         throw refusal(

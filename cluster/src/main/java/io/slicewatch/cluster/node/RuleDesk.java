@@ -305,7 +305,7 @@ public final class RuleDesk implements Actor {
   private OperatorRequest changeFor(Job started) {
     Change last = started.base.changes().getLast();
     Map<String, String> files = started.merge.files();
-    NewForms.requireLevel(started.rules, started.base.level());
+    NewForms.requireLevel(started.before, started.rules, started.base.level());
     RuleEdit edit = RuleEdit.between(started.before, started.rules, started.base.level());
     // Nodes will one day have only the edit, so it is kept only once it is proved.
     boolean small =

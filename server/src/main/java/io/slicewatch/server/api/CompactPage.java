@@ -40,6 +40,17 @@ public record CompactPage(List<byte[]> batches) {
     return out.toArray();
   }
 
+  public boolean hasOnlyViolations() {
+    for (byte[] bytes : batches) {
+      for (VerdictBatch batch = VerdictBatch.withEndings(bytes); batch.next(); ) {
+        if (!batch.model().isViolation()) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
   /** The verdicts in JSON, one a line. */
   public byte[] toLines() {
     List<ByteWriter> parts = linesByBatch().toList();

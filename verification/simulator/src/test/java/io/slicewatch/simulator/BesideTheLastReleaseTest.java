@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.slicewatch.cluster.clock.ClockMessage;
 import io.slicewatch.cluster.map.Release;
 import io.slicewatch.simulator.cluster.SimulatedCluster;
+import io.slicewatch.simulator.faults.Fault;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

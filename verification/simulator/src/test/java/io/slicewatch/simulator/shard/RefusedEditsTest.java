@@ -123,6 +123,16 @@ class RefusedEditsTest {
     assertThat(apply(found(3, PAY), PAY + form, false)).contains(Release.NEEDS_FOURTH_LEVEL);
   }
 
+  @Test
+  void aNameWithABracketThatIsInForceAtLevelTwoBlocksNoOtherEdit() {
+    String sold = "event sold(sku: key from \"items[0].sku\") ";
+    Operator operator = found(2, sold);
+
+    assertThat(apply(operator, sold + PAY, true)).isEqualTo(APPLIED);
+    assertThat(apply(operator, sold.replace("[0]", "[1]") + PAY, true))
+        .contains(Release.NEEDS_THIRD_LEVEL);
+  }
+
   private static String wide(String prefix) {
     return IntStream.range(0, 100)
         .mapToObj(i -> prefix + i + ": optional int")
