@@ -38,9 +38,7 @@ final class PeriodDigests {
     }
     OptionalLong ofSteps = engine.stepDigests().since(rule, cutNs - TwinDigests.PERIOD_NS);
     engine.stepDigests().start(rule, cutNs);
-    // Release 0.4.0 also hashes the events that windows ignore, so its scope must be another.
-    long weight =
-        Positions.eventHash(rule.key(), rule.hasWindows() ? ~rule.index() : rule.index()) | 1;
+    long weight = Positions.eventHash(rule.key(), rule.index()) | 1;
     return ofSteps.isEmpty()
         ? sum
         : new PeriodDigest(
@@ -56,7 +54,7 @@ final class PeriodDigests {
                 && engine.cutNs(other.index()) < other.untilNs());
   }
 
-  /** Takes the sum of all rules. Twins that each upgraded a state of their own get two scopes. */
+  /** Takes the sum of all rules. Twins of two releases, or that each upgraded a state, get two scopes. */
   void completed(PeriodDigest sum, long upgrade) {
     if (site.map().levelAt(sum.cutNs() - TwinDigests.PERIOD_NS) < Release.SECOND_LEVEL) {
       return;

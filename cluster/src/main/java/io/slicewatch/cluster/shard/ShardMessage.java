@@ -71,14 +71,12 @@ public interface ShardMessage extends Message {
    * The digest of a range's state with every rule's cut at one time.
    *
    * @param lossNs if the state is in doubt because the cluster lost events or a state, since when
-   * @param upgrade see {@link StateHeader}
+   * @param upgrade the sender's highest level, above the lowest {@link TwinDigests#UPGRADE_BITS}
+   *     bits, which are as in {@link StateHeader}. It is negative, so that release 0.4.0, which has
+   *     no level here, neither reports a difference nor takes the sender's state for one
    */
   record Digest(long cutNs, long digest, @Nullable Long lossNs, long upgrade)
-      implements ShardMessage {
-    public Digest(long cutNs, long digest) {
-      this(cutNs, digest, null, 0);
-    }
-  }
+      implements ShardMessage {}
 
   /**
    * The digest of some rules' state at a time, and of their steps in the period before it.

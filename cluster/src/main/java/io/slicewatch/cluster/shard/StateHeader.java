@@ -12,10 +12,11 @@ import org.jspecify.annotations.Nullable;
  * @param change the newest change that the copy knew to be in force
  * @param offsets by lane, the first entry with something that some rule had not applied
  * @param inputBytesPerSecond what the copy was receiving, which says how long a replay would take
- * @param upgrade names the last upgrade from an older format that the state stems from, or is 0
+ * @param upgrade names the last upgrade from another release that the state stems from, or is 0
  * @param clusterId 0 in what earlier releases stored
  * @param frontiers by lane, that of the entry before its offset, where that is known
  * @param tileBytes the size of the tiles that the state names
+ * @param writersLevel the highest level of the release that wrote it, or 0 before 0.5.0
  */
 public record StateHeader(
     int version,
@@ -29,7 +30,8 @@ public record StateHeader(
     long upgrade,
     long clusterId,
     @Nullable Map<Integer, LaneFrontier> frontiers,
-    long tileBytes) {
+    long tileBytes,
+    int writersLevel) {
   static final int VERSION = 1;
 
   /**

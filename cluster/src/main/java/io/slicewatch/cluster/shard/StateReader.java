@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.shard;
 
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.map.Loss;
 import io.slicewatch.cluster.runtime.Codec;
@@ -121,10 +122,15 @@ final class StateReader {
       throw new IllegalArgumentException("it is empty");
     }
     restore.finish();
+    // A copy that goes back and forth upgrades more than once, so each time gets a new name.
+    long upgrade =
+        isOfOlderFormat() || header.writersLevel() != Release.highestLevel()
+            ? site.context.random().nextLong(1, 1L << TwinDigests.UPGRADE_BITS)
+            : header.upgrade();
     return new Part(
         engine,
         header.offsets(),
-        isOfOlderFormat() ? site.copy.id() + 1 : header.upgrade(),
+        upgrade,
         Objects.requireNonNullElse(header.frontiers(), Map.of()));
   }
 

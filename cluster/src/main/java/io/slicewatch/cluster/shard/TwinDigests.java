@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.shard;
 
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.shard.ShardMessage.Digest;
@@ -26,9 +27,13 @@ import org.jspecify.annotations.Nullable;
  * <p>Only after the cluster has lost events or a state may twins have had different input. Both are
  * right, as each has a gap for what it lacks, and the one that knows less takes the other's state.
  * So does one of two that have each upgraded a checkpoint of their own.
+ *
+ * <p>Two releases may keep the same doubt in different ways, so twins on those may differ too.
  */
 final class TwinDigests {
   static final long PERIOD_NS = TimeUnit.SECONDS.toNanos(5);
+  static final int UPGRADE_BITS = 48;
+  private static final long RELEASE = Long.MIN_VALUE | (long) Release.highestLevel() << UPGRADE_BITS;
   private static final int KEPT = 64;
   private static final long NO_LOSS = Long.MAX_VALUE;
 
@@ -101,10 +106,10 @@ final class TwinDigests {
     }
     if (running > 0 && sum.rules.cardinality() == running) {
       partial.headMap(cutNs, true).clear();
-      periods.completed(sum.period, upgrade);
+      periods.completed(sum.period, RELEASE | upgrade);
       if (!sum.mayDiffer) {
-        completed(
-            new Digest(cutNs, sum.digest, sum.lossNs == NO_LOSS ? null : sum.lossNs, upgrade));
+        Long lossNs = sum.lossNs == NO_LOSS ? null : sum.lossNs;
+        completed(new Digest(cutNs, sum.digest, lossNs, RELEASE | upgrade));
       }
     }
     trim(partial);
@@ -162,16 +167,20 @@ final class TwinDigests {
       return false;
     }
     compared++;
+    boolean isSameRelease = heard.digest.upgrade() >>> UPGRADE_BITS == RELEASE >>> UPGRADE_BITS;
+    site.twinMayDoubt |= !isSameRelease;
     if (digest.digest() == heard.digest.digest()) {
-      upgrade = Math.max(upgrade, heard.digest.upgrade());
-      site.twinMayDoubt = false;
+      if (isSameRelease) {
+        upgrade = Math.max(upgrade, heard.digest.upgrade() ^ RELEASE);
+        site.twinMayDoubt = false;
+      }
       return true;
     }
     long ownNs = Objects.requireNonNullElse(digest.lossNs(), NO_LOSS);
     long twinNs = Objects.requireNonNullElse(heard.digest.lossNs(), NO_LOSS);
     if (ownNs < twinNs || (ownNs == twinNs && ownNs != NO_LOSS && heard.copy < site.copy.id())) {
       betterTwin = site.map().shard(heard.copy);
-    } else if (twinNs == NO_LOSS && digest.upgrade() < heard.digest.upgrade()) {
+    } else if (twinNs == NO_LOSS && isSameRelease && digest.upgrade() < heard.digest.upgrade()) {
       betterTwin = site.map().shard(heard.copy);
     } else if (twinNs == NO_LOSS && digest.upgrade() == heard.digest.upgrade()) {
       mismatch(digest.cutNs());
