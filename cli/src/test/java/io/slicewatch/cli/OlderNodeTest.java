@@ -37,9 +37,7 @@ class OlderNodeTest {
       client.applyRules(Map.of("bells.rules", RULES), true, false);
       client.call("POST", "/v1/events?on_arrival=true", Map.of("event", "ring", "bell", "a"));
       client.call(
-          "POST",
-          "/v1/events?on_arrival=true",
-          Map.of("event", "ring", "bell", "b", "lost", true));
+          "POST", "/v1/events?on_arrival=true", Map.of("event", "ring", "bell", "b", "lost", true));
       eventually(() -> Processes.verdicts(client, "inconclusive"), found -> !found.isEmpty());
 
       for (String command : List.of("alerts --open", "inspect any --older-than 1h")) {

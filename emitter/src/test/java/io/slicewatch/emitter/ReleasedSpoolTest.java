@@ -36,7 +36,9 @@ class ReleasedSpoolTest {
     assertThat(host.spools).isEmpty();
   }
 
-  /** An adopter of release 0.4.0 takes every note for a reading, and bounds events by these sums. */
+  /**
+   * An adopter of release 0.4.0 takes every note for a reading, and bounds events by these sums.
+   */
   @Test
   void aNoteWithoutAReadingProvesNothingToTheReleaseBefore() {
     ClockNote note = ClockNote.withoutReading(0, 1);

@@ -15,7 +15,10 @@ public sealed interface ClockMessage extends Message {
     return Math.max(LOOK_PERIOD_NS, Duration.ofMillis(3L * members / 2).toNanos());
   }
 
-  /** The longest time between a node's probes. In a large cluster they share its heartbeat's packets. */
+  /**
+   * The longest time between a node's probes. In a large cluster they share its heartbeat's
+   * packets.
+   */
   static long probePeriodNs(int members) {
     return ClusterMap.isLarge(members) ? ClusterMap.heartbeatPeriodNs(members) : LOOK_PERIOD_NS;
   }

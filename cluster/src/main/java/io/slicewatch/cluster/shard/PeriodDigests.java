@@ -54,7 +54,10 @@ final class PeriodDigests {
                 && engine.cutNs(other.index()) < other.untilNs());
   }
 
-  /** Takes the sum of all rules. Twins of two releases, or that each upgraded a state, get two scopes. */
+  /**
+   * Takes the sum of all rules. Twins of two releases, or that each upgraded a state, get two
+   * scopes.
+   */
   void completed(PeriodDigest sum, long upgrade) {
     if (site.map().levelAt(sum.cutNs() - TwinDigests.PERIOD_NS) < Release.SECOND_LEVEL) {
       return;

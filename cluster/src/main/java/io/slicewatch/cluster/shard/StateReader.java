@@ -1,8 +1,8 @@
 package io.slicewatch.cluster.shard;
 
-import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.map.Loss;
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.runtime.Codec;
 import io.slicewatch.engine.NewerFormatException;
 import io.slicewatch.engine.PositionRange;

@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
 final class TwinDigests {
   static final long PERIOD_NS = TimeUnit.SECONDS.toNanos(5);
   static final int UPGRADE_BITS = 48;
-  private static final long RELEASE = Long.MIN_VALUE | (long) Release.highestLevel() << UPGRADE_BITS;
+  private static final long RELEASE =
+      Long.MIN_VALUE | (long) Release.highestLevel() << UPGRADE_BITS;
   private static final int KEPT = 64;
   private static final long NO_LOSS = Long.MAX_VALUE;
 

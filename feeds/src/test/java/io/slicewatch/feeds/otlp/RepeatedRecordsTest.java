@@ -16,8 +16,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -79,7 +79,9 @@ class RepeatedRecordsTest implements Nodes {
     send(log("a", LOG, "order=1"));
 
     assertThat(sentIds).map(RelayBatch.Ids::version).containsOnly(2);
-    assertThat(sentIds).flatMap(RelayBatch.Ids::hashes).containsExactly(-7445966048390387065L, 4771817871864852236L);
+    assertThat(sentIds)
+        .flatMap(RelayBatch.Ids::hashes)
+        .containsExactly(-7445966048390387065L, 4771817871864852236L);
     assertThat(sentIds).map(RelayBatch.Ids::unnamed).containsExactly(Set.of(), Set.of(0));
   }
 

@@ -48,7 +48,10 @@ record PeerHello(
 
   /** The answer to a process that another has replaced. */
   static ByteBuf replaced() {
-    return Unpooled.buffer().writeByte(ID_IS_TAKEN).writeByte(OTHER_IS_LISTED).writeLong(ANY_VERSION);
+    return Unpooled.buffer()
+        .writeByte(ID_IS_TAKEN)
+        .writeByte(OTHER_IS_LISTED)
+        .writeLong(ANY_VERSION);
   }
 
   /** Whether what follows {@link #ID_IS_TAKEN} is the rest of that answer. */

@@ -285,8 +285,7 @@ final class PeerLink {
           && message instanceof ByteBuf bytes
           && bytes.isReadable()
           && bytes.readByte() == PeerHello.ID_IS_TAKEN) {
-        peers.displaced(
-            hello.to(), PeerHello.saysReplaced(bytes));
+        peers.displaced(hello.to(), PeerHello.saysReplaced(bytes));
       }
       ReferenceCountUtil.release(message);
     }

@@ -33,7 +33,8 @@ class RelayRoutesTest {
   void oldReceiversAndOtherRelaysDoNotWait() {
     assertThatCode(
             () -> {
-              RelayRoutes.requireKnownVersion(new RelayBatch.Ids(List.of(), 0, null, null), 2, MIXED);
+              RelayRoutes.requireKnownVersion(
+                  new RelayBatch.Ids(List.of(), 0, null, null), 2, MIXED);
               RelayRoutes.requireKnownVersion(null, 2, MIXED);
             })
         .doesNotThrowAnyException();

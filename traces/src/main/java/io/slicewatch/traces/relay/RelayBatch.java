@@ -6,7 +6,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
@@ -156,8 +155,8 @@ public record RelayBatch(Header header, List<Entry> records) {
    * @param hashes for each record, what its repeats share. There are none if positions are enough
    * @param forgottenUntilNs the relay has left out its own repeats of records later than this
    * @param version of the way in which hashes are made. Release 0.3.0 gives none
-   * @param unnamed the indexes of the records with no identity, whose repeats may have other hashes.
-   *     Releases before 0.5.0 neither give nor read it
+   * @param unnamed the indexes of the records with no identity, whose repeats may have other
+   *     hashes. Releases before 0.5.0 neither give nor read it
    */
   public record Ids(
       List<Long> hashes,

@@ -26,7 +26,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 class BesideTheLastReleaseTest {
   private static final int LEVEL = Release.THIRD_LEVEL;
   private static final int MANY_NODES = 48;
-  private static final Path SHAPES = Path.of("../../cluster/src/test/resources/released-shapes.txt");
+  private static final Path SHAPES =
+      Path.of("../../cluster/src/test/resources/released-shapes.txt");
 
   static LongStream seedsThatUpgrade() {
     return LongStream.iterate(13_000_000_000L, seed -> seed + 1)

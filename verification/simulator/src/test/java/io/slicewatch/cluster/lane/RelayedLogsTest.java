@@ -125,7 +125,10 @@ class RelayedLogsTest {
             1,
             position,
             part.ownTimes(),
-            List.of(part.lines().getFirst().withId(id, hasIdentity.test(id), timeNs <= forgottenUntilNs, idVersion)));
+            List.of(
+                part.lines()
+                    .getFirst()
+                    .withId(id, hasIdentity.test(id), timeNs <= forgottenUntilNs, idVersion)));
     Post.Relay relay = new Post.Relay(position + 1, 0, false, List.of(), Set.of(), null, timeNs);
     send(new Post(post.schemas(), List.of(part), post.values(), null, relay));
   }

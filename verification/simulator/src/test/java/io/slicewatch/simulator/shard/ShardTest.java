@@ -305,7 +305,9 @@ class ShardTest {
 
       ShardMessage.Digest real = digests.getFirst();
       requireNonNull(rig.world.host(own.node()).actor(own))
-          .receive(twin, new ShardMessage.Digest(real.cutNs(), real.digest() + 1, null, real.upgrade() + 1));
+          .receive(
+              twin,
+              new ShardMessage.Digest(real.cutNs(), real.digest() + 1, null, real.upgrade() + 1));
       rig.run(15);
 
       assertThat(askers).contains(own);
@@ -338,7 +340,9 @@ class ShardTest {
       for (ShardCopy copy : rig.copies()) {
         Address own = ShardRig.address(copy);
         requireNonNull(rig.world.host(own.node()).actor(own))
-            .receive(own, new ShardMessage.Digest(real.cutNs(), real.digest(), null, real.upgrade() + 1));
+            .receive(
+                own,
+                new ShardMessage.Digest(real.cutNs(), real.digest(), null, real.upgrade() + 1));
       }
       rig.play(10_000, 90, i -> pay(source, i));
       rig.world.network().setFilter((_, _, message) -> message instanceof ShardMessage.Digest);

@@ -68,7 +68,8 @@ class TwinsOfTwoReleasesTest {
     assertThat(rig.total(ShardStatus::digestMismatches)).isZero();
     assertThat(askers).isEmpty();
     assertThat(sent)
-        .as("0.4.0 acts on a difference only if the twin's upgrade is at least its own, of 0 or more")
+        .as(
+            "0.4.0 acts on a difference only if the twin's upgrade is at least its own, of 0 or more")
         .allMatch(digest -> digest.upgrade() < 0);
   }
 
