@@ -18,11 +18,13 @@ import org.jspecify.annotations.Nullable;
  * it by some time, and tells of those that it kept out.
  *
  * <p>As with any source, silence is not death: the node may be cut off together with its clients.
- * So its gap lasts until it returns, leaves the cluster, or an operator dismisses the gap.
+ * So its gap lasts until it returns, leaves the cluster, or an operator dismisses the gap. A node
+ * that answers, but whose promise stays behind, counts as silent.
  *
  * <p>A node that has lately had a post holds a <em>lease</em>. One without a lease ends cleanly if
  * it is told to stop, or its host refuses connections, since no client is then left waiting. A
- * holder's clients may know no other node, so its death counts as silence.
+ * holder's clients may know no other node, so its death counts as silence. A running node that is
+ * drained ends cleanly too, unless posts reach it until then.
  */
 final class NodeWatch {
   /** A node that has not been heard for this long may be keeping posts out. */
@@ -34,7 +36,11 @@ final class NodeWatch {
   /** A process that is found gone any later after a question may have hung before it ended. */
   private static final long PROMPT_END_NS = Duration.ofMillis(500).toNanos();
 
+  /** A client that posted to a node within this time of its leaving may have met its end. */
+  private static final long LAST_POST_NS = Duration.ofSeconds(1).toNanos();
+
   private static final long NO_QUESTION = Long.MAX_VALUE;
+  private static final long KEEPS_UP = Long.MAX_VALUE;
 
   /** One process of a node. */
   private final class Watched {
@@ -49,6 +55,12 @@ final class NodeWatch {
     long promiseNs;
     long errorNs;
     long heardNs = clock.nowNs();
+
+    /** When its last post without times had come. Until it is heard, that may be any time. */
+    long lastPostNs = Long.MAX_VALUE;
+
+    /** Since when each of its promises has been seconds old as it came. */
+    long lagsSinceNs = KEEPS_UP;
 
     /** When the oldest question that it has not answered was sent. */
     long askedNs = NO_QUESTION;
@@ -108,7 +120,8 @@ final class NodeWatch {
   private void check(ClusterMap map, int node, Watched process) {
     Member member = map.member(node);
     if (member == null) {
-      if (hasLease(node) || isSilent(process)) {
+      boolean hadClients = hasLease(node) && process.lastPostNs > process.promiseNs - LAST_POST_NS;
+      if (hadClients || isSilent(process)) {
         trouble.processIsGone(process.promiseNs + 1, true);
       }
       forget(node);
@@ -151,6 +164,9 @@ final class NodeWatch {
     process.errorNs = report.errorNs();
     process.heardNs = clock.nowNs();
     process.askedNs = NO_QUESTION;
+    process.lastPostNs = report.lastPostNs();
+    boolean lags = process.heardNs - process.promiseNs > PostWatermark.PATIENCE_NS - SILENCE_NS;
+    process.lagsSinceNs = lags ? Math.min(process.lagsSinceNs, process.heardNs) : KEEPS_UP;
     watched.put(node, process);
     forgetEnd(map, node);
     noteLease(node, report.hasLease() ? report.bootId() : Member.NO_BOOT);
@@ -186,7 +202,7 @@ final class NodeWatch {
     return watched.values().stream().mapToLong(process -> process.errorNs).reduce(0, Math::max);
   }
 
-  /** The nodes whose silence keeps a gap going. */
+  /** The nodes that keep a gap going, since they are silent or their promises lag. */
   List<Integer> overdueNodes() {
     return watched.entrySet().stream()
         .filter(node -> isOverdue(node.getValue()))
@@ -213,8 +229,9 @@ final class NodeWatch {
     return !leases().isEmpty();
   }
 
+  /** One old promise may only have waited for this lane, so it takes a run of them. */
   private boolean isOverdue(Watched process) {
-    return isSilent(process)
+    return (isSilent(process) || process.heardNs - process.lagsSinceNs > SILENCE_NS)
         && (clock.nowNs() - process.promiseNs > PostWatermark.PATIENCE_NS
             || trouble.covers(process.promiseNs + 1));
   }

@@ -7,6 +7,7 @@ import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.MapUpdate;
 import io.slicewatch.cluster.map.Member;
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.runtime.Actor;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
@@ -49,6 +50,7 @@ public final class PostDesk implements Actor {
    * @param again the answer that made the node read this post again, if one did
    * @param home what chooses its lane, or null for the name of its first source
    * @param key not read. It keeps the shape that was released
+   * @param poster counts only for a post that is timed by its arrival
    */
   public record Submit(
       Post post,
@@ -59,7 +61,8 @@ public final class PostDesk implements Actor {
       int change,
       @Nullable Reread again,
       @Nullable String home,
-      @Nullable Long key)
+      @Nullable Long key,
+      Poster poster)
       implements Message {
     /** Submits a post to the lane of its first source. */
     public Submit(
@@ -70,12 +73,24 @@ public final class PostDesk implements Actor {
         long readNs,
         int change,
         @Nullable Reread again) {
-      this(post, refused, onArrival, earliestNs, readNs, change, again, null, null);
+      this(post, refused, onArrival, earliestNs, readNs, change, again, null, null, Poster.PLAIN);
     }
 
     /** Submits a post whose reading no change of rules can outdate. */
     public Submit(Post post, boolean refused, boolean onArrival, long earliestNs, long readNs) {
       this(post, refused, onArrival, earliestNs, readNs, Integer.MAX_VALUE, null);
+    }
+
+    /** Asks only whether the node knows the newest rules. If not, the answer is a {@link Reread}. */
+    public static Submit toConfirm(int change, @Nullable Reread again) {
+      Post.Part none = new Post.Part("", Post.Numbering.NODE, 0, 0, null, List.of());
+      Post empty = new Post(List.of(), List.of(none), new byte[0], null);
+      return new Submit(empty, true, true, 0, 0, change, again);
+    }
+
+    public Submit from(Poster client) {
+      return new Submit(
+          post, refused, onArrival, earliestNs, readNs, change, again, home, key, client);
     }
   }
 
@@ -164,6 +179,9 @@ public final class PostDesk implements Actor {
   /** A post whose lane was chosen by a map with so many home lanes, if that is not 0. Level 3. */
   public record AmongHomes(int homeLanes, Forward forward) implements LaneMessage {}
 
+  /** A post whose client is not {@linkplain Poster#PLAIN plain}. Level 4. */
+  public record FromPoster(Poster poster, AmongHomes post) implements LaneMessage {}
+
   /** A lane's answer to a {@link Forward}. Without any of the four, it is {@link Post.Noted}. */
   record Return(
       long id,
@@ -196,6 +214,7 @@ public final class PostDesk implements Actor {
     final long earliestNs;
     final long submittedNs;
     Forward forward;
+    Poster poster = Poster.PLAIN;
     int lane;
     long epoch;
     long pauseNs;
@@ -351,10 +370,11 @@ public final class PostDesk implements Actor {
       return;
     }
     Post post = submit.post();
+    Poster poster = timedByArrival ? submit.poster() : Poster.PLAIN;
     if (first.numbering() != Post.Numbering.CLIENT) {
       Post.Loan had = before == null ? null : before.forward.post().loan();
-      Post.Loan loan =
-          had != null ? had : borrow(Math.min(arrival.earliestNs(), post.earliestBatchedNs()));
+      long firstNs = Math.min(arrival.earliestNs() - poster.waitedNs(), post.earliestBatchedNs());
+      Post.Loan loan = had != null ? had : borrow(firstNs);
       post = post.with(loan);
       if (first.numbering() == Post.Numbering.NODE) {
         parts =
@@ -365,7 +385,7 @@ public final class PostDesk implements Actor {
     }
     post = post.with(parts, timedByArrival ? arrival : null);
     if (timedByArrival && !submit.refused()) {
-      announcer.announce(post);
+      announcer.announce(poster.waitedNs() > 0 ? post.with(PostWatermark.ROOM_FOR_WAITS) : post);
     }
     Open sent =
         new Open(
@@ -374,6 +394,7 @@ public final class PostDesk implements Actor {
             homeHash,
             timedByArrival ? arrival.earliestNs() - arrival.errorNs() : Long.MAX_VALUE,
             context.monotonicNs());
+    sent.poster = poster;
     sent.mayBeTaken = before != null && (before.mayBeTaken || before.unansweredCopies > 1);
     open.put(sent.forward.id(), sent);
     if (timedByArrival) {
@@ -411,15 +432,25 @@ public final class PostDesk implements Actor {
 
   private void send(Open post, long pauseNs) {
     LogChain lane = laneOf(post.homeHash);
-    int homeLanes = map.control().homeLanes();
     post.lane = lane.id();
     post.epoch = lane.open().epoch();
     post.pauseNs = pauseNs;
     post.unansweredCopies++;
-    context.send(
-        lane.primary(), homeLanes == 0 ? post.forward : new AmongHomes(homeLanes, post.forward));
+    context.send(lane.primary(), messageOf(post.forward, post.poster));
     long workNs = RESEND_NS_PER_BYTE * post.forward.post().values().length;
     post.resending = context.schedule(pauseNs + workNs, () -> resend(post));
+  }
+
+  /** Below the fourth level, a lane takes a client's wait for the node's. */
+  private LaneMessage messageOf(Forward forward, Poster poster) {
+    int homeLanes = map.control().homeLanes();
+    if (map.level() >= Release.FOURTH_LEVEL && !poster.equals(Poster.PLAIN)) {
+      return new FromPoster(poster, new AmongHomes(homeLanes, forward));
+    }
+    Forward plain =
+        new Forward(
+            forward.id(), poster.backdate(forward.post()), forward.refused(), forward.change());
+    return homeLanes == 0 ? plain : new AmongHomes(homeLanes, plain);
   }
 
   private void resend(Open post) {

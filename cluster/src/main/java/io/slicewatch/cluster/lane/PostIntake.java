@@ -79,7 +79,10 @@ final class PostIntake {
    * @param refused whether its node has refused it, so that it is only to become a gap
    * @param mayBeLate what {@link OvertakingCheck} says of it
    */
-  LaneMessage take(Post sent, boolean refused, boolean mayBeLate, long admittedNs) {
+  LaneMessage take(Post sent, Poster poster, boolean refused, boolean mayBeLate, long admittedNs) {
+    if (refused && sent.size() == 0) {
+      return new Post.Noted();
+    }
     long nowNs = clock.nowNs();
     // A clock that may be behind, as after a suspension, cannot tell yet what is from the future.
     long aheadNs = nowNs + Protocol.MAX_AHEAD_NS;
@@ -91,7 +94,7 @@ final class PostIntake {
     Post post = sent.with(sent.parts().stream().map(this::identify).toList(), sent.arrival());
     LaneMessage answer = refused ? new Post.Noted() : objectionTo(post, nowNs, horizonNs);
     if (answer == null) {
-      return accept(post, mayBeLate, nowNs);
+      return accept(post, poster, mayBeLate, nowNs);
     }
     Source holding = holderOf(post);
     // The horizon may be waiting for this very source, so its promise stands for the post's time.
@@ -108,7 +111,7 @@ final class PostIntake {
       if (skipping != null && skipping.declarations.names.isEmpty()) {
         sources.gather(skipping, post);
       }
-      refusedPosts.add(post, skipping, nowNs);
+      refusedPosts.add(poster.backdate(post), skipping, nowNs);
       if (post.arrival() != null) {
         trouble.postArrived(post.arrival().latestNs());
       }
@@ -206,7 +209,7 @@ final class PostIntake {
     return first > known.nextSequence ? Post.Conflict.Cause.OUT_OF_SEQUENCE : null;
   }
 
-  private Post.Taken accept(Post post, boolean mayBeLate, long nowNs) {
+  private Post.Taken accept(Post post, Poster poster, boolean mayBeLate, long nowNs) {
     Post.Part first = post.parts().getFirst();
     Source known = find(first);
     int repeats = repeats(first, known);
@@ -229,12 +232,12 @@ final class PostIntake {
     }
     Set<String> types = newTypes(post);
     if (known != null && repeats > 0) {
-      noteLostAnswer(post, known, types.isEmpty(), nowNs);
+      noteLostAnswer(post, poster, known, types.isEmpty(), nowNs);
     }
     long refusedFromNs = types.isEmpty() ? Long.MAX_VALUE : refusedPosts.replace(post);
     // Times of its own already say when a mended post's events happened.
     long firstTryNs = post.hasBatchedTimes() ? Long.MAX_VALUE : refusedFromNs;
-    PostStamps stamps = stamp(post, types, firstTryNs, mayBeLate, nowNs);
+    PostStamps stamps = stamp(post, poster, types, firstTryNs, mayBeLate, nowNs);
     Post.Loan loan = loanOf(post, refusedFromNs);
     refused.putAll(acceptStamped(post, known, stamps, loan, nowNs));
     remember(first, repeats, doubtful, refused);
@@ -253,14 +256,20 @@ final class PostIntake {
    * A numbered client that repeats a post has had no answer to it, and has kept its later events
    * back meanwhile. If those have no times, that is as if the answer had been slow.
    */
-  private void noteLostAnswer(Post post, Source client, boolean hasNothingNew, long nowNs) {
+  private void noteLostAnswer(Post post, Poster poster, Source client, boolean hasNothingNew, long nowNs) {
     long waitedNs = nowNs - client.lastNs;
     if (post.parts().getFirst().numbering() == Post.Numbering.CLIENT
         && post.arrival() != null
         && !post.hasBatchedTimes()
         && waitedNs > Protocol.MAX_ERROR_NS
         && waitedNs <= LONGEST_TIMEOUT_NS) {
-      trouble.keptOut(new KeptOut(client.lastNs, nowNs, hasNothingNew));
+      if (poster.types().isEmpty()) {
+        trouble.keptOut(new KeptOut(client.lastNs, nowNs, hasNothingNew));
+      } else {
+        Set<String> types = typesOfClient(post, client);
+        types.addAll(poster.types());
+        trouble.clientWasHeld(types, client.lastNs, client.lastNs, nowNs);
+      }
     }
   }
 
@@ -379,37 +388,68 @@ final class PostIntake {
     return refusedFromNs > loan.afterNs() ? loan : new Post.Loan(own, 0, 0);
   }
 
-  /** Decides the times of a post that has none, and makes a gap if it was kept out for too long. */
+  /**
+   * Decides the times of a post that has none. Its events may have waited in the cluster, and before
+   * that in their client. What an error bound cannot cover becomes a gap: of the first wait for all
+   * posted types, and of the second for the client's.
+   */
   private PostStamps stamp(
-      Post post, Set<String> types, long refusedFromNs, boolean mayBeLate, long nowNs) {
+      Post post, Poster poster, Set<String> types, long refusedFromNs, boolean mayBeLate, long nowNs) {
     Post.Arrival arrival =
         Objects.requireNonNullElse(post.arrival(), new Post.Arrival(nowNs, nowNs, clock.errorNs()));
-    long firstNs = Math.min(arrival.readNs(), nowNs);
     long latestOpenNs = draft.state().frontier().ofAny(List.copyOf(types)) + 1;
-    firstNs = Math.max(firstNs, latestOpenNs);
     Source known = find(post.parts().getFirst());
-    firstNs = Math.max(firstNs, known == null ? 0 : known.lastNs + 1);
-    firstNs = Math.max(firstNs, post.loan() == null ? 0 : post.loan().afterNs() + 1);
+    long leastNs = Math.max(latestOpenNs, known == null ? 0 : known.lastNs + 1);
+    leastNs = Math.max(leastNs, post.loan() == null ? 0 : post.loan().afterNs() + 1);
+    long firstNs = Math.max(leastNs, Math.min(arrival.readNs(), nowNs));
     // However wrong the node's clock is, it had got this far when it let the frontier pass.
     long openNs = draft.state().frontier().ofAll(types) + 1;
-    long earliestNs =
-        Math.clamp(openNs, arrival.earliestNs() - arrival.errorNs(), arrival.earliestNs());
-    if (post.arrival() != null && !types.isEmpty()) {
-      earliestNs = Math.min(earliestNs, refusedFromNs);
-      // A type's first post is a newcomer's, and puts only its own keys in doubt.
-      boolean wasPassed =
-          mayBeLate && earliestNs < latestOpenNs && types.stream().noneMatch(postedTypes::isNew);
-      postedTypes.add(awaited(post, types));
-      if (wasPassed || firstNs - earliestNs > Protocol.MAX_ERROR_NS) {
-        trouble.keptOut(new KeptOut(earliestNs, nowNs));
-      }
-      trouble.postArrived(arrival.latestNs());
-      if (trouble.covers(earliestNs)) {
-        // The gap stands for the wait, so the bound need not.
-        earliestNs = Math.max(earliestNs, Math.max(latestOpenNs, firstNs - arrival.errorNs()));
+    long arrivedNs = arrival.earliestNs() - arrival.errorNs();
+    long earliestNs = Math.clamp(openNs, arrivedNs, arrival.earliestNs());
+    long heldSinceNs =
+        Math.min(refusedFromNs, poster.waitedNs() > 0 ? arrivedNs - poster.waitedNs() : earliestNs);
+    if (poster.waitedLong()) {
+      trouble.clientWasHeld(typesOfClient(post, known), heldSinceNs, heldSinceNs, nowNs);
+    }
+    if (post.arrival() == null || types.isEmpty()) {
+      return new PostStamps(post, firstNs, earliestNs, arrival.latestNs(), mayBeLate, nowNs);
+    }
+    // A type's first post is a newcomer's, and puts only its own keys in doubt.
+    boolean wasAwaited = types.stream().noneMatch(postedTypes::isNew);
+    postedTypes.add(awaited(post, types));
+    if ((mayBeLate && wasAwaited && earliestNs < latestOpenNs)
+        || firstNs - earliestNs > Protocol.MAX_ERROR_NS) {
+      trouble.keptOut(new KeptOut(earliestNs, nowNs));
+    }
+    trouble.postArrived(arrival.latestNs());
+    if (heldSinceNs < earliestNs && !poster.waitedLong()) {
+      // A stamp early in the post's arrival leaves its bound the most room for the client's wait.
+      long fitsNs = heldSinceNs + Protocol.MAX_ERROR_NS - post.size();
+      if (fitsNs >= Math.max(leastNs, Math.max(earliestNs, arrival.latestNs() - Protocol.MAX_ERROR_NS))) {
+        firstNs = Math.min(firstNs, fitsNs);
+        earliestNs = heldSinceNs;
+      } else {
+        trouble.clientWasHeld(typesOfClient(post, known), heldSinceNs, heldSinceNs, nowNs);
       }
     }
-    return new PostStamps(post, firstNs, earliestNs, arrival.latestNs(), mayBeLate, nowNs);
+    if (trouble.covers(earliestNs)) {
+      // The gap stands for the wait, so the bound need not.
+      earliestNs = Math.max(earliestNs, Math.max(latestOpenNs, firstNs - arrival.errorNs()));
+    }
+    boolean isLate = mayBeLate || (wasAwaited && refusedFromNs < latestOpenNs);
+    return new PostStamps(post, firstNs, earliestNs, arrival.latestNs(), isLate, nowNs);
+  }
+
+  /**
+   * The types of the events that may have waited in a post's client. Numbers show which others it
+   * sends, and those may be queued behind this post.
+   */
+  private static Set<String> typesOfClient(Post post, @Nullable Source client) {
+    Set<String> types = new TreeSet<>(client == null ? List.of() : client.declarations.names);
+    post.schemas().stream()
+        .filter(schema -> !schema.fields().isEmpty())
+        .forEach(schema -> types.add(schema.name()));
+    return types;
   }
 
   /** The types of the events that are not repeats. */

@@ -8,6 +8,9 @@ import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.wire.Protocol;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
 import java.util.List;
 import java.util.TreeMap;
 
@@ -35,10 +38,16 @@ final class PostTrouble {
   /** A client with a backlog posts it within this time of its last answer. */
   private static final long NEXT_POST_NS = Duration.ofSeconds(1).toNanos();
 
+  private static final int MOST_CLIENT_GAPS = 256;
+
   private final ClusterClock clock;
   private final EntryDraft draft;
   private final SourceGaps gaps;
   private final PostedTypes types;
+
+  /** The newest gaps of single clients, so that one which is always late logs one a second. */
+  private final Deque<Note.PostGap> clientGaps = new ArrayDeque<>();
+
   private long lastPostNs;
   private long nextPostDueNs;
 
@@ -64,15 +73,31 @@ final class PostTrouble {
     }
   }
 
-  /** One client was slow by itself, which is no trouble for the types that it may not send. */
-  void wasSlow(SlowUploads.Stretch upload) {
-    long untilNs = upload.untilNs() + retryNs(upload.beganNs(), upload.untilNs());
-    gaps.stretch(
-        PostIntake.HOST,
-        upload.types(),
-        upload.fromNs(),
-        untilNs + Protocol.MAX_AHEAD_NS,
-        Gap.Reason.DELAYED);
+  /**
+   * One client's events were held up, perhaps by itself. That is no trouble for other types. The gap
+   * lasts until it has had time to send its backlog.
+   *
+   * @param fromNs where the part begins that no gap stands for yet, if that is after {@code beganNs}
+   */
+  void clientWasHeld(Collection<String> held, long beganNs, long fromNs, long untilNs) {
+    long neededNs = untilNs + Math.clamp(untilNs - beganNs, SHORTEST_RETRY_NS, LONGEST_RETRY_NS);
+    clientGaps.removeIf(gap -> gap.untilNs() < clock.nowNs());
+    List<String> names = List.copyOf(held);
+    if (names.isEmpty() || clientGaps.stream().anyMatch(gap -> gap.covers(names, fromNs, neededNs))) {
+      return;
+    }
+    Note.PostGap before =
+        clientGaps.stream()
+            .filter(gap -> gap.covers(names, fromNs, fromNs))
+            .findFirst()
+            .orElse(null);
+    long startNs = before == null ? fromNs : before.untilNs() + 1;
+    long endNs = neededNs + STEP_NS;
+    gaps.stretch(PostIntake.HOST, names, startNs, endNs + Protocol.MAX_AHEAD_NS, Gap.Reason.DELAYED);
+    clientGaps.addFirst(new Note.PostGap(names, before == null ? fromNs : before.fromNs(), endNs));
+    if (clientGaps.size() > MOST_CLIENT_GAPS) {
+      clientGaps.removeLast();
+    }
   }
 
   /**
@@ -143,6 +168,7 @@ final class PostTrouble {
    * trouble that comes later. Dismissing all gaps also answers for the retries that are still due.
    */
   void dismissed(long gapId) {
+    clientGaps.clear();
     if (lasts()) {
       long sinceNs = Math.max(trouble().sinceNs(), types.frontierNs() + 1);
       draft.note(

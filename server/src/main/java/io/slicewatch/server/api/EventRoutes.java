@@ -7,6 +7,7 @@ import io.slicewatch.cluster.control.OperatorReply;
 import io.slicewatch.cluster.lane.KeptOutSource;
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.cluster.lane.PostDesk;
+import io.slicewatch.cluster.lane.Poster;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.runtime.Message;
@@ -131,12 +132,17 @@ final class EventRoutes {
       events = read(call, options, rules);
     } catch (HttpFailure refusal) {
       RefusedBody body = refusedBody(call, options, rules);
-      if (!body.linesBySource().isEmpty()) {
+      if (body.linesBySource().isEmpty()) {
+        confirm(rules, again);
+      } else {
         passOn(call, options, rules, body, again);
       }
       throw refusal;
     }
     if (events.size() == 0 && options.ownTimes() == null && options.types() == null) {
+      if (events.ignored() > 0) {
+        confirm(rules, again);
+      }
       return Answer.json(
           new Outcome(null, events.ignored(), 0, events.ignored(), 0, null, null, null, null));
     }
@@ -281,9 +287,16 @@ final class EventRoutes {
         call.arrival().earliestNs(),
         call.arrival().readNs(),
         change,
-        again,
-        null,
-        null);
+        again)
+        .from(new Poster(options.waitedNs(), call.arrival().types()));
+  }
+
+  /**
+   * Makes sure that a request was read by the newest rules. Only a lane knows that, so call this
+   * before a final answer that rests on the declarations, and that no lane has had a part in.
+   */
+  void confirm(Readings rules, PostDesk.@Nullable Reread again) throws Outdated {
+    answerOf(submit(PostDesk.Submit.toConfirm(rules.change(), again)));
   }
 
   CompletableFuture<Message> submit(PostDesk.Submit submit) {

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.slicewatch.cluster.lane.Post;
+import io.slicewatch.cluster.lane.Poster;
 import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.HttpFailure;
 import io.slicewatch.wire.Protocol;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param batching null unless events may have times without a promise
  * @param onArrival whether the events count as happening when they arrive, however late that is
  * @param types the types that a source with its own times emits, or null for all
+ * @param waitedNs how long its client has kept the first of the events, if they have no times
  */
 record PostOptions(
     @Nullable String source,
@@ -33,7 +35,8 @@ record PostOptions(
     Post.@Nullable OwnTimes ownTimes,
     Post.@Nullable Batching batching,
     boolean onArrival,
-    @Nullable List<String> types) {
+    @Nullable List<String> types,
+    long waitedNs) {
   private static final List<String> NAMES =
       List.of(
           "source",
@@ -93,9 +96,14 @@ record PostOptions(
         call.parameter("error_ms") == null || isTimed,
         "error_ms goes with max_delay_ms, promise or close");
     require(!onArrival || !isTimed, "on_arrival is for events without times");
-    // The port has allowed for the wait already.
+    long waitedMs = call.number("waited_ms", 0, Long.MAX_VALUE);
     require(
-        call.number("waited_ms", 0, Long.MAX_VALUE) == 0 || !(isTimed || onArrival),
+        waitedMs <= Poster.MAX_WAIT_MS,
+        "waited_ms is how long ago the first event happened, and is at most a day ("
+            + Poster.MAX_WAIT_MS
+            + ")");
+    require(
+        waitedMs == 0 || !(isTimed || onArrival),
         "waited_ms is for events that are dated by their post, so it does not go with max_delay_ms,"
             + " promise, close or on_arrival");
     require(key == null || !key.isBlank(), "Idempotency-Key is empty");
@@ -108,7 +116,8 @@ record PostOptions(
         ownTimes ? new Post.OwnTimes(errorNs, promiseNs, closes, listed, pauses) : null,
         isBatched ? batching(call.number("max_delay_ms", 0, Post.MAX_DELAY_MS), errorNs) : null,
         onArrival,
-        listed);
+        listed,
+        MILLISECONDS.toNanos(waitedMs));
   }
 
   /** What is left of parameters that are wrong. */
@@ -119,7 +128,10 @@ record PostOptions(
     long errorMs = numberOr(call, "error_ms", DEFAULT_ERROR_MS, MAX_ERROR_MS);
     long delayMs = numberOr(call, "max_delay_ms", 0, Post.MAX_DELAY_MS);
     Post.Batching batching = isTimed ? batching(delayMs, MILLISECONDS.toNanos(errorMs)) : null;
-    return new PostOptions(fits ? source : null, null, 0, null, null, batching, false, null);
+    // A wait that is refused says nothing of when the events happened.
+    long waitedMs = numberOr(call, "waited_ms", 0, Long.MAX_VALUE);
+    long waitedNs = waitedMs > Poster.MAX_WAIT_MS ? 0 : MILLISECONDS.toNanos(waitedMs);
+    return new PostOptions(fits ? source : null, null, 0, null, null, batching, false, null, waitedNs);
   }
 
   /** A number that is too large counts as the most, and any other wrong one as absent. */
@@ -154,7 +166,7 @@ record PostOptions(
   /** For records that are left out of a post, which must not pass for an earlier try of it. */
   PostOptions withoutKey() {
     return new PostOptions(
-        source, incarnation, sequence, null, ownTimes, batching, onArrival, types);
+        source, incarnation, sequence, null, ownTimes, batching, onArrival, types, waitedNs);
   }
 
   /** Numbers a body's events as these options say. */

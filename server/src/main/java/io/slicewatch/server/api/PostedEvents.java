@@ -160,7 +160,7 @@ final class PostedEvents implements PostLines {
       addUnwanted(source, events.timeNs(event), events.tagNs(event), events.tagGiver(event));
       return;
     }
-    wanted++;
+    wanted += events.isSequel(event) ? 0 : 1;
     lost += events.isLost(event) && !events.isSequel(event) ? 1 : 0;
     linesOf(source)
         .add(
@@ -246,7 +246,7 @@ final class PostedEvents implements PostLines {
     return recordLines.size();
   }
 
-  /** How many events of declared types are passed on. */
+  /** How many records of declared types are passed on, each of which may be several events. */
   int wanted() {
     return wanted;
   }

@@ -121,19 +121,6 @@ public final class Arrivals {
     }
 
     /**
-     * Its client says that it first tried to post these events so long before this request began. A
-     * short wait widens their error bound, and a long one is a gap, as if the node had caused it.
-     */
-    void wasKeptFor(long waitedNs) {
-      long firstTryNs = beganNs - waitedNs;
-      if (waitedNs < UPLOAD_PATIENCE_NS) {
-        beganNs = firstTryNs;
-      } else {
-        keptWaiting(types, firstTryNs, firstTryNs);
-      }
-    }
-
-    /**
      * Its head has been read. Only a post whose events the cluster stamps is waited for now.
      *
      * @param awaitsUpload whether the time that its upload takes is the cluster's to allow for
@@ -196,6 +183,11 @@ public final class Arrivals {
 
     public long readNs() {
       return readNs;
+    }
+
+    /** The event types that its client may send, or none for all. */
+    public List<String> types() {
+      return types;
     }
 
     /** Waits until the client's next post could not be taken for one that sat in the same stall. */

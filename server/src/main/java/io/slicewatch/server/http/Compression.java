@@ -6,6 +6,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Map;
+import java.util.zip.Inflater;
 import java.util.zip.InflaterInputStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
@@ -26,14 +27,18 @@ final class Compression {
     }
     InputStream packed = new ByteArrayInputStream(body);
     // The JDK's gzip stops without a word at anything after a member that is not another one.
-    try (InputStream in =
-        isGzip ? new GzipCompressorInputStream(packed, true) : new InflaterInputStream(packed)) {
+    try (Inflater zlib = new Inflater();
+        InputStream in =
+        isGzip ? new GzipCompressorInputStream(packed, true) : new InflaterInputStream(packed, zlib)) {
       byte[] plain = in.readNBytes(maxBytes + 1);
       if (plain.length > maxBytes) {
         throw new HttpFailure(
             413,
             "the body may be at most " + maxBytes + " bytes once it is decompressed",
             Map.of("max_bytes", maxBytes));
+      }
+      if (!isGzip && (!zlib.finished() || zlib.getBytesRead() < body.length)) {
+        throw HttpFailure.badRequest("a deflated body must be one zlib stream, with no dictionary and nothing after it");
       }
       headers.remove(HttpHeaderNames.CONTENT_ENCODING);
       return plain;

@@ -1,7 +1,6 @@
 package io.slicewatch.server.http;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.ByteBuf;
@@ -27,7 +26,6 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.slicewatch.server.net.HeldBytes;
 import io.slicewatch.server.net.Sockets;
 import io.slicewatch.server.security.LocalUser;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
@@ -53,9 +51,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   /** With any of these, the events of a post do not count as happening when it began to arrive. */
   private static final List<String> UNSTAMPED = List.of("promise", "close", "on_arrival");
-
-  /** After this long without a post, a type no longer counts as posted. */
-  private static final long LONGEST_STATED_WAIT_MS = Duration.ofDays(7).toMillis();
 
   /** The body of a refused request is read and dropped, so that its sender gets to see why. */
   private static final long MAX_SKIPPED_BYTES = 1L << 30;
@@ -166,9 +161,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       refusal = refused;
     }
     boolean isStamped = isPostOfEvents() && UNSTAMPED.stream().noneMatch(this::isGiven);
-    if (isStamped) {
-      incoming.wasKeptFor(statedWaitNs());
-    }
     incoming.admit(isStamped, refusal == null && !isGiven("max_delay_ms"));
     if (HttpUtil.is100ContinueExpected(head)) {
       if (refusal != null && isPostOfEvents()) {
@@ -181,16 +173,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             channel.writeAndFlush(
                 new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
       }
-    }
-  }
-
-  /** The route refuses a value that is no number. */
-  private long statedWaitNs() {
-    try {
-      long ms = Long.parseLong(query.getOrDefault("waited_ms", List.of("0")).getLast());
-      return MILLISECONDS.toNanos(Math.clamp(ms, 0, LONGEST_STATED_WAIT_MS));
-    } catch (NumberFormatException refusedLater) {
-      return 0;
     }
   }
 

@@ -213,7 +213,7 @@ class PostedEventsTest {
 
   private static PostOptions options(
       @Nullable String incarnation, Post.@Nullable Batching batching) {
-    return new PostOptions("shop", incarnation, 0, null, null, batching, false, null);
+    return new PostOptions("shop", incarnation, 0, null, null, batching, false, null, 0);
   }
 
   private static RefusedBody newGap() {

@@ -64,26 +64,6 @@ class ArrivalsTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(longs = {900, 22_000})
-  void soIsOneThatSaysHowLongItsClientHasKeptIt(long waitedMs) throws Exception {
-    try (TestNode node = start(null);
-        Socket client = node.connect()) {
-      send(client, POST.replace("events", "events?waited_ms=" + waitedMs));
-      Arrivals.Arrival arrival = arrivals.take();
-      long firstTryNs = arrival.readNs() - waitedMs * 1_000_000;
-
-      if (waitedMs < 1000) {
-        assertThat(arrival.earliestNs() - firstTryNs).isNegative();
-      } else {
-        while (node.kept == null) {
-          LockSupport.parkNanos(PAUSE_NS / 10);
-        }
-        assertThat(node.kept).isNotNull().matches(kept -> kept.fromNs() - firstTryNs < 0);
-      }
-    }
-  }
-
   @Test
   void butOneThatMetAStallMayHaveArrivedInIt() throws Exception {
     try (TestNode node = start(null);
