@@ -129,6 +129,7 @@ class OwnTimesOverHttpTest {
   @ParameterizedTest
   @CsvSource({
     "waited_ms=soon, waited_ms",
+    "waited_ms=1799056800, at most a day",
     "waited_ms=5&max_delay_ms=5, waited_ms is for events that are dated by their post",
     "max_delay_ms=900001, from 0 to 900000",
     "max_delay_ms=5&on_arrival=true, on_arrival is for events without times",

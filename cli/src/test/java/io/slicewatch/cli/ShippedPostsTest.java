@@ -143,6 +143,21 @@ class ShippedPostsTest {
     assertThat(status == 0 || !found.contains("violation a")).as("%d, %s", status, found).isTrue();
   }
 
+  /** The node cannot tell whether the type has been declared since it last heard from the others. */
+  @Test
+  @Order(Order.DEFAULT + 3)
+  void aNodeThatMayBeBehindOnTheRulesGivesNoFinalRefusal() throws Exception {
+    String unknown = BATCHED + "&types=newest";
+    eventually(() -> api.post(unknown, "").status(), it -> it == 400);
+    String pid = Files.readString(scratch.folder().resolve("node-1/pid")).strip();
+    Processes.run(new ProcessBuilder("kill", "-STOP", pid), "").outIfOk();
+    try {
+      assertThat(api.post(unknown, "").status()).isEqualTo(503);
+    } finally {
+      Processes.run(new ProcessBuilder("kill", "-CONT", pid), "").outIfOk();
+    }
+  }
+
   private HttpResponse<String> post(String encoding, byte[] body)
       throws IOException, InterruptedException {
     HttpRequest post =

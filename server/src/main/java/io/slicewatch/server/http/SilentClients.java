@@ -16,6 +16,10 @@ import java.util.function.ToLongFunction;
  * TCP's keep-alive probes. So the connection is probed every second, and posts count as kept out
  * from its last answer until the next, until it is reset, or until the kernel gives it up.
  *
+ * <p>One unanswered probe may be a lost packet on an idle connection, or a short cut with a post
+ * behind it. The client's kernel sends such a post again within seconds. So the sweep waits for that
+ * long, and posts count as kept out only if one comes meanwhile, or the connection ends.
+ *
  * <p>Times are {@link System#nanoTime}'s. Only the port's loop may call this class.
  */
 final class SilentClients {
@@ -27,8 +31,11 @@ final class SilentClients {
   /** The first probe has had time to be answered, so the sweep waits. */
   private static final long OVERDUE_NS = Duration.ofMillis(1200).toNanos();
 
-  /** So has the second: one lost packet makes no gap. */
+  /** So has the second. */
   private static final long SILENT_NS = Duration.ofMillis(2200).toNanos();
+
+  /** TCP doubles its pauses, so what a shorter cut held up has come by this time. */
+  private static final long RESENT_NS = 2 * SILENT_NS;
 
   /** The kernel is asked this often about each connection. */
   private static final long CHECK_EVERY_NS = Duration.ofMillis(200).toNanos();
@@ -46,13 +53,19 @@ final class SilentClients {
     void silent(List<String> types, long beganNs, long untoldNs);
   }
 
+  private enum State {
+    HEARD,
+    /** It has missed one probe, and may have answered the next. */
+    DOUBTED,
+    SILENT
+  }
+
   private static final class Client {
     List<String> types = List.of();
     long checkAtNs;
-    boolean isOverdue;
-    boolean isTold;
+    State state = State.HEARD;
 
-    // These count only while it is overdue.
+    // These count only in the other states.
     long beganNs;
     long untoldNs;
   }
@@ -72,8 +85,9 @@ final class SilentClients {
     if (channel.isOpen()) {
       Client client = clients.computeIfAbsent(channel, SilentClients::probe);
       client.types = types;
+      endSilence(client);
       // A busy connection costs no system calls.
-      client.checkAtNs = client.isOverdue ? nowNs : nowNs + OVERDUE_NS;
+      client.checkAtNs = nowNs + OVERDUE_NS;
     }
   }
 
@@ -92,27 +106,42 @@ final class SilentClients {
       Client client = each.getValue();
       if (!each.getKey().isOpen()) {
         all.remove();
-        check(client, 0, nowNs);
+        endSilence(client);
       } else if (nowNs - client.checkAtNs >= 0) {
         check(client, unansweredNs.applyAsLong(each.getKey()), nowNs);
       }
-      untilNs = client.isOverdue && client.untoldNs - untilNs < 0 ? client.untoldNs : untilNs;
+      if (client.state != State.HEARD && client.untoldNs - untilNs < 0) {
+        untilNs = client.untoldNs;
+      }
     }
     return untilNs;
   }
 
   private void check(Client client, long quietNs, long nowNs) {
-    boolean isOverdue = quietNs > OVERDUE_NS;
-    if (isOverdue && !client.isOverdue) {
+    if (client.state == State.DOUBTED && nowNs - client.beganNs > RESENT_NS) {
+      client.state = State.HEARD;
+    }
+    if (client.state == State.HEARD && quietNs > OVERDUE_NS) {
+      client.state = State.DOUBTED;
       client.beganNs = client.untoldNs = nowNs - quietNs;
     }
-    boolean isSilent = quietNs > SILENT_NS;
-    if (isSilent ? nowNs - client.untoldNs >= TELL_EVERY_NS : client.isTold) {
-      listener.silent(client.types, client.beganNs, client.untoldNs);
-      client.untoldNs = nowNs;
+    if (quietNs > SILENT_NS) {
+      client.state = State.SILENT;
+      if (nowNs - client.untoldNs >= TELL_EVERY_NS) {
+        listener.silent(client.types, client.beganNs, client.untoldNs);
+        client.untoldNs = nowNs;
+      }
+    } else if (client.state == State.SILENT) {
+      endSilence(client);
     }
-    client.isTold = isSilent;
-    client.isOverdue = isOverdue;
-    client.checkAtNs = nowNs + CHECK_EVERY_NS;
+    long dueNs = quietNs < OVERDUE_NS ? OVERDUE_NS - quietNs : CHECK_EVERY_NS;
+    client.checkAtNs = nowNs + Math.min(dueNs, CHECK_EVERY_NS);
+  }
+
+  private void endSilence(Client client) {
+    if (client.state != State.HEARD) {
+      client.state = State.HEARD;
+      listener.silent(client.types, client.beganNs, client.untoldNs);
+    }
   }
 }

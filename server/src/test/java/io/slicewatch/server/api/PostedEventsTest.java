@@ -187,6 +187,23 @@ class PostedEventsTest {
   }
 
   /** Whatever stands around it on other lines, or on its own, an event is taken or is a gap. */
+  /** A post whose every record is refused gets a 422, and refusals are counted by record. */
+  @Test
+  void aRecordThatIsTwoEventsCountsOnce() {
+    Declarations both =
+        new Declarations(
+            RuleSet.compile(
+                """
+                event some from "paid"(id: key) if id != "x"
+                event other from "paid"(id: key) if id != "y"
+                """));
+    byte[] body = PAID.replace('\'', '"').getBytes(UTF_8);
+    PostedEvents events = new PostedEvents(body, both, PLAIN, 1 << 20, PostedEventsTest::newGap);
+
+    assertThat(events.schemas()).hasSize(2);
+    assertThat(events.wanted()).isOne();
+  }
+
   @Test
   void damageNeverHidesAnEvent() {
     List<String> pieces =

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A connection whose host was last heard at time 0. The test stands for the kernel. */
@@ -41,10 +42,38 @@ class SilentClientsTest {
     run(2000);
     assertThat(sweptNs).isZero();
     isCutOff = false;
-    run(400);
-
+    run(2680);
     assertThat(sweptNs).isEqualTo(nowNs);
+    clients.posted(channel, TYPES, nowNs);
+
     assertThat(told).isEmpty();
+  }
+
+  /** The post was sent during the cut, and its client's kernel has sent it again. */
+  @ParameterizedTest
+  @CsvSource({"1280, 0", "1800, 0", "2000, 1000", "2000, 2200"})
+  void butItIsOneIfAPostFollows(int cutMs, int laterMs) {
+    isCutOff = true;
+    run(cutMs);
+    isCutOff = false;
+    run(laterMs);
+    assertThat(sweptNs).isZero();
+    clients.posted(channel, TYPES, nowNs);
+    long postedNs = nowNs;
+    run(40);
+
+    assertThat(told).containsExactly(new Told(0, 0, postedNs));
+    assertThat(sweptNs).isEqualTo(nowNs);
+  }
+
+  @Test
+  void orIfItsClientGivesTheConnectionUp() {
+    isCutOff = true;
+    run(2000);
+    channel.finish();
+    run(40);
+
+    assertThat(told).containsExactly(new Told(0, 0, nowNs));
   }
 
   @ParameterizedTest

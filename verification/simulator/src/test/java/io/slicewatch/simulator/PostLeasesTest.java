@@ -341,6 +341,18 @@ class PostLeasesTest extends LeaseScenario {
     assertThat(standing()).isEqualTo(isDrained ? List.of("planted") : List.of("a", "planted"));
   }
 
+  @Test
+  void aDrainOfARunningHolderIsNoGap() {
+    post(troubled, "charge", "second");
+    run(8000);
+    operator.await(new OperatorRequest.Drain(troubled, false));
+    assertThat(world.runUntil(() -> cluster.map().member(troubled) == null, Duration.ofMinutes(2))).isTrue();
+    postHolds(0, 20);
+    run(7000);
+
+    assertThat(standing()).hasSize(20);
+  }
+
   /** The capture may be waiting in that node, so the failure is a suspect. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})

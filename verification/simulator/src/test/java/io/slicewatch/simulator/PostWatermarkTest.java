@@ -1,15 +1,19 @@
 package io.slicewatch.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.type;
 
 import io.slicewatch.cluster.lane.KeptOut;
+import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.lane.LaneReach;
+import io.slicewatch.cluster.lane.LaneStatus;
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.cluster.lane.PostWatermark;
 import io.slicewatch.cluster.runtime.Address;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -114,6 +118,23 @@ class PostWatermarkTest extends LeaseScenario {
 
     assertOnlyAPlantedViolationStands();
     assertThat(subscriber.verdicts()).noneMatch(each -> each.withdraws() != null);
+  }
+
+  /** A node that keeps stalling answers every question, but its port gets no further. */
+  @Test
+  void aPromiseThatStandsStillIsAGapAndItsNodeIsNamed() {
+    sweepUntil(world.host(troubled).monotonicNs(), null);
+    post(healthy, "hold", "a");
+    run(7000);
+
+    assertThat(subscriber.verdicts())
+        .anyMatch(each -> each.suspect() && each.binding().containsValue("a"));
+    Address watcher = cluster.map().lanes().getFirst().primary();
+    assertThat(operator.await(watcher, new LaneMessage.Query(false), Duration.ofSeconds(1)))
+        .get(type(LaneStatus.class))
+        .returns(List.of(troubled), LaneStatus::overdueNodes);
+    keepSweeping();
+    assertOnlyAPlantedViolationStands();
   }
 
   private void keepSweeping() {

@@ -1,0 +1,165 @@
+package io.slicewatch.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.cluster.lane.Post;
+import io.slicewatch.cluster.lane.PostDesk;
+import io.slicewatch.cluster.lane.Poster;
+import io.slicewatch.cluster.runtime.Message;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A client says how long it has kept a post's events. That puts only its own in doubt. */
+class StatedWaitsTest extends LeaseScenario {
+  @ParameterizedTest
+  @ValueSource(ints = {700, 999, 1500, 3_600_000})
+  void aWaitLeavesTheRulesOfOtherTypesExact(int waitedMs) {
+    postHolds(0, 70);
+    waited(troubled, event("charge", "a"), waitedMs);
+    run(7000);
+
+    assertThat(standing()).hasSize(70);
+  }
+
+  @Test
+  void soDoesOneOfAPostThatIsRefusedAndThenMended() {
+    postHolds(0, 70);
+    submit(troubled, event("charge", "a"), true, waitOf(60_000));
+    post(troubled, "charge", "a");
+    run(7000);
+
+    assertThat(standing()).hasSize(70);
+  }
+
+  @Test
+  void evenAmongSoManyThatTheirGapsAreJoined() {
+    postHolds(0, 10);
+    run(12_000);
+    for (int i = 1; i <= 60; i++) {
+      send(event("charge", "c" + i), 60_000 + i * 1000);
+      send(event("capture", "c" + i), 1000 + i * 20);
+      run(5);
+    }
+    run(7000);
+
+    assertThat(standing()).hasSize(10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {700, 999})
+  void aShortWaitLeavesOtherKeysExactAndSparesItsOwn(int waitedMs) {
+    long deadlineNs = world.nowNs() + Duration.ofSeconds(5).toNanos();
+    post(healthy, "hold", "a");
+    postHolds(0, 20);
+    world.runFor(Duration.ofNanos(deadlineNs - world.nowNs()).plusMillis(waitedMs - 50L));
+    waited(troubled, event("capture", "a"), waitedMs);
+    run(7000);
+
+    assertThat(standing()).hasSize(20).doesNotContain("a");
+  }
+
+  @Test
+  void andIsNoGapAtAllOnceItsClientHasStatedAnother() {
+    waited(troubled, event("hold", "b"), 1);
+    waited(troubled, event("capture", "b"), 1);
+    run(2000);
+    for (int i = 0; i < 10; i++) {
+      waited(troubled, event("hold", "k" + i), 999);
+      run(2030);
+      waited(troubled, event("capture", "k" + i), 999);
+    }
+    run(7000);
+
+    assertThat(subscriber.verdicts()).isEmpty();
+  }
+
+  @Test
+  void aLongWaitOutlivesItsNode() {
+    post(healthy, "hold", "a");
+    run(9000);
+    assertThat(standing()).containsExactly("a");
+    waited(troubled, event("capture", "a"), 8000);
+    world.host(troubled).losePower();
+    run(1000);
+    cluster.boot(world.host(troubled));
+
+    assertOnlyAPlantedViolationStands();
+  }
+
+  @Test
+  void andMayHaveBegunBeforeItsNodesProcess() {
+    post(healthy, "hold", "a");
+    run(9000);
+    world.host(troubled).kill();
+    run(1000);
+    cluster.boot(world.host(troubled));
+    run(5000);
+    waited(troubled, event("capture", "a"), 14_000);
+
+    assertOnlyAPlantedViolationStands();
+  }
+
+  @Test
+  void aRefusedPostIsAGapFromItsFirstTry() {
+    post(healthy, "hold", "a");
+    run(9000);
+    submit(troubled, event("capture", "a"), true, waitOf(8000));
+
+    assertOnlyAPlantedViolationStands();
+  }
+
+  @Test
+  void aNumberedClientsOtherTypesMayBeQueuedBehindItsPost() {
+    post(healthy, "hold", "a");
+    waited(troubled, new Posted(RULES).event("shop", "capture", "b").numbered(0), 0);
+    run(9000);
+    waited(troubled, new Posted(RULES).event("shop", "charge", "b").numbered(1), 8000);
+    waited(troubled, new Posted(RULES).event("shop", "capture", "a").numbered(2), 0);
+
+    assertOnlyAPlantedViolationStands();
+  }
+
+  @Test
+  void aLimitedClientThatRepeatsAPostDoubtsOnlyItsOwnTypes() {
+    Poster limited = new Poster(0, List.of("charge"));
+    Post charge = new Posted(RULES).event("shop", "charge", "b").numbered(0);
+    submit(troubled, charge, false, limited);
+    postHolds(0, 70);
+    submit(troubled, charge, false, limited);
+    postHolds(70, 80);
+    run(7000);
+
+    assertThat(standing()).hasSize(80);
+    assertThat(subscriber.verdicts()).anyMatch(each -> each.rule().name().equals("once"));
+  }
+
+  private static Post event(String type, String key) {
+    return new Posted(RULES).event("shop", type, key).unnumbered();
+  }
+
+  private static Poster waitOf(int waitedMs) {
+    return new Poster(waitedMs * 1_000_000L, List.of());
+  }
+
+  private void waited(int node, Post post, int waitedMs) {
+    assertThat(submit(node, post, false, waitOf(waitedMs))).isInstanceOf(Post.Taken.class);
+  }
+
+  private void send(Post post, int waitedMs) {
+    operator.ask(PostDesk.address(troubled), submission(troubled, post, false).from(waitOf(waitedMs)), _ -> {});
+  }
+
+  private Message submit(int node, Post post, boolean refused, Poster poster) {
+    Message submit = submission(node, post, refused).from(poster);
+    return operator.await(PostDesk.address(node), submit, Duration.ofSeconds(15)).orElseThrow();
+  }
+
+  /** The node takes 10 ms to read it, which the longest of the short waits leaves no room for. */
+  private PostDesk.Submit submission(int node, Post post, boolean refused) {
+    long nowNs = world.host(node).monotonicNs();
+    return new PostDesk.Submit(post, refused, false, nowNs - 10_000_000, nowNs);
+  }
+}
