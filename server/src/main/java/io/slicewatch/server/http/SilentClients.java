@@ -134,7 +134,7 @@ final class SilentClients {
     } else if (client.state == State.SILENT) {
       endSilence(client);
     }
-    long dueNs = quietNs < OVERDUE_NS ? OVERDUE_NS - quietNs : CHECK_EVERY_NS;
+    long dueNs = quietNs <= OVERDUE_NS ? OVERDUE_NS - quietNs : CHECK_EVERY_NS;
     client.checkAtNs = nowNs + Math.min(dueNs, CHECK_EVERY_NS);
   }
 

@@ -51,10 +51,10 @@ class StatedWaitsTest extends LeaseScenario {
   @ParameterizedTest
   @ValueSource(ints = {700, 999})
   void aShortWaitLeavesOtherKeysExactAndSparesItsOwn(int waitedMs) {
-    long deadlineNs = world.nowNs() + Duration.ofSeconds(5).toNanos();
+    long deadlineNs = world.trueTimeNs() + Duration.ofSeconds(5).toNanos();
     post(healthy, "hold", "a");
     postHolds(0, 20);
-    world.runFor(Duration.ofNanos(deadlineNs - world.nowNs()).plusMillis(waitedMs - 50L));
+    world.runFor(Duration.ofNanos(deadlineNs - world.trueTimeNs()).plusMillis(waitedMs - 50L));
     waited(troubled, event("capture", "a"), waitedMs);
     run(7000);
 
