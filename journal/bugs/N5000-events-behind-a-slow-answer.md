@@ -16,4 +16,15 @@ There was a second fault. A slow answer is a gap only if another post follows, b
 
 **Cost.** After a slow answer that no post follows, alerts on posted types come a second later. An `after` that is nearly a second ahead makes its own answer slow.
 
-**Left.** An answer that takes just under 1 s is no gap, so an event that waited behind it is dated up to that much later.
+## An answer that takes under a second
+
+That is no gap, so an event that waited behind it was dated up to that much later, with no wider bound. Now, if an answer is written over 250 ms after it was due, the sweep waits 250 ms more.
+A post that comes on that connection meanwhile may be as old as the moment at which the answer was due. `HeldUpPostsTest` has it.
+
+| Option that lost | Why |
+|---|---|
+| Go back to the slow post's arrival | The two posts would race, though the second followed the first's answer. The due time is the one that proves their order |
+| Do it after every answer | A healthy client's bounds would be tens of milliseconds wide, for no fault |
+| Do it for every connection of that host | Behind a proxy, one slow answer would make other clients' posts race with their own earlier ones |
+
+**Left.** A client that opens a connection for each post cannot be told from another client, and has to say `waited_ms`. A wait of under 250 ms counts as the client's own.

@@ -27,5 +27,6 @@ the first try, by the same path as a post that the node kept out, and it withdra
 **Cost.** One probe a second for each idle connection that has carried such a post, and five system calls. A client's host that loses power is a gap of about two minutes. The cut is noticed 1.2 s after the host's last answer, and by then up to 0.8 s of it may be judged. Violations of that stretch are withdrawn.
 
 **Left, as limits in the manual.** A client that says nothing, and has no open connection or has a proxy in between, is still blamed. No node can decide that, and by the definition of an event without a time the violation is true. A model that wrote none of this checked the argument.
-A client whose cut lasts under 2.2 s, or outlasts the probes, is blamed too. The kernel does see those: they are chosen thresholds.
+A cut of under 2.2 s was blamed too, until [N6958](N6958-posts-behind-lost-packets-swap.md). One that outlasts the probes is a gap only until the kernel gives the connection up, after two minutes. From then on the client has no open connection.
+A gap that went on until that address posted again would not be safe either way: a new pod may get the address of one that died hours before, and its first post has the same bytes as the old one's return. It would withdraw hours of true violations.
 One that does say `waited_ms` is blamed until that post arrives, and only then is the violation withdrawn.

@@ -146,11 +146,14 @@ final class EventRoutes {
       return Answer.json(
           new Outcome(null, events.ignored(), 0, events.ignored(), 0, null, null, null, null));
     }
+    ClusterClock clock = clock();
     Message reply = passOn(call, options, rules, events, again);
     if (reply instanceof Post.Conflict conflict) {
       return explain(conflict);
     }
     Post.Taken taken = (Post.Taken) reply;
+    long sinceDueNs = clock.nowNs() - Math.max(taken.answerAtNs(), taken.tag().timeNs());
+    call.arrival().couldBeAnsweredAt(System.nanoTime() - sinceDueNs);
     call.arrival().awaitBacklog();
     // A record that is several events is listed if any of them is refused.
     boolean isAllRefused = !taken.refused().isEmpty() && taken.refused().size() == events.wanted();
@@ -163,9 +166,12 @@ final class EventRoutes {
 
   /** The time by which a post's lines are read if they have none. */
   private long untimedNs(Call call, PostOptions options, Readings rules) {
-    long nowNs = requireNonNull(cluster.recentReadyView().services()).clock().nowNs();
     long waitedNs = options.onArrival() ? 0 : System.nanoTime() - call.arrival().readNs();
-    return rules.untimedNs(nowNs - waitedNs);
+    return rules.untimedNs(clock().nowNs() - waitedNs);
+  }
+
+  private ClusterClock clock() {
+    return requireNonNull(cluster.recentReadyView().services()).clock();
   }
 
   private PostedEvents read(Call call, PostOptions options, Readings rules) {

@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * A post that states its delay arrives with its last byte, unless the node stood still meanwhile.
  *
  * <p>A client may keep its next events until it has its answer. So the sweep also waits until that
- * is written, and tells of a post that took over a second, wherever in the node the time went.
+ * is written, and tells of a post that took over a second, wherever in the node the time went. If it
+ * took less, but was not prompt, the connection's next post may be as old as a prompt answer.
  *
  * <p>Times are {@link System#nanoTime}'s. Only the port's loop may call this class.
  */
@@ -55,6 +56,9 @@ public final class Arrivals {
    */
   private static final long STRETCH_NS = UPLOAD_PATIENCE_NS * 3 / 4;
 
+  /** A healthy node answers within this time, and a client with a backlog posts it within as long. */
+  private static final long PROMPT_NS = 250_000_000;
+
   /** The request that is coming in on one connection. */
   final class Incoming {
     private final Channel channel;
@@ -76,6 +80,11 @@ public final class Arrivals {
     private long readNs = floorNs;
     private boolean isSuspended;
     private long resumedNs = floorNs;
+
+    /** While it is {@link #heldUp}: when its last answer was due, and when that was written. */
+    private long dueNs;
+
+    private long answeredNs;
 
     private Incoming(Channel channel) {
       this.channel = channel;
@@ -131,6 +140,8 @@ public final class Arrivals {
         untoldNs = beganNs;
         uploading.add(this);
         silentClients.posted(channel, types, readNs);
+      } else {
+        heldUp.remove(this);
       }
       if (!isAwaited) {
         queued.remove(this);
@@ -151,6 +162,7 @@ public final class Arrivals {
     void end() {
       queued.remove(this);
       uploading.remove(this);
+      heldUp.remove(this);
       hasBegun = false;
     }
   }
@@ -162,13 +174,20 @@ public final class Arrivals {
 
   /** When one post arrived. Any thread may use it. */
   public static final class Arrival {
+    private final Incoming connection;
+    private final long reachedNs;
     private final long earliestNs;
     private final long readNs;
     private final long backlogEndNs;
     private final boolean isAwaited;
     private final List<String> types;
 
-    private Arrival(long earliestNs, long readNs, long backlogEndNs, Incoming post) {
+    private volatile long dueNs;
+
+    private Arrival(long reachedNs, long earliestNs, long readNs, long backlogEndNs, Incoming post) {
+      this.connection = post;
+      this.reachedNs = reachedNs;
+      this.dueNs = readNs;
       this.earliestNs = earliestNs;
       this.isAwaited = post.isAwaited;
       this.types = post.types;
@@ -176,13 +195,18 @@ public final class Arrivals {
       this.backlogEndNs = backlogEndNs;
     }
 
-    /** The last moment at which it had not arrived. Any wait since is the node's own. */
+    /** The last moment at which it had not arrived, nor been held up. Any wait since is the node's. */
     public long earliestNs() {
       return earliestNs;
     }
 
     public long readNs() {
       return readNs;
+    }
+
+    /** Says from when on it could be answered. Its client's next post is later than that. */
+    public void couldBeAnsweredAt(long timeNs) {
+      dueNs = later(readNs, timeNs);
     }
 
     /** The event types that its client may send, or none for all. */
@@ -203,6 +227,10 @@ public final class Arrivals {
   private final Consumer<SlowUploads.Stretch> slowUploads;
   private final Set<Incoming> queued = new HashSet<>();
   private final Set<Incoming> uploading = new HashSet<>();
+
+  /** The connections whose next post may have waited behind an answer that was not prompt. */
+  private final Set<Incoming> heldUp = new HashSet<>();
+
   private final KernelWaits kernel = new KernelWaits();
   private final SilentClients silentClients =
       new SilentClients(kernel::unansweredNs, this::keptWaiting);
@@ -244,7 +272,13 @@ public final class Arrivals {
     long earliestNs =
         metStall ? earlier(post.chunkNs, later(post.beganNs, stallStartNs)) : post.chunkNs;
     earliestNs = uploading.contains(post) ? earlier(post.untoldNs, earliestNs) : earliestNs;
-    Arrival arrival = new Arrival(earliestNs, nowNs, backlogEndNs, post);
+    long reachedNs = earliestNs;
+    if (heldUp.contains(post) && !post.types.isEmpty() && nowNs - post.dueNs >= STRETCH_NS) {
+      keptWaiting(post.types, post.dueNs, post.dueNs);
+    } else if (heldUp.contains(post)) {
+      earliestNs = earlier(earliestNs, post.dueNs);
+    }
+    Arrival arrival = new Arrival(reachedNs, earliestNs, nowNs, backlogEndNs, post);
     unanswered.add(arrival);
     return arrival;
   }
@@ -271,13 +305,18 @@ public final class Arrivals {
       return;
     }
     long nowNs = System.nanoTime();
-    boolean wasSlow = nowNs - arrival.earliestNs > Protocol.MAX_ERROR_NS;
+    boolean wasSlow = nowNs - arrival.reachedNs > Protocol.MAX_ERROR_NS;
     if (status == 429 || status == 503) {
       keptOutSince(arrival.earliestNs);
     } else if (wasSlow && arrival.types.isEmpty()) {
       turnedAwayLately = new KeptOut(arrival.earliestNs, nowNs, true).and(turnedAwayLately);
     } else if (wasSlow) {
       keptWaiting(arrival.types, arrival.earliestNs, arrival.earliestNs);
+    }
+    if (nowNs - arrival.dueNs > PROMPT_NS) {
+      arrival.connection.dueNs = arrival.dueNs;
+      arrival.connection.answeredNs = nowNs;
+      heldUp.add(arrival.connection);
     }
   }
 
@@ -332,6 +371,10 @@ public final class Arrivals {
             || (!request.isSuspended && request.resumedNs - tickBeforeNs < 0));
     for (Incoming request : queued) {
       untilNs = earlier(untilNs, request.beganNs);
+    }
+    heldUp.removeIf(next -> nowNs - next.answeredNs > PROMPT_NS);
+    for (Incoming next : heldUp) {
+      untilNs = earlier(untilNs, next.dueNs);
     }
     boolean holdsPost = !uploading.isEmpty();
     for (Incoming post : uploading) {

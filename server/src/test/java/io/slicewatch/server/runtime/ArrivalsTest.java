@@ -209,9 +209,10 @@ class ArrivalsTest {
     try (TestNode node = start(null);
         Socket client = node.connect()) {
       send(client, POST + "\r\n");
-      var _ = arrivals.take();
+      Arrivals.Arrival first = arrivals.take();
       node.port.loop().submit(() -> LockSupport.parkNanos(PAUSE_NS)).get();
       long answeredNs = System.nanoTime();
+      first.couldBeAnsweredAt(answeredNs + 1);
       answers.release();
       assertThat(client.getInputStream().read()).isPositive();
       send(client, POST);
