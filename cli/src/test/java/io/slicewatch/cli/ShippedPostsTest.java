@@ -143,7 +143,9 @@ class ShippedPostsTest {
     assertThat(status == 0 || !found.contains("violation a")).as("%d, %s", status, found).isTrue();
   }
 
-  /** The node cannot tell whether the type has been declared since it last heard from the others. */
+  /**
+   * The node cannot tell whether the type has been declared since it last heard from the others.
+   */
   @Test
   @Order(Order.DEFAULT + 3)
   void aNodeThatMayBeBehindOnTheRulesGivesNoFinalRefusal() throws Exception {

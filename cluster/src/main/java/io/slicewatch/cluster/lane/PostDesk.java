@@ -81,7 +81,9 @@ public final class PostDesk implements Actor {
       this(post, refused, onArrival, earliestNs, readNs, Integer.MAX_VALUE, null);
     }
 
-    /** Asks only whether the node knows the newest rules. If not, the answer is a {@link Reread}. */
+    /**
+     * Asks only whether the node knows the newest rules. If not, the answer is a {@link Reread}.
+     */
     public static Submit toConfirm(int change, @Nullable Reread again) {
       Post.Part none = new Post.Part("", Post.Numbering.NODE, 0, 0, null, List.of());
       Post empty = new Post(List.of(), List.of(none), new byte[0], null);

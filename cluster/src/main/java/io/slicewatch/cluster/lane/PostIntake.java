@@ -256,7 +256,8 @@ final class PostIntake {
    * A numbered client that repeats a post has had no answer to it, and has kept its later events
    * back meanwhile. If those have no times, that is as if the answer had been slow.
    */
-  private void noteLostAnswer(Post post, Poster poster, Source client, boolean hasNothingNew, long nowNs) {
+  private void noteLostAnswer(
+      Post post, Poster poster, Source client, boolean hasNothingNew, long nowNs) {
     long waitedNs = nowNs - client.lastNs;
     if (post.parts().getFirst().numbering() == Post.Numbering.CLIENT
         && post.arrival() != null
@@ -389,12 +390,17 @@ final class PostIntake {
   }
 
   /**
-   * Decides the times of a post that has none. Its events may have waited in the cluster, and before
-   * that in their client. What an error bound cannot cover becomes a gap: of the first wait for all
-   * posted types, and of the second for the client's.
+   * Decides the times of a post that has none. Its events may have waited in the cluster, and
+   * before that in their client. What an error bound cannot cover becomes a gap: of the first wait
+   * for all posted types, and of the second for the client's.
    */
   private PostStamps stamp(
-      Post post, Poster poster, Set<String> types, long refusedFromNs, boolean mayBeLate, long nowNs) {
+      Post post,
+      Poster poster,
+      Set<String> types,
+      long refusedFromNs,
+      boolean mayBeLate,
+      long nowNs) {
     Post.Arrival arrival =
         Objects.requireNonNullElse(post.arrival(), new Post.Arrival(nowNs, nowNs, clock.errorNs()));
     long latestOpenNs = draft.state().frontier().ofAny(List.copyOf(types)) + 1;
@@ -425,7 +431,8 @@ final class PostIntake {
     if (heldSinceNs < earliestNs && !poster.waitedLong()) {
       // A stamp early in the post's arrival leaves its bound the most room for the client's wait.
       long fitsNs = heldSinceNs + Protocol.MAX_ERROR_NS - post.size();
-      if (fitsNs >= Math.max(leastNs, Math.max(earliestNs, arrival.latestNs() - Protocol.MAX_ERROR_NS))) {
+      if (fitsNs
+          >= Math.max(leastNs, Math.max(earliestNs, arrival.latestNs() - Protocol.MAX_ERROR_NS))) {
         firstNs = Math.min(firstNs, fitsNs);
         earliestNs = heldSinceNs;
       } else {

@@ -74,16 +74,18 @@ final class PostTrouble {
   }
 
   /**
-   * One client's events were held up, perhaps by itself. That is no trouble for other types. The gap
-   * lasts until it has had time to send its backlog.
+   * One client's events were held up, perhaps by itself. That is no trouble for other types. The
+   * gap lasts until it has had time to send its backlog.
    *
-   * @param fromNs where the part begins that no gap stands for yet, if that is after {@code beganNs}
+   * @param fromNs where the part begins that no gap stands for yet, if that is after {@code
+   *     beganNs}
    */
   void clientWasHeld(Collection<String> held, long beganNs, long fromNs, long untilNs) {
     long neededNs = untilNs + Math.clamp(untilNs - beganNs, SHORTEST_RETRY_NS, LONGEST_RETRY_NS);
     clientGaps.removeIf(gap -> gap.untilNs() < clock.nowNs());
     List<String> names = List.copyOf(held);
-    if (names.isEmpty() || clientGaps.stream().anyMatch(gap -> gap.covers(names, fromNs, neededNs))) {
+    if (names.isEmpty()
+        || clientGaps.stream().anyMatch(gap -> gap.covers(names, fromNs, neededNs))) {
       return;
     }
     Note.PostGap before =
@@ -93,7 +95,8 @@ final class PostTrouble {
             .orElse(null);
     long startNs = before == null ? fromNs : before.untilNs() + 1;
     long endNs = neededNs + STEP_NS;
-    gaps.stretch(PostIntake.HOST, names, startNs, endNs + Protocol.MAX_AHEAD_NS, Gap.Reason.DELAYED);
+    gaps.stretch(
+        PostIntake.HOST, names, startNs, endNs + Protocol.MAX_AHEAD_NS, Gap.Reason.DELAYED);
     clientGaps.addFirst(new Note.PostGap(names, before == null ? fromNs : before.fromNs(), endNs));
     if (clientGaps.size() > MOST_CLIENT_GAPS) {
       clientGaps.removeLast();

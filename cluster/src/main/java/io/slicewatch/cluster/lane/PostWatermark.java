@@ -24,10 +24,11 @@ public final class PostWatermark {
   private static final long SLACK_NS = Duration.ofMillis(600).toNanos();
 
   /**
-   * The further delay for the types of a client that states waits. With it, a wait of under a second
-   * does not reach back into judged time.
+   * The further delay for the types of a client that states waits. With it, a wait of under a
+   * second does not reach back into judged time.
    */
-  static final Post.Batching ROOM_FOR_WAITS = new Post.Batching(Duration.ofMillis(500).toNanos(), 0);
+  static final Post.Batching ROOM_FOR_WAITS =
+      new Post.Batching(Duration.ofMillis(500).toNanos(), 0);
 
   /** Whoever is silent is waited for this long, unless a gap already stands for the wait. */
   static final long PATIENCE_NS = Duration.ofSeconds(5).toNanos();

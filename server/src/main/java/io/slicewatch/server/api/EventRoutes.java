@@ -287,13 +287,13 @@ final class EventRoutes {
       int change,
       PostDesk.@Nullable Reread again) {
     return new PostDesk.Submit(
-        options.toPost(events, call.body()),
-        events instanceof RefusedBody,
-        options.onArrival(),
-        call.arrival().earliestNs(),
-        call.arrival().readNs(),
-        change,
-        again)
+            options.toPost(events, call.body()),
+            events instanceof RefusedBody,
+            options.onArrival(),
+            call.arrival().earliestNs(),
+            call.arrival().readNs(),
+            change,
+            again)
         .from(new Poster(options.waitedNs(), call.arrival().types()));
   }
 

@@ -131,7 +131,8 @@ record PostOptions(
     // A wait that is refused says nothing of when the events happened.
     long waitedMs = numberOr(call, "waited_ms", 0, Long.MAX_VALUE);
     long waitedNs = waitedMs > Poster.MAX_WAIT_MS ? 0 : MILLISECONDS.toNanos(waitedMs);
-    return new PostOptions(fits ? source : null, null, 0, null, null, batching, false, null, waitedNs);
+    return new PostOptions(
+        fits ? source : null, null, 0, null, null, batching, false, null, waitedNs);
   }
 
   /** A number that is too large counts as the most, and any other wrong one as absent. */

@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  * A post that states its delay arrives with its last byte, unless the node stood still meanwhile.
  *
  * <p>A client may keep its next events until it has its answer. So the sweep also waits until that
- * is written, and tells of a post that took over a second, wherever in the node the time went. If it
- * took less, but was not prompt, the connection's next post may be as old as a prompt answer.
+ * is written, and tells of a post that took over a second, wherever in the node the time went. If
+ * it took less, but was not prompt, the connection's next post may be as old as a prompt answer.
  *
  * <p>Times are {@link System#nanoTime}'s. Only the port's loop may call this class.
  */
@@ -56,7 +56,9 @@ public final class Arrivals {
    */
   private static final long STRETCH_NS = UPLOAD_PATIENCE_NS * 3 / 4;
 
-  /** A healthy node answers within this time, and a client with a backlog posts it within as long. */
+  /**
+   * A healthy node answers within this time, and a client with a backlog posts it within as long.
+   */
   private static final long PROMPT_NS = 250_000_000;
 
   /** The request that is coming in on one connection. */
@@ -184,7 +186,8 @@ public final class Arrivals {
 
     private volatile long dueNs;
 
-    private Arrival(long reachedNs, long earliestNs, long readNs, long backlogEndNs, Incoming post) {
+    private Arrival(
+        long reachedNs, long earliestNs, long readNs, long backlogEndNs, Incoming post) {
       this.connection = post;
       this.reachedNs = reachedNs;
       this.dueNs = readNs;
@@ -195,7 +198,9 @@ public final class Arrivals {
       this.backlogEndNs = backlogEndNs;
     }
 
-    /** The last moment at which it had not arrived, nor been held up. Any wait since is the node's. */
+    /**
+     * The last moment at which it had not arrived, nor been held up. Any wait since is the node's.
+     */
     public long earliestNs() {
       return earliestNs;
     }

@@ -29,7 +29,9 @@ final class Compression {
     // The JDK's gzip stops without a word at anything after a member that is not another one.
     try (Inflater zlib = new Inflater();
         InputStream in =
-        isGzip ? new GzipCompressorInputStream(packed, true) : new InflaterInputStream(packed, zlib)) {
+            isGzip
+                ? new GzipCompressorInputStream(packed, true)
+                : new InflaterInputStream(packed, zlib)) {
       byte[] plain = in.readNBytes(maxBytes + 1);
       if (plain.length > maxBytes) {
         throw new HttpFailure(
@@ -38,7 +40,8 @@ final class Compression {
             Map.of("max_bytes", maxBytes));
       }
       if (!isGzip && (!zlib.finished() || zlib.getBytesRead() < body.length)) {
-        throw HttpFailure.badRequest("a deflated body must be one zlib stream, with no dictionary and nothing after it");
+        throw HttpFailure.badRequest(
+            "a deflated body must be one zlib stream, with no dictionary and nothing after it");
       }
       headers.remove(HttpHeaderNames.CONTENT_ENCODING);
       return plain;

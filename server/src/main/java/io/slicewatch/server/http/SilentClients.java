@@ -17,8 +17,8 @@ import java.util.function.ToLongFunction;
  * from its last answer until the next, until it is reset, or until the kernel gives it up.
  *
  * <p>One unanswered probe may be a lost packet on an idle connection, or a short cut with a post
- * behind it. The client's kernel sends such a post again within seconds. So the sweep waits for that
- * long, and posts count as kept out only if one comes meanwhile, or the connection ends.
+ * behind it. The client's kernel sends such a post again within seconds. So the sweep waits for
+ * that long, and posts count as kept out only if one comes meanwhile, or the connection ends.
  *
  * <p>Times are {@link System#nanoTime}'s. Only the port's loop may call this class.
  */

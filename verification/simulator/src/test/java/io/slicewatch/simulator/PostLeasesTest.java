@@ -346,7 +346,8 @@ class PostLeasesTest extends LeaseScenario {
     post(troubled, "charge", "second");
     run(8000);
     operator.await(new OperatorRequest.Drain(troubled, false));
-    assertThat(world.runUntil(() -> cluster.map().member(troubled) == null, Duration.ofMinutes(2))).isTrue();
+    assertThat(world.runUntil(() -> cluster.map().member(troubled) == null, Duration.ofMinutes(2)))
+        .isTrue();
     postHolds(0, 20);
     run(7000);
 

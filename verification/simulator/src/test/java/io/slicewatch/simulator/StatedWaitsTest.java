@@ -149,7 +149,10 @@ class StatedWaitsTest extends LeaseScenario {
   }
 
   private void send(Post post, int waitedMs) {
-    operator.ask(PostDesk.address(troubled), submission(troubled, post, false).from(waitOf(waitedMs)), _ -> {});
+    operator.ask(
+        PostDesk.address(troubled),
+        submission(troubled, post, false).from(waitOf(waitedMs)),
+        _ -> {});
   }
 
   private Message submit(int node, Post post, boolean refused, Poster poster) {
