@@ -186,7 +186,6 @@ class PostedEventsTest {
         .containsExactly("sent");
   }
 
-  /** Whatever stands around it on other lines, or on its own, an event is taken or is a gap. */
   /** A post whose every record is refused gets a 422, and refusals are counted by record. */
   @Test
   void aRecordThatIsTwoEventsCountsOnce() {
@@ -204,6 +203,7 @@ class PostedEventsTest {
     assertThat(events.wanted()).isOne();
   }
 
+  /** Whatever stands around it on other lines, or on its own, an event is taken or is a gap. */
   @Test
   void damageNeverHidesAnEvent() {
     List<String> pieces =
