@@ -24,9 +24,9 @@ final class LoggedOverflows {
   private final SequencedMap<String, OverflowStretches> bySource =
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
 
-  /** Whether all of some types are overflowing at a time. */
-  boolean reach(Collection<String> types, long timeNs) {
-    return all.reach(types, timeNs);
+  /** Whether all of some types are known to overflow from one time to another. */
+  boolean cover(Collection<String> types, long fromNs, long untilNs) {
+    return all.cover(types, fromNs, Math.max(fromNs, untilNs));
   }
 
   /** The source to log a piece under. One that joins another source's loss is of several. */
