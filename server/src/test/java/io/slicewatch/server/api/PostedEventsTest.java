@@ -186,6 +186,23 @@ class PostedEventsTest {
         .containsExactly("sent");
   }
 
+  /** A post whose every record is refused gets a 422, and refusals are counted by record. */
+  @Test
+  void aRecordThatIsTwoEventsCountsOnce() {
+    Declarations both =
+        new Declarations(
+            RuleSet.compile(
+                """
+                event some from "paid"(id: key) if id != "x"
+                event other from "paid"(id: key) if id != "y"
+                """));
+    byte[] body = PAID.replace('\'', '"').getBytes(UTF_8);
+    PostedEvents events = new PostedEvents(body, both, PLAIN, 1 << 20, PostedEventsTest::newGap);
+
+    assertThat(events.schemas()).hasSize(2);
+    assertThat(events.wanted()).isOne();
+  }
+
   /** Whatever stands around it on other lines, or on its own, an event is taken or is a gap. */
   @Test
   void damageNeverHidesAnEvent() {
@@ -213,7 +230,7 @@ class PostedEventsTest {
 
   private static PostOptions options(
       @Nullable String incarnation, Post.@Nullable Batching batching) {
-    return new PostOptions("shop", incarnation, 0, null, null, batching, false, null);
+    return new PostOptions("shop", incarnation, 0, null, null, batching, false, null, 0);
   }
 
   private static RefusedBody newGap() {
