@@ -21,8 +21,9 @@ final class SlewGauge {
 
   private static final int NOISE_PPM = 400;
   private static final int READINGS_OF_AN_END = 4;
-  private static final int SPINS = 5;
-  private static final int MOST_TRIES = 40;
+  private static final int LEAST_SPINS = 5;
+  private static final int MOST_SPINS = 20;
+  private static final int MOST_TRIES = 100;
 
   /**
    * No slew parts the clocks by this much between two prompt readings, and any loss of the core
@@ -52,21 +53,25 @@ final class SlewGauge {
     }
   }
 
-  /** Returns the largest slew that several undisturbed spins show, in parts in a million. */
+  /**
+   * Returns the size of the slew, in parts in a million. It is 0 once several undisturbed spins
+   * have shown none, and otherwise the largest that any showed. Noise must not pass for a slew,
+   * since one that was seen makes the emitter go back on its promises.
+   */
   int measurePpm() {
     double largestPpm = 0;
     int spins = 0;
-    for (int tries = 0; tries < MOST_TRIES && spins < SPINS; tries++) {
-      double ppm = spinPpm();
-      if (Double.isFinite(ppm)) {
-        largestPpm = Math.max(largestPpm, Math.abs(ppm));
+    int quietSpins = 0;
+    for (int tries = 0; tries < MOST_TRIES && spins < MOST_SPINS; tries++) {
+      double ppm = Math.abs(spinPpm());
+      if (ppm <= NOISE_PPM && ++quietSpins == LEAST_SPINS) {
+        return 0;
+      } else if (Double.isFinite(ppm)) {
+        largestPpm = Math.max(largestPpm, ppm);
         spins++;
       }
     }
-    if (spins < SPINS) {
-      return FASTEST_PPM;
-    }
-    return largestPpm <= NOISE_PPM ? 0 : (int) Math.min(largestPpm + 2 * NOISE_PPM, FASTEST_PPM);
+    return spins < LEAST_SPINS ? FASTEST_PPM : (int) Math.min(largestPpm + 2 * NOISE_PPM, FASTEST_PPM);
   }
 
   /**

@@ -40,6 +40,13 @@ class SlewGaugeTest {
   }
 
   @Test
+  void readingsThatJitterAreNoSlew() {
+    for (int i = 0; i < 200; i++) {
+      assertThat(measure(0, ns -> ns - random.nextInt(250))).isZero();
+    }
+  }
+
+  @Test
   void withACpuTimeThatIsCoarseOrMissingItAssumesTheWorst() {
     for (int i = 0; i < 200; i++) {
       assertThat(measure(0, ns -> ns - ns % 10_000_000)).isEqualTo(SlewGauge.FASTEST_PPM);
