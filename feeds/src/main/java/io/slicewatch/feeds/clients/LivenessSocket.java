@@ -1,5 +1,6 @@
 package io.slicewatch.feeds.clients;
 
+import io.slicewatch.feeds.PinnedFile;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import java.io.Closeable;

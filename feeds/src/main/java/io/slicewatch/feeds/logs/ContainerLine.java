@@ -40,16 +40,6 @@ record ContainerLine(long timeNs, String stream, boolean isWhole, byte[] content
     }
   }
 
-  /** Whether a line may be a piece that is not the last. It is quicker than {@link #parse}. */
-  static boolean mayBeUnfinished(byte[] bytes, int from, int to) {
-    if (to > from && bytes[from] == '2') {
-      return new String(bytes, from, Math.min(to - from, LONGEST_PREFIX), ISO_8859_1)
-          .contains(" P");
-    }
-    return isOfDocker(bytes, from, to)
-        && !new String(bytes, from, to - from, ISO_8859_1).contains("\\n\",\"stream\"");
-  }
-
   private static boolean isOfDocker(byte[] bytes, int from, int to) {
     return Arrays.equals(bytes, from, Math.min(to, from + DOCKER.length), DOCKER, 0, DOCKER.length);
   }

@@ -1,48 +1,68 @@
 package io.slicewatch.feeds.logs;
 
-import java.util.Arrays;
-import java.util.Objects;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * How far one file has been read, and what tells it from another that has taken its name or inode.
+ * How far one file has been read, and the proof that it still has what was read.
  *
- * @param id its device and inode
- * @param path where it was last seen
+ * @param place where it was last seen, as {@link io.slicewatch.feeds.PathText}
+ * @param families those that it has had a name in, or has had lines of
  * @param source its name in evidence, which lasts through a rename and not through a truncation
- * @param head its first bytes, up to {@link #HEAD_BYTES} of those before the offset
- * @param tailHash of the last bytes before the offset, up to {@link #TAIL_BYTES}
- * @param isFinished whether nothing more is expected of it, so that it may vanish unwatched
+ * @param first its first event, which its copies have too
+ * @param last its last event before the offset
+ * @param head its first bytes
+ * @param tail the last bytes before the offset
+ * @param times of the events that have been relayed from it
+ * @param oldUntilNs if it was unpacked, its lines up to this time have been dealt with
+ * @param pieces a container's lines that are begun before the offset and not ended
  */
 record FileMark(
-    String id,
-    String path,
+    FileId id,
+    String place,
+    Set<String> families,
     String source,
     long offset,
-    byte[] head,
-    long tailHash,
-    boolean isFinished) {
-  static final int HEAD_BYTES = 256;
-  static final int TAIL_BYTES = 256;
+    long modifiedNs,
+    @Nullable Span first,
+    @Nullable Span last,
+    @Nullable Span head,
+    @Nullable Span tail,
+    @Nullable Times times,
+    @Nullable Long oldUntilNs,
+    List<LogLines.Piece> pieces,
+    Set<Trait> traits) {
 
-  /** Whether it has been read at all, and starts as some other file does, as far as both go. */
-  boolean startsLike(byte[] otherHead) {
-    int length = Math.min(head.length, otherHead.length);
-    return length > 0 && Arrays.equals(head, 0, length, otherHead, 0, length);
+  /** The earliest and the latest of some times. */
+  record Times(long oldestNs, long newestNs) {
+    static Times join(@Nullable Times some, long timeNs) {
+      return some == null
+          ? new Times(timeNs, timeNs)
+          : new Times(Math.min(some.oldestNs, timeNs), Math.max(some.newestNs, timeNs));
+    }
+
+    boolean has(long timeNs) {
+      return timeNs >= oldestNs && timeNs <= newestNs;
+    }
   }
 
-  @Override
-  public boolean equals(Object other) {
-    return other instanceof FileMark mark
-        && id.equals(mark.id)
-        && path.equals(mark.path)
-        && source.equals(mark.source)
-        && offset == mark.offset
-        && tailHash == mark.tailHash
-        && isFinished == mark.isFinished;
-  }
-
-  @Override
-  public int hashCode() {
-    return Objects.hash(id, offset);
+  enum Trait {
+    /** It has been read to its end and nothing more is expected, so it may vanish unwatched. */
+    FINISHED,
+    /** It has been deleted, and a process still has it open for writing. */
+    ORPHANED,
+    /** It began with a truncation, so its log is one that gets truncated. */
+    EMPTIED,
+    /** It has left its name otherwise than by rotation, which has been allowed for. */
+    DISPLACED,
+    /** Nothing is known yet of the events before its offset. */
+    UNSURVEYED,
+    /** It accounts for a compressed file. */
+    ARCHIVED,
+    /** It starts like another file and goes on otherwise, which has been allowed for. */
+    DIVERGED,
+    /** It was started at its end, and no event was near its start. Other bytes stand for one. */
+    WITHOUT_FIRST_EVENT
   }
 }

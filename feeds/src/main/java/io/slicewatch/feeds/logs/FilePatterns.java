@@ -2,6 +2,16 @@ package io.slicewatch.feeds.logs;
 
 import static java.util.Objects.requireNonNull;
 
+import io.slicewatch.feeds.RareWarning;
+import io.slicewatch.feeds.logs.Links.Resolved;
+import java.nio.file.FileSystemLoopException;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import java.io.IOException;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
@@ -26,13 +36,13 @@ import java.util.regex.Pattern;
  * rotated before it was ever seen under its own name.
  */
 final class FilePatterns {
-  /** What rotation adds to a name: at its end, or as a date or a number before its extension. */
-  private static final Pattern ROTATION =
-      Pattern.compile("[._-]\\d[-\\d._T:]*$|(?:[._-]20\\d\\d[-\\d._T:]*|\\.\\d+)(?=\\.[A-Za-z]+$)");
-
-  private static final Pattern COMPRESSED =
-      Pattern.compile("(.*)\\.(gz|zip|zst|xz|bz2|lz4)(\\.tmp)?");
+  private static final Logger LOG = LoggerFactory.getLogger(FilePatterns.class);
   private static final Pattern GLOB = Pattern.compile("[*?\\[{\\\\]");
+
+  /** Of several ways to one file, a user's link must not be the one that counts. */
+  private static final Comparator<FoundFile> BEST_WAY_FIRST =
+      Comparator.<FoundFile>comparingInt(file -> file.linkOwners().size())
+          .thenComparing(file -> !file.isMatched());
 
   /** One name of a pattern. */
   private record Step(String text, boolean isGlob, PathMatcher matcher) {
@@ -41,9 +51,25 @@ final class FilePatterns {
       return new Step(
           text, GLOB.matcher(text).find(), FileSystems.getDefault().getPathMatcher("glob:" + text));
     }
+
+    /** Java has no path for the character that stands for bytes outside the locale's encoding. */
+    boolean matches(String name) {
+      return matcher.matches(Path.of(name.replace('\uFFFD', '?')));
+    }
   }
 
+  /**
+   * What was there at about one moment.
+   *
+   * @param files by their inodes
+   * @param archives the compressed files, which are not read
+   * @param blocked the folders and links that could not be read, with the reasons
+   */
+  record Listing(
+      Map<String, FoundFile> files, List<FoundFile> archives, Map<Path, IOException> blocked) {}
+
   private final List<List<Step>> patterns = new ArrayList<>();
+  private final RareWarning loops = new RareWarning(LOG);
 
   /**
    * Takes absolute paths.
@@ -63,98 +89,78 @@ final class FilePatterns {
     }
   }
 
-  /**
-   * By their IDs.
-   *
-   * @throws IOException if a folder cannot be read, so that the list would not be whole
-   */
-  Map<String, FoundFile> list() throws IOException {
-    Map<String, FoundFile> found = new LinkedHashMap<>();
-    for (List<Step> steps : patterns) {
-      List<Path> folders = List.of(Path.of("/"));
-      for (Step step : steps.subList(0, steps.size() - 1)) {
-        folders = inside(folders, step);
+  Listing list() {
+    Listing listing = new Listing(new LinkedHashMap<>(), new ArrayList<>(), new HashMap<>());
+    Map<Resolved, Set<String>> targets = new LinkedHashMap<>();
+    patterns.forEach(steps -> walk(Resolved.ROOT, steps, targets, listing));
+    // A link's target is rotated where it lies, and may be missing for a moment.
+    targets.forEach((folder, names) -> {
+      try {
+        for (Path entry : entriesOf(folder.path())) {
+          add(entry, folder.owners(), names::contains, listing);
+        }
+      } catch (IOException e) {
+        listing.blocked.put(folder.path(), e);
       }
-      for (Path folder : folders) {
-        addFiles(folder, steps.getLast().matcher::matches, found);
-      }
-    }
-    return found;
+    });
+    return listing;
   }
 
-  private static List<Path> inside(List<Path> folders, Step step) throws IOException {
-    List<Path> inner = new ArrayList<>();
-    for (Path folder : folders) {
-      if (step.isGlob) {
-        entriesOf(folder).stream()
-            .filter(entry -> step.matcher.matches(entry.getFileName()))
-            .forEach(inner::add);
-      } else {
-        inner.add(folder.resolve(step.text));
-      }
-    }
-    return inner;
-  }
-
-  private static void addFiles(Path folder, Predicate<Path> names, Map<String, FoundFile> found)
-      throws IOException {
-    Map<Path, List<Path>> targetsByFolder = new HashMap<>();
-    for (Path entry : entriesOf(folder)) {
-      if (add(entry, names, found) && Files.isSymbolicLink(entry)) {
-        try {
-          Path target = entry.toRealPath();
-          targetsByFolder
-              .computeIfAbsent(target.getParent(), _ -> new ArrayList<>())
-              .add(target.getFileName());
-        } catch (NoSuchFileException rotated) {
-          // The next listing finds what has become of it.
+  private void walk(
+      Resolved folder, List<Step> steps, Map<Resolved, Set<String>> targets, Listing listing) {
+    Step step = steps.getFirst();
+    boolean isLast = steps.size() == 1;
+    try {
+      for (Path entry :
+          step.isGlob || isLast
+              ? entriesOf(folder.path())
+              : List.of(folder.path().resolve(step.text))) {
+        boolean isLeaf = isLast && add(entry, folder.owners(), step::matches, listing);
+        Resolved inner =
+            !isLeaf && step.matches(entry.getFileName().toString()) ? resolve(folder, entry) : null;
+        if (inner != null && !isLast) {
+          walk(inner, steps.subList(1, steps.size()), targets, listing);
+        } else if (inner != null && !inner.path().equals(entry) && inner.path().getParent() != null) {
+          targets
+              .computeIfAbsent(
+                  new Resolved(inner.path().getParent(), inner.owners()), _ -> new HashSet<>())
+              .add(inner.path().getFileName().toString());
         }
       }
-    }
-    // A link's target is rotated where it lies.
-    for (Map.Entry<Path, List<Path>> targets : targetsByFolder.entrySet()) {
-      for (Path entry : entriesOf(targets.getKey())) {
-        add(entry, targets.getValue()::contains, found);
-      }
+    } catch (IOException e) {
+      listing.blocked.put(folder.path(), e);
     }
   }
 
-  /** Tells whether an entry is a file that has one of the names itself. */
-  private static boolean add(Path entry, Predicate<Path> names, Map<String, FoundFile> found)
+  /** Null for a link that leads nowhere. */
+  private @Nullable Resolved resolve(Resolved folder, Path entry) throws IOException {
+    try {
+      return Links.resolve(folder, entry.getFileName());
+    } catch (FileSystemLoopException loop) {
+      loops.warn(entry + " is passed over, since its links go round in a circle");
+      return null;
+    } catch (NoSuchFileException removed) {
+      return null;
+    }
+  }
+
+  /** Adds an entry if it is a file with one of the names, or a rotation of one, and tells so. */
+  private static boolean add(
+      Path entry, Set<Integer> linkOwners, Predicate<String> names, Listing listing)
       throws IOException {
     String name = entry.getFileName().toString();
-    boolean isMatched = names.test(entry.getFileName());
-    boolean isWanted = isMatched || names.test(Path.of(ROTATION.matcher(name).replaceFirst("")));
+    String plain = LogNames.unpacked(name);
+    boolean isMatched = names.test(plain);
     FoundFile file =
-        isWanted && !COMPRESSED.matcher(name).matches() ? FoundFile.at(entry, isMatched) : null;
-    if (file != null) {
-      found.merge(file.id(), file, (first, other) -> first.isMatched() ? first : other);
+        isMatched || names.test(LogNames.familyOf(name))
+            ? FoundFile.at(entry, isMatched, linkOwners)
+            : null;
+    if (file != null && plain.equals(name)) {
+      listing.files.merge(file.id().inode(), file, BinaryOperator.minBy(BEST_WAY_FIRST));
+    } else if (file != null) {
+      listing.archives.add(file);
     }
-    return file != null && isMatched;
-  }
-
-  /**
-   * Whether one of a file's rotated ones was made and written after the file itself was made. A
-   * renamed one is older than its successor, so this one is a copy.
-   *
-   * @param withCompressed whether to count those too, though a renamed file may have become one
-   */
-  static boolean hasBeenCopied(Path file, boolean withCompressed) throws IOException {
-    Path target = file.toRealPath();
-    FileTime made = Files.readAttributes(target, BasicFileAttributes.class).creationTime();
-    for (Path entry : entriesOf(requireNonNull(target.getParent()))) {
-      String name = entry.getFileName().toString();
-      String plain = withCompressed ? COMPRESSED.matcher(name).replaceFirst("$1") : name;
-      if (ROTATION.matcher(plain).replaceFirst("").equals(target.getFileName().toString())) {
-        BasicFileAttributes copy = Files.readAttributes(entry, BasicFileAttributes.class);
-        if (!entry.equals(target)
-            && copy.creationTime().compareTo(made) > 0
-            && copy.lastModifiedTime().compareTo(made) > 0) {
-          return true;
-        }
-      }
-    }
-    return false;
+    return file != null;
   }
 
   /** In order of name. It is empty if there is no such folder. */

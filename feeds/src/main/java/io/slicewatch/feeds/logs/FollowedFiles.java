@@ -1,393 +1,358 @@
 package io.slicewatch.feeds.logs;
 
-import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.slicewatch.feeds.RareWarning;
+import io.slicewatch.feeds.logs.FileMark.Times;
+import io.slicewatch.feeds.logs.FileMark.Trait;
+import io.slicewatch.feeds.logs.LogLines.Kind;
+import io.slicewatch.feeds.logs.LogLines.Line;
+import io.slicewatch.feeds.logs.LogLines.Piece;
+import io.slicewatch.traces.Declarations;
+import io.slicewatch.wire.Protocol;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.PriorityQueue;
-import java.util.Set;
 import java.util.function.LongSupplier;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The files that are being followed, by inode and not by name.
+ * Reads the watched files on from their marks.
  *
- * <p>Each line is given once, or else {@link #takeLoss} says that some may be missing. No line that
- * has yet to be given was written before {@link #completeNs}. See journal/log-files.md.
+ * <p>No line is given twice. One that is not given lies in a {@linkplain WatchedFiles#lose gap}, and
+ * no line that has yet to be given was written before {@link #completeNs}. A file is read on only
+ * while it has its mark's {@linkplain LogFile#proof proof}. See journal/log-files.md.
  */
-final class FollowedFiles implements AutoCloseable {
+final class FollowedFiles {
   private static final Logger LOG = LoggerFactory.getLogger(FollowedFiles.class);
   private static final int CHUNK_BYTES = 128 << 10;
 
-  /** A writer that has not noticed a rotation or a deletion is given this long to write again. */
-  private static final long STRAGGLING_NS = MINUTES.toNanos(5);
+  /** Two changes to a file within this may have one time, on some file systems. */
+  private static final long FILE_CLOCK_STEP_NS = SECONDS.toNanos(2);
 
-  /** With a longer pause between two looks, a file may have come and gone unseen. */
-  private static final long UNWATCHED_NS = SECONDS.toNanos(2);
+  /** How a turn at a file has ended. */
+  private enum Turn {
+    DONE,
+    HAS_MORE,
+    /** Its first line may go on from the end of a file that has yet to be read. */
+    WAITS
+  }
 
-  /** A copy that has not grown for this long is finished. */
-  private static final long COPYING_MS = SECONDS.toMillis(5);
-
-  /** Two changes to a file within this may have one time. */
-  private static final long FILE_CLOCK_STEP_MS = 50;
-
-  /** For each file, so many that were emptied or have vanished are kept to know their copies by. */
-  private static final int MOST_FORMER = 4;
-
-  /** What is saved, so that a successor goes on from the same lines. */
-  record Marks(List<FileMark> files, List<FileMark> former, Map<String, Long> quietSinceMs) {}
-
-  private final FilePatterns patterns;
-  private final long unfinishedNs;
+  private final WatchedFiles watched;
+  private final Declarations noTypes;
+  private final long delayNs;
+  private final long unendedNs;
   private final long errorNs;
   private final LongSupplier nanoTime;
-  private final Map<String, LogFile> files = new LinkedHashMap<>();
-  private final List<FileMark> former = new ArrayList<>();
-  private final List<String> losses = new ArrayList<>();
-  private final byte[] buffer = new byte[FileMark.TAIL_BYTES + LogLines.MAX_LINE_BYTES];
+  private final List<LogFile> files = new ArrayList<>();
+  private final List<LogFile> former = new ArrayList<>();
+  private final Survey survey;
+  private final Repeats repeats;
+  private final Archives archives;
+  private final FileChanges changes;
+  private final byte[] buffer = new byte[LogLines.MAX_LINE_BYTES];
   private final RareWarning unreadable = new RareWarning(LOG);
 
   /** Each file that existed at this time of the cluster's is among {@link #files}. */
   private long listedNs;
 
-  /** When the last listing began, or null before the first. */
-  private @Nullable Long lookedNanos;
+  /** The promise of the last batch, or an earlier one. */
+  private long promisedNs;
 
+  private long leftBytes;
   private boolean hasBacklog;
 
-  /** By ID, when each file was last changed of which nothing has been read. */
-  private Map<String, Long> quietSinceMs = Map.of();
-
-  FollowedFiles(FilePatterns patterns, TailSettings settings, LongSupplier nanoTime) {
-    this.patterns = patterns;
-    this.unfinishedNs = Math.max(settings.delay().toNanos(), SECONDS.toNanos(1));
+  /** Starts from marks that every line from before a time of the cluster's lies before. */
+  FollowedFiles(
+      WatchedFiles watched,
+      TailSettings settings,
+      Marks marks,
+      long completeNs,
+      LongSupplier nanoTime) {
+    this.watched = watched;
+    this.noTypes = new Declarations(List.of(), settings.layout());
+    this.delayNs = settings.delay().toNanos();
+    this.unendedNs = Math.max(delayNs, SECONDS.toNanos(1));
     this.errorNs = settings.timeError().toNanos();
     this.nanoTime = nanoTime;
-  }
-
-  /** Starts after all that the files have now, and tells whether that is anything. */
-  boolean startAtEnds() throws IOException {
-    for (FoundFile found : patterns.list().values()) {
-      open(found).skipToEnd();
-    }
-    return files.values().stream().anyMatch(file -> file.offset() > 0);
-  }
-
-  /** Starts where a predecessor was. */
-  void resume(Marks marks) throws IOException {
-    former.addAll(marks.former);
-    quietSinceMs = marks.quietSinceMs;
-    Map<String, FoundFile> listed = patterns.list();
-    for (FileMark mark : marks.files) {
-      FoundFile found = locate(mark.id(), Path.of(mark.path()), listed, true);
-      if (found != null) {
-        open(found).resume(mark);
-      } else if (!mark.isFinished()) {
-        former.add(mark);
-        losses.add(mark.path() + " has vanished, perhaps with lines that were not read");
-      }
-    }
-  }
-
-  private LogFile open(FoundFile found) throws IOException {
-    LogFile file = LogFile.open(found, nanoTime.getAsLong());
-    if (file == null) {
-      throw new IOException(found.path() + " has just been moved");
-    }
-    files.put(file.id, file);
-    return file;
-  }
-
-  /** Finds a file in a listing, or else under any name in the folder where it was. */
-  private @Nullable FoundFile locate(
-      String id, Path path, Map<String, FoundFile> listed, boolean wasUnwatched)
-      throws IOException {
-    if (listed.containsKey(id)) {
-      return listed.get(id);
-    }
-    FoundFile same = FoundFile.withId(path, id);
-    if (same != null) {
-      return same;
-    }
-    for (Path entry : FilePatterns.entriesOf(Objects.requireNonNull(path.getParent()))) {
-      FoundFile renamed = FoundFile.withId(entry, id);
-      if (renamed != null) {
-        if (wasUnwatched) {
-          losses.add(
-              "%s is now %s, which no pattern names, so other files may have been missed"
-                  .formatted(path, entry.getFileName()));
-        }
-        return renamed;
-      }
-    }
-    return null;
+    this.listedNs = completeNs;
+    marks.files().forEach(mark -> files.add(new LogFile(mark)));
+    marks.former().forEach(mark -> former.add(new LogFile(mark)));
+    files.forEach(file -> file.completeNs = completeNs);
+    this.survey = new Survey(noTypes);
+    this.repeats = new Repeats(files, former, marks.doubtedUntilNs(), survey, watched::lose);
+    this.archives = new Archives(marks.archives());
+    this.changes = new FileChanges(watched, files, former, repeats, archives);
   }
 
   /**
-   * Finds what has become of the files, and which are new.
+   * Looks at the files, and reads about so many bytes of lines. The files that are furthest behind
+   * go first, so that a backlog is read roughly in order of time. The cluster must have taken all
+   * that was read before.
    *
-   * @param nowNs a time of the cluster's from before this call
+   * @param nowNs a time of the cluster's from before this call, and after the last
    */
-  void look(long nowNs) {
-    long nowNanos = nanoTime.getAsLong();
-    boolean wasUnwatched = lookedNanos == null || nowNanos - lookedNanos > UNWATCHED_NS;
-    try {
-      Map<String, FoundFile> listed = patterns.list();
-      for (LogFile file : files.values()) {
-        if (file.found != null) {
-          follow(file, listed, wasUnwatched);
-        }
-      }
-      lookedNanos = nowNanos;
-      watchEmptied(listed);
-      boolean hasAll = true;
-      // A file comes before its copy.
-      List<FoundFile> fresh =
-          listed.values().stream()
-              .filter(found -> found.size() > 0 && !files.containsKey(found.id()))
-              .sorted(Comparator.comparingLong(FoundFile::size).reversed())
-              .toList();
-      for (FoundFile found : fresh) {
-        hasAll &= adopt(found);
-      }
-      listedNs = hasAll ? nowNs : listedNs;
-    } catch (IOException e) {
-      unreadable.warn("rules wait, since the log files cannot be listed: " + e);
-    }
-  }
+  void read(LogRecords batch, long budgetBytes, long nowNs) throws IOException {
+    promisedNs = completeNs() - delayNs;
+    repeats.date(nowNs + errorNs + Protocol.MAX_AHEAD_NS);
+    watched.look();
+    changes.follow(nowNs, nanoTime.getAsLong(), listedNs, promisedNs);
+    listedNs = watched.isWhole() ? nowNs : listedNs;
 
-  private void follow(LogFile file, Map<String, FoundFile> listed, boolean wasUnwatched)
-      throws IOException {
-    boolean wasFinished = isFinished(file);
-    file.seen(locate(file.id, file.path(), listed, wasUnwatched));
-    if (file.found == null
-        && wasUnwatched
-        && !wasFinished
-        && FoundFile.at(file.path(), false) != null) {
-      losses.add(file.path() + " was rotated and deleted unwatched, and others may have been too");
-    }
-  }
-
-  /** An empty file has no lines to tell a truncation by, so any change to it may hide one. */
-  private void watchEmptied(Map<String, FoundFile> listed) throws IOException {
-    while (former.size() > MOST_FORMER * Math.max(1, listed.size())) {
-      former.removeFirst();
-    }
-    Set<String> emptied = former.stream().map(FileMark::id).collect(Collectors.toSet());
-    Map<String, Long> nowQuiet = new HashMap<>();
-    for (FoundFile found : listed.values()) {
-      LogFile file = files.get(found.id());
-      if (file != null && file.offset() > 0) {
-        continue;
-      }
-      Long knownMs = quietSinceMs.get(found.id());
-      boolean isQuiet = knownMs != null && knownMs == found.modifiedMs();
-      // Of a file that is known to be rotated by truncation, even its first lines may be later
-      // ones.
-      boolean wasEmptied = file == null && emptied.contains(found.id());
-      if (found.size() > 0
-          ? wasEmptied || (!isQuiet && FilePatterns.hasBeenCopied(found.path(), knownMs != null))
-          : !isQuiet && (wasEmptied || knownMs != null)) {
-        losses.add(found.path() + " was empty, and may have been written and truncated since");
-      }
-      if (!wasEmptied || System.currentTimeMillis() - found.modifiedMs() > FILE_CLOCK_STEP_MS) {
-        nowQuiet.put(found.id(), found.modifiedMs());
-      }
-    }
-    quietSinceMs = nowQuiet;
-  }
-
-  /** Starts on a file that is new, and returns false if that must be tried again. */
-  private boolean adopt(FoundFile found) {
-    try {
-      LogFile file = LogFile.open(found, nanoTime.getAsLong());
-      if (file == null) {
-        return false;
-      }
-      try {
-        Origin origin = originOf(file);
-        if (origin == Origin.COPY_OF_FOLLOWED) {
-          if (System.currentTimeMillis() - found.modifiedMs() < COPYING_MS) {
-            return true;
-          }
-          file.skipToEnd();
-        } else if (origin == Origin.UNCLEAR) {
-          return false;
-        } else {
-          placeAmongFormer(file);
-          placeAfterItsCopies(file);
-        }
-        file.completeNs = listedNs;
-        files.put(file.id, file);
-        return true;
-      } finally {
-        if (!files.containsKey(file.id)) {
-          file.close();
-        }
-      }
-    } catch (IOException e) {
-      unreadable.warn("rules wait, since a log file cannot be read: " + e);
-      return false;
-    }
-  }
-
-  /** What a new file is to those that are followed. */
-  private enum Origin {
-    NONE,
-    /** All that it has is the start of one of them, whose lines must not count twice. */
-    COPY_OF_FOLLOWED,
-    /** It starts like one that has just been emptied, which the next reading will notice. */
-    UNCLEAR
-  }
-
-  private Origin originOf(LogFile file) throws IOException {
-    byte[] head = file.bytesAt(0, FileMark.HEAD_BYTES);
-    long size = file.size();
-    for (LogFile other : files.values()) {
-      FileMark mark = other.mark(false);
-      if (mark.startsLike(head) || mark.offset() == 0) {
-        if (other.size() >= size && other.hashBefore(size) == file.hashBefore(size)) {
-          return Origin.COPY_OF_FOLLOWED;
-        } else if (!other.fits(mark)) {
-          return Origin.UNCLEAR;
-        }
-      }
-    }
-    return Origin.NONE;
-  }
-
-  /** Has a file that is at its start pass over what it has of one that was followed before. */
-  private void placeAmongFormer(LogFile file) throws IOException {
-    byte[] head = file.bytesAt(0, FileMark.HEAD_BYTES);
-    for (FileMark mark : former.reversed()) {
-      if (mark.startsLike(head) && file.fits(mark)) {
-        file.resume(mark);
-        return;
-      } else if (mark.startsLike(head) && file.size() < mark.offset()) {
-        file.skipToEnd();
-        losses.add(file.path() + " may be the start of " + mark.path() + ", and is passed over");
-        return;
-      }
-    }
-  }
-
-  /** Has a new file pass over its start, if a copy of that is followed already. */
-  private void placeAfterItsCopies(LogFile file) throws IOException {
-    for (LogFile other : files.values()) {
-      long size = other.size();
-      if (size > file.offset()
-          && size < file.size()
-          && Arrays.equals(other.bytesAt(size - 1, 1), new byte[] {'\n'})
-          && other.hashBefore(size) == file.hashBefore(size)) {
-        file.moveTo(size);
-      }
-    }
-  }
-
-  /**
-   * Reads about so many bytes of lines. The files that are furthest behind go first, so that a
-   * backlog is read roughly in order of time.
-   *
-   * @param nowNs a time of the cluster's from before this call
-   */
-  void read(LogLines lines, long budgetBytes, long nowNs) {
     PriorityQueue<LogFile> behind =
         new PriorityQueue<>(Comparator.comparingLong(file -> file.completeNs));
-    behind.addAll(files.values());
-    for (long left = budgetBytes; left > 0 && !behind.isEmpty(); ) {
-      LogFile file = behind.remove();
-      long before = file.offset();
-      try {
-        if (readChunk(file, lines, (int) Math.min(left, CHUNK_BYTES), nowNs)) {
-          behind.add(files.getOrDefault(file.id, file));
-        }
-      } catch (IOException e) {
-        unreadable.warn("rules wait, since " + file.path() + " cannot be read: " + e);
+    for (LogFile file : files) {
+      if (file.watched != null && isUnchanged(file, file.watched)) {
+        reached(file, file.watched, nowNs);
+      } else if (file.watched != null) {
+        behind.add(file);
       }
-      left -= Math.max(0, file.offset() - before);
+    }
+    List<LogFile> waiting = new ArrayList<>();
+    for (leftBytes = budgetBytes; leftBytes > 0 && !behind.isEmpty(); ) {
+      LogFile file = behind.remove();
+      switch (turn(file, batch, nowNs, behind)) {
+        case HAS_MORE -> behind.add(file);
+        case WAITS -> waiting.add(file);
+        case DONE -> {
+          behind.addAll(waiting);
+          waiting.clear();
+        }
+      }
     }
     hasBacklog = !behind.isEmpty();
   }
 
-  /** Returns whether the file has more. */
-  private boolean readChunk(LogFile file, LogLines lines, int most, long nowNs) throws IOException {
-    LogFile.Chunk read = file.readOn(buffer, most);
-    if (read == null) {
-      dropEmptied(file);
-      FoundFile now = FoundFile.withId(file.path(), file.id);
-      return now != null && now.size() > 0 && adopt(now) && files.containsKey(file.id);
-    }
-    long nowNanos = nanoTime.getAsLong();
-    long seenEnd = file.offset() + read.length();
-    boolean isAtEnd = read.length() < most;
-    if (read.length() > 0 && seenEnd != file.unfinishedEnd) {
-      file.activeNanos = nowNanos;
-    }
-    // Its writer has died in the middle of a line, or does not end its last one.
-    boolean isAbandoned = isAtEnd && nowNanos - file.activeNanos > unfinishedNs;
-    int end = lines.take(file, read, isAbandoned);
-    if (end == read.start() && !isAtEnd) {
-      if (most < LogLines.MAX_LINE_BYTES) {
-        return readChunk(file, lines, Math.min(2 * most, LogLines.MAX_LINE_BYTES), nowNs);
+  private boolean isUnchanged(LogFile file, WatchedFile now) {
+    return now.size == file.offset
+        && now.modifiedNs == file.modifiedNs
+        && file.pieces.isEmpty()
+        && (now.size == 0 || nanoTime.getAsLong() - now.changedNanos > FILE_CLOCK_STEP_NS);
+  }
+
+  /** Notes that all that a file had at some time has been read. */
+  private void reached(LogFile file, WatchedFile now, long timeNs) {
+    file.completeNs = Math.max(file.completeNs, timeNs);
+    file.set(Trait.FINISHED, now.size == file.offset && now.hasEnded(nanoTime.getAsLong()));
+  }
+
+  private Turn turn(LogFile file, LogRecords batch, long nowNs, PriorityQueue<LogFile> behind)
+      throws IOException {
+    WatchedFile now = requireNonNull(file.watched);
+    try {
+      return readChunk(file, now, batch, nowNs);
+    } catch (Rewritten _) {
+      behind.add(startAgain(file, now));
+    } catch (IOException e) {
+      if (now.isListed) {
+        unreadable.warn("rules wait, since " + file.path() + " cannot be read: " + e);
+      } else {
+        watched.lose(file.path() + " has gone before it could be read: " + e);
+        watched.forget(now);
+        changes.retire(file);
       }
-      end = lines.take(file, read, true);
     }
-    file.pass(read, end);
-    file.unfinishedEnd = seenEnd;
-    boolean isWhole = isAtEnd && end == read.end();
-    file.completeNs =
-        Math.max(file.completeNs, isWhole ? nowNs : Math.min(nowNs, lines.reachedNs() - errorNs));
-    if (isWhole && file.found == null && nowNanos - file.activeNanos > STRAGGLING_NS) {
-      files.remove(file.id);
-      file.close();
+    return Turn.DONE;
+  }
+
+  /** A file no longer has what was read of it. */
+  private static final class Rewritten extends IOException {
+    private static final long serialVersionUID = 1;
+  }
+
+  /** What was written between the last reading and the truncation is in no file, or in a copy. */
+  private LogFile startAgain(LogFile file, WatchedFile now) {
+    if (!file.is(Trait.FINISHED)) {
+      watched.lose(file.path() + " has been truncated or rewritten");
     }
-    return !isAtEnd;
+    file.set(Trait.DISPLACED, true);
+    repeats.doubt(file);
+    changes.retire(file);
+    now.wasRewritten(nanoTime.getAsLong());
+    LogFile again = new LogFile(now);
+    again.families.addAll(file.families);
+    again.completeNs = file.completeNs;
+    again.set(Trait.EMPTIED, true);
+    files.add(again);
+    // A file that is rewritten without end must not hold up the batch.
+    leftBytes -= LogFile.EDGE_BYTES;
+    return again;
+  }
+
+  private Turn readChunk(LogFile file, WatchedFile now, LogRecords batch, long nowNs)
+      throws IOException {
+    if (file.is(Trait.UNSURVEYED)) {
+      prove(now, file.proof());
+      survey.complete(file, now);
+    }
+    int most = (int) Math.min(leftBytes, CHUNK_BYTES);
+    int length = now.read(file.offset, buffer, most);
+    while (length == most && most < buffer.length && !hasEndOfLine(length)) {
+      most = Math.min(2 * most, buffer.length);
+      length = now.read(file.offset, buffer, most);
+    }
+    boolean isAtEnd = length < most;
+    // An empty file has no lines to tell a truncation by, so any change to it may hide one.
+    if (file.offset == 0
+        && file.modifiedNs != now.modifiedNs
+        && (length == 0 || file.is(Trait.EMPTIED))) {
+      watched.lose(file.path() + " was empty, and may have been written and truncated since");
+    }
+    file.modifiedNs = now.modifiedNs;
+
+    LogLines read = new LogLines(noTypes, buffer, length, file.offset, file.pieces);
+    if (file.offset == 0 && read.firstWrittenNs != null) {
+      if (!takeOverPieces(file, now)) {
+        file.completeNs =
+            Math.max(file.completeNs, Math.min(nowNs, read.firstWrittenNs - errorNs));
+        return Turn.WAITS;
+      } else if (!file.pieces.isEmpty()) {
+        read = new LogLines(noTypes, buffer, length, 0, file.pieces);
+      }
+    }
+    takeUnended(file, read, isAtEnd);
+
+    // The proof is checked last, so that it also holds for all that has just been read.
+    LogFile after = new LogFile(file.mark());
+    List<Span> proof = new ArrayList<>(file.proof());
+    Span tail = read.tail();
+    if (tail != null) {
+      after.moveTo(read.end(), now);
+      proof.add(tail);
+    }
+    prove(now, proof);
+    if (file.first == null) {
+      repeats.noteFirst(file, now, read);
+    }
+    if (tail != null && repeats.passKin(file, now, promisedNs)) {
+      return Turn.HAS_MORE;
+    }
+    leftBytes -= after.offset - file.offset;
+    Span last = read.lastEvent();
+    after.last = last != null ? last : file.last;
+    after.pieces = read.pieces();
+    file.goTo(after);
+    relay(file, read, batch);
+    file.isAtEnd = isAtEnd;
+    notePromise(file, now, read, nowNs);
+    return isAtEnd ? Turn.DONE : Turn.HAS_MORE;
+  }
+
+  private static void prove(WatchedFile file, List<Span> proof) throws IOException {
+    if (!file.has(proof)) {
+      throw new Rewritten();
+    }
+  }
+
+  private boolean hasEndOfLine(int length) {
+    int at = length - 1;
+    while (at >= 0 && buffer[at] != '\n') {
+      at--;
+    }
+    return at >= 0;
   }
 
   /**
-   * Whatever was written between the last reading and the truncation is in no file, or in a copy.
+   * A container's runtime may rotate its file between two pieces of a line. Gives a new file those
+   * that the rotated ones end with, or returns false if they have yet to be read.
    */
-  private void dropEmptied(LogFile file) throws IOException {
-    losses.add(file.path() + " has been truncated or rewritten");
-    former.add(file.mark(false));
-    // What it has now may be a copy too, so it is taken as a new file.
-    listedNs = Math.min(listedNs, file.completeNs);
-    files.remove(file.id);
-    file.close();
+  private boolean takeOverPieces(LogFile file, WatchedFile now) {
+    List<LogFile> earlier =
+        files.stream()
+            .filter(other ->
+                file.isRelatedTo(other)
+                    && other.watched != null
+                    && other.watched.isRotated
+                    && (!now.isRotated || other.watched.modifiedNs < now.modifiedNs))
+            .toList();
+    if (!earlier.stream().allMatch(other -> other.isAtEnd)) {
+      return false;
+    }
+    for (LogFile other : earlier) {
+      if (file.pieces.isEmpty() && !other.pieces.isEmpty()) {
+        file.pieces =
+            other.pieces.stream()
+                .map(piece -> new Piece(piece.stream(), 0, piece.writtenNs(), piece.text()))
+                .toList();
+        other.pieces = List.of();
+        file.completeNs = Math.min(file.completeNs, other.completeNs);
+      }
+    }
+    return true;
   }
 
-  private boolean isFinished(LogFile file) {
-    FoundFile found = file.found;
-    return found == null
-        ? file.unfinishedEnd == file.offset() && !hasBacklog
-        : !found.isMatched()
-            && found.size() == file.offset()
-            && System.currentTimeMillis() - found.modifiedMs() > STRAGGLING_NS / 1_000_000;
+  /** An event must be in its file within the delay, so no line is waited for any longer. */
+  private void takeUnended(LogFile file, LogLines read, boolean isAtEnd) {
+    long nowNanos = nanoTime.getAsLong();
+    if (!isAtEnd && read.end() == file.offset) {
+      read.takeRest();
+    } else if (isAtEnd
+        && file.unendedFrom >= 0
+        && read.unendedFrom() == file.unendedFrom
+        && nowNanos - file.unendedNanos > unendedNs) {
+      read.takeUnended(file.unendedFrom);
+    }
+    for (Piece piece : read.pieces()) {
+      if (!isAtEnd && read.reachedNs() - piece.writtenNs() > unendedNs) {
+        read.takeUnended(piece.from());
+      }
+    }
+    if (read.unendedFrom() != file.unendedFrom || !isAtEnd) {
+      file.unendedFrom = read.unendedFrom();
+      file.unendedNanos = nowNanos;
+    }
+  }
+
+  private void relay(LogFile file, LogLines read, LogRecords batch) {
+    batch.ignored += read.ignored;
+    batch.ignoredObjects += read.ignoredObjects;
+    Predicate<Line> isNew = read.lines.isEmpty() ? _ -> true : repeats.sieve(file, promisedNs);
+    for (Line line : read.lines) {
+      if (isNew.test(line)) {
+        batch.add(file, line);
+        if (line.kind() == Kind.EVENT) {
+          file.times = Times.join(file.times, line.timeNs());
+        }
+      }
+    }
+  }
+
+  /** Only an unended line that may be an event holds the promise. */
+  private void notePromise(LogFile file, WatchedFile now, LogLines read, long nowNs) {
+    long timeNs =
+        file.isAtEnd && !read.restMayBeEvent()
+            ? nowNs
+            : Math.min(nowNs, read.reachedNs() - errorNs);
+    for (Piece piece : file.pieces) {
+      timeNs = piece.mayBeEvent() ? Math.min(timeNs, piece.writtenNs() - errorNs) : timeNs;
+    }
+    reached(file, now, timeNs);
+    if (!file.pieces.isEmpty()) {
+      file.set(Trait.FINISHED, false);
+    }
+  }
+
+  /** Notes that the cluster has taken the marks. */
+  void taken() {
+    files.stream().filter(file -> file.watched != null).forEach(file -> requireNonNull(file.watched).isMarked = true);
   }
 
   Marks marks() {
     return new Marks(
-        files.values().stream().map(file -> file.mark(isFinished(file))).toList(),
-        List.copyOf(former),
-        quietSinceMs);
+        files.stream().map(LogFile::mark).toList(),
+        former.stream().map(LogFile::mark).toList(),
+        archives.known(),
+        repeats.doubtedUntilNs());
   }
 
   /** A time of the cluster's, or 0. */
   long completeNs() {
-    return files.values().stream().mapToLong(file -> file.completeNs).reduce(listedNs, Math::min);
+    return files.stream().mapToLong(file -> file.completeNs).reduce(listedNs, Math::min);
   }
 
   /** Whether the last reading left lines for want of room. */
@@ -397,19 +362,5 @@ final class FollowedFiles implements AutoCloseable {
 
   int count() {
     return files.size();
-  }
-
-  /** Why lines may have been missed since the last call, if they may. */
-  List<String> takeLoss() {
-    List<String> reasons = List.copyOf(losses);
-    losses.clear();
-    return reasons;
-  }
-
-  @Override
-  public void close() throws IOException {
-    for (LogFile file : files.values()) {
-      file.close();
-    }
   }
 }

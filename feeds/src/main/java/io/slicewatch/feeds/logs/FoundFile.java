@@ -1,39 +1,52 @@
 package io.slicewatch.feeds.logs;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A regular file as a listing saw it.
  *
- * @param id its device and inode
+ * @param path has no links in it
  * @param isMatched whether a pattern names it, and it is not only a rotated file of one that does
+ * @param linkOwners the users whose links lead to it. See {@link Links}
  */
-record FoundFile(String id, Path path, long size, long modifiedMs, boolean isMatched) {
+record FoundFile(
+    FileId id, Path path, long size, long modifiedNs, boolean isMatched, Set<Integer> linkOwners) {
   /** Null if nothing is there, or no regular file. */
-  static @Nullable FoundFile at(Path path, boolean isMatched) throws IOException {
+  static @Nullable FoundFile at(Path path, boolean isMatched, Set<Integer> linkOwners)
+      throws IOException {
     try {
-      BasicFileAttributes file = Files.readAttributes(path, BasicFileAttributes.class);
-      return file.isRegularFile()
-          ? new FoundFile(
+      BasicFileAttributes file =
+          Files.readAttributes(path, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
+      if (!file.isRegularFile()) {
+        return null;
+      }
+      boolean keepsBirths =
+          showsBirth(file)
+              || showsBirth(
+                  Files.readAttributes(requireNonNull(path.getParent()), BasicFileAttributes.class));
+      FileId id =
+          new FileId(
               String.valueOf(file.fileKey()),
-              path,
-              file.size(),
-              file.lastModifiedTime().toMillis(),
-              isMatched)
-          : null;
+              keepsBirths ? file.creationTime().to(NANOSECONDS) : null);
+      return new FoundFile(
+          id, path, file.size(), file.lastModifiedTime().to(NANOSECONDS), isMatched, linkOwners);
     } catch (NoSuchFileException gone) {
       return null;
     }
   }
 
-  /** Null unless that very file is there. */
-  static @Nullable FoundFile withId(Path path, String id) throws IOException {
-    FoundFile found = at(path, false);
-    return found != null && found.id.equals(id) ? found : null;
+  /** Where a file system keeps no time of birth, Java gives that of the last change. */
+  private static boolean showsBirth(BasicFileAttributes file) {
+    return !file.creationTime().equals(file.lastModifiedTime());
   }
 }

@@ -5,24 +5,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.slicewatch.traces.Declarations;
 import io.slicewatch.traces.Events;
-import io.slicewatch.traces.ExactJson;
 import io.slicewatch.traces.RecordDecoder;
 import io.slicewatch.traces.TraceException;
-import io.slicewatch.traces.TraceOptions;
-import io.slicewatch.traces.relay.RelayBatch;
-import java.io.ByteArrayOutputStream;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The records of one batch, made from the lines of log files.
+ * The lines among some bytes of a log file.
  *
- * <p>A line that has no type is ignored. One that may be what is left of an event is relayed as it
- * is, so that the cluster makes a gap of it.
+ * <p>A line that has no type is ignored. One that may be what is left of an event is kept as it is,
+ * so that the cluster makes a gap of it.
  */
 final class LogLines {
   /** A longer line is taken in pieces, which are no events. */
@@ -33,134 +29,217 @@ final class LogLines {
 
   private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
 
-  /** Where a record's line is. Of a container's line in pieces, it is the last. */
-  private record Place(Path path, long offset) {}
+  enum Kind {
+    /** It has a type and a time. Only the cluster knows whether a rule file declares the type. */
+    EVENT,
+    UNTIMED,
+    BROKEN
+  }
 
-  final List<RelayBatch.Entry> records = new ArrayList<>();
-  private final List<Place> places = new ArrayList<>();
+  /**
+   * A line that is to be relayed.
+   *
+   * @param from where it starts in the file. Of a container's line in pieces, it is the last
+   * @param length how many bytes it has there
+   * @param timeNs of an {@link Kind#EVENT}
+   */
+  record Line(Kind kind, long from, int length, long timeNs, byte[] text) {}
+
+  /**
+   * What a container's stream has of a line that is not ended.
+   *
+   * @param from where it starts in the file
+   * @param writtenNs when the runtime got its start
+   * @param text one character for each byte
+   */
+  record Piece(String stream, long from, long writtenNs, String text) {
+    boolean mayBeEvent() {
+      return text.stripLeading().startsWith("{");
+    }
+  }
+
+  private record OpenPiece(long from, long writtenNs, StringBuilder text) {}
+
+  final List<Line> lines = new ArrayList<>();
 
   /** The lines that are no events, and those of them that are JSON objects. */
   long ignored;
 
   long ignoredObjects;
 
-  /** Whether a line has had a type and no time. */
-  boolean hasUntimed;
+  /** When a container's runtime got the first line, if it is one of those. */
+  @Nullable Long firstWrittenNs;
 
-  private final TraceOptions layout;
   private final RecordDecoder decoder;
-  private final long nowNs;
-  private final int maxRecordBytes;
 
   /** The name of the member with the type, as JSON writes it. */
   private final String quotedType;
 
+  private final byte[] bytes;
+  private final long offset;
+  private final int length;
+  private final Map<String, OpenPiece> open = new LinkedHashMap<>();
   private final long[] lastTimesNs = new long[LINES_THAT_PROMISE];
   private int timed;
-  private long bytes;
+
+  /** The end of the bytes that have been taken. */
+  private int end;
 
   /**
-   * Starts an empty batch.
+   * Takes the ended lines among the first bytes of a buffer.
    *
-   * @param nowNs the cluster's time
-   * @param maxRecordBytes a larger record is relayed empty, which is a gap
+   * @param offset where those are in their file
+   * @param pieces what was begun before them
    */
-  LogLines(Declarations noTypes, long nowNs, int maxRecordBytes) {
-    this.layout = noTypes.options();
+  LogLines(Declarations noTypes, byte[] bytes, int length, long offset, List<Piece> pieces) {
     this.decoder = new RecordDecoder(noTypes);
-    this.nowNs = nowNs;
-    this.maxRecordBytes = maxRecordBytes;
-    String column = layout.eventColumn();
+    String column = noTypes.options().eventColumn();
     this.quotedType = column.substring(column.lastIndexOf('.') + 1) + '"';
-  }
-
-  /** Says where the record with an index was read. */
-  String placeOf(int record) {
-    return "at byte %d of %s".formatted(places.get(record).offset, places.get(record).path);
-  }
-
-  /** The size of the records. */
-  long bytes() {
-    return bytes;
-  }
-
-  /**
-   * Takes the whole lines among some bytes that follow a file's offset, and returns their end in
-   * the buffer. A container's line is whole once all its pieces are.
-   *
-   * @param takesAll whether to take what is unfinished too
-   */
-  int take(LogFile file, LogFile.Chunk read, boolean takesAll) {
-    byte[] buffer = read.bytes();
-    int end = takesAll ? read.end() : endOfWholeLines(buffer, read.start(), read.end());
-    Map<String, ByteArrayOutputStream> unfinished = new LinkedHashMap<>();
-    Place place = new Place(file.path(), file.offset());
-    timed = 0;
-    for (int from = read.start(), to; from < end; from = to + 1) {
-      to = endOfLine(buffer, from, end);
-      place = new Place(file.path(), file.offset() + from - read.start());
-      ContainerLine wrapped = ContainerLine.parse(buffer, from, to);
-      if (wrapped == null) {
-        add(file, place, buffer, from, to, Events.ABSENT);
-      } else if (wrapped.isWhole() && !unfinished.containsKey(wrapped.stream())) {
-        add(file, place, wrapped.content(), 0, wrapped.content().length, wrapped.timeNs());
-      } else {
-        ByteArrayOutputStream pieces =
-            unfinished.computeIfAbsent(wrapped.stream(), _ -> new ByteArrayOutputStream());
-        pieces.writeBytes(wrapped.content());
-        if (wrapped.isWhole()) {
-          unfinished.remove(wrapped.stream());
-          add(file, place, pieces.toByteArray(), 0, pieces.size(), wrapped.timeNs());
-        }
-      }
+    this.bytes = bytes;
+    this.length = length;
+    this.offset = offset;
+    for (Piece piece : pieces) {
+      open.put(
+          piece.stream, new OpenPiece(piece.from, piece.writtenNs, new StringBuilder(piece.text)));
     }
-    for (ByteArrayOutputStream pieces : unfinished.values()) {
-      add(file, place, pieces.toByteArray(), 0, pieces.size(), Events.ABSENT);
+    for (int to; (to = endOfLine(end)) < length; end = to + 1) {
+      take(end, to);
     }
-    return end;
   }
 
-  /** The last end of a line at which neither of a container's streams is in the middle of one. */
-  private static int endOfWholeLines(byte[] buffer, int start, int limit) {
-    int whole = start;
-    int openStreams = 0;
-    for (int from = start, to; (to = endOfLine(buffer, from, limit)) < limit; from = to + 1) {
-      ContainerLine wrapped =
-          openStreams != 0 || ContainerLine.mayBeUnfinished(buffer, from, to)
-              ? ContainerLine.parse(buffer, from, to)
-              : null;
-      if (wrapped != null) {
-        int stream = wrapped.stream().equals("stdout") ? 1 : 2;
-        openStreams = wrapped.isWhole() ? openStreams & ~stream : openStreams | stream;
-      }
-      whole = openStreams == 0 ? to + 1 : whole;
-    }
-    return whole;
-  }
-
-  private static int endOfLine(byte[] buffer, int from, int limit) {
+  private int endOfLine(int from) {
     int at = from;
-    while (at < limit && buffer[at] != '\n') {
+    while (at < length && bytes[at] != '\n') {
       at++;
     }
     return at;
   }
 
-  /** A time that the last lines of the last {@link #take} had been reached by, or 0. */
+  private void take(int from, int to) {
+    ContainerLine wrapped = ContainerLine.parse(bytes, from, to);
+    if (wrapped == null) {
+      add(from, to, bytes, from, to, Events.ABSENT);
+      return;
+    }
+    firstWrittenNs = firstWrittenNs == null ? Long.valueOf(wrapped.timeNs()) : firstWrittenNs;
+    if (wrapped.isWhole() && !open.containsKey(wrapped.stream())) {
+      add(from, to, wrapped.content(), 0, wrapped.content().length, wrapped.timeNs());
+      return;
+    }
+    OpenPiece piece =
+        open.computeIfAbsent(
+            wrapped.stream(),
+            _ -> new OpenPiece(offset + from, wrapped.timeNs(), new StringBuilder()));
+    piece.text.append(new String(wrapped.content(), ISO_8859_1));
+    if (wrapped.isWhole() || piece.text.length() > MAX_LINE_BYTES) {
+      open.remove(wrapped.stream());
+      add(from, to, piece, wrapped.timeNs());
+    }
+  }
+
+  /** Takes the bytes after the last ended line as a line. */
+  void takeRest() {
+    if (end < length) {
+      take(end, length);
+      end = length;
+    }
+  }
+
+  /** Takes as they are the unended lines that start no later than a place in the file. */
+  void takeUnended(long place) {
+    boolean takesRest = offset + end <= place;
+    if (takesRest) {
+      takeRest();
+    }
+    open.values().removeIf(piece -> {
+      boolean isTaken = takesRest || piece.from <= place;
+      if (isTaken) {
+        add(0, 0, piece, piece.writtenNs);
+      }
+      return isTaken;
+    });
+  }
+
+  /** The place in the file after all that has been taken. */
+  long end() {
+    return offset + end;
+  }
+
+  List<Piece> pieces() {
+    List<Piece> pieces = new ArrayList<>();
+    open.forEach((stream, piece) ->
+        pieces.add(new Piece(stream, piece.from, piece.writtenNs, piece.text.toString())));
+    return pieces;
+  }
+
+  /** Where the oldest unended line starts, or -1. */
+  long unendedFrom() {
+    return open.values().stream()
+        .mapToLong(OpenPiece::from)
+        .min()
+        .orElse(end < length ? end() : -1);
+  }
+
+  /** Whether the bytes after the last ended line start like an event, or like a container's line. */
+  boolean restMayBeEvent() {
+    int start = skipBlanks(bytes, end, length);
+    return start < length
+        && (bytes[start] == '{'
+            || bytes[start] == '2'
+            || mayBeBrokenEvent(Arrays.copyOfRange(bytes, start, length)));
+  }
+
+  /** A time that the last lines had been reached by, or 0. */
   long reachedNs() {
     return Arrays.stream(lastTimesNs, 0, Math.min(timed, LINES_THAT_PROMISE)).min().orElse(0);
   }
 
-  private void add(LogFile file, Place place, byte[] buffer, int from, int to, long writtenNs) {
-    int start = skipBlanks(buffer, from, to);
-    if (start == to) {
+  /** The events that have a place among these bytes. */
+  private List<Line> placedEvents() {
+    return lines.stream().filter(line -> line.kind == Kind.EVENT && line.length > 0).toList();
+  }
+
+  @Nullable Span firstEvent() {
+    List<Line> events = placedEvents();
+    return events.isEmpty() ? null : spanOf(events.getFirst());
+  }
+
+  @Nullable Span lastEvent() {
+    List<Line> events = placedEvents();
+    return events.isEmpty() ? null : spanOf(events.getLast());
+  }
+
+  private Span spanOf(Line line) {
+    return Span.of(line.from, bytes, (int) (line.from - offset), line.length);
+  }
+
+  /** The last bytes of those that have been taken, if any have. */
+  @Nullable Span tail() {
+    int start = Math.max(0, end - LogFile.EDGE_BYTES);
+    return end == 0 ? null : Span.of(offset + start, bytes, start, end - start);
+  }
+
+  /** A line's type as it is spelt, or null if it has no one type. */
+  @Nullable String spellingOf(Line line) {
+    var _ = decodes(line.text);
+    return decoder.lastType() == RecordDecoder.ANY_TYPE ? null : decoder.lastSpelling();
+  }
+
+  private void add(int from, int to, OpenPiece piece, long writtenNs) {
+    byte[] text = piece.text.toString().getBytes(ISO_8859_1);
+    add(from, to, text, 0, text.length, writtenNs);
+  }
+
+  private void add(int from, int to, byte[] content, int start, int limit, long writtenNs) {
+    int first = skipBlanks(content, start, limit);
+    if (first == limit) {
       return;
     }
-    byte[] line = Arrays.copyOfRange(buffer, start, to);
-    boolean isWrong = line[0] == '{' && !decodes(line);
-    if (line[0] != '{' || !decoder.lastWasObject()) {
-      if (mayBeBrokenEvent(line)) {
-        relay(place, nowNs, line);
+    byte[] text = Arrays.copyOfRange(content, first, limit);
+    boolean isWrong = text[0] == '{' && !decodes(text);
+    if (text[0] != '{' || !decoder.lastWasObject()) {
+      if (mayBeBrokenEvent(text)) {
+        lines.add(new Line(Kind.BROKEN, offset + from, to - from, Events.ABSENT, text));
       } else {
         ignored++;
       }
@@ -176,15 +255,10 @@ final class LogLines {
       ignoredObjects++;
       return;
     }
-    if (timeNs == Events.ABSENT && !isWrong) {
-      // When it was read says nothing of when it happened, so the cluster must not go by that.
-      line = withMember(layout.timeColumn(), "missing", line);
-      hasUntimed = true;
-    }
-    if (TailSettings.FILE_MEMBER.equals(layout.sourceColumn())) {
-      line = withMember(TailSettings.FILE_MEMBER, file.source(), line);
-    }
-    relay(place, timeNs == Events.ABSENT ? nowNs : Math.clamp(timeNs, 1, nowNs), line);
+    Kind kind = timeNs != Events.ABSENT ? Kind.EVENT : isWrong ? Kind.BROKEN : Kind.UNTIMED;
+    // How many zeros come before it in a chunk depends on where the chunk starts.
+    int own = skipBlanks(bytes, from, to);
+    lines.add(new Line(kind, offset + own, to - own, timeNs, text));
   }
 
   /** A file that is emptied under its writer starts with zeros. */
@@ -218,19 +292,5 @@ final class LogLines {
     return text.replace(" ", "").startsWith("{\"")
         || text.contains(quotedType + ":")
         || text.contains(quotedType + " :");
-  }
-
-  private static byte[] withMember(String name, String value, byte[] object) {
-    byte[] member = ExactJson.MAPPER.writeValueAsBytes(Map.of(name, value));
-    byte[] joined = Arrays.copyOf(member, member.length + object.length - 1);
-    joined[member.length - 1] = ',';
-    System.arraycopy(object, 1, joined, member.length, object.length - 1);
-    return joined;
-  }
-
-  private void relay(Place place, long timeNs, byte[] line) {
-    records.add(new RelayBatch.Entry(timeNs, line.length > maxRecordBytes ? new byte[0] : line));
-    places.add(place);
-    bytes += RelayBatch.sizeOf(records.getLast());
   }
 }

@@ -4,9 +4,9 @@ import io.slicewatch.emitter.host.SourceHost;
 import io.slicewatch.feeds.Nodes;
 import io.slicewatch.feeds.RareWarning;
 import io.slicewatch.feeds.Relay;
-import io.slicewatch.feeds.logs.FollowedFiles.Marks;
+import io.slicewatch.feeds.logs.WatchedFiles.Sighting;
+import java.util.Objects;
 import io.slicewatch.feeds.logs.TailState.Saved;
-import io.slicewatch.traces.Declarations;
 import io.slicewatch.traces.relay.RelayBatch;
 import io.slicewatch.traces.relay.RelayedLog;
 import java.io.IOException;
@@ -31,6 +31,9 @@ import org.slf4j.LoggerFactory;
  * {@link TailState} has the offsets for that position. So no line counts twice, and none is left
  * out, wherever the agent is killed. Where there are no offsets for the cluster's position, it goes
  * on from the files' ends, after a gap.
+ *
+ * <p>A call waits for as long as the cluster is away, so a second thread watches the files meanwhile.
+ * The files and the state are touched only under this object's lock, which no call is made with.
  */
 public final class LogRelay implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LogRelay.class);
@@ -43,12 +46,14 @@ public final class LogRelay implements AutoCloseable {
   private static final int LEAST_BATCH_BYTES = 4 << 10;
   private static final int MOST_SURPRISES = 3;
 
+  /** The backlog of an agent that ended this long ago, without ever reaching a cluster, is a gap. */
+  private static final Duration OLDEST_ORIGIN = Duration.ofMinutes(15);
+
   private final TailSettings settings;
-  private final FilePatterns patterns;
+  private final WatchedFiles watched;
   private final Relay relay;
   private final TailState state;
   private final RelayedLog log;
-  private final Declarations noTypes;
   private final LongSupplier nanoTime;
   private final RareWarning trouble = new RareWarning(LOG);
   private final Map<String, RareWarning> misnamed = new HashMap<>();
@@ -64,8 +69,16 @@ public final class LogRelay implements AutoCloseable {
 
   private long position;
 
-  /** Where a gap starts that the next batch is to tell of: 0 for the last promise. */
-  private @Nullable Long lossFromNs;
+  /**
+   * Null unless the next batch is the first from an {@link Origin}. That has these gaps and a promise,
+   * and no lines, since a gap for a line starts at the last promise.
+   */
+  private @Nullable List<RelayBatch.Loss> opening;
+
+  private boolean isOriginOwn;
+  private boolean isClosed;
+  private long promisedNs;
+  private long lookedNanos;
 
   private int batchBytes = MOST_BATCH_BYTES;
   private int surprises;
@@ -91,10 +104,10 @@ public final class LogRelay implements AutoCloseable {
       throws IOException {
     this.settings = settings;
     this.nanoTime = nanoTime;
-    this.patterns = new FilePatterns(settings.patterns());
+    FilePatterns patterns = new FilePatterns(settings.patterns());
     this.relay = new Relay(nodes);
     this.state = new TailState(settings.stateFolder(), boot, settings.patterns());
-    this.noTypes = new Declarations(List.of(), settings.layout());
+    this.watched = new WatchedFiles(patterns, state.seen(), nanoTime);
     this.countedNanos = nanoTime.getAsLong();
     this.log =
         new RelayedLog(
@@ -114,6 +127,38 @@ public final class LogRelay implements AutoCloseable {
    * Runs until it is interrupted, and says once when the rules have begun to wait for the files.
    */
   public void run(Consumer<String> out) throws InterruptedException {
+    Thread watcher = Thread.ofPlatform().daemon().name("log-watcher").start(this::keepWatching);
+    try {
+      keepRelaying(out);
+    } finally {
+      watcher.interrupt();
+    }
+  }
+
+  private void keepWatching() {
+    try {
+      while (true) {
+        Thread.sleep(LOOK_EVERY);
+        watch();
+      }
+    } catch (InterruptedException _) {
+      // The relay has ended.
+    }
+  }
+
+  /** Looks at the files, unless a batch has just done so. */
+  synchronized void watch() {
+    if (!isClosed && nanoTime.getAsLong() - lookedNanos > LOOK_EVERY.toNanos() * 3 / 2) {
+      try {
+        watched.look();
+        state.save(watched.seen());
+      } catch (IOException e) {
+        trouble.warn("the log files cannot be watched: " + e);
+      }
+    }
+  }
+
+  private void keepRelaying(Consumer<String> out) throws InterruptedException {
     for (boolean isReady = false; ; ) {
       long startNanos = System.nanoTime();
       boolean hasMore = false;
@@ -144,39 +189,63 @@ public final class LogRelay implements AutoCloseable {
       batchBytes = Math.max(LEAST_BATCH_BYTES, batchBytes / 2);
     } finally {
       files = isTaken ? followed : null;
-      if (!isTaken) {
-        followed.close();
-      }
     }
     return !isTaken || followed.hasBacklog();
   }
 
   private FollowedFiles start() throws IOException {
+    synchronized (this) {
+      if (state.hasMarks()) {
+        watched.look();
+        state.save(watched.seen());
+      } else {
+        var _ = origin();
+      }
+    }
     RelayBatch.Receipt known = relay.ask(log);
-    boolean isNew = known.position() == RelayBatch.NO_POSITION;
     boolean hadBegun = taken != null;
     position = Math.max(0, known.position());
-    taken = state.find(known.position(), known.bookmark());
-    lossFromNs = null;
-    FollowedFiles followed = new FollowedFiles(patterns, settings, nanoTime);
-    try {
-      if (taken != null) {
-        followed.resume(taken.marks());
-      } else if (!isNew) {
-        followed.startAtEnds();
-        noteSurprise(hadBegun);
-        lossFromNs = 0L;
-      } else if (followed.startAtEnds() && (hadBegun || !settings.isFresh())) {
-        LOG.info(
-            "what the log files have so far is a gap for {}. If it does not matter, give --fresh",
-            settings.types() == null ? "every rule, since there is no --types" : settings.types());
-        lossFromNs = 1L;
-      }
-    } catch (IOException e) {
-      followed.close();
-      throw e;
+    synchronized (this) {
+      taken = state.find(known.position(), known.bookmark());
     }
-    return followed;
+    opening = null;
+    if (taken != null) {
+      return new FollowedFiles(watched, settings, taken.marks(), taken.completeNs(), nanoTime);
+    }
+    Origin origin = origin();
+    long fromNs = relay.earliestNs() - (nanoTime.getAsLong() - origin.fromNanos());
+    long untilNs = origin.untilNanos() - nanoTime.getAsLong() + relay.latestNs();
+    long errorNs = settings.timeError().toNanos();
+    if (known.position() != RelayBatch.NO_POSITION) {
+      noteSurprise(hadBegun);
+      opening = List.of(RelayBatch.Loss.sinceThePromise(RelayBatch.Cause.LATE, untilNs + errorNs));
+    } else if (promisedNs > 0) {
+      LOG.warn("there is a gap, since the cluster has forgotten {}", log.name());
+      opening = List.of(new RelayBatch.Loss(RelayBatch.Cause.LATE, promisedNs, untilNs + errorNs));
+    } else {
+      opening = origin.losses(settings, fromNs, untilNs);
+      if (!opening.isEmpty()) {
+        LOG.info("the events that the log files have so far are a gap. If they do not matter, give --fresh");
+      }
+    }
+    return new FollowedFiles(watched, settings, origin.marks(), fromNs, nanoTime);
+  }
+
+  /** Gives the origin that has been saved, or else saves one. */
+  private synchronized Origin origin() throws IOException {
+    Origin saved = state.origin();
+    boolean isAlike = saved != null && saved.settings().equals(settings.toString());
+    if (saved != null
+        && isAlike
+        && (isOriginOwn || nanoTime.getAsLong() - saved.fromNanos() < OLDEST_ORIGIN.toNanos())) {
+      isOriginOwn = true;
+      return saved;
+    }
+    Origin origin = Origin.take(watched, settings, nanoTime);
+    origin = isAlike ? origin.withMore() : origin;
+    state.save(origin, watched.seen());
+    isOriginOwn = true;
+    return origin;
   }
 
   private void noteSurprise(boolean hadBegun) {
@@ -195,50 +264,60 @@ public final class LogRelay implements AutoCloseable {
 
   private boolean send(FollowedFiles followed) throws IOException {
     long nowNs = relay.earliestNs();
-    followed.look(nowNs);
-    LogLines lines =
-        new LogLines(
-            noTypes,
+    LogRecords lines =
+        new LogRecords(
+            settings.layout(),
             nowNs,
             batchBytes == LEAST_BATCH_BYTES ? LEAST_BATCH_BYTES : Integer.MAX_VALUE);
-    followed.read(lines, batchBytes, nowNs);
-    List<RelayBatch.Loss> losses = losses(followed);
-    Marks marks = followed.marks();
+    List<RelayBatch.Loss> losses = new ArrayList<>(Objects.requireNonNullElse(opening, List.of()));
+    List<Sighting> accountedFor = List.of();
+    boolean hasLoss = false;
     Saved next = taken;
-    if (next == null || !next.marks().equals(marks) || !losses.isEmpty()) {
-      long number = ThreadLocalRandom.current().nextLong();
-      next = new Saved(position + Math.max(1, lines.records.size()), number, marks);
-      state.save(position, next);
+    synchronized (this) {
+      if (opening == null) {
+        followed.read(lines, batchBytes, nowNs);
+        lookedNanos = nanoTime.getAsLong();
+        accountedFor = watched.unmarked();
+        hasLoss = watched.sendLosses();
+      }
+      Marks marks = followed.marks();
+      if (next == null || !next.marks().equals(marks) || hasLoss) {
+        long number = ThreadLocalRandom.current().nextLong();
+        long end = position + Math.max(1, lines.records.size());
+        next = new Saved(end, number, marks, followed.completeNs());
+        state.save(position, next, watched.seen());
+      } else {
+        state.save(watched.seen());
+      }
     }
+    if (hasLoss) {
+      long untilNs = relay.latestNs() + settings.timeError().toNanos();
+      losses.add(RelayBatch.Loss.sinceThePromise(RelayBatch.Cause.LATE, untilNs));
+    }
+    RelayBatch.Header header = header(followed, next, losses);
     RelayBatch.Receipt receipt =
-        relay.receiptOf(
-            new RelayBatch(header(followed, next, losses), lines.records), lines::placeOf);
+        relay.receiptOf(new RelayBatch(header, lines.records), lines::placeOf);
     // A receipt has a bookmark only if the cluster was elsewhere, perhaps by an earlier try of
     // this.
     if (receipt.position() != next.position()
         || (receipt.bookmark() != null && receipt.bookmark() != next.number())) {
       return false;
     }
-    if (next.position() > position) {
-      state.taken(next);
-    }
+    boolean hasMoved = next.position() > position;
     taken = next;
     position = next.position();
-    lossFromNs = null;
+    promisedNs = Math.max(promisedNs, header.promiseNs());
+    opening = null;
+    synchronized (this) {
+      followed.taken();
+      watched.taken(accountedFor);
+      if (hasMoved) {
+        state.taken(next, watched.seen());
+      }
+    }
     batchBytes = Math.min(MOST_BATCH_BYTES, batchBytes + batchBytes / 8);
     count(followed, lines);
     return true;
-  }
-
-  private List<RelayBatch.Loss> losses(FollowedFiles followed) {
-    List<RelayBatch.Loss> losses = new ArrayList<>();
-    List<String> reasons = followed.takeLoss();
-    reasons.forEach(why -> LOG.warn("there is a gap, since {}", why));
-    if (lossFromNs != null || !reasons.isEmpty()) {
-      losses.add(
-          relay.lossUntilNow(lossFromNs == null ? 0 : lossFromNs, settings.timeError().toNanos()));
-    }
-    return losses;
   }
 
   private RelayBatch.Header header(
@@ -258,7 +337,7 @@ public final class LogRelay implements AutoCloseable {
         .inWholeSecondsIf(settings.hasWholeSeconds());
   }
 
-  private void count(FollowedFiles followed, LogLines lines) {
+  private void count(FollowedFiles followed, LogRecords lines) {
     relayedLines += lines.records.size();
     ignoredLines += lines.ignored;
     doubtOfOptions = doubtOfOptions(followed, lines);
@@ -277,7 +356,7 @@ public final class LogRelay implements AutoCloseable {
   }
 
   /** With a wrong name in an option, rules would go on as if the services did nothing. */
-  private @Nullable String doubtOfOptions(FollowedFiles followed, LogLines lines) {
+  private @Nullable String doubtOfOptions(FollowedFiles followed, LogRecords lines) {
     if (relayedLines == 0 && followed.count() == 0) {
       return "no file matches %s so far. Is --tail right?".formatted(settings.patterns());
     } else if (relayedLines == 0 && lines.ignoredObjects > 0) {
@@ -295,10 +374,9 @@ public final class LogRelay implements AutoCloseable {
   }
 
   @Override
-  public void close() throws IOException {
+  public synchronized void close() throws IOException {
+    isClosed = true;
     state.close();
-    if (files != null) {
-      files.close();
-    }
+    watched.close();
   }
 }

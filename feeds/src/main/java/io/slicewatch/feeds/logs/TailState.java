@@ -4,7 +4,8 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.slicewatch.feeds.logs.FollowedFiles.Marks;
+import io.slicewatch.feeds.logs.WatchedFiles.Seen;
+import tools.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -28,23 +29,29 @@ import tools.jackson.databind.json.JsonMapper;
  */
 final class TailState implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TailState.class);
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
 
-  /** The marks after the batch that ends at a position, and has a number for its bookmark. */
-  record Saved(long position, long number, Marks marks) {}
+  /**
+   * The marks after the batch that ends at a position, and has a number for its bookmark.
+   *
+   * @param completeNs every line from before this time of the cluster's lies before them
+   */
+  record Saved(long position, long number, Marks marks, long completeNs) {}
 
   /** Marks count only for the same boot and patterns. */
-  private record Stored(int format, String boot, List<String> patterns, List<Saved> saved) {}
+  private record Stored(int format, String boot, List<String> patterns, List<Saved> saved, @Nullable Origin origin, Seen seen) {}
 
   private final Path file;
   private final String boot;
   private final List<String> patterns;
   private final FileChannel lock;
   private final List<Saved> saved = new ArrayList<>();
+  private @Nullable Origin origin;
+  private Seen seen = Seen.NOTHING;
 
   /** Waits until no other agent has the same state. */
   TailState(Path folder, String boot, List<String> patterns) throws IOException {
-    // It has the first bytes of the logs.
+    // It has parts of the logs' lines.
     Files.createDirectories(
         folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
     this.file = folder.resolve("marks.json");
@@ -56,13 +63,39 @@ final class TailState implements AutoCloseable {
       var _ = lock.lock();
     }
     try {
-      Stored stored = JsonMapper.shared().readValue(Files.readAllBytes(file), Stored.class);
-      if (stored.format == FORMAT && boot.equals(stored.boot) && patterns.equals(stored.patterns)) {
-        saved.addAll(stored.saved);
+      JsonNode json = JsonMapper.shared().readTree(Files.readAllBytes(file));
+      if (json.path("boot").asString("").equals(boot)
+          && json.path("patterns").equals(JsonMapper.shared().valueToTree(patterns))) {
+        read(json);
       }
     } catch (NoSuchFileException | JacksonException _) {
       // The cluster's position then has no marks, which is a gap.
     }
+  }
+
+  private void read(JsonNode json) {
+    int format = json.path("format").asInt(0);
+    if (format == FirstMarks.FORMAT) {
+      saved.addAll(FirstMarks.read(json.path("saved")));
+    } else if (format == FORMAT) {
+      Stored stored = JsonMapper.shared().treeToValue(json, Stored.class);
+      saved.addAll(stored.saved);
+      origin = stored.origin;
+      seen = stored.seen;
+    }
+  }
+
+  boolean hasMarks() {
+    return !saved.isEmpty();
+  }
+
+  /** It is kept until the cluster has taken a batch. */
+  @Nullable Origin origin() {
+    return origin;
+  }
+
+  Seen seen() {
+    return seen;
   }
 
   @Nullable Saved find(long position, @Nullable Long number) {
@@ -76,19 +109,39 @@ final class TailState implements AutoCloseable {
    * Adds the marks of a batch that is about to be sent. Those of earlier tries from the same
    * position stay, since such a batch may still be on its way.
    */
-  void save(long from, Saved next) throws IOException {
+  void save(long from, Saved next, Seen now) throws IOException {
     saved.removeIf(each -> each.position < from);
     saved.add(next);
-    Path draft = file.resolveSibling("marks.json.new");
-    Files.write(
-        draft, JsonMapper.shared().writeValueAsBytes(new Stored(FORMAT, boot, patterns, saved)));
-    Files.move(draft, file, ATOMIC_MOVE);
+    write(now);
+  }
+
+  void save(Origin start, Seen now) throws IOException {
+    origin = start;
+    write(now);
+  }
+
+  void save(Seen now) throws IOException {
+    if (!now.equals(seen)) {
+      write(now);
+    }
   }
 
   /** Forgets all other marks, once the cluster has taken a batch. */
-  void taken(Saved batch) {
+  void taken(Saved batch, Seen now) throws IOException {
     saved.clear();
     saved.add(batch);
+    if (origin != null || !now.equals(seen)) {
+      origin = null;
+      write(now);
+    }
+  }
+
+  private void write(Seen now) throws IOException {
+    Path draft = file.resolveSibling("marks.json.new");
+    Stored stored = new Stored(FORMAT, boot, patterns, saved, origin, now);
+    Files.write(draft, JsonMapper.shared().writeValueAsBytes(stored));
+    Files.move(draft, file, ATOMIC_MOVE);
+    seen = now;
   }
 
   @Override

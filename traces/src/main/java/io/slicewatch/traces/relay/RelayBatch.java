@@ -170,8 +170,18 @@ public record RelayBatch(Header header, List<Entry> records) {
    * A stretch of time whose records will never be relayed.
    *
    * @param fromNs 0 for the log's last promise
+   * @param spelling the type of the lost records as they spell it, or null if they may have any.
+   *     Release 0.4.0 takes every loss for one of any type
    */
-  public record Loss(Cause cause, long fromNs, long untilNs) {}
+  public record Loss(Cause cause, long fromNs, long untilNs, @Nullable String spelling) {
+    public Loss(Cause cause, long fromNs, long untilNs) {
+      this(cause, fromNs, untilNs, null);
+    }
+
+    public static Loss sinceThePromise(Cause cause, long untilNs) {
+      return new Loss(cause, 0, untilNs);
+    }
+  }
 
   /** Why records are lost. */
   public enum Cause {

@@ -1,0 +1,214 @@
+package io.slicewatch.feeds.logs;
+
+import static java.util.Objects.requireNonNull;
+
+import io.slicewatch.feeds.PinnedFile.Writers;
+import io.slicewatch.feeds.RareWarning;
+import io.slicewatch.feeds.logs.FileMark.Times;
+import io.slicewatch.feeds.logs.FileMark.Trait;
+import io.slicewatch.feeds.logs.WatchedFiles.Sighting;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Brings the marks into line with the files that are there. It compares the two and remembers
+ * nothing else, so a restart is no special case.
+ */
+final class FileChanges {
+  private static final Logger LOG = LoggerFactory.getLogger(FileChanges.class);
+
+  /** So many former files are kept, and two more for each file that is open. */
+  private static final int LEAST_FORMER = 32;
+
+  private final WatchedFiles watched;
+  private final List<LogFile> files;
+  private final List<LogFile> former;
+  private final Repeats repeats;
+  private final Archives archives;
+  private final RareWarning waiting = new RareWarning(LOG);
+
+  FileChanges(
+      WatchedFiles watched,
+      List<LogFile> files,
+      List<LogFile> former,
+      Repeats repeats,
+      Archives archives) {
+    this.watched = watched;
+    this.files = files;
+    this.former = former;
+    this.repeats = repeats;
+    this.archives = archives;
+  }
+
+  /**
+   * Follows the last look. The cluster must have taken all that has been read.
+   *
+   * @param listedNs new files have no lines from before this time of the cluster's
+   * @param promisedNs the cluster has been told that it has all lines up to this time
+   */
+  void follow(long nowNs, long nowNanos, long listedNs, long promisedNs) throws IOException {
+    Map<String, WatchedFile> inUse = new HashMap<>();
+    watched.all().stream()
+        .filter(each -> !each.isRotated)
+        .forEach(each -> inUse.put(each.place(), each));
+    findUnmarked();
+    List<LogFile> sources = new ArrayList<>(files);
+    List<LogFile> ended = new ArrayList<>();
+    for (LogFile file : sources) {
+      if (file.is(Trait.UNSURVEYED) && file.times == null) {
+        file.times = new Times(Long.MIN_VALUE, nowNs);
+      }
+      if (attach(file) && follow(file, requireNonNull(file.watched), inUse, nowNanos)) {
+        ended.add(file);
+      }
+    }
+    sources.addAll(adopt(inUse, listedNs, promisedNs));
+    archives.account(watched.archives(), sources, watched::lose);
+    for (LogFile file : ended) {
+      watched.forget(requireNonNull(file.watched));
+      retire(file);
+    }
+    long open = watched.all().stream().filter(WatchedFile::isHeld).count();
+    former.subList(0, (int) Math.max(0, former.size() - LEAST_FORMER - 2 * open)).clear();
+  }
+
+  private void findUnmarked() {
+    List<Sighting> unmarked = watched.unmarked();
+    if (unmarked.isEmpty()) {
+      return;
+    }
+    Set<FileId> marked = new HashSet<>();
+    files.forEach(file -> marked.add(file.id));
+    former.forEach(file -> marked.add(file.id));
+    for (Sighting seen : unmarked) {
+      try {
+        if (!marked.contains(seen.id()) && watched.find(seen, List.of()) == null) {
+          watched.lose(seen.place() + " has vanished before it was read");
+        }
+      } catch (IOException e) {
+        watched.lose(seen.place() + " went out of reach before it was read: " + e);
+      }
+    }
+  }
+
+  /** Finds a mark's file, and tells whether it is there. One that may yet be found holds the rules. */
+  private boolean attach(LogFile file) {
+    try {
+      file.watched =
+          file.is(Trait.FINISHED)
+              ? watched.get(file.id)
+              : watched.find(new Sighting(file.id, file.place), file.proof());
+    } catch (IOException e) {
+      file.watched = null;
+      waiting.warn("rules wait, since " + file.path() + " cannot be found: " + e);
+      return false;
+    }
+    if (file.watched != null) {
+      return true;
+    } else if (file.is(Trait.ORPHANED) && !hasSuccessor(file)) {
+      waiting.warn(
+          ("rules wait, since %s was deleted while a process wrote to it, and cannot be opened again."
+                  + " Have that process reopen its log. If it has ended, write a line to that path")
+              .formatted(file.path()));
+      return false;
+    } else if (!file.is(Trait.FINISHED)) {
+      watched.lose(file.path() + " has vanished, perhaps with lines that were not read");
+      repeats.doubt(file);
+    }
+    retire(file);
+    return false;
+  }
+
+  /** Whether a deleted file's writer has gone on in another, or has nowhere to. */
+  private boolean hasSuccessor(LogFile file) {
+    return Files.notExists(requireNonNull(file.path().getParent()))
+        || watched.all().stream()
+            .anyMatch(each ->
+                each.size > 0
+                    && each.modifiedNs >= file.modifiedNs
+                    && file.families.contains(each.family()));
+  }
+
+  /** Tells whether the file is of no more use. */
+  private boolean follow(
+      LogFile file, WatchedFile now, Map<String, WatchedFile> inUse, long nowNanos)
+      throws IOException {
+    boolean isDisplaced =
+        now.isDeleted
+            ? now.place().equals(now.family()) || inUse.containsKey(now.place())
+            : !now.isListed && !nameOf(now.family()).equals(nameOf(LogNames.familyOf(file.place)));
+    file.id = now.id;
+    file.place = now.place();
+    file.families.add(now.family());
+    if (isDisplaced && !file.is(Trait.DISPLACED)) {
+      // Its successor may have been made from it, as by sed -i.
+      file.set(Trait.DISPLACED, true);
+      repeats.doubt(file);
+    }
+    file.set(
+        Trait.ORPHANED,
+        now.writers == Writers.SOME
+            || (now.writers == Writers.UNKNOWN && now.hasGrownDeleted && !now.isIdle(nowNanos)));
+    file.isAtEnd = now.size == file.offset;
+    file.set(Trait.FINISHED, file.is(Trait.FINISHED) && file.isAtEnd && now.hasEnded(nowNanos));
+    if (file.is(Trait.FINISHED) && !now.isDeleted) {
+      now.close();
+    }
+    return file.is(Trait.FINISHED) && now.isDeleted;
+  }
+
+  private static String nameOf(String place) {
+    return place.substring(place.lastIndexOf('/'));
+  }
+
+  /** Starts on the files that have no marks, and gives them. */
+  private List<LogFile> adopt(Map<String, WatchedFile> inUse, long listedNs, long promisedNs)
+      throws IOException {
+    Map<WatchedFile, LogFile> marked = new HashMap<>();
+    files.stream().filter(file -> file.watched != null).forEach(file -> marked.put(file.watched, file));
+    List<LogFile> fresh = new ArrayList<>();
+    for (WatchedFile each : List.copyOf(watched.all())) {
+      if (marked.containsKey(each)) {
+        continue;
+      }
+      LogFile file = new LogFile(each);
+      file.completeNs = listedNs;
+      fresh.add(file);
+      WatchedFile log = inUse.get(each.family());
+      if (each.isDeleted && each.place().equals(each.family())) {
+        file.set(Trait.DISPLACED, true);
+        repeats.doubt(file);
+      } else if (archives.unpackTo(each.place()) && !each.isDeleted) {
+        file.oldUntilNs = promisedNs;
+      } else if (log != null && each.isRotated) {
+        LogFile known = marked.get(log);
+        // A file that was renamed is older than the log that follows it.
+        if (known == null ? each.id.isYoungerThan(log.id) : !log.id.isYoungerThan(each.id)) {
+          repeats.doubt(file);
+          if (known == null || (known.last == null && known.modifiedNs != log.modifiedNs)) {
+            watched.lose(log.path() + " has been copied, and nothing shows that it was not truncated");
+          }
+        }
+      }
+    }
+    files.addAll(fresh);
+    return fresh;
+  }
+
+  /** Keeps a file's mark only to know its lines by. */
+  void retire(LogFile file) {
+    files.remove(file);
+    file.watched = null;
+    if (file.first != null || file.times != null) {
+      former.add(file);
+    }
+  }
+}

@@ -1,0 +1,209 @@
+package io.slicewatch.feeds.logs;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.slicewatch.feeds.logs.FileMark.Trait;
+import io.slicewatch.feeds.logs.LogLines.Kind;
+import io.slicewatch.feeds.logs.LogLines.Line;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Keeps a line that is in two files from being relayed twice. A line that may be a repeat is left
+ * out and lies in a gap, so a gap never has to allow for repeats.
+ *
+ * <p>Files with one first event are <em>kin</em>. Whichever gets to a place first relays it, and
+ * the other passes over what it is proved to share.
+ *
+ * <p>Where nothing can be proved, as after a file is rewritten, its family is <em>doubted</em> up to
+ * that time. A repeat keeps its time, whatever else is edited. So a line of that family is left out
+ * if another of its files has relayed events both no earlier and no later.
+ */
+final class Repeats {
+  /** A doubt has no end until the cluster has told a time that is later than its cause. */
+  private static final long UNDATED = Long.MAX_VALUE;
+
+  /** So much of a copy that cannot be proved is read line by line. More would hold up the rules. */
+  private static final long MOST_SIFTED_BYTES = 4 << 20;
+
+  private final List<LogFile> files;
+  private final List<LogFile> former;
+  private final Map<String, Long> doubtedUntilNs;
+  private final Survey survey;
+  private final Consumer<String> lose;
+
+  Repeats(
+      List<LogFile> files,
+      List<LogFile> former,
+      Map<String, Long> doubtedUntilNs,
+      Survey survey,
+      Consumer<String> lose) {
+    this.files = files;
+    this.former = former;
+    this.doubtedUntilNs = new HashMap<>(doubtedUntilNs);
+    this.survey = survey;
+    this.lose = lose;
+  }
+
+  private Stream<LogFile> all() {
+    return Stream.concat(files.stream(), former.stream());
+  }
+
+  Map<String, Long> doubtedUntilNs() {
+    return Map.copyOf(doubtedUntilNs);
+  }
+
+  void doubt(LogFile file) {
+    file.families.forEach(family -> doubtedUntilNs.put(family, UNDATED));
+  }
+
+  /** Ends the doubts so far at a time that no line which has been written is later than. */
+  void date(long latestNs) {
+    if (!doubtedUntilNs.isEmpty()) {
+      Set<String> families = new HashSet<>();
+      all().forEach(file -> families.addAll(file.families));
+      doubtedUntilNs.keySet().retainAll(families);
+      doubtedUntilNs.replaceAll((_, untilNs) -> untilNs == UNDATED ? latestNs : untilNs);
+    }
+  }
+
+  /** Notes a file's first event, if it is among these lines. */
+  void noteFirst(LogFile file, WatchedFile watched, LogLines read) throws IOException {
+    file.first = read.firstEvent();
+    if (file.first == null) {
+      return;
+    }
+    for (LogFile other : all().toList()) {
+      if (other.is(Trait.WITHOUT_FIRST_EVENT)
+          && other.first != null
+          && watched.has(List.of(other.first))) {
+        file.first = other.first;
+        file.set(Trait.WITHOUT_FIRST_EVENT, true);
+        return;
+      }
+    }
+    if (all().noneMatch(other -> !other.equals(file) && isKin(file, other))) {
+      doubtIfSeeded(file, watched.bytesAt(file.first.from(), file.first.length()));
+    }
+  }
+
+  /** A new file may have been given the last lines of the one that it follows. */
+  private void doubtIfSeeded(LogFile file, byte[] firstEvent) {
+    String sought = new String(firstEvent, ISO_8859_1);
+    for (LogFile other : files) {
+      WatchedFile watched = other.watched;
+      if (file.isRelatedTo(other) && watched != null && watched.isHeld()) {
+        try {
+          long size = watched.open().size();
+          long from = Math.max(0, size - LogLines.MAX_LINE_BYTES);
+          if (new String(watched.bytesAt(from, (int) (size - from)), ISO_8859_1)
+              .contains(sought)) {
+            doubt(file);
+          }
+        } catch (IOException unreadable) {
+          doubt(file);
+        }
+      }
+    }
+  }
+
+  private static boolean isKin(LogFile file, LogFile other) {
+    return file.first != null && file.first.equals(other.first);
+  }
+
+  /**
+   * Moves a file past what its kin have read, and tells whether it has moved.
+   *
+   * @param promisedNs the cluster has been told that it has all lines up to this time
+   */
+  boolean passKin(LogFile file, WatchedFile watched, long promisedNs) throws IOException {
+    List<LogFile> ahead =
+        all().filter(other -> other.offset > file.offset && isKin(file, other)).toList();
+    if (ahead.isEmpty()) {
+      return false;
+    }
+    ahead.forEach(other -> file.families.addAll(other.families));
+    long end = Survey.endOfLines(watched, watched.open().size());
+    for (LogFile other : ahead) {
+      if (passShared(file, watched, other, end)) {
+        // Two writers may log the same lines at the same times.
+        if (!isCopy(file, other) && other.times != null && other.times.newestNs() > promisedNs) {
+          lose.accept(file.path() + " has the lines of " + other.path() + ", and they count once");
+        }
+        return true;
+      }
+    }
+    if (!file.is(Trait.DIVERGED)) {
+      file.set(Trait.DIVERGED, true);
+      doubt(file);
+    }
+    if (end - file.offset > MOST_SIFTED_BYTES
+        && ahead.stream().anyMatch(other -> other.watched == null && other.offset >= end)) {
+      lose.accept(file.path() + " may be the start of a file that was read, and is passed over");
+      var _ = survey.passTo(file, watched, end);
+      return true;
+    }
+    return false;
+  }
+
+  private boolean passShared(LogFile file, WatchedFile watched, LogFile other, long end)
+      throws IOException {
+    if (watched.has(other.proof())) {
+      file.goTo(other);
+      // Only one of them may end those lines.
+      (other.watched == null ? other : file).pieces = List.of();
+      file.source = other.watched == null ? other.source : file.source;
+      return true;
+    } else if (other.watched == null || end >= other.offset || end <= file.offset) {
+      return false;
+    }
+    LogFile passed = new LogFile(file.mark());
+    var _ = survey.passTo(passed, watched, end);
+    if (!other.watched.has(passed.proof())) {
+      return false;
+    }
+    file.goTo(passed);
+    return true;
+  }
+
+  /** Whether two kin are one file, or the younger has the name that rotation gives a copy. */
+  private static boolean isCopy(LogFile one, LogFile other) {
+    WatchedFile younger = other.id.isYoungerThan(one.id) ? other.watched : one.watched;
+    return (one.id.mayBe(other.id) && !other.is(Trait.DISPLACED))
+        || (younger != null
+            && younger.isRotated
+            && LogNames.familyOf(one.place).equals(LogNames.familyOf(other.place)));
+  }
+
+  /** Tells which of a file's next lines may be relayed, and makes a gap for others that matter. */
+  Predicate<Line> sieve(LogFile file, long promisedNs) {
+    long untilNs =
+        file.families.stream()
+            .mapToLong(family -> doubtedUntilNs.getOrDefault(family, Long.MIN_VALUE))
+            .max()
+            .orElseThrow();
+    List<LogFile> related =
+        untilNs == Long.MIN_VALUE ? List.of() : all().filter(file::isRelatedTo).toList();
+    return line -> {
+      long timeNs = line.timeNs();
+      if (line.kind() != Kind.EVENT) {
+        return true;
+      } else if (file.oldUntilNs != null && timeNs <= file.oldUntilNs) {
+        return false;
+      } else if (timeNs > untilNs
+          || related.stream().noneMatch(other -> other.times != null && other.times.has(timeNs))) {
+        return true;
+      } else if (timeNs > promisedNs) {
+        lose.accept(file.path() + " has lines that may have been read before, and are passed over");
+      }
+      return false;
+    };
+  }
+}

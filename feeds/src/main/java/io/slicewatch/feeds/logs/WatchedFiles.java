@@ -1,0 +1,295 @@
+package io.slicewatch.feeds.logs;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.slicewatch.feeds.PathText;
+import io.slicewatch.feeds.RareWarning;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Lists the files and holds on to each, so that none can go before it has been read. It knows no
+ * offsets and needs no cluster, so it goes on while a batch waits, and outlives one that fails.
+ */
+final class WatchedFiles implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(WatchedFiles.class);
+
+  /** With a longer pause between two looks, a file may have come and gone unseen. */
+  private static final long UNWATCHED_NS = SECONDS.toNanos(2);
+
+  /** One reason is enough for a gap. The others are only for the agent's log. */
+  private static final int MOST_REASONS = 20;
+
+  /** A file, and its place as {@link PathText}. */
+  record Sighting(FileId id, String place) {}
+
+  /**
+   * What has been seen that the cluster's marks do not have. It is saved for a successor.
+   *
+   * @param blocked the folders that could not be read, as {@link PathText}
+   * @param losses why lines may have been missed
+   */
+  record Seen(List<Sighting> files, Set<String> blocked, List<String> losses) {
+    static final Seen NOTHING = new Seen(List.of(), Set.of(), List.of());
+  }
+
+  private final FilePatterns patterns;
+  private final LongSupplier nanoTime;
+  private final Map<String, WatchedFile> files = new LinkedHashMap<>();
+  private final RareWarning unreadable = new RareWarning(LOG);
+  private final RareWarning forbidden = new RareWarning(LOG);
+
+  /** The files with no mark that a predecessor saw, or that have got away. */
+  private final List<Sighting> unmarked;
+
+  private final Set<String> newLosses = new LinkedHashSet<>();
+  private final Set<String> sentLosses = new LinkedHashSet<>();
+  private Set<String> blocked;
+  private Map<String, Long> forbiddenSizes = Map.of();
+  private List<FoundFile> archives = List.of();
+  private long lookedNanos;
+  private boolean isWhole;
+
+  WatchedFiles(FilePatterns patterns, Seen before, LongSupplier nanoTime) {
+    this.patterns = patterns;
+    this.nanoTime = nanoTime;
+    this.unmarked = new ArrayList<>(before.files);
+    this.blocked = before.blocked;
+    newLosses.addAll(before.losses);
+  }
+
+  /** Finds what has become of the files, and which are new. */
+  void look() throws IOException {
+    long nowNanos = nanoTime.getAsLong();
+    boolean wasUnwatched = nowNanos - lookedNanos > UNWATCHED_NS;
+    lookedNanos = nowNanos;
+    FilePatterns.Listing listing = patterns.list();
+    archives = listing.archives();
+    noteBlocked(listing.blocked());
+    for (WatchedFile file : List.copyOf(files.values())) {
+      long size = file.size;
+      FoundFile found = listing.files().get(file.id.inode());
+      if (found != null && (file.isHeld() || found.id().mayBe(file.id))) {
+        file.listedAs(found, nowNanos);
+      } else {
+        trace(file, wasUnwatched, nowNanos);
+      }
+      if (file.size < size) {
+        lose(file.path() + " has been truncated or rewritten");
+      }
+    }
+    listing
+        .files()
+        .forEach((inode, found) -> files.computeIfAbsent(inode, _ -> new WatchedFile(found, nowNanos)));
+    tellRotated();
+    hold(nowNanos);
+  }
+
+  private void noteBlocked(Map<Path, IOException> now) {
+    Set<String> places = new TreeSet<>();
+    now.forEach((folder, why) -> {
+      unreadable.warn("rules wait, since the log files cannot be listed: " + why);
+      places.add(PathText.of(folder));
+    });
+    for (String place : blocked) {
+      Path folder = PathText.toPath(place);
+      if (Files.notExists(folder)) {
+        lose(folder + " was removed before it could be read");
+      }
+    }
+    blocked = places;
+    isWhole = places.isEmpty();
+  }
+
+  private void trace(WatchedFile file, boolean wasUnwatched, long nowNanos) throws IOException {
+    Path before = file.path();
+    boolean wasExpected = file.isListed && !file.hasEnded(nowNanos);
+    try {
+      if (!file.trace(nowNanos)) {
+        forget(file);
+      } else if (wasUnwatched && wasExpected && Files.exists(before)) {
+        lose(before + " was rotated out of sight unwatched, and others may have been too");
+      }
+    } catch (IOException outOfReach) {
+      // Its mark says whether that is a loss.
+      forget(file);
+    }
+  }
+
+  /** Numbers alone do not tell, since {@code worker.1.log} may be written beside its neighbours. */
+  private void tellRotated() {
+    Map<String, Long> newestNs = new HashMap<>();
+    Set<String> places = new TreeSet<>();
+    for (WatchedFile file : files.values()) {
+      if (file.isListed) {
+        newestNs.merge(file.family(), file.modifiedNs, Math::max);
+        places.add(file.place());
+      }
+    }
+    for (WatchedFile file : files.values()) {
+      file.isRotated =
+          !file.isMatched
+              || (!file.place().equals(file.family())
+                  && (places.contains(file.family())
+                      || (LogNames.isDated(file.place())
+                          && file.modifiedNs < newestNs.getOrDefault(file.family(), 0L))));
+    }
+  }
+
+  private void hold(long nowNanos) {
+    Map<String, Long> sizes = new HashMap<>();
+    for (WatchedFile file : List.copyOf(files.values())) {
+      try {
+        if (!file.hasEnded(nowNanos)) {
+          file.open();
+        }
+      } catch (WatchedFile.Forbidden link) {
+        String why = file.path() + " is not read, since the user whose link leads to it may not";
+        forbidden.warn(why);
+        if (file.size > forbiddenSizes.getOrDefault(file.id.inode(), 0L)) {
+          lose(why);
+        }
+        sizes.put(file.id.inode(), file.size);
+        files.remove(file.id.inode());
+      } catch (IOException e) {
+        // Whoever reads it finds the same, and waits.
+      }
+    }
+    forbiddenSizes = sizes;
+  }
+
+  @Nullable WatchedFile get(FileId id) {
+    WatchedFile known = files.get(id.inode());
+    return known != null && known.id.mayBe(id) ? known : null;
+  }
+
+  /**
+   * Finds a file that was seen before: in the listing, where it was, or under any name beside that.
+   *
+   * @param proof what a file that the patterns do not give must have, to be taken for it
+   */
+  @Nullable WatchedFile find(Sighting sought, List<Span> proof) throws IOException {
+    if (files.containsKey(sought.id.inode())) {
+      return get(sought.id);
+    }
+    Path path = PathText.toPath(sought.place);
+    for (Path entry : FilePatterns.entriesOf(requireNonNull(path.getParent()))) {
+      FoundFile found = FoundFile.at(entry, false, Set.of());
+      if (found != null
+          && found.id().mayBe(sought.id)
+          && (sought.id.bornNs() != null || !proof.isEmpty())) {
+        return adopt(found, path, proof);
+      }
+    }
+    return null;
+  }
+
+  private @Nullable WatchedFile adopt(FoundFile found, Path before, List<Span> proof)
+      throws IOException {
+    WatchedFile file = new WatchedFile(found, nanoTime.getAsLong());
+    file.isListed = false;
+    boolean fits = false;
+    try {
+      fits = file.has(proof);
+    } catch (NoSuchFileException moved) {
+      return null;
+    } finally {
+      if (!fits) {
+        file.close();
+      }
+    }
+    if (!fits) {
+      return null;
+    }
+    files.put(file.id.inode(), file);
+    if (!found.path().equals(before)) {
+      file.changedNanos = nanoTime.getAsLong();
+      lose(
+          "%s is now %s, which no pattern names, so other files may have been missed"
+              .formatted(before, found.path().getFileName()));
+    }
+    return file;
+  }
+
+  void forget(WatchedFile file) throws IOException {
+    files.remove(file.id.inode());
+    if (!file.isMarked && !file.hasEnded(nanoTime.getAsLong())) {
+      unmarked.add(new Sighting(file.id, file.place()));
+    }
+    file.close();
+  }
+
+  Collection<WatchedFile> all() {
+    return files.values();
+  }
+
+  List<FoundFile> archives() {
+    return archives;
+  }
+
+  /** The caller must find each of these, or make a gap, before it calls {@link #taken}. */
+  List<Sighting> unmarked() {
+    return List.copyOf(unmarked);
+  }
+
+  /** Whether the last look could list every folder. */
+  boolean isWhole() {
+    return isWhole;
+  }
+
+  /** Notes why lines may have been missed, since the last promise. */
+  void lose(String why) {
+    if (newLosses.size() < MOST_REASONS && newLosses.add(why)) {
+      LOG.warn("there is a gap, since {}", why.replaceAll("\\p{Cc}+", " "));
+    }
+  }
+
+  /** Tells whether the batch that is being made must have a gap. */
+  boolean sendLosses() {
+    sentLosses.addAll(newLosses);
+    newLosses.clear();
+    return !sentLosses.isEmpty();
+  }
+
+  /** Notes that the cluster has taken that batch, which accounts for some sightings. */
+  void taken(List<Sighting> accountedFor) {
+    sentLosses.clear();
+    unmarked.removeAll(accountedFor);
+  }
+
+  Seen seen() {
+    Set<Sighting> sightings = new LinkedHashSet<>(unmarked);
+    long nowNanos = nanoTime.getAsLong();
+    for (WatchedFile file : files.values()) {
+      if (!file.isMarked && (file.isHeld() || !file.hasEnded(nowNanos))) {
+        sightings.add(new Sighting(file.id, file.place()));
+      }
+    }
+    Set<String> losses = new LinkedHashSet<>(sentLosses);
+    losses.addAll(newLosses);
+    return new Seen(List.copyOf(sightings), blocked, List.copyOf(losses));
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (WatchedFile file : files.values()) {
+      file.close();
+    }
+  }
+}
