@@ -84,6 +84,11 @@ public final class Relay {
     return new RelayBatch.Loss(RelayBatch.Cause.LATE, fromNs, latestNs() + errorNs);
   }
 
+  /** The same for all records since the log's last promise. */
+  public RelayBatch.Loss lossSinceThePromise(long errorNs) {
+    return RelayBatch.Loss.sinceThePromise(RelayBatch.Cause.LATE, latestNs() + errorNs);
+  }
+
   private <T> T insist(String name, Attempt<T> attempt) {
     while (!stopped) {
       try {

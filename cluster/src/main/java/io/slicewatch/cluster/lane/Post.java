@@ -106,7 +106,7 @@ public record Post(
    * A stretch of a relayed log whose events will never be known.
    *
    * @param types none for all that the log has
-   * @param fromNs 0 for the log's last promise
+   * @param fromNs how {@link #start} is sent
    * @param isGuess whether the times are only those that the log gave its records, which need not
    *     be near their events'
    */
@@ -114,6 +114,22 @@ public record Post(
       Gap.Reason reason, List<String> types, long fromNs, long untilNs, boolean isGuess) {
     public Loss(Gap.Reason reason, List<String> types, long fromNs, long untilNs) {
       this(reason, types, fromNs, untilNs, false);
+    }
+
+    /** What a relay knows of where a loss starts. */
+    public sealed interface Start {
+      record At(long timeNs) implements Start {}
+
+      /** It knows no time, but all that its log has promised has been relayed. */
+      record SinceThePromise() implements Start {}
+    }
+
+    public static Loss sinceThePromise(Gap.Reason reason, List<String> types, long untilNs) {
+      return new Loss(reason, types, 0, untilNs);
+    }
+
+    public Start start() {
+      return fromNs > 0 ? new Start.At(fromNs) : new Start.SinceThePromise();
     }
   }
 

@@ -93,7 +93,7 @@ final class SourceGaps {
     long untilNs = clock.guess().overlapUntilNs();
     boolean isNew =
         source.ref() >= 0 || source.taken == 0 || source.firstSeenNs >= clock.guess().atNs();
-    if (isNew && earliestNs <= untilNs) {
+    if (isNew && untilNs > 0 && earliestNs <= untilNs) {
       long fromNs = Math.clamp(draft.state().floorNs(source) + 1, earliestNs, untilNs);
       stretch(source.info.name(), source.awaitedTypes(), fromNs, untilNs, Gap.Reason.CLOCK);
     }

@@ -482,7 +482,7 @@ final class Partition {
                 () ->
                     relay.send(
                         new RelayBatch(
-                            tellsLoss ? header.with(relay.lossUntilNow(0, errorNs)) : header,
+                            tellsLoss ? header.with(relay.lossSinceThePromise(errorNs)) : header,
                             entries),
                         index -> "at offset " + taken.get(index).place.offset),
                 Thread::startVirtualThread));

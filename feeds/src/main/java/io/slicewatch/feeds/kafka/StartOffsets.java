@@ -232,7 +232,7 @@ final class StartOffsets {
   }
 
   private RelayBatch.Loss untilNow() {
-    return new Relay(nodes.forLog(0)).lossUntilNow(0, errorNs);
+    return new Relay(nodes.forLog(0)).lossSinceThePromise(errorNs);
   }
 
   /** Tells whether the partition starts where this command says, and not where another did. */

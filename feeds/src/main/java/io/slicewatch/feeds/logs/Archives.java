@@ -63,7 +63,7 @@ final class Archives {
 
   /**
    * Finds what an archive was made of, and tells whether there is such a file. That has its name or
-   * its time, or else has just left the listing while it was still in use.
+   * its time, or else has just gone while it was in use, or has the name that Logback gives it meanwhile.
    */
   private static boolean claim(FoundFile archive, List<LogFile> sources, boolean isExact) {
     String name = LogNames.unpacked(PathText.of(archive.path()));
@@ -78,7 +78,7 @@ final class Archives {
                       || ((watched == null || !watched.isListed)
                           && archive.modifiedNs()
                               == (watched == null ? file.modifiedNs : watched.modifiedNs))
-                  : watched == null ? !file.is(Trait.FINISHED) : !watched.isListed;
+                  : !file.is(Trait.FINISHED) && (watched == null || watched.isDeleted || file.place.endsWith(".tmp"));
             })
             .findFirst();
     source.ifPresent(file -> file.set(Trait.ARCHIVED, true));

@@ -90,8 +90,14 @@ final class FileChanges {
     former.forEach(file -> marked.add(file.id));
     for (Sighting seen : unmarked) {
       try {
-        if (!marked.contains(seen.id()) && watched.find(seen, List.of()) == null) {
+        if (marked.contains(seen.id())) {
+          continue;
+        }
+        WatchedFile found = watched.find(seen, List.of());
+        if (found == null) {
           watched.lose(seen.place() + " has vanished before it was read");
+        } else {
+          found.firstFamily = seen.family();
         }
       } catch (IOException e) {
         watched.lose(seen.place() + " went out of reach before it was read: " + e);
@@ -121,7 +127,7 @@ final class FileChanges {
       return false;
     } else if (!file.is(Trait.FINISHED)) {
       watched.lose(file.path() + " has vanished, perhaps with lines that were not read");
-      repeats.doubt(file);
+      repeats.doubt(file, Trait.DISPLACED);
     }
     retire(file);
     return false;
@@ -141,18 +147,10 @@ final class FileChanges {
   private boolean follow(
       LogFile file, WatchedFile now, Map<String, WatchedFile> inUse, long nowNanos)
       throws IOException {
-    boolean isDisplaced =
-        now.isDeleted
-            ? now.place().equals(now.family()) || inUse.containsKey(now.place())
-            : !now.isListed && !nameOf(now.family()).equals(nameOf(LogNames.familyOf(file.place)));
+    file.families.add(now.family());
+    noteIfDisplaced(file, now, inUse);
     file.id = now.id;
     file.place = now.place();
-    file.families.add(now.family());
-    if (isDisplaced && !file.is(Trait.DISPLACED)) {
-      // Its successor may have been made from it, as by sed -i.
-      file.set(Trait.DISPLACED, true);
-      repeats.doubt(file);
-    }
     file.set(
         Trait.ORPHANED,
         now.writers == Writers.SOME
@@ -163,6 +161,18 @@ final class FileChanges {
       now.close();
     }
     return file.is(Trait.FINISHED) && now.isDeleted;
+  }
+
+  /** The successor of a file that was not rotated may have been made from it, as by sed -i. */
+  private void noteIfDisplaced(LogFile file, WatchedFile now, Map<String, WatchedFile> inUse) {
+    boolean isReplaced =
+        now.isDeleted && (now.place().equals(now.family()) || (!now.wasRenamed && inUse.containsKey(now.place())));
+    boolean isRenamed =
+        !nameOf(now.firstFamily).equals(nameOf(now.family()))
+            || !nameOf(LogNames.familyOf(file.place)).equals(nameOf(now.family()));
+    if ((isReplaced || isRenamed) && !file.is(Trait.DISPLACED)) {
+      repeats.doubt(file, Trait.DISPLACED);
+    }
   }
 
   private static String nameOf(String place) {
@@ -183,16 +193,14 @@ final class FileChanges {
       file.completeNs = listedNs;
       fresh.add(file);
       WatchedFile log = inUse.get(each.family());
-      if (each.isDeleted && each.place().equals(each.family())) {
-        file.set(Trait.DISPLACED, true);
-        repeats.doubt(file);
-      } else if (archives.unpackTo(each.place()) && !each.isDeleted) {
+      noteIfDisplaced(file, each, inUse);
+      if (archives.unpackTo(each.place()) && !each.isDeleted) {
         file.oldUntilNs = promisedNs;
       } else if (log != null && each.isRotated) {
         LogFile known = marked.get(log);
         // A file that was renamed is older than the log that follows it.
         if (known == null ? each.id.isYoungerThan(log.id) : !log.id.isYoungerThan(each.id)) {
-          repeats.doubt(file);
+          repeats.doubt(file, Trait.DERIVED);
           if (known == null || (known.last == null && known.modifiedNs != log.modifiedNs)) {
             watched.lose(log.path() + " has been copied, and nothing shows that it was not truncated");
           }

@@ -54,8 +54,10 @@ record FileMark(
     ORPHANED,
     /** It began with a truncation, so its log is one that gets truncated. */
     EMPTIED,
-    /** It has left its name otherwise than by rotation, which has been allowed for. */
+    /** It has gone otherwise than by rotation, so a younger file may have been made from it. */
     DISPLACED,
+    /** It may have been made from another file. */
+    DERIVED,
     /** Nothing is known yet of the events before its offset. */
     UNSURVEYED,
     /** It accounts for a compressed file. */

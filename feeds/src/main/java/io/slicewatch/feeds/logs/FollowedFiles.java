@@ -170,14 +170,14 @@ final class FollowedFiles {
     if (!file.is(Trait.FINISHED)) {
       watched.lose(file.path() + " has been truncated or rewritten");
     }
-    file.set(Trait.DISPLACED, true);
-    repeats.doubt(file);
+    repeats.doubt(file, Trait.DISPLACED);
     changes.retire(file);
     now.wasRewritten(nanoTime.getAsLong());
     LogFile again = new LogFile(now);
     again.families.addAll(file.families);
     again.completeNs = file.completeNs;
     again.set(Trait.EMPTIED, true);
+    again.set(Trait.DERIVED, true);
     files.add(again);
     // A file that is rewritten without end must not hold up the batch.
     leftBytes -= LogFile.EDGE_BYTES;

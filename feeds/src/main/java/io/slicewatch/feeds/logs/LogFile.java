@@ -56,6 +56,7 @@ final class LogFile {
     watched = file;
     id = file.id;
     place = file.place();
+    families.add(file.firstFamily);
     families.add(file.family());
     modifiedNs = file.modifiedNs;
     source =

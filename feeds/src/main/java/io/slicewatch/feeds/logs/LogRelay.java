@@ -291,8 +291,7 @@ public final class LogRelay implements AutoCloseable {
       }
     }
     if (hasLoss) {
-      long untilNs = relay.latestNs() + settings.timeError().toNanos();
-      losses.add(RelayBatch.Loss.sinceThePromise(RelayBatch.Cause.LATE, untilNs));
+      losses.add(relay.lossSinceThePromise(settings.timeError().toNanos()));
     }
     RelayBatch.Header header = header(followed, next, losses);
     RelayBatch.Receipt receipt =

@@ -1,6 +1,7 @@
 package io.slicewatch.feeds.logs;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.feeds.logs.FileMark.Trait;
 import io.slicewatch.feeds.logs.LogLines.Kind;
@@ -24,7 +25,7 @@ import java.util.stream.Stream;
  *
  * <p>Where nothing can be proved, as after a file is rewritten, its family is <em>doubted</em> up to
  * that time. A repeat keeps its time, whatever else is edited. So a line of that family is left out
- * if another of its files has relayed events both no earlier and no later.
+ * if a file that it may have come from, or gone to, has relayed events both no earlier and no later.
  */
 final class Repeats {
   /** A doubt has no end until the cluster has told a time that is later than its cause. */
@@ -60,7 +61,9 @@ final class Repeats {
     return Map.copyOf(doubtedUntilNs);
   }
 
-  void doubt(LogFile file) {
+  /** Notes that a file is {@link Trait#DISPLACED} or {@link Trait#DERIVED}. */
+  void doubt(LogFile file, Trait why) {
+    file.set(why, true);
     file.families.forEach(family -> doubtedUntilNs.put(family, UNDATED));
   }
 
@@ -90,27 +93,39 @@ final class Repeats {
       }
     }
     if (all().noneMatch(other -> !other.equals(file) && isKin(file, other))) {
-      doubtIfSeeded(file, watched.bytesAt(file.first.from(), file.first.length()));
+      byte[] event = watched.bytesAt(file.first.from(), file.first.length());
+      for (LogFile other : files) {
+        if (!other.equals(file) && hasEvent(other, file, event)) {
+          file.families.addAll(other.families);
+          other.families.addAll(file.families);
+          doubt(file, Trait.DERIVED);
+        }
+      }
     }
   }
 
-  /** A new file may have been given the last lines of the one that it follows. */
-  private void doubtIfSeeded(LogFile file, byte[] firstEvent) {
-    String sought = new String(firstEvent, ISO_8859_1);
-    for (LogFile other : files) {
-      WatchedFile watched = other.watched;
-      if (file.isRelatedTo(other) && watched != null && watched.isHeld()) {
-        try {
-          long size = watched.open().size();
-          long from = Math.max(0, size - LogLines.MAX_LINE_BYTES);
-          if (new String(watched.bytesAt(from, (int) (size - from)), ISO_8859_1)
-              .contains(sought)) {
-            doubt(file);
-          }
-        } catch (IOException unreadable) {
-          doubt(file);
-        }
+  /**
+   * Whether a file has a new one's first event, which its mark does not show. It may have been
+   * rewritten and then copied, or have given its last lines to its successor.
+   */
+  private static boolean hasEvent(LogFile other, LogFile fresh, byte[] event) {
+    WatchedFile watched = other.watched;
+    if (watched == null || !watched.isHeld()) {
+      return false;
+    }
+    try {
+      if (watched.has(List.of(requireNonNull(fresh.first)))) {
+        return true;
+      } else if (!fresh.isRelatedTo(other)) {
+        return false;
       }
+      long size = watched.open().size();
+      long from = Math.max(0, size - LogLines.MAX_LINE_BYTES);
+      return new String(watched.bytesAt(from, (int) (size - from)), ISO_8859_1)
+          .contains(new String(event, ISO_8859_1));
+    } catch (IOException unreadable) {
+      // When it can be read, it is compared in its turn.
+      return false;
     }
   }
 
@@ -130,6 +145,8 @@ final class Repeats {
       return false;
     }
     ahead.forEach(other -> file.families.addAll(other.families));
+    ahead.forEach(other -> other.families.addAll(file.families));
+    file.set(Trait.DERIVED, true);
     long end = Survey.endOfLines(watched, watched.open().size());
     for (LogFile other : ahead) {
       if (passShared(file, watched, other, end)) {
@@ -142,7 +159,7 @@ final class Repeats {
     }
     if (!file.is(Trait.DIVERGED)) {
       file.set(Trait.DIVERGED, true);
-      doubt(file);
+      doubt(file, Trait.DERIVED);
     }
     if (end - file.offset > MOST_SIFTED_BYTES
         && ahead.stream().anyMatch(other -> other.watched == null && other.offset >= end)) {
@@ -182,6 +199,15 @@ final class Repeats {
             && LogNames.familyOf(one.place).equals(LogNames.familyOf(other.place)));
   }
 
+  private static boolean mayShareLines(LogFile one, LogFile other) {
+    return one.isRelatedTo(other) && (mayComeFrom(one, other) || mayComeFrom(other, one));
+  }
+
+  private static boolean mayComeFrom(LogFile file, LogFile source) {
+    return file.is(Trait.DERIVED)
+        || (source.is(Trait.DISPLACED) && !source.id.isYoungerThan(file.id));
+  }
+
   /** Tells which of a file's next lines may be relayed, and makes a gap for others that matter. */
   Predicate<Line> sieve(LogFile file, long promisedNs) {
     long untilNs =
@@ -190,7 +216,7 @@ final class Repeats {
             .max()
             .orElseThrow();
     List<LogFile> related =
-        untilNs == Long.MIN_VALUE ? List.of() : all().filter(file::isRelatedTo).toList();
+        untilNs == Long.MIN_VALUE ? List.of() : all().filter(other -> mayShareLines(file, other)).toList();
     return line -> {
       long timeNs = line.timeNs();
       if (line.kind() != Kind.EVENT) {

@@ -35,6 +35,10 @@ final class WatchedFile implements AutoCloseable {
   }
 
   final FileId id;
+
+  /** The family that it was first seen in. */
+  String firstFamily;
+
   long size;
   long modifiedNs;
 
@@ -44,6 +48,7 @@ final class WatchedFile implements AutoCloseable {
   boolean isMatched;
   boolean isDeleted;
   boolean hasGrownDeleted;
+  boolean wasRenamed;
 
   /** Whether another file has taken over from it. */
   boolean isRotated;
@@ -73,6 +78,7 @@ final class WatchedFile implements AutoCloseable {
     path = found.path();
     place = PathText.of(path);
     family = LogNames.familyOf(place);
+    firstFamily = family;
     long ageNs = MILLISECONDS.toNanos(System.currentTimeMillis()) - modifiedNs;
     changedNanos = nowNanos - Math.clamp(ageNs, 0, 2 * STRAGGLING_NS);
   }
@@ -89,6 +95,10 @@ final class WatchedFile implements AutoCloseable {
 
   String family() {
     return family;
+  }
+
+  WatchedFiles.Sighting sighting() {
+    return new WatchedFiles.Sighting(id, place, firstFamily);
   }
 
   boolean isHeld() {
@@ -154,6 +164,7 @@ final class WatchedFile implements AutoCloseable {
     size = newSize;
     modifiedNs = newModifiedNs;
     if (hasMoved) {
+      wasRenamed = true;
       path = newPath;
       place = PathText.of(path);
       family = LogNames.familyOf(place);

@@ -36,8 +36,12 @@ final class WatchedFiles implements AutoCloseable {
   /** One reason is enough for a gap. The others are only for the agent's log. */
   private static final int MOST_REASONS = 20;
 
-  /** A file, and its place as {@link PathText}. */
-  record Sighting(FileId id, String place) {}
+  /** A file, its place as {@link PathText}, and the family that it was first seen in. */
+  record Sighting(FileId id, String place, String family) {
+    Sighting(FileId id, String place) {
+      this(id, place, LogNames.familyOf(place));
+    }
+  }
 
   /**
    * What has been seen that the cluster's marks do not have. It is saved for a successor.
@@ -230,7 +234,7 @@ final class WatchedFiles implements AutoCloseable {
   void forget(WatchedFile file) throws IOException {
     files.remove(file.id.inode());
     if (!file.isMarked && !file.hasEnded(nanoTime.getAsLong())) {
-      unmarked.add(new Sighting(file.id, file.place()));
+      unmarked.add(file.sighting());
     }
     file.close();
   }
@@ -278,7 +282,7 @@ final class WatchedFiles implements AutoCloseable {
     long nowNanos = nanoTime.getAsLong();
     for (WatchedFile file : files.values()) {
       if (!file.isMarked && (file.isHeld() || !file.hasEnded(nowNanos))) {
-        sightings.add(new Sighting(file.id, file.place()));
+        sightings.add(file.sighting());
       }
     }
     Set<String> losses = new LinkedHashSet<>(sentLosses);

@@ -291,7 +291,7 @@ final class NumberedSender {
     wholeFrom = hasLostNumbers ? position : 0;
     if ((flags & AWAITS_NUMBERS) != 0) {
       long untilNs = latestNs + 2 * DISORDER_NS;
-      losses.add(new RelayBatch.Loss(RelayBatch.Cause.OVERFLOW, 0, untilNs));
+      losses.add(RelayBatch.Loss.sinceThePromise(RelayBatch.Cause.OVERFLOW, untilNs));
     }
   }
 
@@ -309,7 +309,7 @@ final class NumberedSender {
     long untilNs = latestNs + 2 * DISORDER_NS;
     shared.loses.accept(
         List.of(
-            new RelayBatch.Loss(RelayBatch.Cause.LATE, 0, untilNs),
+            RelayBatch.Loss.sinceThePromise(RelayBatch.Cause.LATE, untilNs),
             new RelayBatch.Loss(
                 RelayBatch.Cause.LATE, Math.max(1, timeNs - 2 * DISORDER_NS), untilNs)));
   }

@@ -144,7 +144,7 @@ class LogRelayTest {
     rig.write("cri.log", WRITTEN + " stdout F ined\"}\n" + WRITTEN + " stdout F\n");
     rig.run();
 
-    assertThat(rig.keys()).containsExactly("docker", "between", "joined");
+    assertThat(rig.keys()).containsExactly("between", "docker", "joined");
     assertThat(rig.arrivals).allMatch(each -> each.timeNs() == 1_800_000_000_000_000_001L);
   }
 
@@ -216,6 +216,7 @@ class LogRelayTest {
     rig.write("a.log", rig.event(2));
     Files.copy(rig.logs.resolve("a.log"), rig.logs.resolve("a.log.1"));
     Files.write(rig.logs.resolve("a.log"), new byte[0]);
+    rig.pass(Duration.ofMillis(1));
     rig.write("a.log", rig.event(3) + rig.event(4) + rig.event(5));
     rig.run();
 

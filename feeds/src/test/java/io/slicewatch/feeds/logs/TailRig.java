@@ -7,7 +7,15 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import io.slicewatch.feeds.Nodes;
 import io.slicewatch.traces.TraceOptions;
 import io.slicewatch.traces.relay.RelayBatch;
+import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Set;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -37,7 +45,15 @@ final class TailRig implements Nodes, AutoCloseable {
   /** A record, and what had been promised when it came. */
   record Arrival(String text, long timeNs, long promisedNs) {}
 
-  record Gap(long fromNs, long untilNs) {}
+  record Gap(long fromNs, long untilNs, @Nullable String spelling) {
+    boolean has(long timeNs) {
+      return fromNs <= timeNs && timeNs <= untilNs;
+    }
+  }
+
+  interface Action {
+    void run() throws IOException;
+  }
 
   final Path logs;
   final List<Arrival> arrivals = new ArrayList<>();
@@ -51,14 +67,16 @@ final class TailRig implements Nodes, AutoCloseable {
   boolean isFresh = true;
   int mostBytes = RelayBatch.MAX_BYTES;
 
-  private final Path state;
-  private long position = RelayBatch.NO_POSITION;
-  private @Nullable Long bookmark;
+  final Path state;
+  long position = RelayBatch.NO_POSITION;
+  @Nullable Long bookmark;
+
+  private @Nullable Action outage;
   private @Nullable RelayBatch onTheWay;
   private @Nullable LogRelay relay;
 
   TailRig(Path folder) throws IOException {
-    this.logs = Files.createDirectories(folder.resolve("logs"));
+    this.logs = Files.createDirectories(folder.resolve("logs")).toRealPath();
     this.state = folder.resolve("state");
   }
 
@@ -106,6 +124,72 @@ final class TailRig implements Nodes, AutoCloseable {
     }
   }
 
+  /** Takes a step whose first call hangs while something happens. That may {@link #watch}. */
+  void stepInAnOutage(Action meanwhile) throws IOException {
+    outage = meanwhile;
+    step();
+  }
+
+  /** Does what the relay's second thread does while a call hangs. */
+  void watch() {
+    pass(Duration.ofMillis(200));
+    Objects.requireNonNull(relay).watch();
+  }
+
+  boolean isRunning() {
+    return relay != null;
+  }
+
+  /** Rotates a file with the real logrotate. */
+  void logrotate(String file, String... options) throws IOException {
+    Path config = logs.resolveSibling("logrotate.conf");
+    Files.writeString(
+        config, "%s {\nmissingok\n%s\n}\n".formatted(logs.resolve(file), String.join("\n", options)));
+    Files.setPosixFilePermissions(config, PosixFilePermissions.fromString("rw-r--r--"));
+    shell("/usr/sbin/logrotate --force --state ../logrotate.state ../logrotate.conf");
+  }
+
+  /** Runs a command in the logs' folder, at other times of the file system's than all else. */
+  void shell(String command) throws IOException {
+    awaitTick();
+    Process process =
+        new ProcessBuilder("sh", "-ec", command)
+            .directory(logs.toFile())
+            .redirectErrorStream(true)
+            .start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertThat(process.onExit().join().exitValue()).as("%s: %s", command, output).isZero();
+    awaitTick();
+  }
+
+  /** Waits until files get later times than any so far. Their clock moves every few milliseconds. */
+  void awaitTick() throws IOException {
+    for (FileTime before = stamp(); stamp().equals(before); ) {
+      Thread.yield();
+    }
+  }
+
+  private FileTime stamp() throws IOException {
+    Path probe = Files.createFile(logs.resolveSibling("tick"));
+    FileTime time = Files.getLastModifiedTime(probe);
+    Files.delete(probe);
+    return time;
+  }
+
+  /** The files in the logs' folder that this process has open. */
+  Set<Path> openFiles() throws IOException {
+    Set<Path> open = new HashSet<>();
+    for (Path descriptor : FilePatterns.entriesOf(Path.of("/proc/self/fd"))) {
+      try {
+        open.add(Files.readSymbolicLink(descriptor));
+      } catch (NoSuchFileException closed) {
+        // It was the listing's own, or another thread's.
+      }
+    }
+    open.removeIf(path -> !path.startsWith(logs));
+    return open;
+  }
+
   /** Relays all that there is. */
   void run() throws IOException {
     for (int idle = 0; idle < 3; ) {
@@ -149,6 +233,15 @@ final class TailRig implements Nodes, AutoCloseable {
 
   @Override
   public RelayBatch.Receipt relay(RelayBatch batch) {
+    Action meanwhile = outage;
+    outage = null;
+    try {
+      if (meanwhile != null) {
+        meanwhile.run();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     if (batch.header().from() == RelayBatch.NO_POSITION) {
       return take(batch);
     } else if (batch.encode().length > mostBytes) {
@@ -182,7 +275,7 @@ final class TailRig implements Nodes, AutoCloseable {
     header
         .losses()
         .forEach(loss ->
-            gaps.add(new Gap(loss.fromNs() > 0 ? loss.fromNs() : promisedNs, loss.untilNs())));
+            gaps.add(new Gap(loss.fromNs() > 0 ? loss.fromNs() : promisedNs + 1, loss.untilNs(), loss.spelling())));
     promisedNs = Math.max(promisedNs, header.promiseNs());
     position = header.next();
     bookmark = header.bookmark();

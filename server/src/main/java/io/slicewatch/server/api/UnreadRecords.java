@@ -49,7 +49,7 @@ final class UnreadRecords {
   List<Post.Loss> guessesSinceThePromise() {
     return losses().stream()
         .filter(Post.Loss::isGuess)
-        .map(loss -> new Post.Loss(loss.reason(), loss.types(), 0, Long.MAX_VALUE))
+        .map(loss -> Post.Loss.sinceThePromise(loss.reason(), loss.types(), Long.MAX_VALUE))
         .distinct()
         .toList();
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.cluster.map.Change;
@@ -225,6 +226,18 @@ class RelayedEventsTest {
     RelayBatch.Loss passed = new RelayBatch.Loss(RelayBatch.Cause.LATE, 1, at(1));
 
     assertThat(relayOf(read(List.of(passed), List.of())).undeclared()).contains(PastTypes.ANY);
+  }
+
+  @Test
+  void aLossOfOneSpellingIsAGapOnlyForTheEventsThatAreSpeltSo() {
+    List<RelayBatch.Loss> passed =
+        List.of(
+            new RelayBatch.Loss(RelayBatch.Cause.LATE, at(1), at(2), "listening on port 8080"),
+            new RelayBatch.Loss(RelayBatch.Cause.LATE, at(3), at(4), "New"));
+
+    assertThat(relayOf(read(passed, List.of())).losses())
+        .extracting(Post.Loss::types, Post.Loss::fromNs)
+        .containsExactly(tuple(List.of("paid"), at(3)));
   }
 
   @Test

@@ -101,6 +101,33 @@ class GapEdgesTest {
   }
 
   @Test
+  void aLossSinceThePromiseIsOneGapThatStartsThere() {
+    long promiseNs = rig.nowNs();
+    relay(new Posted(RULES), new Post.OwnTimes(0, promiseNs, false), List.of());
+
+    Post.Loss loss = Post.Loss.sinceThePromise(Gap.Reason.LATE, List.of(), rig.nowNs());
+    relay(new Posted(RULES), new Post.OwnTimes(0, promiseNs, false), List.of(loss));
+
+    assertThat(stretches()).extracting(Gap::fromNs).containsExactly(promiseNs + 1);
+  }
+
+  @Test
+  void thatOfALogWithNoPromiseReachesNothingThatWasJudged() {
+    rig.run(5000);
+    long judgedNs = rig.frontier.commonNs();
+
+    Post.Loss loss = Post.Loss.sinceThePromise(Gap.Reason.MALFORMED, List.of(), rig.nowNs());
+    relay(new Posted(RULES), new Post.OwnTimes(0, 0, false), List.of(loss));
+
+    assertThat(judgedNs).isPositive();
+    assertThat(stretches()).singleElement().matches(gap -> gap.fromNs() > judgedNs);
+  }
+
+  private List<Gap> stretches() {
+    return rig.notices.stream().map(notice -> ((GapNotice.Stretch) notice).gap()).toList();
+  }
+
+  @Test
   void aSlowUploadIsAGapFromItsFirstByte() {
     rig.run(3000);
     Post slow = new Posted(RULES).event("", "login", "slow").unnumbered();
@@ -129,7 +156,7 @@ class GapEdgesTest {
     Post post = events.as(Post.Numbering.CLIENT, 1, 0, times);
     List<Post.Line> lines = post.parts().stream().flatMap(part -> part.lines().stream()).toList();
     Post.Part log = new Post.Part("shop", Post.Numbering.CLIENT, 1, 0, times, lines);
-    Post.Relay relay = new Post.Relay(lines.size(), 0, true, losses, Set.of(), null, null);
+    Post.Relay relay = new Post.Relay(lines.size(), 0, true, losses, Set.of(), "a host", null);
     send(new Post(List.of(RULES.event("tick")), List.of(log), post.values(), null, relay));
   }
 }

@@ -1,0 +1,340 @@
+package io.slicewatch.feeds.logs;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Which file is which, and what becomes of those that are edited, moved or deleted. */
+class LogFilesTest {
+  private final TailRig rig;
+
+  LogFilesTest(@TempDir Path folder) throws IOException {
+    rig = new TailRig(folder);
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    rig.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{%2$s,%1$s}\n", "{%s,%s}\n"})
+  void filesWhoseLinesStartOrEndAlikeAreNoCopies(String format) throws IOException {
+    rig.run();
+    int key = 0;
+    for (String file : List.of("a.log", "b.log", "b.log", "c.log")) {
+      String own = "\"event\":\"e\",\"time\":%d,\"k\":\"%d\"".formatted(rig.nowNs, key++);
+      rig.write(file, format.formatted(own, "\"static\":\"" + "x".repeat(9000) + "\""));
+    }
+    rig.run();
+
+    assertThat(rig.arrivals).hasSize(4).doesNotHaveDuplicates();
+    assertThat(rig.gaps).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "tail -n 2 a.log > ../t; cat ../t > a.log",
+        "sed -i 's/\"e\",/\"e\", /' a.log",
+        "sed -i.bak 1d a.log",
+        "mv a.log a.log.1; tail -n 2 a.log.1 > a.log"
+      })
+  void theLinesOfARewrittenLogDoNotCountAgain(String command) throws IOException {
+    rig.run();
+    rig.write("a.log", rig.event(1) + rig.event(2) + rig.event(3));
+    rig.step();
+    rig.shell(command);
+    rig.write("a.log", rig.event(4));
+    rig.run();
+
+    assertThat(rig.keys()).containsExactly("1", "2", "3", "4");
+    assertThat(rig.gaps).hasSize(1);
+  }
+
+  @Test
+  void twoWritersOfTheSameLinesAreAGapSinceTheyMayNotBeCopies() throws IOException {
+    rig.run();
+    rig.write("a.log", rig.event(1));
+    rig.write("b.log", rig.event(1));
+    rig.run();
+
+    assertThat(rig.keys()).containsExactly("1");
+    assertThat(rig.gaps).hasSize(1);
+  }
+
+  @Test
+  void aCopyThatIsSlowlyMadeOfABusyLogRepeatsNothing() throws IOException {
+    rig.run();
+    rig.write("a.log", rig.event(0));
+    rig.run();
+    rig.awaitTick();
+    for (int key = 1, copied = 0; key <= 20; key++) {
+      rig.write("a.log", rig.event(key));
+      String all = Files.readString(rig.logs.resolve("a.log"));
+      int end = Math.min(all.length(), copied + 70);
+      rig.write("a.log.1", all.substring(copied, end));
+      copied = end;
+      rig.step();
+    }
+
+    assertThat(rig.keys()).hasSize(21).doesNotHaveDuplicates();
+    assertThat(rig.gaps).isEmpty();
+  }
+
+  @Test
+  void filesThatStartWithZerosAreNotTakenForOneAnother() throws IOException {
+    rig.run();
+    for (int round = 1; round <= 3; round++) {
+      for (String file : List.of("a.log", "b.log")) {
+        int hole = round * (file.equals("a.log") ? 90_000 : 900);
+        Files.writeString(rig.logs.resolve(file), "\0".repeat(hole) + rig.event(file + round));
+      }
+      rig.run();
+    }
+
+    assertThat(rig.keys()).hasSize(6).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLogThatIsWrittenAndCompressedUnseenIsAGap(boolean wasThere) throws IOException {
+    rig.write(wasThere ? "a.log" : "b.log", "");
+    rig.run();
+    rig.close();
+    long writtenNs = rig.nowNs;
+    rig.write("a.log", rig.event(1));
+    rig.logrotate("a.log", "rotate 3", "create", "compress");
+    rig.run();
+
+    assertThat(rig.gaps).singleElement().matches(gap -> gap.has(writtenNs));
+  }
+
+  @Test
+  void anIdleRotatedFileIsClosedAndMayBeCompressedUnseen() throws IOException {
+    rig.run();
+    rig.write("a.log", rig.event(1));
+    rig.logrotate("a.log", "rotate 3", "create", "compress", "delaycompress");
+    rig.run();
+    rig.pass(Duration.ofMinutes(6));
+    rig.run();
+    assertThat(rig.openFiles()).containsExactly(rig.logs.resolve("a.log"));
+
+    rig.write("a.log.1", rig.event(2));
+    rig.run();
+    rig.pass(Duration.ofMinutes(6));
+    rig.run();
+    rig.close();
+    rig.write("a.log", rig.event(3));
+    rig.logrotate("a.log", "rotate 3", "create", "compress", "delaycompress");
+    rig.write("a.log", rig.event(4));
+    rig.run();
+
+    assertThat(rig.keys()).containsExactlyInAnyOrder("1", "2", "3", "4");
+    assertThat(rig.gaps).isEmpty();
+  }
+
+  @Test
+  void anOldLogThatIsUnpackedIsNoNews() throws IOException {
+    rig.write("a.log.2", rig.event("old"));
+    rig.write("a.log", "");
+    rig.shell("gzip a.log.2");
+    rig.pass(Duration.ofDays(1));
+    rig.run();
+    rig.shell("gunzip a.log.2.gz");
+    rig.run();
+    rig.shell("gzip a.log.2");
+    rig.run();
+
+    assertThat(rig.arrivals).isEmpty();
+    assertThat(rig.gaps).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFileThatComesAndGoesInAnOutageOfTheClusterIsReadOrElseAGap(boolean isKilled)
+      throws IOException {
+    rig.run();
+    rig.stepInAnOutage(() -> {
+      rig.write("job.log", rig.event(1));
+      rig.watch();
+      Files.delete(rig.logs.resolve("job.log"));
+      rig.watch();
+      if (isKilled) {
+        throw new TailRig.Killed();
+      }
+    });
+    rig.run();
+
+    assertThat(rig.keys()).hasSize(isKilled ? 0 : 1);
+    assertThat(rig.gaps).hasSize(isKilled ? 1 : 0);
+    assertThat(rig.openFiles()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAgentThatFirstStartsInAnOutageReadsAllFromThenOn(boolean isKilled) throws IOException {
+    rig.write("a.log", rig.event("before"));
+    rig.stepInAnOutage(() -> {
+      rig.write("a.log", rig.event(1));
+      rig.pass(Duration.ofSeconds(20));
+      if (isKilled) {
+        throw new TailRig.Killed();
+      }
+    });
+    rig.run();
+
+    assertThat(rig.keys()).containsExactly("1");
+    assertThat(rig.arrivals).allMatch(each -> each.timeNs() > each.promisedNs());
+    assertThat(rig.gaps).isEmpty();
+  }
+
+  @Test
+  void thePastIsAGapOnlyForTheTypesAndTimesOfItsLines() throws IOException {
+    rig.isFresh = false;
+    long firstNs = rig.nowNs;
+    rig.write("a.log", "starting\n{\"level\":1}\n" + rig.event(1));
+    rig.pass(Duration.ofMinutes(1));
+    long lastNs = rig.nowNs;
+    rig.write("a.log", rig.event(2));
+    rig.write("b.log", "only text\n");
+    rig.pass(Duration.ofHours(1));
+    rig.run();
+
+    assertThat(rig.gaps).containsExactly(new TailRig.Gap(firstNs, lastNs, "e"));
+  }
+
+  @Test
+  void aPastThatCannotBeReadIsAGapAtTheStart() throws IOException {
+    rig.isFresh = false;
+    rig.write("a.log.1.gz", "");
+    long startNs = rig.nowNs;
+    rig.run();
+
+    assertThat(rig.gaps).singleElement().matches(gap -> gap.fromNs() >= startNs && gap.spelling() == null);
+  }
+
+  @Test
+  void aDeletedLogThatIsStillWrittenHoldsARestartedAgentUntilItsWriterReopens() throws IOException {
+    rig.write("a.log", "");
+    rig.run();
+    long lostNs;
+    try (OutputStream writer = Files.newOutputStream(rig.logs.resolve("a.log"), APPEND)) {
+      rig.shell("rm a.log; touch a.log");
+      rig.run();
+      writer.write(rig.event(1).getBytes(UTF_8));
+      rig.run();
+      rig.close();
+      rig.run();
+      rig.pass(Duration.ofMinutes(10));
+      lostNs = rig.nowNs;
+      writer.write(rig.event(2).getBytes(UTF_8));
+      rig.run();
+    }
+    rig.write("a.log", rig.event(3));
+    rig.run();
+
+    assertThat(rig.keys()).containsExactly("1", "3");
+    assertThat(rig.gaps).singleElement().matches(gap -> gap.has(lostNs));
+  }
+
+  @Test
+  void aFileThatHasLeftItsFolderIsFollowedThroughARestartAndBack() throws IOException {
+    rig.run();
+    rig.write("a.log", rig.event(1));
+    rig.run();
+    rig.shell("mkdir old; mv a.log old/a.log.1");
+    rig.run();
+    rig.close();
+    rig.write("old/a.log.1", rig.event(2));
+    rig.run();
+    rig.pass(Duration.ofMinutes(6));
+    rig.run();
+    rig.move("old/a.log.1", "a.log.1");
+    rig.run();
+
+    assertThat(rig.keys()).containsExactly("1", "2");
+    assertThat(rig.gaps).isEmpty();
+  }
+
+  @Test
+  void aLinksRotatedTargetIsReadOnceThoughTheLinkDangles() throws IOException {
+    rig.write("pod/0.log", "");
+    Files.createSymbolicLink(rig.logs.resolve("a.log"), Path.of("pod/../pod/0.log"));
+    rig.run();
+    rig.write("pod/0.log", rig.event(1));
+    rig.move("pod/0.log", "pod/0.log.20270115-080001");
+    rig.run();
+    rig.write("pod/0.log", rig.event(2));
+    for (int round = 0; round < 2; round++) {
+      rig.run();
+      rig.pass(Duration.ofMinutes(6));
+    }
+
+    assertThat(rig.keys()).containsExactly("1", "2");
+    assertThat(rig.gaps).isEmpty();
+  }
+
+  @Test
+  void neitherALoopOfLinksNorANameInAnotherEncodingStopsAnything() throws IOException {
+    rig.run();
+    rig.write("odd", rig.event(1));
+    rig.shell("ln -s loop.log loop.log; mv odd \"$(printf 'r\\351sum\\351.log.1')\"");
+    rig.run();
+    rig.close();
+    rig.write("a.log", rig.event(2));
+    rig.run();
+
+    assertThat(rig.keys()).containsExactly("1", "2");
+    assertThat(rig.gaps).isEmpty();
+    assertThat(rig.promisedNs).isEqualTo(rig.nowNs - TailRig.DELAY.toNanos());
+  }
+
+  @Test
+  void theMarksOfRelease040AreReadOnFrom() throws IOException {
+    Path fixture = Path.of("src/test/log-marks/a32f0e7a");
+    String marks = Files.readString(fixture.resolve("marks.json"));
+    List<String> names = List.of("app.log", "app.log.1", "long.log");
+    for (int index = 0; index < names.size(); index++) {
+      String name = names.get(index);
+      Files.copy(fixture.resolve("logs").resolve(name), rig.logs.resolve(name));
+      marks =
+          marks.replace(
+              "(dev=fe00,ino=%d)".formatted(2180268 + 2 * index),
+              "<%d>".formatted(index));
+    }
+    for (int index = 0; index < names.size(); index++) {
+      Object inode = Files.getAttribute(rig.logs.resolve(names.get(index)), "fileKey");
+      marks = marks.replace("<%d>".formatted(index), String.valueOf(inode));
+    }
+    Files.writeString(
+        Files.createDirectories(rig.state).resolve("marks.json"),
+        marks.replace("/tmp/host/logs", rig.logs.toString()));
+    JsonNode lane = JsonMapper.shared().readTree(fixture.resolve("lane.json"));
+    rig.position = lane.path("position").asLong();
+    rig.bookmark = lane.path("bookmark").asLong();
+    rig.nowNs = lane.path("nowNs").asLong();
+    for (String name : List.of("app.log", "app.log.1", "long.log", "empty.log")) {
+      rig.write(name, rig.event(name));
+    }
+    rig.run();
+
+    assertThat(rig.keys())
+        .containsExactlyInAnyOrder("app.log", "app.log.1", "long.log", "empty.log");
+    assertThat(rig.gaps).isEmpty();
+  }
+}

@@ -1,0 +1,121 @@
+package io.slicewatch.feeds.logs;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Files that the agent may not read, and files that it may and a link's owner may not. */
+class LogRightsTest {
+  private static final int CAPABILITIES_VERSION = 0x20080522;
+
+  private final TailRig rig;
+
+  LogRightsTest(@TempDir Path folder) throws IOException {
+    rig = new TailRig(folder);
+    rig.pattern = "*/*.log";
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    rig.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ln -s ../../private/audit.log shop/a.log; chown -h 65534 shop/a.log, false",
+    "ln -s ../private mine; chown -h 65534 mine, false",
+    "ln -s ../../private/audit.log shop/a; ln -s a shop/a.log; chown -h 65534 shop/a, false",
+    "ln -s ../../private/audit.log shop/a.log, true",
+    "ln -s ../private mine; chown -h 65534 mine ../private/audit.log, true"
+  })
+  void aUsersLinkLeadsOnlyToWhatThatUserMayRead(String command, boolean isRead) throws IOException {
+    assumeTrue(Files.getAttribute(Path.of("/proc/self"), "unix:uid").equals(0));
+    rig.run();
+    rig.shell("mkdir shop; mkdir -m 700 ../private; touch ../private/audit.log; " + command);
+    rig.write("../private/audit.log", rig.event("secret"));
+    rig.write("shop/own.log", rig.event("own"));
+    rig.run();
+
+    assertThat(rig.keys()).contains("own").hasSize(isRead ? 2 : 1);
+    assertThat(rig.gaps).hasSize(isRead ? 0 : 1);
+    assertThat(rig.promisedNs).isEqualTo(rig.nowNs - TailRig.DELAY.toNanos());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "job/0.log, false, false",
+    "job/0.log, true, false",
+    "job/0.log, true, true",
+    "job, false, false",
+    "job, true, false",
+    "job, true, true"
+  })
+  void whatMayNotBeReadIsWaitedForAndIsAGapIfItGoes(String hidden, boolean goes, boolean restarts)
+      throws Exception {
+    withoutRootsRights(() -> {
+      rig.run();
+      long writtenNs = rig.nowNs;
+      rig.write("job/0.log", rig.event("hidden"));
+      rig.write("shop/0.log", rig.event("open"));
+      rig.shell("chmod 0 " + hidden);
+      for (int step = 0; step < 30; step++) {
+        rig.step();
+      }
+      assertThat(rig.keys()).containsExactly("open");
+      assertThat(rig.promisedNs).isLessThan(writtenNs);
+
+      if (restarts) {
+        rig.close();
+      }
+      rig.shell(goes ? "chmod 700 job; rm -rf job" : "chmod 700 " + hidden);
+      rig.run();
+
+      assertThat(rig.keys()).hasSize(goes ? 1 : 2);
+      assertThat(rig.gaps).hasSize(goes ? 1 : 0).allMatch(gap -> gap.has(writtenNs));
+      assertThat(rig.promisedNs).isGreaterThan(writtenNs);
+    });
+  }
+
+  /** Root may read anything, unless its thread has given up its capabilities. */
+  private static void withoutRootsRights(TailRig.Action action) throws Exception {
+    FutureTask<Boolean> task =
+        new FutureTask<>(() -> {
+          dropCapabilities();
+          action.run();
+          return true;
+        });
+    Thread.ofPlatform().start(task);
+    assertThat(task.get()).isTrue();
+  }
+
+  @SuppressWarnings("restricted") // Java has no such call.
+  private static void dropCapabilities() {
+    Linker linker = Linker.nativeLinker();
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment header = arena.allocateFrom(JAVA_INT, CAPABILITIES_VERSION, 0);
+      Object result =
+          linker
+              .downcallHandle(
+                  linker.defaultLookup().findOrThrow("capset"),
+                  FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS))
+              .invoke(header, arena.allocate(JAVA_INT, 6));
+      assertThat(result).isEqualTo(0);
+    } catch (Throwable failure) {
+      throw new AssertionError(failure);
+    }
+  }
+}
