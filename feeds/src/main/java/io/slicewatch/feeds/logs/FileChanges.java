@@ -31,7 +31,7 @@ final class FileChanges {
   private final WatchedFiles watched;
   private final List<LogFile> files;
   private final List<LogFile> former;
-  private final Repeats repeats;
+  private final RepeatedLines repeats;
   private final Archives archives;
   private final RareWarning waiting = new RareWarning(LOG);
 
@@ -39,7 +39,7 @@ final class FileChanges {
       WatchedFiles watched,
       List<LogFile> files,
       List<LogFile> former,
-      Repeats repeats,
+      RepeatedLines repeats,
       Archives archives) {
     this.watched = watched;
     this.files = files;

@@ -3,7 +3,7 @@ package io.slicewatch.feeds.logs;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.feeds.RareWarning;
-import io.slicewatch.feeds.logs.Links.Resolved;
+import io.slicewatch.feeds.logs.LogLinks.Resolved;
 import java.nio.file.FileSystemLoopException;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -135,7 +135,7 @@ final class FilePatterns {
   /** Null for a link that leads nowhere. */
   private @Nullable Resolved resolve(Resolved folder, Path entry) throws IOException {
     try {
-      return Links.resolve(folder, entry.getFileName());
+      return LogLinks.resolve(folder, entry.getFileName());
     } catch (FileSystemLoopException loop) {
       loops.warn(entry + " is passed over, since its links go round in a circle");
       return null;

@@ -29,7 +29,7 @@ final class FirstMarks {
           new TailState.Saved(
               each.path("position").asLong(),
               each.path("number").asLong(),
-              new Marks(marksOf(marks.path("files")), marksOf(marks.path("former")), null, Map.of()),
+              new TailMarks(marksOf(marks.path("files")), marksOf(marks.path("former")), null, Map.of()),
               0));
     }
     return saved;
@@ -44,7 +44,7 @@ final class FirstMarks {
     long offset = mark.path("offset").asLong();
     int tailBytes = (int) Math.min(offset, TAIL_BYTES);
     byte[] start = JsonMapper.shared().treeToValue(mark.path("head"), byte[].class);
-    Span head = offset == 0 ? null : Span.of(0, start, 0, start.length);
+    HashedBytes head = offset == 0 ? null : HashedBytes.of(0, start, 0, start.length);
     Set<Trait> traits = EnumSet.of(Trait.UNSURVEYED, Trait.WITHOUT_FIRST_EVENT);
     if (mark.path("isFinished").asBoolean()) {
       traits.add(Trait.FINISHED);
@@ -59,7 +59,7 @@ final class FirstMarks {
         head,
         null,
         head,
-        offset == 0 ? null : new Span(offset - tailBytes, tailBytes, mark.path("tailHash").asLong()),
+        offset == 0 ? null : new HashedBytes(offset - tailBytes, tailBytes, mark.path("tailHash").asLong()),
         null,
         null,
         List.of(),

@@ -51,8 +51,8 @@ final class FollowedFiles {
   private final LongSupplier nanoTime;
   private final List<LogFile> files = new ArrayList<>();
   private final List<LogFile> former = new ArrayList<>();
-  private final Survey survey;
-  private final Repeats repeats;
+  private final LogSurvey survey;
+  private final RepeatedLines repeats;
   private final Archives archives;
   private final FileChanges changes;
   private final byte[] buffer = new byte[LogLines.MAX_LINE_BYTES];
@@ -71,7 +71,7 @@ final class FollowedFiles {
   FollowedFiles(
       WatchedFiles watched,
       TailSettings settings,
-      Marks marks,
+      TailMarks marks,
       long completeNs,
       LongSupplier nanoTime) {
     this.watched = watched;
@@ -84,8 +84,8 @@ final class FollowedFiles {
     marks.files().forEach(mark -> files.add(new LogFile(mark)));
     marks.former().forEach(mark -> former.add(new LogFile(mark)));
     files.forEach(file -> file.completeNs = completeNs);
-    this.survey = new Survey(noTypes);
-    this.repeats = new Repeats(files, former, marks.doubtedUntilNs(), survey, watched::lose);
+    this.survey = new LogSurvey(noTypes);
+    this.repeats = new RepeatedLines(files, former, marks.doubtedUntilNs(), survey, watched::lose);
     this.archives = new Archives(marks.archives());
     this.changes = new FileChanges(watched, files, former, repeats, archives);
   }
@@ -219,8 +219,8 @@ final class FollowedFiles {
 
     // The proof is checked last, so that it also holds for all that has just been read.
     LogFile after = new LogFile(file.mark());
-    List<Span> proof = new ArrayList<>(file.proof());
-    Span tail = read.tail();
+    List<HashedBytes> proof = new ArrayList<>(file.proof());
+    HashedBytes tail = read.tail();
     if (tail != null) {
       after.moveTo(read.end(), now);
       proof.add(tail);
@@ -233,7 +233,7 @@ final class FollowedFiles {
       return Turn.HAS_MORE;
     }
     leftBytes -= after.offset - file.offset;
-    Span last = read.lastEvent();
+    HashedBytes last = read.lastEvent();
     after.last = last != null ? last : file.last;
     after.pieces = read.pieces();
     file.goTo(after);
@@ -243,7 +243,7 @@ final class FollowedFiles {
     return isAtEnd ? Turn.DONE : Turn.HAS_MORE;
   }
 
-  private static void prove(WatchedFile file, List<Span> proof) throws IOException {
+  private static void prove(WatchedFile file, List<HashedBytes> proof) throws IOException {
     if (!file.has(proof)) {
       throw new Rewritten();
     }
@@ -342,8 +342,8 @@ final class FollowedFiles {
     files.stream().filter(file -> file.watched != null).forEach(file -> requireNonNull(file.watched).isMarked = true);
   }
 
-  Marks marks() {
-    return new Marks(
+  TailMarks marks() {
+    return new TailMarks(
         files.stream().map(LogFile::mark).toList(),
         former.stream().map(LogFile::mark).toList(),
         archives.known(),

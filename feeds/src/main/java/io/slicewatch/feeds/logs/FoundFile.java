@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param path has no links in it
  * @param isMatched whether a pattern names it, and it is not only a rotated file of one that does
- * @param linkOwners the users whose links lead to it. See {@link Links}
+ * @param linkOwners the users whose links lead to it. See {@link LogLinks}
  */
 record FoundFile(
     FileId id, Path path, long size, long modifiedNs, boolean isMatched, Set<Integer> linkOwners) {

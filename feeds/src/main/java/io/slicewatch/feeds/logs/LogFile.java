@@ -41,10 +41,10 @@ final class LogFile {
   String source;
   long offset;
   long modifiedNs;
-  @Nullable Span first;
-  @Nullable Span last;
-  @Nullable Span head;
-  @Nullable Span tail;
+  @Nullable HashedBytes first;
+  @Nullable HashedBytes last;
+  @Nullable HashedBytes head;
+  @Nullable HashedBytes tail;
   @Nullable Times times;
   @Nullable Long oldUntilNs;
   List<LogLines.Piece> pieces = List.of();
@@ -109,7 +109,7 @@ final class LogFile {
    * What a file must have to be read on from the offset. Events have their times in them, so no
    * file that was written anew has the same ones.
    */
-  List<Span> proof() {
+  List<HashedBytes> proof() {
     return Stream.of(tail, last, first, head).filter(Objects::nonNull).toList();
   }
 

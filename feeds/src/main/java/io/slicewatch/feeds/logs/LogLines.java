@@ -199,24 +199,24 @@ final class LogLines {
     return lines.stream().filter(line -> line.kind == Kind.EVENT && line.length > 0).toList();
   }
 
-  @Nullable Span firstEvent() {
+  @Nullable HashedBytes firstEvent() {
     List<Line> events = placedEvents();
     return events.isEmpty() ? null : spanOf(events.getFirst());
   }
 
-  @Nullable Span lastEvent() {
+  @Nullable HashedBytes lastEvent() {
     List<Line> events = placedEvents();
     return events.isEmpty() ? null : spanOf(events.getLast());
   }
 
-  private Span spanOf(Line line) {
-    return Span.of(line.from, bytes, (int) (line.from - offset), line.length);
+  private HashedBytes spanOf(Line line) {
+    return HashedBytes.of(line.from, bytes, (int) (line.from - offset), line.length);
   }
 
   /** The last bytes of those that have been taken, if any have. */
-  @Nullable Span tail() {
+  @Nullable HashedBytes tail() {
     int start = Math.max(0, end - LogFile.EDGE_BYTES);
-    return end == 0 ? null : Span.of(offset + start, bytes, start, end - start);
+    return end == 0 ? null : HashedBytes.of(offset + start, bytes, start, end - start);
   }
 
   /** A line's type as it is spelt, or null if it has no one type. */

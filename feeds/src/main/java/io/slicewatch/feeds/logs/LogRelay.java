@@ -70,7 +70,7 @@ public final class LogRelay implements AutoCloseable {
   private long position;
 
   /**
-   * Null unless the next batch is the first from an {@link Origin}. That has these gaps and a promise,
+   * Null unless the next batch is the first from an {@link TailOrigin}. That has these gaps and a promise,
    * and no lines, since a gap for a line starts at the last promise.
    */
   private @Nullable List<RelayBatch.Loss> opening;
@@ -212,7 +212,7 @@ public final class LogRelay implements AutoCloseable {
     if (taken != null) {
       return new FollowedFiles(watched, settings, taken.marks(), taken.completeNs(), nanoTime);
     }
-    Origin origin = origin();
+    TailOrigin origin = origin();
     long fromNs = relay.earliestNs() - (nanoTime.getAsLong() - origin.fromNanos());
     long untilNs = origin.untilNanos() - nanoTime.getAsLong() + relay.latestNs();
     long errorNs = settings.timeError().toNanos();
@@ -232,8 +232,8 @@ public final class LogRelay implements AutoCloseable {
   }
 
   /** Gives the origin that has been saved, or else saves one. */
-  private synchronized Origin origin() throws IOException {
-    Origin saved = state.origin();
+  private synchronized TailOrigin origin() throws IOException {
+    TailOrigin saved = state.origin();
     boolean isAlike = saved != null && saved.settings().equals(settings.toString());
     if (saved != null
         && isAlike
@@ -241,7 +241,7 @@ public final class LogRelay implements AutoCloseable {
       isOriginOwn = true;
       return saved;
     }
-    Origin origin = Origin.take(watched, settings, nanoTime);
+    TailOrigin origin = TailOrigin.take(watched, settings, nanoTime);
     origin = isAlike ? origin.withMore() : origin;
     state.save(origin, watched.seen());
     isOriginOwn = true;
@@ -280,7 +280,7 @@ public final class LogRelay implements AutoCloseable {
         accountedFor = watched.unmarked();
         hasLoss = watched.sendLosses();
       }
-      Marks marks = followed.marks();
+      TailMarks marks = followed.marks();
       if (next == null || !next.marks().equals(marks) || hasLoss) {
         long number = ThreadLocalRandom.current().nextLong();
         long end = position + Math.max(1, lines.records.size());

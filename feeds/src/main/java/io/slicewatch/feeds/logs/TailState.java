@@ -36,17 +36,17 @@ final class TailState implements AutoCloseable {
    *
    * @param completeNs every line from before this time of the cluster's lies before them
    */
-  record Saved(long position, long number, Marks marks, long completeNs) {}
+  record Saved(long position, long number, TailMarks marks, long completeNs) {}
 
   /** Marks count only for the same boot and patterns. */
-  private record Stored(int format, String boot, List<String> patterns, List<Saved> saved, @Nullable Origin origin, Seen seen) {}
+  private record Stored(int format, String boot, List<String> patterns, List<Saved> saved, @Nullable TailOrigin origin, Seen seen) {}
 
   private final Path file;
   private final String boot;
   private final List<String> patterns;
   private final FileChannel lock;
   private final List<Saved> saved = new ArrayList<>();
-  private @Nullable Origin origin;
+  private @Nullable TailOrigin origin;
   private Seen seen = Seen.NOTHING;
 
   /** Waits until no other agent has the same state. */
@@ -90,7 +90,7 @@ final class TailState implements AutoCloseable {
   }
 
   /** It is kept until the cluster has taken a batch. */
-  @Nullable Origin origin() {
+  @Nullable TailOrigin origin() {
     return origin;
   }
 
@@ -115,7 +115,7 @@ final class TailState implements AutoCloseable {
     write(now);
   }
 
-  void save(Origin start, Seen now) throws IOException {
+  void save(TailOrigin start, Seen now) throws IOException {
     origin = start;
     write(now);
   }

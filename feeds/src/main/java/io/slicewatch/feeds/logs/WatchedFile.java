@@ -184,13 +184,13 @@ final class WatchedFile implements AutoCloseable {
    */
   FileChannel open() throws IOException {
     if (pin == null) {
-      PinnedFile pinned = Links.pin(path);
+      PinnedFile pinned = LogLinks.pin(path);
       try {
         FoundFile found = FoundFile.at(path, false, linkOwners);
         Object inode = Files.getAttribute(pinned.path(), "fileKey");
         if (found == null || !found.id().mayBe(id) || !id.inode().equals(String.valueOf(inode))) {
           throw new NoSuchFileException(path.toString());
-        } else if (!Links.mayLead(linkOwners, pinned)) {
+        } else if (!LogLinks.mayLead(linkOwners, pinned)) {
           throw new Forbidden();
         }
       } catch (IOException e) {
@@ -218,13 +218,13 @@ final class WatchedFile implements AutoCloseable {
     return Arrays.copyOf(bytes, read(from, bytes, length));
   }
 
-  Span spanAt(long from, int length) throws IOException {
+  HashedBytes spanAt(long from, int length) throws IOException {
     byte[] bytes = bytesAt(from, length);
-    return Span.of(from, bytes, 0, bytes.length);
+    return HashedBytes.of(from, bytes, 0, bytes.length);
   }
 
-  boolean has(Iterable<Span> spans) throws IOException {
-    for (Span span : spans) {
+  boolean has(Iterable<HashedBytes> spans) throws IOException {
+    for (HashedBytes span : spans) {
       if (!span.equals(spanAt(span.from(), span.length()))) {
         return false;
       }

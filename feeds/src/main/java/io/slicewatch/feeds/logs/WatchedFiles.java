@@ -188,7 +188,7 @@ final class WatchedFiles implements AutoCloseable {
    *
    * @param proof what a file that the patterns do not give must have, to be taken for it
    */
-  @Nullable WatchedFile find(Sighting sought, List<Span> proof) throws IOException {
+  @Nullable WatchedFile find(Sighting sought, List<HashedBytes> proof) throws IOException {
     if (files.containsKey(sought.id.inode())) {
       return get(sought.id);
     }
@@ -204,7 +204,7 @@ final class WatchedFiles implements AutoCloseable {
     return null;
   }
 
-  private @Nullable WatchedFile adopt(FoundFile found, Path before, List<Span> proof)
+  private @Nullable WatchedFile adopt(FoundFile found, Path before, List<HashedBytes> proof)
       throws IOException {
     WatchedFile file = new WatchedFile(found, nanoTime.getAsLong());
     file.isListed = false;

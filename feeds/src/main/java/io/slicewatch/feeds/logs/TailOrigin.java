@@ -30,11 +30,11 @@ import java.util.function.LongSupplier;
  * @param past the times of the events before the ends, by their types as they are spelt
  * @param hasMore whether there may be other events before the ends
  */
-record Origin(
+record TailOrigin(
     String settings,
     long fromNanos,
     long untilNanos,
-    Marks marks,
+    TailMarks marks,
     Map<String, Times> past,
     boolean hasMore) {
   /** Rules do not wait for the files until so much has been looked at. */
@@ -43,12 +43,12 @@ record Origin(
   private static final int MOST_SPELLINGS = 500;
   private static final int LONGEST_SPELLING_CHARS = 200;
 
-  static Origin take(WatchedFiles watched, TailSettings settings, LongSupplier nanoTime)
+  static TailOrigin take(WatchedFiles watched, TailSettings settings, LongSupplier nanoTime)
       throws IOException {
     long fromNanos = nanoTime.getAsLong();
     watched.look();
     long untilNanos = nanoTime.getAsLong();
-    Survey survey = new Survey(new Declarations(List.of(), settings.layout()));
+    LogSurvey survey = new LogSurvey(new Declarations(List.of(), settings.layout()));
     Search search = new Search(survey);
     search.hasMore = !watched.archives().isEmpty();
     List<FileMark> marks = new ArrayList<>();
@@ -58,7 +58,7 @@ record Origin(
             .toList()) {
       LogFile file = new LogFile(each);
       try {
-        file.offset = Survey.endOfLines(each, each.size);
+        file.offset = LogSurvey.endOfLines(each, each.size);
         survey.complete(file, each);
         if (!settings.isFresh()) {
           search.through(each, file.offset);
@@ -74,18 +74,18 @@ record Origin(
       }
       marks.add(file.mark());
     }
-    return new Origin(
+    return new TailOrigin(
         settings.toString(),
         fromNanos,
         untilNanos,
-        new Marks(marks, List.of(), Archives.sightingsOf(watched.archives()), Map.of()),
+        new TailMarks(marks, List.of(), Archives.sightingsOf(watched.archives()), Map.of()),
         search.past,
         search.hasMore && !settings.isFresh());
   }
 
   /** The same, with events before it that nobody has looked at. */
-  Origin withMore() {
-    return new Origin(settings, fromNanos, untilNanos, marks, past, true);
+  TailOrigin withMore() {
+    return new TailOrigin(settings, fromNanos, untilNanos, marks, past, true);
   }
 
   /** The gaps for the past, given the cluster's times between which the ends were taken. */
@@ -105,23 +105,23 @@ record Origin(
   }
 
   private static final class Search {
-    final Survey survey;
+    final LogSurvey survey;
     final Map<String, Times> past = new TreeMap<>();
     boolean hasMore;
     long leftBytes = MOST_SEARCHED_BYTES;
 
-    Search(Survey survey) {
+    Search(LogSurvey survey) {
       this.survey = survey;
     }
 
     /** Looks at a file's last lines, for as long as the budget lasts, and at its first. */
     void through(WatchedFile file, long end) throws IOException {
-      long from = Math.max(0, end - Math.clamp(leftBytes / 4, Survey.WINDOW_BYTES, 8 << 20));
+      long from = Math.max(0, end - Math.clamp(leftBytes / 4, LogSurvey.WINDOW_BYTES, 8 << 20));
       leftBytes -= end - from;
       note(survey.linesOf(file, from, end));
       if (from > 0) {
         hasMore = true;
-        note(survey.linesOf(file, 0, Math.min(from, Survey.WINDOW_BYTES)));
+        note(survey.linesOf(file, 0, Math.min(from, LogSurvey.WINDOW_BYTES)));
       }
     }
 

@@ -10,9 +10,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param former the latest files that were truncated or have gone, to know their copies by
  * @param archives the compressed files that are accounted for. Null in marks of release 0.4.0
- * @param doubtedUntilNs see {@link Repeats}
+ * @param doubtedUntilNs see {@link RepeatedLines}
  */
-record Marks(
+record TailMarks(
     List<FileMark> files,
     List<FileMark> former,
     @Nullable List<Sighting> archives,

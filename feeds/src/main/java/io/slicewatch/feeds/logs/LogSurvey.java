@@ -10,12 +10,12 @@ import java.util.Arrays;
 import java.util.List;
 
 /** Looks at parts of files that are passed over, and relays nothing. */
-final class Survey {
+final class LogSurvey {
   static final int WINDOW_BYTES = 64 << 10;
 
   private final Declarations noTypes;
 
-  Survey(Declarations noTypes) {
+  LogSurvey(Declarations noTypes) {
     this.noTypes = noTypes;
   }
 
@@ -46,7 +46,7 @@ final class Survey {
   /** Moves a file's offset to the end of a line, and gives the last lines before that. */
   LogLines passTo(LogFile file, WatchedFile watched, long place) throws IOException {
     LogLines last = linesOf(watched, Math.max(0, place - WINDOW_BYTES), place);
-    Span event = last.lastEvent();
+    HashedBytes event = last.lastEvent();
     file.moveTo(place, watched);
     file.last = event != null ? event : file.last;
     file.pieces = List.of();

@@ -27,7 +27,7 @@ import java.util.stream.Stream;
  * that time. A repeat keeps its time, whatever else is edited. So a line of that family is left out
  * if a file that it may have come from, or gone to, has relayed events both no earlier and no later.
  */
-final class Repeats {
+final class RepeatedLines {
   /** A doubt has no end until the cluster has told a time that is later than its cause. */
   private static final long UNDATED = Long.MAX_VALUE;
 
@@ -37,14 +37,14 @@ final class Repeats {
   private final List<LogFile> files;
   private final List<LogFile> former;
   private final Map<String, Long> doubtedUntilNs;
-  private final Survey survey;
+  private final LogSurvey survey;
   private final Consumer<String> lose;
 
-  Repeats(
+  RepeatedLines(
       List<LogFile> files,
       List<LogFile> former,
       Map<String, Long> doubtedUntilNs,
-      Survey survey,
+      LogSurvey survey,
       Consumer<String> lose) {
     this.files = files;
     this.former = former;
@@ -147,7 +147,7 @@ final class Repeats {
     ahead.forEach(other -> file.families.addAll(other.families));
     ahead.forEach(other -> other.families.addAll(file.families));
     file.set(Trait.DERIVED, true);
-    long end = Survey.endOfLines(watched, watched.open().size());
+    long end = LogSurvey.endOfLines(watched, watched.open().size());
     for (LogFile other : ahead) {
       if (passShared(file, watched, other, end)) {
         // Two writers may log the same lines at the same times.

@@ -19,7 +19,7 @@ import java.util.Set;
  * or of the agent's own user, may lead anywhere. Another user's leads only to a file of that user,
  * or to one that everybody may read.
  */
-final class Links {
+final class LogLinks {
   private static final int MOST_LINKS = 40;
 
   /**
@@ -31,7 +31,7 @@ final class Links {
     static final Resolved ROOT = new Resolved(Path.of("/"), Set.of());
   }
 
-  private Links() {}
+  private LogLinks() {}
 
   /**
    * Goes from a folder to one of its names.
