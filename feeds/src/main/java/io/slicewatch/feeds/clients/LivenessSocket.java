@@ -1,8 +1,8 @@
 package io.slicewatch.feeds.clients;
 
-import io.slicewatch.feeds.PinnedFile;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
+import io.slicewatch.feeds.PinnedFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.ConnectException;

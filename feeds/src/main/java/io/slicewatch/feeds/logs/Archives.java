@@ -24,7 +24,9 @@ final class Archives {
   }
 
   static List<Sighting> sightingsOf(List<FoundFile> archives) {
-    return archives.stream().map(each -> new Sighting(each.id(), PathText.of(each.path()))).toList();
+    return archives.stream()
+        .map(each -> new Sighting(each.id(), PathText.of(each.path())))
+        .toList();
   }
 
   @Nullable List<Sighting> known() {
@@ -63,7 +65,8 @@ final class Archives {
 
   /**
    * Finds what an archive was made of, and tells whether there is such a file. That has its name or
-   * its time, or else has just gone while it was in use, or has the name that Logback gives it meanwhile.
+   * its time, or else has just gone while it was in use, or has the name that Logback gives it
+   * meanwhile.
    */
   private static boolean claim(FoundFile archive, List<LogFile> sources, boolean isExact) {
     String name = LogNames.unpacked(PathText.of(archive.path()));
@@ -78,7 +81,8 @@ final class Archives {
                       || ((watched == null || !watched.isListed)
                           && archive.modifiedNs()
                               == (watched == null ? file.modifiedNs : watched.modifiedNs))
-                  : !file.is(Trait.FINISHED) && (watched == null || watched.isDeleted || file.place.endsWith(".tmp"));
+                  : !file.is(Trait.FINISHED)
+                      && (watched == null || watched.isDeleted || file.place.endsWith(".tmp"));
             })
             .findFirst();
     source.ifPresent(file -> file.set(Trait.ARCHIVED, true));

@@ -105,7 +105,9 @@ final class FileChanges {
     }
   }
 
-  /** Finds a mark's file, and tells whether it is there. One that may yet be found holds the rules. */
+  /**
+   * Finds a mark's file, and tells whether it is there. One that may yet be found holds the rules.
+   */
   private boolean attach(LogFile file) {
     try {
       file.watched =
@@ -166,7 +168,9 @@ final class FileChanges {
   /** The successor of a file that was not rotated may have been made from it, as by sed -i. */
   private void noteIfDisplaced(LogFile file, WatchedFile now, Map<String, WatchedFile> inUse) {
     boolean isReplaced =
-        now.isDeleted && (now.place().equals(now.family()) || (!now.wasRenamed && inUse.containsKey(now.place())));
+        now.isDeleted
+            && (now.place().equals(now.family())
+                || (!now.wasRenamed && inUse.containsKey(now.place())));
     boolean isRenamed =
         !nameOf(now.firstFamily).equals(nameOf(now.family()))
             || !nameOf(LogNames.familyOf(file.place)).equals(nameOf(now.family()));
@@ -183,7 +187,9 @@ final class FileChanges {
   private List<LogFile> adopt(Map<String, WatchedFile> inUse, long listedNs, long promisedNs)
       throws IOException {
     Map<WatchedFile, LogFile> marked = new HashMap<>();
-    files.stream().filter(file -> file.watched != null).forEach(file -> marked.put(file.watched, file));
+    files.stream()
+        .filter(file -> file.watched != null)
+        .forEach(file -> marked.put(file.watched, file));
     List<LogFile> fresh = new ArrayList<>();
     for (WatchedFile each : List.copyOf(watched.all())) {
       if (marked.containsKey(each)) {
@@ -202,7 +208,8 @@ final class FileChanges {
         if (known == null ? each.id.isYoungerThan(log.id) : !log.id.isYoungerThan(each.id)) {
           repeats.doubt(file, Trait.DERIVED);
           if (known == null || (known.last == null && known.modifiedNs != log.modifiedNs)) {
-            watched.lose(log.path() + " has been copied, and nothing shows that it was not truncated");
+            watched.lose(
+                log.path() + " has been copied, and nothing shows that it was not truncated");
           }
         }
       }

@@ -1,35 +1,31 @@
 package io.slicewatch.feeds.logs;
 
-import static java.util.Objects.requireNonNull;
-
 import io.slicewatch.feeds.RareWarning;
 import io.slicewatch.feeds.logs.LogLinks.Resolved;
-import java.nio.file.FileSystemLoopException;
-import java.util.Comparator;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.function.BinaryOperator;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import java.io.IOException;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
+import java.nio.file.FileSystemLoopException;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.PathMatcher;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Lists the files that some patterns name, and what rotation has made of such files. A file may be
@@ -120,7 +116,9 @@ final class FilePatterns {
             !isLeaf && step.matches(entry.getFileName().toString()) ? resolve(folder, entry) : null;
         if (inner != null && !isLast) {
           walk(inner, steps.subList(1, steps.size()), targets, listing);
-        } else if (inner != null && !inner.path().equals(entry) && inner.path().getParent() != null) {
+        } else if (inner != null
+            && !inner.path().equals(entry)
+            && inner.path().getParent() != null) {
           targets
               .computeIfAbsent(
                   new Resolved(inner.path().getParent(), inner.owners()), _ -> new HashSet<>())

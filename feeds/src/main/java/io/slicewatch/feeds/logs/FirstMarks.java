@@ -29,7 +29,8 @@ final class FirstMarks {
           new TailState.Saved(
               each.path("position").asLong(),
               each.path("number").asLong(),
-              new TailMarks(marksOf(marks.path("files")), marksOf(marks.path("former")), null, Map.of()),
+              new TailMarks(
+                  marksOf(marks.path("files")), marksOf(marks.path("former")), null, Map.of()),
               0));
     }
     return saved;
@@ -59,7 +60,9 @@ final class FirstMarks {
         head,
         null,
         head,
-        offset == 0 ? null : new HashedBytes(offset - tailBytes, tailBytes, mark.path("tailHash").asLong()),
+        offset == 0
+            ? null
+            : new HashedBytes(offset - tailBytes, tailBytes, mark.path("tailHash").asLong()),
         null,
         null,
         List.of(),

@@ -24,9 +24,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Reads the watched files on from their marks.
  *
- * <p>No line is given twice. One that is not given lies in a {@linkplain WatchedFiles#lose gap}, and
- * no line that has yet to be given was written before {@link #completeNs}. A file is read on only
- * while it has its mark's {@linkplain LogFile#proof proof}. See journal/log-files.md.
+ * <p>No line is given twice. One that is not given lies in a {@linkplain WatchedFiles#lose gap},
+ * and no line that has yet to be given was written before {@link #completeNs}. A file is read on
+ * only while it has its mark's {@linkplain LogFile#proof proof}. See journal/log-files.md.
  */
 final class FollowedFiles {
   private static final Logger LOG = LoggerFactory.getLogger(FollowedFiles.class);
@@ -208,8 +208,7 @@ final class FollowedFiles {
     LogLines read = new LogLines(noTypes, buffer, length, file.offset, file.pieces);
     if (file.offset == 0 && read.firstWrittenNs != null) {
       if (!takeOverPieces(file, now)) {
-        file.completeNs =
-            Math.max(file.completeNs, Math.min(nowNs, read.firstWrittenNs - errorNs));
+        file.completeNs = Math.max(file.completeNs, Math.min(nowNs, read.firstWrittenNs - errorNs));
         return Turn.WAITS;
       } else if (!file.pieces.isEmpty()) {
         read = new LogLines(noTypes, buffer, length, 0, file.pieces);
@@ -339,7 +338,9 @@ final class FollowedFiles {
 
   /** Notes that the cluster has taken the marks. */
   void taken() {
-    files.stream().filter(file -> file.watched != null).forEach(file -> requireNonNull(file.watched).isMarked = true);
+    files.stream()
+        .filter(file -> file.watched != null)
+        .forEach(file -> requireNonNull(file.watched).isMarked = true);
   }
 
   TailMarks marks() {

@@ -33,7 +33,8 @@ record FoundFile(
       boolean keepsBirths =
           showsBirth(file)
               || showsBirth(
-                  Files.readAttributes(requireNonNull(path.getParent()), BasicFileAttributes.class));
+                  Files.readAttributes(
+                      requireNonNull(path.getParent()), BasicFileAttributes.class));
       FileId id =
           new FileId(
               String.valueOf(file.fileKey()),

@@ -151,13 +151,14 @@ final class LogLines {
     if (takesRest) {
       takeRest();
     }
-    open.values().removeIf(piece -> {
-      boolean isTaken = takesRest || piece.from <= place;
-      if (isTaken) {
-        add(0, 0, piece, piece.writtenNs);
-      }
-      return isTaken;
-    });
+    open.values()
+        .removeIf(piece -> {
+          boolean isTaken = takesRest || piece.from <= place;
+          if (isTaken) {
+            add(0, 0, piece, piece.writtenNs);
+          }
+          return isTaken;
+        });
   }
 
   /** The place in the file after all that has been taken. */
@@ -180,7 +181,9 @@ final class LogLines {
         .orElse(end < length ? end() : -1);
   }
 
-  /** Whether the bytes after the last ended line start like an event, or like a container's line. */
+  /**
+   * Whether the bytes after the last ended line start like an event, or like a container's line.
+   */
   boolean restMayBeEvent() {
     int start = skipBlanks(bytes, end, length);
     return start < length

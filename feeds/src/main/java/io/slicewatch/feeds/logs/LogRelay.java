@@ -4,9 +4,8 @@ import io.slicewatch.emitter.host.SourceHost;
 import io.slicewatch.feeds.Nodes;
 import io.slicewatch.feeds.RareWarning;
 import io.slicewatch.feeds.Relay;
-import io.slicewatch.feeds.logs.WatchedFiles.Sighting;
-import java.util.Objects;
 import io.slicewatch.feeds.logs.TailState.Saved;
+import io.slicewatch.feeds.logs.WatchedFiles.Sighting;
 import io.slicewatch.traces.relay.RelayBatch;
 import io.slicewatch.traces.relay.RelayedLog;
 import java.io.IOException;
@@ -17,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -32,8 +32,9 @@ import org.slf4j.LoggerFactory;
  * out, wherever the agent is killed. Where there are no offsets for the cluster's position, it goes
  * on from the files' ends, after a gap.
  *
- * <p>A call waits for as long as the cluster is away, so a second thread watches the files meanwhile.
- * The files and the state are touched only under this object's lock, which no call is made with.
+ * <p>A call waits for as long as the cluster is away, so a second thread watches the files
+ * meanwhile. The files and the state are touched only under this object's lock, which no call is
+ * made with.
  */
 public final class LogRelay implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LogRelay.class);
@@ -46,7 +47,9 @@ public final class LogRelay implements AutoCloseable {
   private static final int LEAST_BATCH_BYTES = 4 << 10;
   private static final int MOST_SURPRISES = 3;
 
-  /** The backlog of an agent that ended this long ago, without ever reaching a cluster, is a gap. */
+  /**
+   * The backlog of an agent that ended this long ago, without ever reaching a cluster, is a gap.
+   */
   private static final Duration OLDEST_ORIGIN = Duration.ofMinutes(15);
 
   private final TailSettings settings;
@@ -70,8 +73,8 @@ public final class LogRelay implements AutoCloseable {
   private long position;
 
   /**
-   * Null unless the next batch is the first from an {@link TailOrigin}. That has these gaps and a promise,
-   * and no lines, since a gap for a line starts at the last promise.
+   * Null unless the next batch is the first from an {@link TailOrigin}. That has these gaps and a
+   * promise, and no lines, since a gap for a line starts at the last promise.
    */
   private @Nullable List<RelayBatch.Loss> opening;
 
@@ -225,7 +228,8 @@ public final class LogRelay implements AutoCloseable {
     } else {
       opening = origin.losses(settings, fromNs, untilNs);
       if (!opening.isEmpty()) {
-        LOG.info("the events that the log files have so far are a gap. If they do not matter, give --fresh");
+        LOG.info(
+            "the events that the log files have so far are a gap. If they do not matter, give --fresh");
       }
     }
     return new FollowedFiles(watched, settings, origin.marks(), fromNs, nanoTime);

@@ -23,9 +23,10 @@ import java.util.stream.Stream;
  * <p>Files with one first event are <em>kin</em>. Whichever gets to a place first relays it, and
  * the other passes over what it is proved to share.
  *
- * <p>Where nothing can be proved, as after a file is rewritten, its family is <em>doubted</em> up to
- * that time. A repeat keeps its time, whatever else is edited. So a line of that family is left out
- * if a file that it may have come from, or gone to, has relayed events both no earlier and no later.
+ * <p>Where nothing can be proved, as after a file is rewritten, its family is <em>doubted</em> up
+ * to that time. A repeat keeps its time, whatever else is edited. So a line of that family is left
+ * out if a file that it may have come from, or gone to, has relayed events both no earlier and no
+ * later.
  */
 final class RepeatedLines {
   /** A doubt has no end until the cluster has told a time that is later than its cause. */
@@ -216,7 +217,9 @@ final class RepeatedLines {
             .max()
             .orElseThrow();
     List<LogFile> related =
-        untilNs == Long.MIN_VALUE ? List.of() : all().filter(other -> mayShareLines(file, other)).toList();
+        untilNs == Long.MIN_VALUE
+            ? List.of()
+            : all().filter(other -> mayShareLines(file, other)).toList();
     return line -> {
       long timeNs = line.timeNs();
       if (line.kind() != Kind.EVENT) {

@@ -5,7 +5,6 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.slicewatch.feeds.logs.WatchedFiles.Seen;
-import tools.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -18,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -39,7 +39,13 @@ final class TailState implements AutoCloseable {
   record Saved(long position, long number, TailMarks marks, long completeNs) {}
 
   /** Marks count only for the same boot and patterns. */
-  private record Stored(int format, String boot, List<String> patterns, List<Saved> saved, @Nullable TailOrigin origin, Seen seen) {}
+  private record Stored(
+      int format,
+      String boot,
+      List<String> patterns,
+      List<Saved> saved,
+      @Nullable TailOrigin origin,
+      Seen seen) {}
 
   private final Path file;
   private final String boot;

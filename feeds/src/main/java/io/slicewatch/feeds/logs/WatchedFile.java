@@ -22,8 +22,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One file, as the last look saw it. While it is <em>held</em>, it stays readable when it is renamed
- * or deleted, and no other file can get its inode.
+ * One file, as the last look saw it. While it is <em>held</em>, it stays readable when it is
+ * renamed or deleted, and no other file can get its inode.
  */
 final class WatchedFile implements AutoCloseable {
   /** A writer that has not noticed a rotation or a deletion is given this long to write again. */

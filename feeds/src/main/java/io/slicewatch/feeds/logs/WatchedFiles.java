@@ -100,7 +100,8 @@ final class WatchedFiles implements AutoCloseable {
     }
     listing
         .files()
-        .forEach((inode, found) -> files.computeIfAbsent(inode, _ -> new WatchedFile(found, nowNanos)));
+        .forEach(
+            (inode, found) -> files.computeIfAbsent(inode, _ -> new WatchedFile(found, nowNanos)));
     tellRotated();
     hold(nowNanos);
   }

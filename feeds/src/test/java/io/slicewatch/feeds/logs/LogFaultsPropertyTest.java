@@ -21,14 +21,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Random writers, the real logrotate, edits, kills and outages of the cluster, on real files. No line
- * may come twice, and each that does not come before its promise must lie in a gap. Lines may start
- * or end alike, and many share their time. Files that are deleted while the agent is down give their
- * inodes to new ones.
+ * Random writers, the real logrotate, edits, kills and outages of the cluster, on real files. No
+ * line may come twice, and each that does not come before its promise must lie in a gap. Lines may
+ * start or end alike, and many share their time. Files that are deleted while the agent is down
+ * give their inodes to new ones.
  *
  * <p>The faults keep to the two statements of docs/log-files.md: a file stays until the agent has
- * seen it once, and a truncation leaves a rotated copy or comes after the agent has read an event of
- * the file. So does a copy under another name, which is otherwise a log of its own.
+ * seen it once, and a truncation leaves a rotated copy or comes after the agent has read an event
+ * of the file. So does a copy under another name, which is otherwise a log of its own.
  */
 class LogFaultsPropertyTest {
   private static final Pattern KEY = Pattern.compile("\"k\":\"(k\\d+)\"");
@@ -251,7 +251,9 @@ class LogFaultsPropertyTest {
       case 1 -> shell(wasRead ? "tail -n 2 %1$s > ../t; cat ../t > %1$s".formatted(log) : "true");
       case 2, 3 -> {
         String script = pick(List.of("s/xxxx/y/", "s/\"e\",/\"e\", /", "2s/\"e\",/\"e\", /"));
-        shell("sed -i%s '%s' %s".formatted(rig.pattern.equals("*") ? "" : pick(List.of("", ".bak")), script, log));
+        shell(
+            "sed -i%s '%s' %s"
+                .formatted(rig.pattern.equals("*") ? "" : pick(List.of("", ".bak")), script, log));
         seen.remove(log);
       }
       case 4 -> shell(wasRead ? "cp %s copy%d.log".formatted(log, ++names) : "true");

@@ -225,7 +225,9 @@ class LogFilesTest {
     long startNs = rig.nowNs;
     rig.run();
 
-    assertThat(rig.gaps).singleElement().matches(gap -> gap.fromNs() >= startNs && gap.spelling() == null);
+    assertThat(rig.gaps)
+        .singleElement()
+        .matches(gap -> gap.fromNs() >= startNs && gap.spelling() == null);
   }
 
   @Test
@@ -314,8 +316,7 @@ class LogFilesTest {
       Files.copy(fixture.resolve("logs").resolve(name), rig.logs.resolve(name));
       marks =
           marks.replace(
-              "(dev=fe00,ino=%d)".formatted(2180268 + 2 * index),
-              "<%d>".formatted(index));
+              "(dev=fe00,ino=%d)".formatted(2180268 + 2 * index), "<%d>".formatted(index));
     }
     for (int index = 0; index < names.size(); index++) {
       Object inode = Files.getAttribute(rig.logs.resolve(names.get(index)), "fileKey");

@@ -3,24 +3,24 @@ package io.slicewatch.feeds.logs;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.feeds.Nodes;
 import io.slicewatch.traces.TraceOptions;
 import io.slicewatch.traces.relay.RelayBatch;
-import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.HashSet;
-import java.util.Objects;
-import java.util.Set;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -144,7 +144,8 @@ final class TailRig implements Nodes, AutoCloseable {
   void logrotate(String file, String... options) throws IOException {
     Path config = logs.resolveSibling("logrotate.conf");
     Files.writeString(
-        config, "%s {\nmissingok\n%s\n}\n".formatted(logs.resolve(file), String.join("\n", options)));
+        config,
+        "%s {\nmissingok\n%s\n}\n".formatted(logs.resolve(file), String.join("\n", options)));
     Files.setPosixFilePermissions(config, PosixFilePermissions.fromString("rw-r--r--"));
     shell("/usr/sbin/logrotate --force --state ../logrotate.state ../logrotate.conf");
   }
@@ -162,7 +163,9 @@ final class TailRig implements Nodes, AutoCloseable {
     awaitTick();
   }
 
-  /** Waits until files get later times than any so far. Their clock moves every few milliseconds. */
+  /**
+   * Waits until files get later times than any so far. Their clock moves every few milliseconds.
+   */
   void awaitTick() throws IOException {
     for (FileTime before = stamp(); stamp().equals(before); ) {
       Thread.yield();
@@ -275,7 +278,11 @@ final class TailRig implements Nodes, AutoCloseable {
     header
         .losses()
         .forEach(loss ->
-            gaps.add(new Gap(loss.fromNs() > 0 ? loss.fromNs() : promisedNs + 1, loss.untilNs(), loss.spelling())));
+            gaps.add(
+                new Gap(
+                    loss.fromNs() > 0 ? loss.fromNs() : promisedNs + 1,
+                    loss.untilNs(),
+                    loss.spelling())));
     promisedNs = Math.max(promisedNs, header.promiseNs());
     position = header.next();
     bookmark = header.bookmark();

@@ -25,7 +25,8 @@ class UnendedLinesTest {
   }
 
   private String cri(String stream, char tag, String text) {
-    return "%s %s %c %s\n".formatted(Instant.ofEpochSecond(0, rig.nowNs), stream, tag, text.strip());
+    return "%s %s %c %s\n"
+        .formatted(Instant.ofEpochSecond(0, rig.nowNs), stream, tag, text.strip());
   }
 
   private long heldNs() {
@@ -64,7 +65,9 @@ class UnendedLinesTest {
   @ValueSource(ints = {0, 1, 2})
   void aLineIsJoinedAcrossARotation(int when) throws IOException {
     String line = rig.event("joined");
-    rig.write("0.log", cri("stdout", 'F', "x".repeat(300_000)) + cri("stdout", 'P', line.substring(0, 20)));
+    rig.write(
+        "0.log",
+        cri("stdout", 'F', "x".repeat(300_000)) + cri("stdout", 'P', line.substring(0, 20)));
     if (when > 0) {
       rig.step();
     }
