@@ -118,6 +118,7 @@ public record Post(
 
     /** What a relay knows of where a loss starts. */
     public sealed interface Start {
+      /** No lost event is earlier. */
       record At(long timeNs) implements Start {}
 
       /** It knows no time, but all that its log has promised has been relayed. */

@@ -73,7 +73,7 @@ public final class LogRelay implements AutoCloseable {
   private long position;
 
   /**
-   * Null unless the next batch is the first from an {@link TailOrigin}. That has these gaps and a
+   * Null unless the next batch is the first from a {@link TailOrigin}. That has these gaps and a
    * promise, and no lines, since a gap for a line starts at the last promise.
    */
   private @Nullable List<RelayBatch.Loss> opening;
