@@ -1,5 +1,6 @@
 package io.slicewatch.feeds.logs;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -188,6 +189,10 @@ class LogFaultsPropertyTest {
     return log;
   }
 
+  private List<String> rotationOf(String log) {
+    return requireNonNull(rotations.get(log));
+  }
+
   private List<String> present(String regex) throws IOException {
     return FilePatterns.entriesOf(rig.logs).stream()
         .map(path -> path.getFileName().toString())
@@ -203,19 +208,19 @@ class LogFaultsPropertyTest {
       case 1, 2, 3 -> {
         maybeWrite(log);
         boolean leavesNoFile =
-            rotations.get(log).contains("olddir ../old")
-                || (faults == Faults.WATCHED && rotations.get(log).contains("compress"));
+            rotationOf(log).contains("olddir ../old")
+                || (faults == Faults.WATCHED && rotationOf(log).contains("compress"));
         if (leavesNoFile && !seen.contains(log)) {
           return;
         }
-        story.append("\nlogrotate ").append(log).append(rotations.get(log));
-        rig.logrotate(log, rotations.get(log).toArray(String[]::new));
+        story.append("\nlogrotate ").append(log).append(rotationOf(log));
+        rig.logrotate(log, rotationOf(log).toArray(String[]::new));
         seen.removeIf(name -> name.startsWith(log));
         maybeWrite(log);
       }
       case 4 -> {
         // A writer that has not reopened its log.
-        boolean isRenamed = !rotations.get(log).contains("copytruncate");
+        boolean isRenamed = !rotationOf(log).contains("copytruncate");
         write(isRenamed && Files.exists(rig.logs.resolve(log + ".1")) ? log + ".1" : log);
       }
       case 5 -> {
@@ -267,7 +272,7 @@ class LogFaultsPropertyTest {
         }
       }
       default -> {
-        if (rotations.get(log).contains("copytruncate")) {
+        if (rotationOf(log).contains("copytruncate")) {
           // Lines between the copy and the truncation are in no file.
           shell("cp %1$s %1$s-2027%2$d".formatted(log, ++names));
           write(log);
