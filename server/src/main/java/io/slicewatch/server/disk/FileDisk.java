@@ -92,7 +92,7 @@ public final class FileDisk implements AutoCloseable {
       }
     }
     this.space = new FreeSpace(() -> usableBytes.applyAsLong(root.toFile()));
-    // Releases before 0.4.0 cached idle rows there.
+    // Releases before 0.5.0 cached idle rows there.
     delete("cold");
   }
 
