@@ -2,6 +2,7 @@ package io.slicewatch.feeds.clients;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
+import io.slicewatch.feeds.PinnedFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.ConnectException;
