@@ -71,7 +71,9 @@ final class SlewGauge {
         spins++;
       }
     }
-    return spins < LEAST_SPINS ? FASTEST_PPM : (int) Math.min(largestPpm + 2 * NOISE_PPM, FASTEST_PPM);
+    return spins < LEAST_SPINS
+        ? FASTEST_PPM
+        : (int) Math.min(largestPpm + 2 * NOISE_PPM, FASTEST_PPM);
   }
 
   /**
