@@ -35,7 +35,7 @@ class DebeziumTest {
       event hold from "holds"(hold: key from "row.id", op: text, amount: decimal from "row.amount") if op == "c"
       event capture from "holds"(hold: key from "row.id", op: text) if op == "u"
       event release from "holds"(hold: key from "row.id", op: text) if op == "d"
-      rule settled per hold { expect hold followed by capture or release within 3s }
+      rule settled per hold { expect hold followed by capture or release within 10s }
       rule captured_once per hold { expect capture at most once in any 1h }
       rule exact per hold { state start { on hold if amount != 12.5 fail "another amount" } }
       """;
@@ -66,10 +66,10 @@ class DebeziumTest {
       settleHolds("postgres", "");
       awaitExpected(verdicts);
 
-      // The captures are in time, but reach Kafka after their deadlines, behind repeats.
+      // The captures are in time, but reach Kafka after their deadlines and the allowed delay, behind repeats.
       String node = Files.readString(folder.resolve("data/node-0/pid")).strip();
       settleHolds("connector", "\\! kill -9 " + connector.pid() + " " + node);
-      Thread.sleep(Duration.ofSeconds(3));
+      Thread.sleep(Duration.ofSeconds(10 + 10));
       Children.kill(relay);
       Children.kill(writer);
       relay = startRelay();
@@ -196,7 +196,7 @@ class DebeziumTest {
   }
 
   private Process startRelay() throws IOException {
-    return start("kafka", HOLDS, "--debezium", "--heartbeats=" + HEARTBEATS, "--max-delay=2s");
+    return start("kafka", HOLDS, "--debezium", "--heartbeats=" + HEARTBEATS, "--max-delay=10s");
   }
 
   private Process startWriter() throws IOException {

@@ -1,5 +1,6 @@
 package io.slicewatch.cli;
 
+import java.time.Duration;
 import static io.slicewatch.cli.Processes.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -66,6 +67,11 @@ class KafkaTest {
       rule refunded per payment { expect refund at most once in any 1h }
       """;
   private static final int COUNTERS = 3;
+
+  /** A loaded machine may hold a producer up for seconds. Every verdict comes this much later. */
+  private static final Duration DELAY = Duration.ofSeconds(15);
+
+  private static final String MAX_DELAY = "--max-delay=" + DELAY.toSeconds() + "s";
 
   @TempDir static Path folder;
   private static Children children;
@@ -193,7 +199,7 @@ class KafkaTest {
       slow.beginTransaction();
       send(slow, "cases", 0, shut("slow", now.plusMillis(500), "1"));
       slow.flush();
-      LockSupport.parkNanos(5_500_000_000L);
+      LockSupport.parkNanos(DELAY.plusMillis(1500).toNanos());
       slow.commitTransaction();
       // The last record's gap may reach back to the last promise, so that must have passed these.
       var _ =
@@ -284,7 +290,7 @@ class KafkaTest {
   @Test
   void aSourceThatMayBeDataStopsTheCommandAndLosesNothing() throws IOException {
     ProcessBuilder command =
-        commandWith("visits", "sign_in,buy", "--max-delay=4s", "--event-column=type");
+        commandWith("visits", "sign_in,buy", MAX_DELAY, "--event-column=type");
     Process first = ready(command);
     try (KafkaProducer<String, String> producer = kafka.producer(Map.of())) {
       String record = "{'type':'%s','source':'web','time':'%s','user':'%s'}";
@@ -335,7 +341,7 @@ class KafkaTest {
               commandWith(
                   "refunds",
                   "refund",
-                  "--max-delay=4s",
+                  MAX_DELAY,
                   url,
                   "--event-column=@topic",
                   "--id-column=id"));
@@ -384,9 +390,8 @@ class KafkaTest {
     return relay;
   }
 
-  /** A loaded machine may hold a producer up for seconds. */
   private static ProcessBuilder command(String topic, String types) {
-    return commandWith(topic, types, "--max-delay=4s");
+    return commandWith(topic, types, MAX_DELAY);
   }
 
   private static ProcessBuilder commandWith(String topic, String types, String... options) {

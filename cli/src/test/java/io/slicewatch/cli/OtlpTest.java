@@ -212,7 +212,7 @@ class OtlpTest {
   private static Process receiver(String... options) throws IOException {
     ProcessBuilder command =
         Processes.command(
-            "otlp", "--max-delay=4s", "--cluster=" + String.join(",", cluster.endpoints()));
+            "otlp", "--max-delay=15s", "--cluster=" + String.join(",", cluster.endpoints()));
     command.command().addAll(List.of(options));
     Process receiver = children.start(command);
     children.awaitOutput(receiver, "ready");

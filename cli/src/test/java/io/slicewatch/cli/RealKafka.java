@@ -22,10 +22,16 @@ final class RealKafka {
   private final int controllerPort;
   private final String id = "--cluster-id=" + Uuid.randomUuid();
   private final String address;
+  private final String moreSettings;
   private Process first;
 
-  /** Starts one broker on two ports. Its clients wait until it is up. */
-  RealKafka(Children children, Path folder, int port) throws IOException {
+  /**
+   * Starts one broker on two ports. Its clients wait until it is up.
+   *
+   * @param moreSettings lines for every broker's properties
+   */
+  RealKafka(Children children, Path folder, int port, String... moreSettings) throws IOException {
+    this.moreSettings = String.join("\n", moreSettings);
     this.children = children;
     this.folder = folder;
     this.controllerPort = port + 1;
@@ -71,7 +77,7 @@ final class RealKafka {
         """
             .formatted(roles, node, controllerPort, listeners, folder.resolve(name));
     if (Files.notExists(file)) {
-      Files.writeString(file, settings);
+      Files.writeString(file, settings + moreSettings);
       Processes.run(java("kafka.tools.StorageTool", "format", id, "-c", file.toString()), "")
           .outIfOk();
     }
