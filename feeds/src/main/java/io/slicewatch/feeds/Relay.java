@@ -81,7 +81,7 @@ public final class Relay {
 
   /** The loss of records up to the present, whose times have an error. */
   public RelayBatch.Loss lossUntilNow(long fromNs, long errorNs) {
-    return new RelayBatch.Loss(RelayBatch.Cause.LATE, fromNs, latestNs() + errorNs);
+    return RelayBatch.Loss.since(RelayBatch.Cause.LATE, fromNs, latestNs() + errorNs);
   }
 
   /** The same for all records since the log's last promise. */

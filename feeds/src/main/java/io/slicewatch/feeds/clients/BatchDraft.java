@@ -7,6 +7,7 @@ import io.slicewatch.traces.relay.RelayedLog;
 import io.slicewatch.wire.Protocol;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +48,7 @@ final class BatchDraft {
   private final long readNs;
   private final long promisedNs;
   private final long resumedNs;
-  private final long damageFromNs;
+  private final OptionalLong damageFromNs;
   private final List<RelayBatch.Entry> records = new ArrayList<>();
   private final List<RelayBatch.Loss> losses = new ArrayList<>();
   private long momentNs;
@@ -58,9 +59,9 @@ final class BatchDraft {
   /**
    * Starts a batch of lines that were read by {@code readNs}, which the clock has confirmed.
    *
-   * @param damageFromNs the earliest that a damaged line can be from, or 0 for the last promise
+   * @param damageFromNs the earliest that a damaged line can be from, unless that is the last promise
    */
-  BatchDraft(ClockReadings clock, Settled settled, long readNs, long damageFromNs) {
+  BatchDraft(ClockReadings clock, Settled settled, long readNs, OptionalLong damageFromNs) {
     this.damageFromNs = damageFromNs;
     this.clock = clock;
     this.readNs = readNs;
@@ -108,7 +109,7 @@ final class BatchDraft {
     long ownErrorNs = Math.max(timeNs - truth.earliestNs(), truth.latestNs() - timeNs);
     if (event.momentNs() > readNs) {
       // Its emitter has another monotonic clock, so it may be from any time since the last promise.
-      long fromNs = damageFromNs > 0 ? damageFromNs : promisedNs;
+      long fromNs = damageFromNs.orElse(promisedNs);
       ownErrorNs = Math.max(Protocol.MAX_ERROR_NS + 1, fromNs > 0 ? timeNs - fromNs : 0);
     }
     if (records.isEmpty()) {
@@ -135,19 +136,26 @@ final class BatchDraft {
   void lose(long firstNs, long lastNs) {
     long atNs = Math.clamp(lastNs, Math.min(momentNs, readNs), readNs);
     long untilNs = clock.find(atNs).latestNs() + Math.max(0, lastNs - atNs) + Protocol.MAX_AHEAD_NS;
-    losses.add(new RelayBatch.Loss(RelayBatch.Cause.OVERFLOW, clock.earliestAt(firstNs), untilNs));
+    losses.add(RelayBatch.Loss.since(RelayBatch.Cause.OVERFLOW, clock.earliestAt(firstNs), untilNs));
   }
 
   /** Says that events were dropped at unknown moments, since the last promise or a later time. */
-  void loseSomeSince(long timeNs) {
+  void loseSomeSince(OptionalLong timeNs) {
     long untilNs = clock.find(readNs).latestNs() + Protocol.MAX_AHEAD_NS;
-    losses.add(new RelayBatch.Loss(RelayBatch.Cause.OVERFLOW, Math.min(timeNs, untilNs), untilNs));
+    lose(RelayBatch.Cause.OVERFLOW, timeNs, untilNs);
   }
 
   /** Says that anything may have been lost until now, from the last promise or a later time. */
-  void loseAllSince(long timeNs) {
+  void loseAllSince(OptionalLong timeNs) {
     long untilNs = clock.find(readNs).latestNs();
-    losses.add(new RelayBatch.Loss(RelayBatch.Cause.DIED, Math.min(timeNs, untilNs), untilNs));
+    lose(RelayBatch.Cause.DIED, timeNs, untilNs);
+  }
+
+  private void lose(RelayBatch.Cause cause, OptionalLong fromNs, long untilNs) {
+    losses.add(
+        fromNs.isPresent()
+            ? RelayBatch.Loss.since(cause, Math.min(fromNs.getAsLong(), untilNs), untilNs)
+            : RelayBatch.Loss.sinceThePromise(cause, untilNs));
   }
 
   /** Says that the log had no more lines at a moment. */

@@ -246,14 +246,17 @@ final class StartOffsets {
     List<RelayBatch.Loss> losses = new ArrayList<>();
     if (oldest.offset() >= 0 && oldest.offset() < start && !isFresh) {
       // A writer whose records are followed may have been any time behind.
-      long fromNs = followsProducers() ? 1 : Math.max(1, oldest.timeNs() - log.delayNs() - errorNs);
-      losses.add(new RelayBatch.Loss(RelayBatch.Cause.LATE, fromNs, startNs + errorNs));
+      long fromNs = oldest.timeNs() - log.delayNs() - errorNs;
+      losses.add(
+          followsProducers()
+              ? RelayBatch.Loss.sinceAnyTime(RelayBatch.Cause.LATE, startNs + errorNs)
+              : RelayBatch.Loss.since(RelayBatch.Cause.LATE, fromNs, startNs + errorNs));
       LOG.warn("{} starts at offset {}. Its earlier records are too old, and are a gap", id, start);
     } else {
       LOG.info("{} starts at offset {}", id, start);
     }
     if (first > 0 && nowNs() - startNs > MILLISECONDS.toNanos(STARTING_MS)) {
-      losses.add(relay.lossUntilNow(Math.max(1, startNs), errorNs));
+      losses.add(relay.lossUntilNow(startNs, errorNs));
       LOG.warn("offsets 0 to {} of {} were deleted unread, and are a gap", first - 1, id);
     }
     return send(log, start, losses, new Bookmark(epoch, epoch, false).pack(), relay).position()

@@ -352,7 +352,7 @@ final class NumberedSender {
             .formatted(clashing.getFirst().describe(), log.name(), ExportReader.SOURCE);
     shared.reused.warn(message);
     long fromNs = clashing.stream().mapToLong(OtlpRecord::timeNs).min().orElseThrow();
-    losses.add(relay.lossUntilNow(Math.max(1, fromNs - DISORDER_NS), DISORDER_NS));
+    losses.add(relay.lossUntilNow(fromNs - DISORDER_NS, DISORDER_NS));
     return new Receipt(clashing.size(), message);
   }
 }

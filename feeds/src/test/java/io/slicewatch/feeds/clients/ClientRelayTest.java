@@ -249,7 +249,7 @@ class ClientRelayTest implements Nodes {
 
     run();
 
-    assertThat(losses().getFirst().fromNs()).isLessThanOrEqualTo(startedNs);
+    assertThat(losses().getFirst().fromNs()).isBetween(1L, startedNs);
   }
 
   @Test

@@ -177,7 +177,7 @@ public record RelayBatch(Header header, List<Entry> records) {
   /**
    * A stretch of time whose records will never be relayed.
    *
-   * @param fromNs 0 for the log's last promise
+   * @param fromNs a time, or how {@link #sinceThePromise} and {@link #sinceAnyTime} are sent
    * @param spelling the type of the lost records as they spell it, or null if they may have any.
    *     Release 0.4.0 takes every loss for one of any type
    */
@@ -186,6 +186,19 @@ public record RelayBatch(Header header, List<Entry> records) {
       this(cause, fromNs, untilNs, null);
     }
 
+    /** For records that are known to be lost, and may be of any age. It can withdraw any violation. */
+    public static Loss sinceAnyTime(Cause cause, long untilNs) {
+      return new Loss(cause, 1, untilNs);
+    }
+
+    /** From a time that a clock gave. One that is not after 1970 says nothing. */
+    public static Loss since(Cause cause, long fromNs, long untilNs) {
+      return fromNs > 0
+          ? new Loss(cause, fromNs, untilNs)
+          : sinceAnyTime(cause, untilNs);
+    }
+
+    /** If the log has made no promise, it starts after all that has been judged. */
     public static Loss sinceThePromise(Cause cause, long untilNs) {
       return new Loss(cause, 0, untilNs);
     }
