@@ -59,7 +59,8 @@ final class BatchDraft {
   /**
    * Starts a batch of lines that were read by {@code readNs}, which the clock has confirmed.
    *
-   * @param damageFromNs the earliest that a damaged line can be from, unless that is the last promise
+   * @param damageFromNs the earliest that a damaged line can be from, unless that is the last
+   *     promise
    */
   BatchDraft(ClockReadings clock, Settled settled, long readNs, OptionalLong damageFromNs) {
     this.damageFromNs = damageFromNs;
@@ -136,7 +137,8 @@ final class BatchDraft {
   void lose(long firstNs, long lastNs) {
     long atNs = Math.clamp(lastNs, Math.min(momentNs, readNs), readNs);
     long untilNs = clock.find(atNs).latestNs() + Math.max(0, lastNs - atNs) + Protocol.MAX_AHEAD_NS;
-    losses.add(RelayBatch.Loss.since(RelayBatch.Cause.OVERFLOW, clock.earliestAt(firstNs), untilNs));
+    losses.add(
+        RelayBatch.Loss.since(RelayBatch.Cause.OVERFLOW, clock.earliestAt(firstNs), untilNs));
   }
 
   /** Says that events were dropped at unknown moments, since the last promise or a later time. */

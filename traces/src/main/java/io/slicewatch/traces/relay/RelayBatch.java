@@ -186,16 +186,16 @@ public record RelayBatch(Header header, List<Entry> records) {
       this(cause, fromNs, untilNs, null);
     }
 
-    /** For records that are known to be lost, and may be of any age. It can withdraw any violation. */
+    /**
+     * For records that are known to be lost, and may be of any age. It can withdraw any violation.
+     */
     public static Loss sinceAnyTime(Cause cause, long untilNs) {
       return new Loss(cause, 1, untilNs);
     }
 
     /** From a time that a clock gave. One that is not after 1970 says nothing. */
     public static Loss since(Cause cause, long fromNs, long untilNs) {
-      return fromNs > 0
-          ? new Loss(cause, fromNs, untilNs)
-          : sinceAnyTime(cause, untilNs);
+      return fromNs > 0 ? new Loss(cause, fromNs, untilNs) : sinceAnyTime(cause, untilNs);
     }
 
     /** If the log has made no promise, it starts after all that has been judged. */
