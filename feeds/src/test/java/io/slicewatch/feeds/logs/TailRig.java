@@ -168,7 +168,7 @@ final class TailRig implements Nodes, AutoCloseable {
    */
   void awaitTick() throws IOException {
     for (FileTime before = stamp(); stamp().equals(before); ) {
-      Thread.yield();
+      Thread.onSpinWait();
     }
   }
 
