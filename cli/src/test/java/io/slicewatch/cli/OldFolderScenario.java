@@ -1,5 +1,6 @@
 package io.slicewatch.cli;
 
+import io.slicewatch.cluster.clock.AtOneMoment;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.cluster.clock.ClockMemory;
@@ -38,17 +39,18 @@ abstract class OldFolderScenario {
   LocalCluster open(Path archive, LongBinaryOperator time) throws IOException {
     record Stored(long aheadOfWallNs) {}
     record Clock(long clusterNs, long aheadOfWallNs, @Nullable Uptime uptime, long monotonicNs) {}
+    record Now(@Nullable Uptime uptime, long monotonicNs, Instant wall) {}
     unpack(archive);
-    Uptime uptime = MachineUptime.read();
-    long monotonicNs = System.nanoTime();
-    long wallNs = Instant.EPOCH.until(Instant.now(), ChronoUnit.NANOS);
+    // Clocks that disagreed would make the cluster guess its time, and doubt every timer.
+    Now now = AtOneMoment.read(System::nanoTime, () -> new Now(MachineUptime.read(), System.nanoTime(), Instant.now()));
+    long wallNs = Instant.EPOCH.until(now.wall, ChronoUnit.NANOS);
     for (int node = 0; node < NODES; node++) {
       Path file = folder.resolve("node-" + node + "/state/" + ClockMemory.PATH);
       long aheadNs =
           StoredRecords.read(Files.readAllBytes(file), Stored.class).getFirst().aheadOfWallNs;
       long clusterNs = time.applyAsLong(wallNs, aheadNs);
       Files.write(
-          file, StoredRecords.frame(new Clock(clusterNs, clusterNs - wallNs, uptime, monotonicNs)));
+          file, StoredRecords.frame(new Clock(clusterNs, clusterNs - wallNs, now.uptime, now.monotonicNs)));
     }
     return LocalCluster.start(folder, NODES, LocalCluster.freePorts(NODES));
   }

@@ -45,6 +45,7 @@ class RepairedFoldersTest extends OldFolderScenario {
           .containsExactly("holds.rules", "shop/doors.rules");
       eventually(() -> verdicts(client, "within 1s"), found -> !found.isEmpty());
       assertThat(verdicts(client, "\"source\":\"bank\""))
+          .as("%s", verdicts(client, ""))
           .extracting(
               v -> v.path("verdict").asString() + " " + v.path("binding") + v.path("message"))
           .containsExactlyInAnyOrder(
