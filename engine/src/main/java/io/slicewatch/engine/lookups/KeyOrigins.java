@@ -138,13 +138,13 @@ final class KeyOrigins implements OpenEntries.Opened {
     return origin.time().latestNs() >= Times.plus(askedNs, -durationNs);
   }
 
-  /** The cells of an event's match by the accepted events in the trace's order, if it has one. */
-  byte @Nullable [][] stampedMatch(EventTime asked) {
+  /** An event's match by the accepted events in the trace's order, if it has one. */
+  @Nullable Origin stampedMatch(EventTime asked) {
     for (int i = past.size() - 1; i >= 0; i--) {
       Origin origin = past.get(i);
       if (origin.stamped() != null && origin.stampedNs() <= asked.stampNs()) {
         return origin.stampedNs() >= Times.plus(asked.stampNs(), -durationNs)
-            ? origin.stamped()
+            ? origin
             : null;
       }
     }

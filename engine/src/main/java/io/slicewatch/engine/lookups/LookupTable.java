@@ -44,6 +44,8 @@ final class LookupTable {
   /** If an origin's keys are looked up themselves, how far back that can reach. Otherwise 0. */
   private final long keysReachNs;
 
+  private final long reachOfMatchNs;
+
   /** Holds the origins whose keys are unknown. */
   private final Binding anyKey;
 
@@ -68,6 +70,7 @@ final class LookupTable {
     this.unknown = Cells.allOf(Cells.UNKNOWN, given.length);
     this.open =
         new OpenEntries<>(map, key -> new KeyOrigins(key, lookup.durationNs(), taken.length));
+    this.reachOfMatchNs = lookup.reachOfMatchNs(rule.lookups());
     this.anyKey = new Binding(index, new byte[0]);
     List<Lookup> earlier = rule.lookups().subList(0, index);
     boolean looksUpKeys =
@@ -177,7 +180,12 @@ final class LookupTable {
   }
 
   private void answer(JoinedEvent event, @Nullable KeyOrigins origins) {
-    byte[][] stamped = findMatches(event, event.cells, origins);
+    Origin match = findMatches(event, event.cells, origins);
+    byte[][] stamped = missing;
+    if (match != null) {
+      stamped = Objects.requireNonNull(match.stamped());
+      event.restsOnNs = Math.min(event.restsOnNs, Times.plus(match.stampedNs(), -reachOfMatchNs));
+    }
     Cells.put(stamped, event.cells, given);
     if (event.others.isEmpty()
         && matches.size() == 1
@@ -209,11 +217,11 @@ final class LookupTable {
   }
 
   /** Fills {@link #matches} for an event if it has some cells, and returns the stamped one. */
-  private byte[][] findMatches(JoinedEvent event, byte[][] cells, @Nullable KeyOrigins origins) {
+  private @Nullable Origin findMatches(JoinedEvent event, byte[][] cells, @Nullable KeyOrigins origins) {
     matches.clear();
     if (origins == null) {
       matches.add(Cells.anyIs(Cells.MISSING, cells, askedKeys) ? missing : unknown);
-      return missing;
+      return null;
     }
 
     origins.passTo(event);
@@ -226,7 +234,7 @@ final class LookupTable {
       matches.add(unknown);
     }
     event.sinceNs = Math.min(event.sinceNs, Times.plus(sinceNs, -keysReachNs));
-    return Objects.requireNonNullElse(origins.stampedMatch(event.time), missing);
+    return origins.stampedMatch(event.time);
   }
 
   /**

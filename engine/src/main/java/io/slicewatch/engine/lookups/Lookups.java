@@ -298,6 +298,12 @@ public final class Lookups implements Lookahead {
       doubts.reach(block, event);
       doubts.noteRisk(block.timeNs(event));
     }
+    // A new text starts with nothing to look up, so only the old one sees such an event.
+    RuleVersion text = engine.program().rule(rule);
+    if (block.timeNs(event) >= text.drainFromNs()
+        && doubts.restsOnNs(block, event) < text.drainFromNs()) {
+      windows.follow(rule, step, block, event);
+    }
   }
 
   /**

@@ -25,8 +25,12 @@ abstract class EditScenario {
   }
 
   void edit(EngineDriver driver, int second, String body, Set<String> past) {
+    edit(driver, second, compile(body), past);
+  }
+
+  void edit(EngineDriver driver, int second, RuleSet rules, Set<String> past) {
     driver.flush();
-    history.add(new AppliedRules(compile(body), second * SECOND, past));
+    history.add(new AppliedRules(rules, second * SECOND, past));
     driver.engine.setProgram(Program.of(history, 0));
   }
 

@@ -114,7 +114,7 @@ public final class Durations {
     return parts;
   }
 
-  private static long sum(long oneNs, long otherNs) {
+  static long sum(long oneNs, long otherNs) {
     return oneNs + Math.min(otherNs, ENDLESS - oneNs);
   }
 }
