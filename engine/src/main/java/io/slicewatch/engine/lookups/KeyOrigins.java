@@ -143,9 +143,7 @@ final class KeyOrigins implements OpenEntries.Opened {
     for (int i = past.size() - 1; i >= 0; i--) {
       Origin origin = past.get(i);
       if (origin.stamped() != null && origin.stampedNs() <= asked.stampNs()) {
-        return origin.stampedNs() >= Times.plus(asked.stampNs(), -durationNs)
-            ? origin
-            : null;
+        return origin.stampedNs() >= Times.plus(asked.stampNs(), -durationNs) ? origin : null;
       }
     }
     return null;

@@ -217,7 +217,8 @@ final class LookupTable {
   }
 
   /** Fills {@link #matches} for an event if it has some cells, and returns the stamped one. */
-  private @Nullable Origin findMatches(JoinedEvent event, byte[][] cells, @Nullable KeyOrigins origins) {
+  private @Nullable Origin findMatches(
+      JoinedEvent event, byte[][] cells, @Nullable KeyOrigins origins) {
     matches.clear();
     if (origins == null) {
       matches.add(Cells.anyIs(Cells.MISSING, cells, askedKeys) ? missing : unknown);

@@ -70,7 +70,8 @@ class EditedLookupsTest extends EditScenario {
   @Test
   @KnownBug("N6956")
   void soItDoesInARuleWithNoWindow() {
-    String wait = "state start { on use -> due } state due { on bill -> %s after 2s fail \"late\" -> done }";
+    String wait =
+        "state start { on use -> due } state due { on bill -> %s after 2s fail \"late\" -> done }";
     begin(wait.formatted("done"));
     emit(9, "open", "session", "s", "user", "early");
     change(wait.formatted("start"), Set.of("open", "use", "bill"));
