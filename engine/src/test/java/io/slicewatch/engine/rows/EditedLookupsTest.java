@@ -25,46 +25,44 @@ class EditedLookupsTest extends EditScenario {
   private static final String SPEND =
       "window used = sum(%s.size) in any %ds state start { on %s if used > %d fail \"over\" }";
 
-  private EngineDriver driver;
-
   @Test
   void theOldTextFollowsAKeyWhoseMatchIsFromBeforeTheEdit() {
-    begin(SPEND.formatted("use", 5, "bill", 400));
-    emit(9, "open", "session", "s", "user", "early");
-    change(SPEND.formatted("use", 4, "bill", 500), Set.of("open", "use", "bill"));
+    EngineDriver driver = begin(SPEND.formatted("use", 5, "bill", 400));
+    driver.emit(9 * SECOND, "open", "session", "s", "user", "early");
+    change(driver, SPEND.formatted("use", 4, "bill", 500), Set.of("open", "use", "bill"));
     driver.advance(11 * SECOND);
     assertThat(driver.engine.holdsNothing(0)).isFalse();
 
-    emit(12, "open", "session", "t", "user", "later");
-    emit(13, "use", "session", "s", "size", 600L);
-    emit(13, "use", "session", "t", "size", 450L);
-    emit(14, "bill", "user", "early");
-    emit(14, "bill", "user", "later");
+    driver.emit(12 * SECOND, "open", "session", "t", "user", "later");
+    driver.emit(13 * SECOND, "use", "session", "s", "size", 600L);
+    driver.emit(13 * SECOND, "use", "session", "t", "size", 450L);
+    driver.emit(14 * SECOND, "bill", "user", "early");
+    driver.emit(14 * SECOND, "bill", "user", "later");
 
-    assertThat(alerts()).containsExactly("suspect early 14");
+    assertThat(alerts(driver)).containsExactly("suspect early 14");
     assertThat(driver.engine.holdsNothing(0)).isTrue();
   }
 
   @Test
   void fromThatEventsOwnStepOnAndThroughAChain() {
-    begin(SPEND.formatted("chained", 5, "chained", 400));
-    emit(1, "signup", "account", "a", "user", "early");
-    change(SPEND.formatted("chained", 4, "chained", 500), Set.of("signup", "login", "chained"));
-    emit(12, "login", "session", "s", "account", "a");
-    emit(13, "chained", "session", "s", "size", 600L);
-    emit(14, "chained", "session", "s", "size", 1L);
+    EngineDriver driver = begin(SPEND.formatted("chained", 5, "chained", 400));
+    driver.emit(SECOND, "signup", "account", "a", "user", "early");
+    change(driver, SPEND.formatted("chained", 4, "chained", 500), Set.of("signup", "login", "chained"));
+    driver.emit(12 * SECOND, "login", "session", "s", "account", "a");
+    driver.emit(13 * SECOND, "chained", "session", "s", "size", 600L);
+    driver.emit(14 * SECOND, "chained", "session", "s", "size", 1L);
 
-    assertThat(alerts()).containsExactly("suspect early 13", "suspect early 14");
+    assertThat(alerts(driver)).containsExactly("suspect early 13", "suspect early 14");
   }
 
   @Test
   void butNotAfterAFreshStart() {
-    begin(SPEND.formatted("use", 5, "use", 400));
-    emit(9, "open", "session", "s", "user", "early");
-    change(SPEND.formatted("use", 4, "use", 500), Set.of());
-    emit(13, "use", "session", "s", "size", 600L);
+    EngineDriver driver = begin(SPEND.formatted("use", 5, "use", 400));
+    driver.emit(9 * SECOND, "open", "session", "s", "user", "early");
+    change(driver, SPEND.formatted("use", 4, "use", 500), Set.of());
+    driver.emit(13 * SECOND, "use", "session", "s", "size", 600L);
 
-    assertThat(alerts()).isEmpty();
+    assertThat(alerts(driver)).isEmpty();
   }
 
   @Test
@@ -72,28 +70,24 @@ class EditedLookupsTest extends EditScenario {
   void soItDoesInARuleWithNoWindow() {
     String wait =
         "state start { on use -> due } state due { on bill -> %s after 2s fail \"late\" -> done }";
-    begin(wait.formatted("done"));
-    emit(9, "open", "session", "s", "user", "early");
-    change(wait.formatted("start"), Set.of("open", "use", "bill"));
-    emit(13, "use", "session", "s", "size", 1L);
+    EngineDriver driver = begin(wait.formatted("done"));
+    driver.emit(9 * SECOND, "open", "session", "s", "user", "early");
+    change(driver, wait.formatted("start"), Set.of("open", "use", "bill"));
+    driver.emit(13 * SECOND, "use", "session", "s", "size", 1L);
 
-    assertThat(alerts()).containsExactly("suspect early 15");
+    assertThat(alerts(driver)).containsExactly("suspect early 15");
   }
 
-  private void begin(String body) {
+  private EngineDriver begin(String body) {
     history.add(AppliedRules.always(rule(body)));
-    driver = driverOfHistory();
+    return driverOfHistory();
   }
 
-  private void change(String body, Set<String> past) {
+  private void change(EngineDriver driver, String body, Set<String> past) {
     edit(driver, 10, rule(body), past);
   }
 
-  private void emit(int second, String type, Object... fields) {
-    driver.emit(second * SECOND, type, fields);
-  }
-
-  private List<String> alerts() {
+  private static List<String> alerts(EngineDriver driver) {
     driver.advance(60 * SECOND);
     return driver.verdicts.stream()
         .filter(verdict -> !verdict.binding().isEmpty())
