@@ -47,7 +47,10 @@ class EditedLookupsTest extends EditScenario {
   void fromThatEventsOwnStepOnAndThroughAChain() {
     EngineDriver driver = begin(SPEND.formatted("chained", 5, "chained", 400));
     driver.emit(SECOND, "signup", "account", "a", "user", "early");
-    change(driver, SPEND.formatted("chained", 4, "chained", 500), Set.of("signup", "login", "chained"));
+    change(
+        driver,
+        SPEND.formatted("chained", 4, "chained", 500),
+        Set.of("signup", "login", "chained"));
     driver.emit(12 * SECOND, "login", "session", "s", "account", "a");
     driver.emit(13 * SECOND, "chained", "session", "s", "size", 600L);
     driver.emit(14 * SECOND, "chained", "session", "s", "size", 1L);
