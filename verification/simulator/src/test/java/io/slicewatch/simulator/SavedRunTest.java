@@ -27,17 +27,22 @@ class SavedRunTest {
     assertThat(replay.asText()).isEqualTo(original.asText());
   }
 
+  /** A short loss may meet no message, so it goes on until a seed's history has changed. */
   @Test
   void aFaultKeepsItsTimeVictimAndLengthWhenTheHistoryBeforeItChanges() {
-    Recipe recipe = new Recipe(1, EnumSet.of(Fault.PAUSE, Fault.LOST_MESSAGES), 3);
-    Simulation original = new Simulation(recipe, _ -> {});
-    Outcome outcome = original.run();
-    List<String> pauses = original.asText().lines().filter(line -> line.contains("PAUSE")).toList();
+    boolean hasChanged = false;
+    for (long seed = 1; !hasChanged && seed <= 10; seed++) {
+      Recipe recipe = new Recipe(seed, EnumSet.of(Fault.PAUSE, Fault.LOST_MESSAGES), 3);
+      Simulation original = new Simulation(recipe, _ -> {});
+      Outcome outcome = original.run();
+      List<String> pauses = original.asText().lines().filter(line -> line.contains("PAUSE")).toList();
 
-    Simulation replay = new Simulation(SavedRun.parse(String.join("\r\n", pauses)), _ -> {});
+      Simulation replay = new Simulation(SavedRun.parse(String.join("\r\n", pauses)), _ -> {});
 
-    assertThat(replay.run().fingerprint()).isNotEqualTo(outcome.fingerprint());
-    assertThat(replay.asText().lines()).hasSizeGreaterThan(2).containsExactlyElementsOf(pauses);
+      hasChanged = replay.run().fingerprint() != outcome.fingerprint();
+      assertThat(replay.asText().lines()).hasSizeGreaterThan(2).containsExactlyElementsOf(pauses);
+    }
+    assertThat(hasChanged).isTrue();
   }
 
   @ParameterizedTest
