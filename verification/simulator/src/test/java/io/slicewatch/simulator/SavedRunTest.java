@@ -35,7 +35,8 @@ class SavedRunTest {
       Recipe recipe = new Recipe(seed, EnumSet.of(Fault.PAUSE, Fault.LOST_MESSAGES), 3);
       Simulation original = new Simulation(recipe, _ -> {});
       Outcome outcome = original.run();
-      List<String> pauses = original.asText().lines().filter(line -> line.contains("PAUSE")).toList();
+      List<String> pauses =
+          original.asText().lines().filter(line -> line.contains("PAUSE")).toList();
 
       Simulation replay = new Simulation(SavedRun.parse(String.join("\r\n", pauses)), _ -> {});
 
