@@ -10,7 +10,7 @@ State: fixed
 
 **Fix.** [One budget for each disk](../one-budget-for-a-disk.md). In the same run the survivors keep 448 MiB, and no lane pushes back. Copies of lanes go to roomy nodes first. `status` says when a node has no room to fetch its copies.
 
-**Test.** In `SmallDisksTest`: `copyingALostNodesLanesLeavesRoomForEvents` and `aBacklogStopsWhileTheSurvivorsCouldStillCopyALostNodesShare`. Also `FileDiskTest.theEndOfTheDiskIsKeptForTheController`, and `DiskBudgetTest`.
+**Test.** In `SmallDisksTest`: `copyingALostNodesLanesLeavesRoomForEvents`, `inputThatWaitsForASourceDoesNotFillTheDiskAndIsCheckedOnceThereIsRoom` and `aBacklogStopsWhileTheSurvivorsCouldStillCopyALostNodesShare`. Also `FileDiskTest.theEndOfTheDiskIsKeptForTheController`, and `DiskBudgetTest`.
 
 **Cost.** A third of a backlog's room. On disks that are nearly full, part of a lane has one copy until it is trimmed.
 

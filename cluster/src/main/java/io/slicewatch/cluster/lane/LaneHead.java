@@ -48,7 +48,8 @@ record LaneHead(
     @JsonInclude(Include.NON_EMPTY) @Nullable List<byte[]> gapsAhead,
     @Nullable List<Note.SenderDelay> senderDelays,
     @JsonInclude(Include.NON_EMPTY) @Nullable List<Note.RefusedLines> recentRefusals,
-    byte @Nullable [] compactSources) {
+    byte @Nullable [] compactSources,
+    @JsonInclude(Include.NON_DEFAULT) long shardsAtNs) {
   /** The order of the components of {@link StoredSource}, and of its enums, is stored. */
   record SourceList(List<StoredSource> sources) {}
 

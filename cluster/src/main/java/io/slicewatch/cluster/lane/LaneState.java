@@ -76,6 +76,7 @@ final class LaneState implements RecordSink {
   private long greatestNs;
   private long beganNs;
   private long guessedAtNs;
+  private long shardsAtNs;
   private long offset;
 
   /** The state of an empty lane that accepts nothing before {@code fromNs}. */
@@ -211,6 +212,11 @@ final class LaneState implements RecordSink {
   /** See {@link Note.Guessed}. */
   long guessedAtNs() {
     return guessedAtNs;
+  }
+
+  /** See {@link Note.ShardsAt}. */
+  long shardsAtNs() {
+    return shardsAtNs;
   }
 
   /** See {@link Note.Began}. It is 0 for other lanes. */
@@ -436,6 +442,7 @@ final class LaneState implements RecordSink {
           source(kept.ref()).promiseBeforeGuessNs = kept.promiseNs();
       case Note.Began began -> beganNs = began.atNs();
       case Note.Guessed guessed -> guessedAtNs = guessed.atNs();
+      case Note.ShardsAt shards -> shardsAtNs = shards.progressNs();
       case Note.Voters newer -> voters = newer;
       case Note.Unsettled newer -> unsettled = newer;
       case Note.Lost lost -> accepted -= lost.records();
@@ -528,7 +535,8 @@ final class LaneState implements RecordSink {
         gapsAhead.stored(),
         List.copyOf(senderDelays.values()),
         recentRefusals.stored(),
-        isCompact ? CompactForm.encode(new LaneHead.SourceList(stored)) : null);
+        isCompact ? CompactForm.encode(new LaneHead.SourceList(stored)) : null,
+        shardsAtNs);
   }
 
   private static LaneState of(LaneHead head) {
@@ -552,6 +560,7 @@ final class LaneState implements RecordSink {
       head.recentRefusals().forEach(state::note);
     }
     state.gapsAhead.restore(Objects.requireNonNullElse(head.gapsAhead(), List.of()));
+    state.shardsAtNs = head.shardsAtNs();
     state.beganNs = head.beganNs();
     state.guessedAtNs = head.guessedAtNs();
     Set<Integer> returned =

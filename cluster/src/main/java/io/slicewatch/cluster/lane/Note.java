@@ -47,7 +47,8 @@ sealed interface Note {
           PromisedBeforeGuess.class,
           RefusedLines.class,
           Widened.class,
-          NodeEnded.class);
+          NodeEnded.class,
+          ShardsAt.class);
 
   /**
    * A source's first contact.
@@ -216,6 +217,9 @@ sealed interface Note {
 
   /** The delay that a post of this type stated at about this time. See {@link SenderDelays}. */
   record SenderDelay(String type, long delayNs, long atNs) implements Note {}
+
+  /** About how far the shards have come, or 0 if they are not far behind. Level 4. */
+  record ShardsAt(long progressNs) implements Note {}
 
   /** Where a source is in its life. */
   enum Phase {

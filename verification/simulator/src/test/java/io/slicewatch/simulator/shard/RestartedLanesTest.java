@@ -1,7 +1,9 @@
 package io.slicewatch.simulator.shard;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.cluster.feed.FeedMessage;
 import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.lane.LaneStatus;
 import io.slicewatch.cluster.lane.LaneStatus.Pressure;
@@ -11,10 +13,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A lane that has room refuses nothing once every node has started again. */
+/** A lane with a new primary takes the backlog that is promised, and no more. */
 class RestartedLanesTest {
   private static final String RULES =
       """
@@ -43,6 +46,20 @@ class RestartedLanesTest {
     }
 
     assertThat(seen).containsOnly(Pressure.NONE);
+  }
+
+  @Test
+  void aFailoverGivesShardsThatAreSilentNoNewAllowance() {
+    rig.run(700);
+    rig.world.network().setFilter((_, _, message) -> message instanceof FeedMessage.Subscribing);
+    rig.run(400);
+    rig.world.host(rig.cluster.map().log(0).primary().node()).kill();
+    rig.run(10);
+
+    LaneStatus lane =
+        rig.ask(rig.cluster.map().log(0).primary(), new LaneMessage.Query(false), LaneStatus.class);
+    assertThat(Duration.ofNanos(requireNonNull(lane.allowance()).leftNs()))
+        .isBetween(Duration.ofSeconds(175), Duration.ofSeconds(200));
   }
 
   private void restartAfter(int seconds) {

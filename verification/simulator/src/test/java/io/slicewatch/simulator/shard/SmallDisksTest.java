@@ -168,6 +168,30 @@ class SmallDisksTest {
     }
   }
 
+  @Test
+  void inputThatWaitsForASourceDoesNotFillTheDiskAndIsCheckedOnceThereIsRoom() {
+    try (ShardRig rig = new ShardRig(RULES, new Shape(3, 3, 1, 1, 16 << 20, Duration.ofMinutes(5)))) {
+      Application late = rig.source("late", "keep", "audit");
+      Application source = rig.sourceOfLargeEvents("till", "blob");
+      late.host().pause();
+      stallShards(rig);
+      sendBlobs(rig, source, 40 * MIB, 20);
+      source.emit("blob", Map.of("id", "last", "body", ""));
+      rig.run(2);
+      leaveFree(rig, 80 * MIB);
+
+      rig.world.network().setFilter((_, _, _) -> false);
+      rig.run(30);
+      assertThat(rig.copies())
+          .extracting(copy -> rig.status(copy).spilledBytes())
+          .allSatisfy(bytes -> assertThat(bytes).isBetween(MIB, 20 * MIB));
+
+      leaveFree(rig, 100L << 30);
+      late.host().resume();
+      rig.await(() -> rig.violated("kept", "id").equals(List.of("last")));
+    }
+  }
+
   /** In an overload new copies do not catch up, so the lost ones stay in the map. */
   @Test
   void aLostNodesCopiesHoldNoLogOnceTheirReplacementsHaveCheckpoints() {
