@@ -50,7 +50,7 @@ class RestartedLanesTest {
 
   @Test
   void aFailoverGivesShardsThatAreSilentNoNewAllowance() {
-    rig.run(700);
+    rig.run(20);
     rig.world.network().setFilter((_, _, message) -> message instanceof FeedMessage.Subscribing);
     rig.run(400);
     rig.world.host(rig.cluster.map().log(0).primary().node()).kill();
