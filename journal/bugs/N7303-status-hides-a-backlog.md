@@ -12,6 +12,7 @@ State: fixed
 
 **Fix.** A lag of over 10 s is always listed. The speed is how far the copy's latest cut has moved, in the last 20 s or the last 6 s, whichever is slower. The wait says "stands still", what is lost in a minute, or when it will end.
 Each lane reports its allowance in time and in bytes. The wait gives the least of each, and a lane that pushes back says which has run out.
+The first version still listed no lag while both twins of a shard were down, as a run on real nodes showed. The lanes now give that.
 
 **Test.** `BacklogInStatusTest`, `HeadwayTest`, and two in `ReportedLagsTest`.
 

@@ -64,8 +64,12 @@ public record LaneStatus(
     statedDelayNsByType = Objects.requireNonNullElse(statedDelayNsByType, Map.of());
   }
 
-  /** How much more of a backlog the lane takes. It stops when either figure is down to 0. */
-  public record Allowance(long leftNs, long leftBytes) {}
+  /**
+   * How much more of a backlog the lane takes. It stops when the time or the bytes are down to 0.
+   *
+   * @param usedNs how far behind the shards are, by the last that it has heard of them
+   */
+  public record Allowance(long usedNs, long leftNs, long leftBytes) {}
 
   /** Why a lane is refusing its newest events for now. */
   public enum Pressure {

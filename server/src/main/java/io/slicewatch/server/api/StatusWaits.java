@@ -249,20 +249,31 @@ final class StatusWaits {
 
   /** Says how far checking is behind, whatever else the cluster waits for. */
   private static void addLag(List<Wait> waits, Survey survey, StatedDelays delays) {
-    ShardCopy slowest = survey.slowestCopy().orElse(null);
+    List<LaneStatus.Allowance> allowances =
+        survey.lanes().values().stream()
+            .map(LaneStatus::allowance)
+            .filter(Objects::nonNull)
+            .toList();
     long lagMs = unstatedLagMs(survey, delays);
-    if (slowest != null && lagMs > NANOSECONDS.toMillis(NOTABLE_NS)) {
-      ShardStatus shard = survey.shards().get(slowest.id());
-      String reason =
-          BacklogText.of(
-              lagMs,
-              shard == null ? 1 : shard.speed(),
-              survey.lanes().values().stream()
-                  .map(LaneStatus::allowance)
-                  .filter(Objects::nonNull)
-                  .toList());
+    double speed =
+        survey.slowestCopy().map(copy -> survey.shards().get(copy.id())).map(ShardStatus::speed).orElse(1.0);
+    // Only the lanes know how far behind a shard is whose copies are all down.
+    long unheardMs =
+        hasWordOfEveryRange(survey)
+            ? 0
+            : NANOSECONDS.toMillis(
+                allowances.stream().mapToLong(LaneStatus.Allowance::usedNs).max().orElse(0));
+    long worstMs = Math.max(lagMs, unheardMs);
+    if (worstMs > NANOSECONDS.toMillis(NOTABLE_NS)) {
+      String reason = BacklogText.of(worstMs, unheardMs > lagMs ? 0 : speed, allowances);
       waits.add(Wait.onNodes(reason, List.of(), ""));
     }
+  }
+
+  private static boolean hasWordOfEveryRange(Survey survey) {
+    List<ShardCopy> heard =
+        survey.map().shards().stream().filter(copy -> survey.lagMs(copy) != null).toList();
+    return LeadingCopies.coversAll(survey.leadingCopies().cover(heard));
   }
 
   /** The slowest rule whose lag neither a source nor a stated delay explains. */

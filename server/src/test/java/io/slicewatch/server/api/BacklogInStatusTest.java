@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.clock.ClusterClock;
 import io.slicewatch.cluster.control.OperatorReply;
+import io.slicewatch.cluster.entries.LaneFrontier;
+import io.slicewatch.cluster.lane.LaneStatus;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
@@ -17,7 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-/** The only lane does not answer here, which is a wait of its own. */
+/** The only lane has no primary that answers, which is a wait of its own. */
 class BacklogInStatusTest implements ClusterClock {
   private static final long MS = 1_000_000;
 
@@ -33,7 +35,28 @@ class BacklogInStatusTest implements ClusterClock {
         .containsExactly("lane 0 is not answering", "rule r is 18 s behind");
   }
 
+  @Test
+  void theLanesTellOfTheBacklogOfAShardWhoseCopiesAreAllDown() {
+    LaneStatus lane =
+        new LaneStatus(
+            0, nowNs(), new LaneFrontier(nowNs(), Map.of(), 0, 0), LaneStatus.Pressure.NONE, false,
+            List.of(), 0, 0, 0, true, 0, Map.of(), 0, 0, List.of(), false, Map.of(),
+            new LaneStatus.Allowance(40_000 * MS, 565_000 * MS, 1 << 30));
+
+    assertThat(reasons(Map.of(0, lane), Map.of(), List.of()))
+        .contains(
+            "checking is 40 s behind, and stands still. The backlog may grow by 565 s, or by 1024 MiB on the fullest disk");
+  }
+
   private List<String> reasons(long leadingLagMs, long ruleLagMs) {
+    return reasons(
+        Map.of(),
+        Map.of(1L, ReportedLagsTest.shardAt(nowNs() - leadingLagMs * MS)),
+        List.of(ReportedLagsTest.rule("r", ruleLagMs, null, null)));
+  }
+
+  private List<String> reasons(
+      Map<Integer, LaneStatus> lanes, Map<Long, ShardStatus> shards, List<RuleView> rules) {
     ClusterMap map =
         ClusterMap.empty(Settings.defaults(1))
             .with(new Change(0, Map.of(), true, 0, Set.of(), true))
@@ -41,7 +64,6 @@ class BacklogInStatusTest implements ClusterClock {
             .with(LogChain.create(0, 0, List.of(0, 1)))
             .with(new ShardCopy(1, 0, 0, -1, true, true, false));
     NodeServices services = new NodeServices(0, this, 1, 1L << 30, new Programs());
-    ShardStatus shard = ReportedLagsTest.shardAt(nowNs() - leadingLagMs * MS);
     Survey survey =
         new Survey(
             new OperatorReply.NodeView(map, services, null),
@@ -50,14 +72,13 @@ class BacklogInStatusTest implements ClusterClock {
             List.of(),
             null,
             Map.of(),
-            Map.of(),
+            lanes,
             List.of(),
             List.of(),
             List.of(),
-            Map.of(1L, shard),
+            shards,
             Map.of(),
             null);
-    List<RuleView> rules = List.of(ReportedLagsTest.rule("r", ruleLagMs, null, null));
     return StatusWaits.of(survey, List.of(), rules).stream().map(StatusWaits.Wait::reason).toList();
   }
 

@@ -75,7 +75,7 @@ class ReportedLagsTest {
   })
   void aBacklogHasItsTrendAndTheLeastAllowanceOfAnyLane(double speed, String trend) {
     List<Allowance> lanes =
-        List.of(new Allowance(565_000 * MS, 9L << 30), new Allowance(570_000 * MS, 3L << 30));
+        List.of(new Allowance(0, 565_000 * MS, 9L << 30), new Allowance(0, 570_000 * MS, 3L << 30));
 
     assertThat(BacklogText.of(40_000, speed, lanes))
         .isEqualTo(
@@ -86,9 +86,9 @@ class ReportedLagsTest {
 
   @Test
   void aLaneBlamesTheShardsOnlyIfTheyHaveUsedUpItsAllowance() {
-    assertThat(BacklogText.whyHeldBack(new Allowance(MS, 1))).contains("older events");
-    assertThat(BacklogText.whyHeldBack(new Allowance(0, 1))).endsWith("shards are behind");
-    assertThat(BacklogText.whyHeldBack(new Allowance(0, 0))).contains("a disk is too low");
+    assertThat(BacklogText.whyHeldBack(new Allowance(0, MS, 1))).contains("older events");
+    assertThat(BacklogText.whyHeldBack(new Allowance(0, 0, 1))).endsWith("shards are behind");
+    assertThat(BacklogText.whyHeldBack(new Allowance(0, 0, 0))).contains("a disk is too low");
   }
 
   static RuleView rule(
