@@ -256,7 +256,11 @@ final class StatusWaits {
             .toList();
     long lagMs = unstatedLagMs(survey, delays);
     double speed =
-        survey.slowestCopy().map(copy -> survey.shards().get(copy.id())).map(ShardStatus::speed).orElse(1.0);
+        survey
+            .slowestCopy()
+            .map(copy -> survey.shards().get(copy.id()))
+            .map(ShardStatus::speed)
+            .orElse(1.0);
     // Only the lanes know how far behind a shard is whose copies are all down.
     long unheardMs =
         hasWordOfEveryRange(survey)

@@ -39,8 +39,23 @@ class BacklogInStatusTest implements ClusterClock {
   void theLanesTellOfTheBacklogOfAShardWhoseCopiesAreAllDown() {
     LaneStatus lane =
         new LaneStatus(
-            0, nowNs(), new LaneFrontier(nowNs(), Map.of(), 0, 0), LaneStatus.Pressure.NONE, false,
-            List.of(), 0, 0, 0, true, 0, Map.of(), 0, 0, List.of(), false, Map.of(),
+            0,
+            nowNs(),
+            new LaneFrontier(nowNs(), Map.of(), 0, 0),
+            LaneStatus.Pressure.NONE,
+            false,
+            List.of(),
+            0,
+            0,
+            0,
+            true,
+            0,
+            Map.of(),
+            0,
+            0,
+            List.of(),
+            false,
+            Map.of(),
             new LaneStatus.Allowance(40_000 * MS, 565_000 * MS, 1 << 30));
 
     assertThat(reasons(Map.of(0, lane), Map.of(), List.of()))

@@ -170,7 +170,8 @@ class SmallDisksTest {
 
   @Test
   void inputThatWaitsForASourceDoesNotFillTheDiskAndIsCheckedOnceThereIsRoom() {
-    try (ShardRig rig = new ShardRig(RULES, new Shape(3, 3, 1, 1, 16 << 20, Duration.ofMinutes(5)))) {
+    try (ShardRig rig =
+        new ShardRig(RULES, new Shape(3, 3, 1, 1, 16 << 20, Duration.ofMinutes(5)))) {
       Application late = rig.source("late", "keep", "audit");
       Application source = rig.sourceOfLargeEvents("till", "blob");
       late.host().pause();
