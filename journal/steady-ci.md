@@ -12,4 +12,9 @@ A cluster that is starved rightly doubts, and the tests on real processes demand
 **The cap.** On 32 cores, eight classes that use real time run at once, where up to 20 did: Maven's `-T3` had multiplied each group's forks by the modules that it tested together.
 With under 8 cores everything takes turns, the static checks too. Before, those ran beside the tests even on 2 cores.
 
+| The first runs, beside other work at a load of about 130 | Took | Failed in tests that use real time |
+|---|---|---|
+| Before most tests were mended | About 25 minutes | 2 classes |
+| After | About 20 minutes | 1 class, [since traced](bugs/N7102-tests-that-counted-on-a-quick-machine.md) |
+
 That makes stalls rare, but only a test that expects them is steady. [`.ci/shake`](../docs/contributing/tests.md) finds the others.

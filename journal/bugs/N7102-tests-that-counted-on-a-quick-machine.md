@@ -19,11 +19,19 @@ State: partly fixed
 | `RelayCallsTest` | It counted calls that real timeouts cause | The test gives the relay its patience |
 | `PagerDutyTest` | It waited for one list and checked another, which is written later | It waits for both |
 | `LocalFaultsTest` | A type's first post took 0.2 s, and nothing waits for that | The types are announced. The check's excuse for a first post is gone |
-| `OldDataFoldersTest` | Deduced: a verdict with no binding ended its wait | It waits for one with a binding |
+| `RepairedFoldersTest`, `OldDataFoldersTest` | They write each node's memory of the time, and read the uptime, the monotonic clock and the wall clock one after another. After a stall between those, the cluster guessed its time, which below level 3 is a gap for every timer. A pause of 0.3 s there gave exactly CI's failure | The clocks are read at one moment. The second also waits for a verdict with a binding |
+| `KafkaFaultsTest` | A frozen broker's case had 3 s to spare, and the others slept for the shards | Kafka never gives that broker up, so the case can wait. The others use `awaitJudged` |
+| `KafkaTest`, `OtlpTest`, `DebeziumTest` | A record had to be written within 4 or 2 s | They allow 15, 15 and 10 s, and the faults that must outlast that are longer too |
+| `ConsoleDoubtTest` | A page had to load within the 30 s that a silent source is waited for | It is waited for 10 minutes |
 
-**What failed.** Posting only the accepted events of `RefusedPostsTest` on arrival. A refused post that meets backpressure makes its type a posted one too.
+**What failed.** For `RepairedFoldersTest`, the guess that posts had been delayed, and five runs under `shake`, which never met that moment.
+
+Posting only the accepted events of `RefusedPostsTest` on arrival. A refused post that meets backpressure makes its type a posted one too.
 A post with a wrong address or parameter cannot count on arrival at all, so those three cases allow a `delayed` gap and no other. `PostedTimesTest.aRefusedPostIsAGapForItsKeysAlone` demands no doubt in the simulator.
 
-**Test.** Each class passes under `shake`.
+**Test.** The changed classes pass under `shake`. Of `KafkaFaultsTest` and the two on old folders, only some cases were run so.
 
-**Left.** Why `OldDataFoldersTest` once had a verdict with no binding is not known.
+**Cost.** The Kafka, Debezium and OTLP tests wait some minutes longer in all.
+
+**Left.** Those three, and `KafkaFaultsTest` with its 3 s, still fail if their writer stalls for longer than they allow: a minute's allowance would add that minute to every verdict that they wait for.
+About half of the classes in `cli` have not been shaken since 0.4.0.
