@@ -19,15 +19,52 @@ restart are not trusted, since the files themselves may have lost lines.
 
 ## Telling files apart
 
-A file is known by its inode, its first 256 bytes, and the 256 before the offset, which each read fetches
-again in the same call. So a reused inode, or a file that was emptied and has grown again, is never read
-from its middle.
+Release 0.4.0 knew a file by its inode, its first 256 bytes and the 256 before its offset, and took other files for copies by the same bytes.
+Three testers, which are models, found separately that this loses lines in plain use ([N7400](bugs/N7400-log-agent-guesses-which-file-is-which.md)).
+They found eleven more ways to lose or repeat lines. All came from a guess, or from a file that had no mark. The rule is now: **pass over bytes
+with no gap only on proof, and never relay a line that may have been relayed.**
 
-- A new file that is the start of a followed one is a copy, and is passed over. One that fits the mark of an
-  emptied file goes on from that mark.
-- A truncation is always a gap, since lines between the copy and the truncation are in no file.
-- An emptied file has no bytes to tell a second truncation by. So its next change is a gap too. The fault
-  test found this, and that a reused inode may hold a copy.
+| Question | Answered by | In |
+|---|---|---|
+| Is it the same file? | A descriptor that is held. After a restart, the inode and the time of birth | `WatchedFile`, `FileId` |
+| Does it still have what was read? | Its first and last events, which have their times in them, and 4 KiB at each edge. They are checked after each read | `LogFile.proof` |
+| Is it a copy? | It has another's first event, and that one's proof or the other way round | `RepeatedLines.passKin` |
+| May a line be a repeat? | Its file may have been made from another, which has relayed events both no earlier and no later | `RepeatedLines.sieve` |
+| Did a file come and go unseen? | A new compressed file that no followed file accounts for | `Archives` |
+| Can a deleted file still grow? | The kernel refuses a lease while it has a writer | `PinnedFile.writers` |
+
+Watching is apart from reading. `WatchedFiles` lists and holds files and knows no offsets, so a second thread runs it while a call waits, and it
+outlives a batch that fails. What it has seen beyond the cluster's marks is saved too. `FileChanges` compares marks with files before every
+batch, so a restart takes the same path as any batch.
+
+### Repeats
+
+| Option | For | Against |
+|---|---|---|
+| Relay all, in a gap that allows for repeats, as `delayed` does | No sieve | A new cause on the wire, which nodes of 0.4.0 refuse. Old repeats would be late events, each a suspect, so they need a sieve anyway |
+| Hashes of the lines that were relayed lately | Exact for equal bytes | An edit changes the hash. They would have to be saved with each batch: 1.6 MB at 200,000 lines a second |
+| **Leave out what may be a repeat, in an ordinary gap** | No line ever counts twice, on any release of the nodes. A line keeps its time through any edit, and two numbers for each file are enough | A new line that shares its time with the old ones is left out too. It is in the gap |
+
+A hash of all that was read would be a stricter proof. It was not built: each restart would read every log from its start while rules wait, and it cannot be
+checked at each read.
+
+### What the fault test found in this design
+
+`LogFaultsPropertyTest` failed in 15 of its first 100 seeds.
+
+- A file that was renamed to `.bak` or moved to `olddir` before its first reading had forgotten its first name, so nothing tied it to its successor.
+- A copy joined its original's family, but not the other way round.
+- A copy of a trimmed file was read before the trim was noticed. A new file's first event is now looked for in the open files, and not only in their marks.
+- Any file that had left the listing could account for an archive, which hid one that was never read.
+- Doubting a whole family made gaps of ordinary renames for a second after a deletion. Only pairs of which one may come from the other are doubted now.
+- `delaycompress` deletes `.1` and then renames the log to it, which looked like `sed -i`.
+
+Two kinds of failure were the test's own, and are now the manual's statements: a file that goes before any look, and a copy under another name whose original
+is edited before either is read. That leaves two files with no equal line and no tie, as two services would.
+
+## The first start
+
+See [N7402](bugs/N7402-first-tail-withdraws-every-violation.md).
 
 ## Order
 
@@ -53,7 +90,9 @@ With the three nodes on two busy cores, backlogs went at 90,000 to 162,000 lines
 
 ## Left
 
-- A file that comes and goes wholly between two listings leaves no trace, and is no gap. The same goes for
-  a file that has always been empty, and is written, truncated with no copy, and written again ([N6057](bugs/N6057-empty-log-file-is-written-and-emptied.md)).
+- A file that comes and goes wholly between two listings, and is not compressed, leaves no trace, and is no gap. The same goes for
+  a file with no event so far that is written, truncated with no copy, and written again ([N6057](bugs/N6057-empty-log-file-is-written-and-emptied.md)).
 - Compressed files are not read.
-- Two files that start with the same whole lines, byte for byte, are taken for copies as far as they agree.
+- A writer that keeps a log which was deleted while the agent was down: [N7406](bugs/N7406-log-is-deleted-under-its-writer-unwatched.md).
+- The gap of a truncation is explained as "an event that was refused as late". Only the agent's log names the file.
+- Each listing still looks at every rotated file. With 3,000 idle ones a step took 40 to 120 ms on crowded cores, against a period of 100 ms.

@@ -11,7 +11,7 @@ The rest are unconfirmed. Give one its own file once it repeats.
 | 4 standing violations had not reached the webhook when the run ended. Totals were exact | Once, with all four clients on a secured cluster, under kills of nodes and agents and of all at once | They may have been late, past a notification's first 100, or lost. The checker did not add up each notification's `count` |
 | 6 missed deadlines had no verdict of their own | Once, in the same load with a suspended host | The one that was examined lay between two sources of that host, so perhaps within their bounds. The other five were not examined |
 | 89 events of a source were refused as late after a restore of folders | Once | Joining nodes made a lane with a lost lane's number, and the source landed there |
-| Python without an agent made an `overflow` gap, and a `clock` gap from 1970 to 1970, after a restore. Nothing was withdrawn | Twice, and once at c0e276ff | Not known |
+| Python without an agent made an `overflow` gap, and a `clock` gap from 1970 to 1970, after a restore. Nothing was withdrawn | Twice, and once at c0e276ff | The second is very likely [N7403](N7403-relayed-loss-makes-a-gap-in-1970.md) |
 | After `give-up`, an ordinary rule was suspended as a runaway, and lanes were still "looking for two nodes" 150 s later | Once, at 3,000 events a second on starved cores | Not known |
 | After two of four nodes were lost, `node drain` waited for over 100 s | Once, in `examples_under_faults.py` | Not known |
 

@@ -8,9 +8,9 @@ State: fixed
 
 **Cause.** The agent has read nothing of the file, so its size shows no truncation. The test called such lines untraceable, but they leave two traces.
 
-**Fix.** The marks keep the time of modification of each file of which nothing has been read. If it moves and the file is still empty, there is a gap.
-If the file has been written again, rotation's copy tells: a rotated file that is younger than the file itself was not made by renaming. A compressed one
-counts only beside a file that was seen empty, since Log4j compresses a renamed file just after it has made the next.
+**Fix.** Every file has a mark, with its time of modification. If that moves and the file is still empty, there is a gap.
+If the file has been written again, rotation's copy tells: a rotated file that is younger than the file itself was not made by renaming. So does a compressed one
+that no followed file accounts for ([N7400](N7400-log-agent-guesses-which-file-is-which.md)).
 
 **What cannot be noticed.** A bare truncation that is followed by a write. The inode, its birth, its bytes and its last change are then those of a file that was written
 once, and Linux keeps no count of changes that a program may read. `inotify` reports both as one modification, and nothing while the agent is down. A gap for every file that is first

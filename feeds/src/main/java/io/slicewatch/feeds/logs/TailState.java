@@ -3,6 +3,7 @@ package io.slicewatch.feeds.logs;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.feeds.logs.WatchedFiles.Seen;
 import java.io.IOException;
@@ -12,7 +13,10 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,21 +33,29 @@ import tools.jackson.databind.json.JsonMapper;
  */
 final class TailState implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TailState.class);
-  private static final int FORMAT = 3;
+  private static final int FORMAT = 4;
+  private static final String REST = "at-rest-";
 
   /**
    * The marks after the batch that ends at a position, and has a number for its bookmark.
    *
    * @param completeNs every line from before this time of the cluster's lies before them
    */
-  record Saved(long position, long number, TailMarks marks, long completeNs) {}
+  record Saved(long position, long number, TailMarks marks, long completeNs) {
+    Saved with(TailMarks other) {
+      return new Saved(position, number, other, completeNs);
+    }
+  }
+
+  /** A batch's active marks, and the name of the file that has the rest. */
+  private record Entry(Saved active, String rest) {}
 
   /** Marks count only for the same boot and patterns. */
   private record Stored(
       int format,
       String boot,
       List<String> patterns,
-      List<Saved> saved,
+      List<Entry> saved,
       @Nullable TailOrigin origin,
       Seen seen) {}
 
@@ -52,6 +64,13 @@ final class TailState implements AutoCloseable {
   private final List<String> patterns;
   private final FileChannel lock;
   private final List<Saved> saved = new ArrayList<>();
+
+  /** The marks at rest that have been written, by the names of their files. */
+  private final Map<String, TailMarks> rests = new HashMap<>();
+
+  /** A write that fails is tried again under the same name, so a full disk gathers no files. */
+  private String nextRest = newRestName();
+
   private @Nullable TailOrigin origin;
   private Seen seen = Seen.NOTHING;
 
@@ -79,13 +98,17 @@ final class TailState implements AutoCloseable {
     }
   }
 
-  private void read(JsonNode json) {
+  private void read(JsonNode json) throws IOException {
     int format = json.path("format").asInt(0);
     if (format == FirstMarks.FORMAT) {
       saved.addAll(FirstMarks.read(json.path("saved")));
     } else if (format == FORMAT) {
       Stored stored = JsonMapper.shared().treeToValue(json, Stored.class);
-      saved.addAll(stored.saved);
+      for (Entry entry : stored.saved) {
+        byte[] bytes = Files.readAllBytes(file.resolveSibling(entry.rest));
+        TailMarks rest = JsonMapper.shared().readValue(bytes, TailMarks.class);
+        saved.add(entry.active.with(entry.active.marks.with(rest)));
+      }
       origin = stored.origin;
       seen = stored.seen;
     }
@@ -118,7 +141,13 @@ final class TailState implements AutoCloseable {
   void save(long from, Saved next, Seen now) throws IOException {
     saved.removeIf(each -> each.position < from);
     saved.add(next);
-    write(now);
+    try {
+      write(now);
+    } catch (IOException e) {
+      // That batch is never sent.
+      saved.removeLast();
+      throw e;
+    }
   }
 
   void save(TailOrigin start, Seen now) throws IOException {
@@ -143,11 +172,40 @@ final class TailState implements AutoCloseable {
   }
 
   private void write(Seen now) throws IOException {
+    List<Entry> entries = new ArrayList<>();
+    for (Saved each : saved) {
+      entries.add(new Entry(each.with(each.marks.active()), fileOf(each.marks.atRest())));
+    }
     Path draft = file.resolveSibling("marks.json.new");
-    Stored stored = new Stored(FORMAT, boot, patterns, saved, origin, now);
+    Stored stored = new Stored(FORMAT, boot, patterns, entries, origin, now);
     Files.write(draft, JsonMapper.shared().writeValueAsBytes(stored));
     Files.move(draft, file, ATOMIC_MOVE);
     seen = now;
+    rests.keySet().retainAll(entries.stream().map(Entry::rest).toList());
+    for (Path each : FilePatterns.entriesOf(requireNonNull(file.getParent()))) {
+      String name = each.getFileName().toString();
+      if (name.startsWith(REST) && !rests.containsKey(name)) {
+        Files.delete(each);
+      }
+    }
+  }
+
+  private static String newRestName() {
+    return REST + UUID.randomUUID() + ".json";
+  }
+
+  /** Gives the name of a file with these marks, and writes one if there is none. */
+  private String fileOf(TailMarks rest) throws IOException {
+    for (Map.Entry<String, TailMarks> written : rests.entrySet()) {
+      if (written.getValue().equals(rest)) {
+        return written.getKey();
+      }
+    }
+    String name = nextRest;
+    Files.write(file.resolveSibling(name), JsonMapper.shared().writeValueAsBytes(rest));
+    rests.put(name, rest);
+    nextRest = newRestName();
+    return name;
   }
 
   @Override

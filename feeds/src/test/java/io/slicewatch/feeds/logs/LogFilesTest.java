@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.testing.KnownBug;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -146,6 +147,44 @@ class LogFilesTest {
 
     assertThat(rig.keys()).containsExactlyInAnyOrder("1", "2", "3", "4");
     assertThat(rig.gaps).isEmpty();
+  }
+
+  @Test
+  void theMarksOfIdleRotatedFilesAreNotWrittenWithEachBatch() throws IOException {
+    for (int number = 1; number <= 200; number++) {
+      rig.write("a.log." + number, rig.event(number));
+    }
+    rig.run();
+    rig.pass(Duration.ofMinutes(6));
+    rig.write("a.log", rig.event("before"));
+    rig.run();
+    rig.write("a.log", rig.event("again"));
+    rig.run();
+    List<Path> written = FilePatterns.entriesOf(rig.state);
+    rig.write("a.log", rig.event("after"));
+    rig.run();
+
+    assertThat(FilePatterns.entriesOf(rig.state)).isEqualTo(written);
+    assertThat(Files.size(rig.state.resolve("marks.json"))).isLessThan(5000);
+  }
+
+  @Test
+  @KnownBug("N7406")
+  void aLogThatIsDeletedUnderItsWriterWhileTheAgentIsDownStaysAGap() throws IOException {
+    rig.write("a.log", rig.event(0));
+    rig.run();
+    rig.close();
+    try (OutputStream writer = Files.newOutputStream(rig.logs.resolve("a.log"), APPEND)) {
+      rig.shell("rm a.log; touch a.log");
+      rig.run();
+      rig.pass(Duration.ofMinutes(1));
+      long writtenNs = rig.nowNs;
+      writer.write(rig.event(1).getBytes(UTF_8));
+      rig.pass(Duration.ofMinutes(1));
+      rig.run();
+
+      assertThat(rig.promisedNs < writtenNs || rig.gaps.stream().anyMatch(gap -> gap.has(writtenNs))).isTrue();
+    }
   }
 
   @Test
