@@ -173,7 +173,8 @@ final class FileChanges {
                 || (!now.wasRenamed && inUse.containsKey(now.place())));
     boolean isRenamed =
         !nameOf(now.firstFamily).equals(nameOf(now.family()))
-            || (!file.place.equals(now.place()) && !nameOf(LogNames.familyOf(file.place)).equals(nameOf(now.family())));
+            || (!file.place.equals(now.place())
+                && !nameOf(LogNames.familyOf(file.place)).equals(nameOf(now.family())));
     if ((isReplaced || isRenamed) && !file.is(Trait.DISPLACED)) {
       repeats.doubt(file, Trait.DISPLACED);
     }

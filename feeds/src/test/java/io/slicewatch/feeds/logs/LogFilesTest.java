@@ -183,7 +183,9 @@ class LogFilesTest {
       rig.pass(Duration.ofMinutes(1));
       rig.run();
 
-      assertThat(rig.promisedNs < writtenNs || rig.gaps.stream().anyMatch(gap -> gap.has(writtenNs))).isTrue();
+      assertThat(
+              rig.promisedNs < writtenNs || rig.gaps.stream().anyMatch(gap -> gap.has(writtenNs)))
+          .isTrue();
     }
   }
 
