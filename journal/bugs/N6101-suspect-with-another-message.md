@@ -15,3 +15,5 @@ The oracle took two messages: that of the accepted events alone, and any of the 
 **Fix.** The oracle also interprets the stamped trace with each reported drop at its effective time, which the witness rule tells. A step after a loss may have the message that this trace gives the same nanosecond. It must still have a verdict.
 
 **Test.** The seed, which failed without the fix. `DropScenariosTest.aFailureAfterALostEventHasTheMessageOfTheStateThatItLeft` pins the engine's answer, with and without a `clock` gap. It passed before too, since the engine is unchanged.
+
+**Read again** by a model that wrote none of it. On a32f0e7a with the patch the seed fails, and with only the oracle's change added it passes. The step still needs a verdict, and the further message counts only at that very nanosecond.
