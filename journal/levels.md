@@ -32,5 +32,6 @@ Each run below had three real nodes on four shared cores, and clients of 0.4.0. 
 |---|---|
 | Emitters, posts, log files, endings and lists: 1.4M events | Every verdict was right. It failed for bugs of 0.4.0's nodes (N6058, and an ending told before its violation), and twins logged that they differ |
 | Windows and look-ups, with 107 changes of rules: 2.0M events, after the fix of the digests | Passed, and no twins differed |
+| 2.6M idle instances with `--memory 512m`, and 169 MiB of tiles at level 3. It went back by plain restarts, finalized with no fault, and then killed every node | All 18,000 probes found their instance and its value |
 
-Both killed the leader as the command `upgrade finalize` started, and the level was still 3 afterwards. So the request may never have arrived. A fault inside `finalize` is tried by the simulator's seeds from 13000000000 on, but was not shown on real nodes.
+The first two killed the leader as the command `upgrade finalize` started, and the level was still 3 afterwards. So the request may never have arrived. A fault inside `finalize` is tried by the simulator's seeds from 13000000000 on, but was not shown on real nodes.
