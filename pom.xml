@@ -37,6 +37,7 @@
   </modules>
 
   <properties>
+    <test.heap>3g</test.heap>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
     <!-- -Werror stops at the first file. With -Dchecks.warnings=-g, all warnings are listed. -->
@@ -241,7 +242,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.4</version>
         <configuration>
-          <argLine>--enable-native-access=ALL-UNNAMED -Xmx3g -XX:ErrorFile=${java.io.tmpdir}/slicewatch-test-crash-%p.log</argLine>
+          <argLine>--enable-native-access=ALL-UNNAMED -Xmx${test.heap} -XX:ErrorFile=${java.io.tmpdir}/slicewatch-test-crash-%p.log</argLine>
           <!-- No test emits before its cluster is founded. -->
           <environmentVariables>
             <SLICEWATCH_NO_PAST>1</SLICEWATCH_NO_PAST>
