@@ -30,7 +30,8 @@ import tools.jackson.databind.node.ObjectNode;
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class ConsoleDoubtTest {
   private final Chromium chromium = new Chromium();
-  private final ScratchCluster scratch = new ScratchCluster(2, LocalCluster.freePorts(2), "--source-wait=10m");
+  private final ScratchCluster scratch =
+      new ScratchCluster(2, LocalCluster.freePorts(2), "--source-wait=10m");
   private final String node = scratch.cluster().endpoints().getFirst();
   private final ClusterClient client = new ClusterClient(List.of(node), null);
   private final Page page = chromium.newPage(1280, 860);

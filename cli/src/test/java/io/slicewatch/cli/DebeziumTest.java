@@ -66,7 +66,8 @@ class DebeziumTest {
       settleHolds("postgres", "");
       awaitExpected(verdicts);
 
-      // The captures are in time, but reach Kafka after their deadlines and the allowed delay, behind repeats.
+      // The captures are in time, but reach Kafka after their deadlines and the allowed delay,
+      // behind repeats.
       String node = Files.readString(folder.resolve("data/node-0/pid")).strip();
       settleHolds("connector", "\\! kill -9 " + connector.pid() + " " + node);
       Thread.sleep(Duration.ofSeconds(10 + 10));

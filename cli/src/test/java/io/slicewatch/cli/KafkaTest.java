@@ -1,6 +1,5 @@
 package io.slicewatch.cli;
 
-import java.time.Duration;
 import static io.slicewatch.cli.Processes.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -289,8 +289,7 @@ class KafkaTest {
 
   @Test
   void aSourceThatMayBeDataStopsTheCommandAndLosesNothing() throws IOException {
-    ProcessBuilder command =
-        commandWith("visits", "sign_in,buy", MAX_DELAY, "--event-column=type");
+    ProcessBuilder command = commandWith("visits", "sign_in,buy", MAX_DELAY, "--event-column=type");
     Process first = ready(command);
     try (KafkaProducer<String, String> producer = kafka.producer(Map.of())) {
       String record = "{'type':'%s','source':'web','time':'%s','user':'%s'}";
@@ -339,12 +338,7 @@ class KafkaTest {
       Process relay =
           ready(
               commandWith(
-                  "refunds",
-                  "refund",
-                  MAX_DELAY,
-                  url,
-                  "--event-column=@topic",
-                  "--id-column=id"));
+                  "refunds", "refund", MAX_DELAY, url, "--event-column=@topic", "--id-column=id"));
       for (String keyAndId : List.of("repeated:a", "repeated:a", "twice:b", "twice:c")) {
         String[] parts = keyAndId.split(":", 2);
         // A zero, the schema's ID, and a string of one byte.

@@ -1,8 +1,8 @@
 package io.slicewatch.cli;
 
-import io.slicewatch.cluster.clock.AtOneMoment;
 import static java.util.Objects.requireNonNull;
 
+import io.slicewatch.cluster.clock.AtOneMoment;
 import io.slicewatch.cluster.clock.ClockMemory;
 import io.slicewatch.cluster.map.StoredRecords;
 import io.slicewatch.cluster.runtime.Uptime;
@@ -42,7 +42,10 @@ abstract class OldFolderScenario {
     record Now(@Nullable Uptime uptime, long monotonicNs, Instant wall) {}
     unpack(archive);
     // Clocks that disagreed would make the cluster guess its time, and doubt every timer.
-    Now now = AtOneMoment.read(System::nanoTime, () -> new Now(MachineUptime.read(), System.nanoTime(), Instant.now()));
+    Now now =
+        AtOneMoment.read(
+            System::nanoTime,
+            () -> new Now(MachineUptime.read(), System.nanoTime(), Instant.now()));
     long wallNs = Instant.EPOCH.until(now.wall, ChronoUnit.NANOS);
     for (int node = 0; node < NODES; node++) {
       Path file = folder.resolve("node-" + node + "/state/" + ClockMemory.PATH);
@@ -50,7 +53,9 @@ abstract class OldFolderScenario {
           StoredRecords.read(Files.readAllBytes(file), Stored.class).getFirst().aheadOfWallNs;
       long clusterNs = time.applyAsLong(wallNs, aheadNs);
       Files.write(
-          file, StoredRecords.frame(new Clock(clusterNs, clusterNs - wallNs, now.uptime, now.monotonicNs)));
+          file,
+          StoredRecords.frame(
+              new Clock(clusterNs, clusterNs - wallNs, now.uptime, now.monotonicNs)));
     }
     return LocalCluster.start(folder, NODES, LocalCluster.freePorts(NODES));
   }
