@@ -17,6 +17,7 @@ import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.FakeDisk;
 import io.slicewatch.simulator.world.Host;
+import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -142,13 +143,24 @@ class SmallDisksTest {
 
   @Test
   void whatWaitsInTheLanesCostsNoStoredVerdict() {
-    // No rule reads the blobs, so the state does not grow, nor the room that is kept for it.
+    assertABurstCostsNoVerdict("event blob(id: key, body: text)");
+  }
+
+  /** A rule that reads the burst takes memory for it, and so more room is kept for checkpoints. */
+  @Test
+  @KnownBug("N7305")
+  void norDoesTheMemoryThatCheckingItTakes() {
+    assertABurstCostsNoVerdict(RULES);
+  }
+
+  private static void assertABurstCostsNoVerdict(String ofBlobs) {
     String rules =
-        """
-        event blob(id: key, body: text)
-        event boom(id: key, body: text)
-        rule loud per id { state start { on boom fail "boom" } }
-        """;
+        ofBlobs
+            + """
+
+            event boom(id: key, body: text)
+            rule loud per id { state start { on boom fail "boom" } }
+            """;
     try (ShardRig rig = new ShardRig(rules, THREE_NODES)) {
       Application source = rig.sourceOfLargeEvents("till", "blob", "boom");
       rig.play(3000, 10, i -> source.emit("boom", Map.of("id", "b" + i, "body", BODY)));
