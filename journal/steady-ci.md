@@ -9,12 +9,14 @@ A cluster that is starved rightly doubts, and the tests on real processes demand
 | Two disjoint sets of cores | Not run. The clusters could not use the other half once its work is done, nor escape a core that something else has filled |
 | **Those groups keep to half of the cores, at full priority, and the clusters may use all** | Chosen. The clusters always have half of the machine, and both kinds of work get a fair share beside other load |
 
-**The cap.** On 32 cores, eight classes that use real time run at once, where up to 20 did: Maven's `-T3` had multiplied each group's forks by the modules that it tested together.
+**The cap.** On 32 cores, nine classes that use real time run at once, where up to 20 did: Maven's `-T3` had multiplied each group's forks by the modules that it tested together.
 With under 8 cores everything takes turns, the static checks too. Before, those ran beside the tests even on 2 cores.
 
 | The first runs, beside other work at a load of about 130 | Took | Failed in tests that use real time |
 |---|---|---|
 | Before most tests were mended | About 25 minutes | 2 classes |
-| After | About 20 minutes | 1 class, [since traced](bugs/N7102-tests-that-counted-on-a-quick-machine.md) |
+| After | About 25 minutes | 1 class, [since traced](bugs/N7102-tests-that-counted-on-a-quick-machine.md) |
+
+In the second, the engine's group took 23 minutes, the four longest classes 20, and the rest of `cli` 15. So the first two have since gained a JVM each.
 
 That makes stalls rare, but only a test that expects them is steady. [`.ci/shake`](../docs/contributing/tests.md) finds the others.
