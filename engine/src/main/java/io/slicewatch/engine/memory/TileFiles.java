@@ -34,7 +34,7 @@ public interface TileFiles {
   /** Runs a job on another thread. Jobs start in the order in which they were given. */
   void inBackground(Runnable job);
 
-  /** Tells the operator of a tile that could not be written. */
+  /** Tells the operator of a tile that could not be written, or had to be mended. */
   void warn(String problem);
 
   /** Makes no more files, so that the folder can be removed. */

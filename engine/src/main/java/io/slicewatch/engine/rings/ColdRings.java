@@ -77,12 +77,17 @@ final class ColdRings {
   TileSet set(RuleFamily family) {
     TileSet set = setIfAny(family);
     if (set == null) {
-      set = new TileSet(space());
+      set = new TileSet(space(), this::timedMembers);
       setByFamily = Arrays.copyOf(setByFamily, Math.max(setByFamily.length, family.id + 1));
       setByFamily[family.id] = set;
       sets.add(set);
     }
     return set;
+  }
+
+  private long timedMembers(long kindId) {
+    ColdKind kind = kindIfKnown(kindId);
+    return kind == null ? 0 : kind.own.shape().timed;
   }
 
   @Nullable TileSet setIfAny(@Nullable RuleFamily family) {
@@ -185,7 +190,7 @@ final class ColdRings {
     TileSet set = holdsAny(rule) ? setIfAny(store.families().of(rule)) : null;
     return set == null
         ? Long.MAX_VALUE
-        : set.takeDue(leastNs, untilNs, mostRows, row -> install(row, RowRing.Inflow.DUE));
+        : set.takeDue(store.families().member(rule), leastNs, untilNs, mostRows, row -> install(row, RowRing.Inflow.DUE));
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.slicewatch.engine.rings;
 
 import io.slicewatch.engine.ByteWriter;
+import io.slicewatch.engine.Times;
 import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.engine.paths.RowImage;
 import io.slicewatch.engine.paths.RuleFamily;
@@ -31,6 +32,10 @@ import java.util.stream.LongStream;
  * <p>Pages go in order of their <em>heat</em>: how often a second one of their rows is likely to be
  * wanted. Rows go when memory is full. Long-lived ones also go once there are many, since a
  * checkpoint rewrites, and a restart reads, only what is in memory.
+ *
+ * <p>A rule that recalls its due rows gets all that are due in the same tiles. So the instances of
+ * a rule that trails its family go without those of the members that are <em>ahead</em>, in tiles
+ * that those pass over.
  */
 final class RingEvictor {
   private static final long SURVEY_PERIOD_NS = TimeUnit.SECONDS.toNanos(1);
@@ -49,6 +54,9 @@ final class RingEvictor {
 
   /** A page's uses say too little until it is this old, so it counts as busy. */
   private static final long LEAST_AGE_NS = TimeUnit.SECONDS.toNanos(3);
+
+  /** Rules whose cuts are no further apart go through time together. */
+  private static final long IN_STEP_NS = TimeUnit.SECONDS.toNanos(1);
 
   private static final long LONG_LIFE_NS = TimeUnit.MINUTES.toNanos(10);
 
@@ -72,12 +80,16 @@ final class RingEvictor {
    */
   private static final double WEIGHT_OF_FORESEEN_HEAT = 1 / 8.0;
 
+  /** Pages that can share a tile. The deadlines of the members that are ahead stay out of it. */
+  private record Cohort(int familyId, long ahead) {}
+
   /** The cost is the heat, with what is only foreseen at its lower weight. */
-  private record Candidate(RingPage page, double heat, double cost) {}
+  private record Candidate(RingPage page, Cohort cohort, double heat, double cost) {}
 
   private static final class Choice {
     final List<RingPage> pages = new ArrayList<>();
     long bytes;
+    long ahead;
   }
 
   /**
@@ -85,7 +97,7 @@ final class RingEvictor {
    */
   @SuppressWarnings("ArrayRecordComponent")
   private record Leaving(
-      TileBatch batch, List<RingPage.Claim> claims, long[] places, TileSet.Writing writing) {}
+      TileBatch batch, List<RingPage.Claim> claims, long[] places, long ahead, TileSet.Writing writing) {}
 
   private final RingStore store;
   private final ColdRings cold;
@@ -174,6 +186,7 @@ final class RingEvictor {
     sparableBytes = 0;
     sparableRows = 0;
     for (RowRing ring : store.rings) {
+      long leadingNs = ring.first == null ? 0 : store.cuts.latest(ring.shape.family, -1L);
       for (RingPage page = ring.first; page != null; page = page.next) {
         double seconds = seconds(nowNs - Math.max(surveyedNs, page.madeAtNs));
         page.usesPerRowAndSecond +=
@@ -190,7 +203,7 @@ final class RingEvictor {
           sparableRows += page.rows;
         }
         if (page.rows > 0) {
-          candidates.add(new Candidate(page, heat, cost));
+          candidates.add(new Candidate(page, new Cohort(ring.familyId, ahead(page, leadingNs)), heat, cost));
         }
       }
     }
@@ -204,18 +217,35 @@ final class RingEvictor {
 
   /** A row must come back for its next deadline. */
   private double heatOfTimers(RingPage page) {
-    long dueNs = Timer.NEVER;
+    long leftNs = Timer.NEVER;
     for (RingPart part : page.ring.parts) {
-      dueNs = part.isSpent(page) ? dueNs : Math.min(dueNs, part.lastDeadlineNs(page));
+      if (!part.isSpent(page)) {
+        leftNs = Math.min(leftNs, part.lastDeadlineNs(page) - Math.max(0, part.cutNs()));
+      }
     }
-    return 1 / seconds(dueNs - store.pages.nowNs);
+    return 1 / seconds(leftNs);
   }
 
-  /** Starts a batch of the coolest page, and of the next of its family. */
+  /**
+   * Returns the members that are ahead of the last rule whose deadlines in a page the family's
+   * leading cut has passed, or 0 if there is no such rule.
+   */
+  private long ahead(RingPage page, long leadingNs) {
+    long inStepNs = leadingNs;
+    for (RingPart part : page.ring.parts) {
+      if (!part.isSpent(page) && part.firstDeadlineNs(page) <= leadingNs) {
+        inStepNs = Math.min(inStepNs, Times.plus(part.cutNs(), IN_STEP_NS));
+      }
+    }
+    return inStepNs == leadingNs ? 0 : store.cuts.beyond(page.ring.shape.family, inStepNs);
+  }
+
+  /** Starts a batch of the coolest page, and of the next of its cohort. */
   private void start(double mostHeat, boolean isTight) {
     candidates.removeIf(
         each -> each.page.isDropped || each.page.isLeaving || (each.page.isClaimed() && !isTight));
-    List<RingPage> pages = choosePages(mostHeat, isTight);
+    Choice choice = choosePages(mostHeat, isTight);
+    List<RingPage> pages = choice.pages;
     if (pages.isEmpty()) {
       candidates.clear();
       return;
@@ -235,17 +265,18 @@ final class RingEvictor {
     candidates.removeIf(each -> each.page.isLeaving);
     TileBatch batch = new TileBatch(budget(), (int) bytes);
     LongStream.Builder places = LongStream.builder();
+    long cutNs = store.cuts.latest(family, ~choice.ahead);
     for (int i = 0; i < claims.size(); i++) {
       RingPage page = claims.get(i).page;
       for (int number = 0; number < page.count; number++) {
-        if (!RowRing.hasEnded(page.address(number)) && copy(page, number, batch)) {
+        if (!RowRing.hasEnded(page.address(number)) && copy(page, number, choice.ahead, cutNs, batch)) {
           places.add((long) i << Integer.SIZE | number);
         }
       }
     }
     if (batch.count() > 0) {
       cold.kinds().forEach(kind -> kind.entryTimes.forEach(batch::listBy));
-      leaving.add(new Leaving(batch, claims, places.build().toArray(), set.write(batch)));
+      leaving.add(new Leaving(batch, claims, places.build().toArray(), choice.ahead, set.write(batch)));
     } else {
       batch.recycle();
       release(claims);
@@ -253,36 +284,41 @@ final class RingEvictor {
   }
 
   /**
-   * Returns the pages for a tile, which are of the family that has most among the cheapest few
+   * Returns the pages for a tile, which are of the cohort that has most among the cheapest few
    * tiles' worth. Every key must ask each new tile, so very few pages wait for more, unless memory
    * is tight.
    */
-  private List<RingPage> choosePages(double mostHeat, boolean isTight) {
+  private Choice choosePages(double mostHeat, boolean isTight) {
     long tileBytes = budget().bytesInATile();
     long leastBytes = isTight ? 1 : tileBytes / MOST_PARTS_OF_A_TILE;
-    Map<Integer, Choice> byFamily = new HashMap<>();
+    Map<Cohort, Choice> byCohort = new HashMap<>();
     Choice best = new Choice();
     long seenBytes = 0;
     for (Candidate each : candidates) {
       if (best.bytes >= (seenBytes < MOST_BATCHES * tileBytes ? tileBytes : leastBytes)) {
         break;
       } else if (each.heat <= mostHeat) {
-        Choice choice = byFamily.computeIfAbsent(each.page.ring.familyId, _ -> new Choice());
+        Choice choice = byCohort.computeIfAbsent(each.cohort, _ -> new Choice());
+        choice.ahead = each.cohort.ahead;
         choice.pages.add(each.page);
         choice.bytes += batchBytes(each.page);
         seenBytes += batchBytes(each.page);
         best = choice.bytes > best.bytes ? choice : best;
       }
     }
-    return best.bytes >= leastBytes ? best.pages : List.of();
+    return best.bytes >= leastBytes ? best : new Choice();
   }
 
   private static long batchBytes(RingPage page) {
     return (long) page.rows * (page.rowBytes + MORE_BYTES_IN_A_BATCH);
   }
 
-  /** Adds a row's live instances to a batch, and tells whether it had any that may go. */
-  private boolean copy(RingPage page, int number, TileBatch batch) {
+  /**
+   * Adds a row's live instances to a batch, and tells whether it had any that may go.
+   *
+   * @param cutNs the latest cut of the members that are not ahead
+   */
+  private boolean copy(RingPage page, int number, long ahead, long cutNs, TileBatch batch) {
     RowRing ring = page.ring;
     long address = page.address(number);
     long live = ring.liveMembers(address, -1L);
@@ -292,14 +328,18 @@ final class RingEvictor {
       remove(page, number, hash);
       return false;
     }
+    long going = live & ~(ahead & ring.shape.timed);
+    if (going == 0) {
+      return false;
+    }
     image.shape = ring.shape;
     ring.read(address, image.words);
-    store.moves().drop(image, ring.shape.members & ~live);
+    store.moves().drop(image, ring.shape.members & ~going);
     RowRing rest =
-        live == ring.shape.members ? ring : store.ring(image.shape, ring.keyBytes, ring.isFar);
+        going == ring.shape.members ? ring : store.ring(image.shape, ring.keyBytes, ring.isFar);
     ColdKind kind = kindByRing.computeIfAbsent(rest, this::kindOf);
     long dueNs = dueNs(kind.saved);
-    if (dueNs <= store.pages.nowNs) {
+    if (dueNs <= cutNs) {
       return false;
     }
     int keysAt = rest.isWide ? 0 : RowKey.start(key.bytes, 0, ring.ownMask);
@@ -357,7 +397,8 @@ final class RingEvictor {
       store.ageScans.forEach(
           scan -> done.claims.forEach(claim -> scan.readBeforeLeaving(claim.page)));
       long before = digest(family);
-      done.writing.finish(index -> leave(done, family, index));
+      long cutNs = store.cuts.latest(family, ~done.ahead);
+      done.writing.finish(index -> leave(done, family, cutNs, index));
       done.batch.recycle();
       if (digest(family) != before) {
         throw new IllegalStateException("instances changed on their way to a tile");
@@ -376,7 +417,7 @@ final class RingEvictor {
   /**
    * Moves one row of a batch from the rings to its tile, unless it has changed or is due by now.
    */
-  private boolean leave(Leaving done, RuleFamily family, int index) {
+  private boolean leave(Leaving done, RuleFamily family, long cutNs, int index) {
     if (index % hashes.length == 0) {
       int count = Math.min(hashes.length, done.batch.count() - index);
       for (int i = 0; i < count; i++) {
@@ -392,11 +433,17 @@ final class RingEvictor {
     done.batch.read(index, row);
     ColdKind kind = cold.kindOf(row);
     int keysAt = cold.codec.read(kind.saved, row, image.words);
-    if (dueNs(kind.saved) <= store.pages.nowNs) {
+    if (dueNs(kind.saved) <= cutNs) {
       return false;
     }
     cold.count(kind, image, row.hash, row.bytes, keysAt, 1);
-    remove(page, number, row.hash ^ family.salt);
+    long staying = page.ring.liveMembers(page.address(number), ~kind.own.shape().members);
+    if (staying == 0) {
+      remove(page, number, row.hash ^ family.salt);
+    } else {
+      long place = Integer.toUnsignedLong(RingPages.ref(page, number));
+      store.dropParts(row.hash ^ family.salt, place, ~staying);
+    }
     return true;
   }
 

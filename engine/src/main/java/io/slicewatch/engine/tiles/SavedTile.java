@@ -81,7 +81,7 @@ public final class SavedTile implements AutoCloseable {
   }
 
   public boolean hasMoreBytes() {
-    return sentBytes < tile.file.label.size();
+    return sentBytes < tile.file.label.fileBytes();
   }
 
   /** Writes the next piece of the file. */
@@ -90,7 +90,7 @@ public final class SavedTile implements AutoCloseable {
       // Only this copy can mend its own tile, so the receiver must not be the first to find out.
       tile.file.check();
     }
-    byte[] piece = new byte[Math.min(PIECE_BYTES, tile.file.label.size() - sentBytes)];
+    byte[] piece = new byte[Math.min(PIECE_BYTES, tile.file.label.fileBytes() - sentBytes)];
     files.read(List.of(new TileFiles.Read(name(), sentBytes, piece)));
     sentBytes += piece.length;
     out.writeBytes(piece);

@@ -20,6 +20,9 @@ final class Tile {
   /** No row with a lesser hash is left, since a fold has taken those. */
   long firstHash;
 
+  /** A bit for each owner that has deadlines among its kinds of rows. */
+  long owners;
+
   /** No row of an earlier block by due time is left. */
   int dueBlock;
 

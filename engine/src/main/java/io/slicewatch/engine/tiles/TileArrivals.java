@@ -85,7 +85,7 @@ public final class TileArrivals implements AutoCloseable {
     if (folder.isDamaged(own)) {
       throw new DamagedTileException(own);
     }
-    Tile tile = new Tile(folder, new TileFile(folder.files, entry.label.named(own)));
+    Tile tile = new Tile(folder, new TileFile(folder.files, entry.label.named(own), true));
     tile.setGone(entry.gone);
     tile.firstHash = entry.firstHash;
     tile.dueBlock = entry.dueBlock;

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * file    = the rows by hash, the rows by due time, the lists of children by parent, the lists
- *           by time (each a TimeList), footer
+ *           by time (each a TimeList), footer, a TileParity of all that
  * by hash = blocks of rows, as a TileIndex cuts them. A row's number is its place here
  * by due  = blocks of { a row's number (varint), a copy of that row }
  * lists   = blocks of rows, whose hash is a parent's and whose value is its children's numbers,
@@ -46,6 +46,8 @@ final class TileFile {
 
   /**
    * What a checkpoint needs to open a file. A copy of the file has another name and no other salt.
+   *
+   * @param size where the footer ends
    */
   record Label(long name, long salt, int footerAt, int size) {
     void write(ByteWriter out) {
@@ -57,6 +59,10 @@ final class TileFile {
 
     static Label read(ByteReader in) {
       return new Label(in.readLong(), in.readLong(), in.readCount(), in.readCount());
+    }
+
+    int fileBytes() {
+      return size + TileParity.bytesAfter(size);
     }
 
     Label named(long other) {
@@ -79,12 +85,16 @@ final class TileFile {
   final List<Sample> samples;
   final TileFiles files;
 
+  /** Whether damage is mended. A file that is damaged as it is written is not worth keeping. */
+  boolean mends;
+
   /** Reads a file's footer. */
-  TileFile(TileFiles files, Label label) {
+  TileFile(TileFiles files, Label label, boolean mends) {
+    this.mends = mends;
     this.files = files;
     this.label = label;
     TileFiles.Read footer = read(label.footerAt, label.size);
-    if (files.size(label.name) != label.size) {
+    if (files.size(label.name) != label.fileBytes()) {
       throw new DamagedTileException(label.name);
     }
     files.read(List.of(footer));
@@ -144,11 +154,22 @@ final class TileFile {
   }
 
   private void check(TileFiles.Read done, int from, int to) {
-    int at = from + CHECKSUM_BYTES;
-    if (Bytes.getInt(done.into(), from)
-        != checksum(label.salt, (int) done.position() + from, done.into(), at, to - at)) {
+    if (isSound(done, from, to)) {
+      return;
+    }
+    if (mends && files.size(label.name) == label.fileBytes()) {
+      TileParity.mend(files, label);
+      files.read(List.of(done));
+    }
+    if (!isSound(done, from, to)) {
       throw new DamagedTileException(label.name);
     }
+  }
+
+  private boolean isSound(TileFiles.Read done, int from, int to) {
+    int at = from + CHECKSUM_BYTES;
+    return Bytes.getInt(done.into(), from)
+        == checksum(label.salt, (int) done.position() + from, done.into(), at, to - at);
   }
 
   /** Checks one block among those that have been read, and visits its rows. */

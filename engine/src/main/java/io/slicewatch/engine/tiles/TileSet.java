@@ -19,8 +19,10 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
 import java.util.function.ObjDoubleConsumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A row is either <em>taken</em>, and is then the caller's, or only <em>seen</em>. One that is
  * asked for by a hash may be another's with a like hash. Whoever sees rows may ask for more
  * meanwhile, but must take none. Any read may throw {@link DamagedTileException}.
+ *
+ * <p>Deadlines have up to 64 <em>owners</em>, each with its own time. One that is ahead passes over
+ * the tiles in which it has none, so the rows of one that trails can wait in tiles of their own.
  */
 public final class TileSet implements AutoCloseable {
   /** How many blocks are read side by side. */
@@ -55,6 +60,7 @@ public final class TileSet implements AutoCloseable {
   final List<Tile> tiles = new ArrayList<>();
 
   private final TileFiles files;
+  private final LongUnaryOperator ownersOfKind;
   private final List<TileFold> folds = new ArrayList<>();
   private @Nullable TileFinder finder;
   private @Nullable TileJob<Boolean> scrub;
@@ -66,7 +72,12 @@ public final class TileSet implements AutoCloseable {
   /** No row is due before this. */
   private long firstDueNs = TileRow.NEVER;
 
-  public TileSet(TileSpace space) {
+  /** The latest time by which any owner has asked for its rows. */
+  private long askedNs = Long.MIN_VALUE;
+
+  /** {@code ownersOfKind} gives a bit for each owner that has a deadline in rows of a kind. */
+  public TileSet(TileSpace space, LongUnaryOperator ownersOfKind) {
+    this.ownersOfKind = ownersOfKind;
     this.space = space;
     this.files = space.folder.files;
   }
@@ -154,6 +165,7 @@ public final class TileSet implements AutoCloseable {
   }
 
   void add(Tile tile) {
+    tile.owners = Arrays.stream(tile.file.kinds).map(ownersOfKind).reduce(0, (a, b) -> a | b);
     tiles.add(tile);
     space.count(tile, 1);
     finder = null;
@@ -323,46 +335,56 @@ public final class TileSet implements AutoCloseable {
   }
 
   /**
-   * Takes the rows that are due by a time, and some that are due a little later. Once it has taken
+   * Takes an owner's rows that are due by a time, some that are due a little later, and those of
+   * others in the same tiles. Once it has taken
    * {@code mostRows}, it stops at any time from {@code leastNs} on.
    *
-   * @return the time by which no row is due any more, which may be after {@code untilNs}
+   * @return the time by which none of its rows is due any more, which may be after {@code untilNs}
    */
-  public long takeDue(long leastNs, long untilNs, int mostRows, Consumer<TileRow> taker) {
+  public long takeDue(int owner, long leastNs, long untilNs, int mostRows, Consumer<TileRow> taker) {
     long lastNs = Math.min(untilNs, TileRow.NEVER - 1);
+    askedNs = Math.max(askedNs, lastNs);
     if (firstDueNs > lastNs) {
       return firstDueNs - 1;
     }
     PriorityQueue<Tile> queue = new PriorityQueue<>(Comparator.comparingLong(Tile::firstDueNs));
-    queue.addAll(tiles);
+    long othersDueNs = TileRow.NEVER;
+    for (Tile tile : tiles) {
+      if ((tile.owners >>> owner & 1) != 0) {
+        queue.add(tile);
+      } else {
+        othersDueNs = Math.min(othersDueNs, tile.firstDueNs());
+      }
+    }
     int[] taken = {0};
     TileRow row = new TileRow();
     while (true) {
       long limitNs = taken[0] < mostRows ? lastNs : Math.min(leastNs, lastNs);
-      List<Tile> owners = new ArrayList<>();
+      List<Tile> read = new ArrayList<>();
       List<TileFiles.Read> reads = new ArrayList<>();
       while (reads.size() < DUE_READS_AT_ONCE
           && !queue.isEmpty()
           && queue.element().firstDueNs() <= limitNs) {
         Tile tile = queue.remove();
-        owners.add(tile);
+        read.add(tile);
         reads.add(tile.file.readDue(tile.dueBlock++));
         queue.add(tile);
       }
       if (reads.isEmpty()) {
-        firstDueNs = queue.isEmpty() ? TileRow.NEVER : queue.element().firstDueNs();
-        return firstDueNs - 1;
+        long ownDueNs = queue.isEmpty() ? TileRow.NEVER : queue.element().firstDueNs();
+        firstDueNs = Math.min(ownDueNs, othersDueNs);
+        return ownDueNs - 1;
       }
       files.read(reads);
       for (int i = 0; i < reads.size(); i++) {
-        Tile tile = owners.get(i);
+        Tile tile = read.get(i);
         tile.file.visitDue(
             reads.get(i),
             row,
-            (number, read) -> {
+            (number, due) -> {
               if (tile.remove(number)) {
                 taken[0]++;
-                taker.accept(read);
+                taker.accept(due);
               }
             });
       }
@@ -486,10 +508,16 @@ public final class TileSet implements AutoCloseable {
             .filter(layer -> folds.stream().noneMatch(fold -> fold.involves(layer.getFirst())))
             .sorted(Comparator.comparingLong(TileSet::liveBytes))
             .toList();
+    long[] awaited = idle.stream().mapToLong(this::awaitedOwners).toArray();
     for (int from = 0; from + TileFold.LAYERS <= idle.size(); from++) {
       long mostBytes = Math.max(space.budget.bytesInATile() / 4, 4 * liveBytes(idle.get(from)));
+      long owners = awaited[from];
       List<List<Tile>> alike =
-          idle.stream().skip(from).takeWhile(layer -> liveBytes(layer) <= mostBytes).toList();
+          IntStream.range(from, idle.size())
+              .filter(layer -> awaited[layer] == owners)
+              .mapToObj(idle::get)
+              .takeWhile(layer -> liveBytes(layer) <= mostBytes)
+              .toList();
       if (alike.size() >= TileFold.LAYERS) {
         return alike.stream().limit(4 * TileFold.LAYERS).flatMap(List::stream).toList();
       }
@@ -497,6 +525,17 @@ public final class TileSet implements AutoCloseable {
     return folds.isEmpty() && isWasteful()
         ? Collections.max(idle, Comparator.comparingLong(TileSet::goneRows))
         : List.of();
+  }
+
+  /**
+   * Returns the owners of a layer's rows if some other has passed their deadlines, and otherwise 0.
+   * Folded with that one's rows, they would all be taken at once.
+   */
+  private long awaitedOwners(List<Tile> layer) {
+    return layer.stream()
+        .filter(tile -> tile.firstDueNs() <= askedNs)
+        .mapToLong(tile -> tile.owners)
+        .reduce(0, (a, b) -> a | b);
   }
 
   private boolean isWasteful() {

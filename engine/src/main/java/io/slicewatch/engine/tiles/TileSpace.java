@@ -26,8 +26,8 @@ public final class TileSpace {
   void count(Tile tile, int sign) {
     offHeapBytes += sign * tile.file.offHeapBytes();
     heapBytes += sign * tile.heapBytes();
-    fileBytes += (long) sign * tile.file.label.size();
-    budget.addTiles((long) sign * tile.file.label.size());
+    fileBytes += (long) sign * tile.file.label.fileBytes();
+    budget.addTiles((long) sign * tile.file.label.fileBytes());
   }
 
   public long offHeapBytes() {

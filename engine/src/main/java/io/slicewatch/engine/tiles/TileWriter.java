@@ -31,6 +31,7 @@ final class TileWriter {
   private final long name;
   private final TileBatch batch;
   private final ByteWriter out = new ByteWriter(4096);
+  private final TileParity parity = new TileParity();
   private final TileRow row = new TileRow();
   private final List<Long> dueTicks = new ArrayList<>();
   private final List<Integer> dueOffsets = new ArrayList<>();
@@ -80,7 +81,8 @@ final class TileWriter {
     int footerAt = offset();
     writeFooter(index, parents, order);
     flush();
-    if (!hadRoom || !files.sync(name)) {
+    byte[] end = parity.finish();
+    if (!hadRoom || !files.write(name, flushed, end, 0, end.length) || !files.sync(name)) {
       return null;
     }
     TileFile file = readBack(new TileFile.Label(name, name, footerAt, flushed));
@@ -239,7 +241,7 @@ final class TileWriter {
   /** What is in memory, or in older tiles, goes only once it is known to be in the file. */
   private @Nullable TileFile readBack(TileFile.Label label) {
     try {
-      TileFile file = new TileFile(files, label);
+      TileFile file = new TileFile(files, label, false);
       long[] unread = {0};
       for (int i = 0; i < batch.count(); i++) {
         batch.read(i, row);
@@ -247,14 +249,15 @@ final class TileWriter {
       }
       file.scan(file.rows, 0, file.rows.blocks, (_, read) -> unread[0] -= fingerprint(read));
       if (unread[0] == 0 && file.checkOtherBlocks() == dueRows) {
+        file.mends = true;
         return file;
       }
       file.free();
-      files.warn("a new file of idle instances has other rows than were written. Report this bug");
+      files.warn("a new file of idle instances has other rows than were written. They stay in memory. Report this bug");
     } catch (DamagedTileException e) {
       // The folder goes with its copy, even while a tile is being written.
       if (files.size(name) > 0) {
-        files.warn("the disk has damaged a new file of idle instances");
+        files.warn("the disk has damaged a new file of idle instances. They stay in memory");
       }
     }
     return null;
@@ -303,6 +306,7 @@ final class TileWriter {
 
   private void flush() {
     hadRoom = hadRoom && files.write(name, flushed, out.array(), 0, out.size());
+    parity.add(out.array(), out.size());
     flushed = offset();
     out.clear();
   }

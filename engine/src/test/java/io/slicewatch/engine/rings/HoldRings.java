@@ -139,6 +139,11 @@ final class HoldRings implements AutoCloseable {
     }
   }
 
+  /** Leaves a rule at its cut from now on, as if it waited for a source, or lets it go on. */
+  void setWaiting(int rule, boolean waits) {
+    rules.set(rule, !waits);
+  }
+
   /** Returns what two engines with the same instances agree on. */
   List<Long> summary() {
     return LongStream.concat(rules.stream().mapToLong(engine::digest), LongStream.of(engine.rows()))

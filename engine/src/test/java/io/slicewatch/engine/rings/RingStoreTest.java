@@ -271,6 +271,52 @@ class RingStoreTest {
     }
   }
 
+  /**
+   * The other rule has the same rows, with a timer that ends as soon or much later, or it has other
+   * rows.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"hold 20s", "hold 7d", "account 20s"})
+  void theRowsOfARuleThatTrailsByMoreThanItsTimerWaitOnDisk(String other) {
+    String rules =
+        SETTLED
+            + "rule other per %s { state start { on hold -> open } state open { after %s -> done }}"
+                .formatted((Object[]) other.split(" "));
+    HeapTileFiles files = new HeapTileFiles();
+    MemoryBudget budget = new MemoryBudget(4 * MIB);
+    try (HoldRings limited = new HoldRings(rules, true);
+        HoldRings unlimited = new HoldRings(rules, true)) {
+      limited.engine.limitMemory(budget, files.newFolder());
+      List<HoldRings> both = List.of(limited, unlimited);
+      for (HoldRings holds : both) {
+        holds.advance(1);
+        holds.setWaiting(0, true);
+        holdForSeconds(holds, 0, 40);
+        for (int pass = 0; pass < 200; pass++) {
+          holds.advance(SECOND / 4);
+        }
+      }
+      assertThat(usedBytes(unlimited)).isGreaterThan(15 * MIB);
+      assertThat(limited.rings().rings.stream().mapToLong(ring -> ring.rows).sum())
+          .isLessThan(50_000);
+      long bytesWritten = files.bytesWritten;
+      for (int pass = 0; pass < 200; pass++) {
+        both.forEach(holds -> holds.advance(SECOND / 4));
+      }
+      assertThat(files.bytesWritten - bytesWritten).isLessThan(limited.engine.tileBytes());
+
+      for (HoldRings holds : both) {
+        holds.setWaiting(0, false);
+        for (long hold = 0; hold < 400_000; hold += 1000) {
+          holds.step("capture", hold % 100, hold);
+        }
+      }
+      limited.assertSameAs(unlimited);
+      both.forEach(holds -> holds.advance(1));
+      limited.assertSameAs(unlimited);
+    }
+  }
+
   /** The balancer would otherwise cut a range for them. */
   @Test
   void rowsThatOnlyWaitAreNotCountedAsHeldThoughMemoryHasRoomForThem() {

@@ -25,7 +25,7 @@ class TileSetTest {
 
   private final HeapTileFiles files = new HeapTileFiles();
   private final TileSpace space = new TileSpace(files.newFolder(), new MemoryBudget(1 << 20));
-  private final TileSet set = new TileSet(space);
+  private final TileSet set = new TileSet(space, _ -> 1);
   private final Map<Long, Kept> model = new LinkedHashMap<>();
   private SplittableRandom random = new SplittableRandom(0);
   private long nowNs;
@@ -50,7 +50,7 @@ class TileSetTest {
       int parent = random.nextInt(300);
       while (!set.takeChildren(new int[] {parent}, 7, this::took)) {}
       assertThat(model.values().stream().noneMatch(row -> row.parent == parent)).isTrue();
-      long clearNs = set.takeDue(nowNs + 1, nowNs + SECOND, 10, this::took);
+      long clearNs = set.takeDue(0, nowNs + 1, nowNs + SECOND, 10, this::took);
       assertThat(clearNs).isGreaterThan(nowNs);
       assertThat(model.values().stream().noneMatch(row -> row.dueNs <= clearNs)).isTrue();
       nowNs = Math.min(clearNs, nowNs + SECOND);
@@ -134,10 +134,38 @@ class TileSetTest {
   }
 
   @Test
-  void everyFlippedByteIsFoundByAScrub() {
+  void everyFlippedByteIsFoundAndMendedByAScrub() {
+    write(40, 0);
+    TileFile.Label label = set.tiles.getFirst().file.label;
+    byte[] bytes = requireNonNull(files.contents.get(label.name()));
+    byte[] sound = bytes.clone();
+    for (int at = 0; at < label.size(); at++) {
+      bytes[at] ^= 4;
+      set.scrubNext();
+      set.tidy();
+      assertThat(Arrays.mismatch(bytes, sound)).isEqualTo(-1);
+    }
+    assertThat(files.warnings).hasSize(label.size());
+  }
+
+  @Test
+  void aReadMendsAsMuchAsAStripeOfZeros() {
+    write(5000, 0);
+    byte[] bytes = requireNonNull(files.contents.get(set.tiles.getFirst().file.label.name()));
+    Arrays.fill(bytes, 8192, 8192 + TileParity.STRIPE_BYTES, (byte) 0);
+
+    while (set.takeSomeOf(_ -> true, this::took)) {}
+
+    assertThat(model).isEmpty();
+    assertThat(files.warnings).singleElement().asString().contains("mended");
+  }
+
+  @Test
+  void everyFlippedByteIsFoundThoughItsParityIsDamagedToo() {
     write(40, 0);
     TileFile file = set.tiles.getFirst().file;
     byte[] bytes = requireNonNull(files.contents.get(file.label.name()));
+    Arrays.fill(bytes, file.label.size(), file.label.fileBytes(), (byte) 0);
     for (int at = 0; at < file.label.size(); at++) {
       bytes[at] ^= 4;
       assertThatThrownBy(file::check).isInstanceOf(DamagedTileException.class);

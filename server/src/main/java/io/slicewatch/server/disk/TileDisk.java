@@ -303,7 +303,7 @@ final class TileDisk implements AutoCloseable {
 
     @Override
     public void warn(String problem) {
-      LOG.error("In {}, {}. They stay in memory", root.resolve(folder), problem);
+      LOG.error("In {}, {}", root.resolve(folder), problem);
     }
 
     @Override

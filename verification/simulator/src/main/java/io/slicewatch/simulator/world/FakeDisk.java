@@ -42,6 +42,7 @@ public final class FakeDisk {
   private long syncNs = 1_000_000;
   private int longestRead;
   private long tileReserveBytes;
+  private boolean hasFlipped;
   private Predicate<String> spoiled = _ -> false;
   private long capacityBytes = 100L << 30;
 
@@ -136,6 +137,7 @@ public final class FakeDisk {
     }
     Map.Entry<String, StoredFile> file = candidates.get(random.nextInt(candidates.size()));
     file.getValue().flipBit(random);
+    hasFlipped = true;
     return Optional.of(file.getKey());
   }
 
@@ -363,7 +365,7 @@ public final class FakeDisk {
 
     @Override
     public void warn(String problem) {
-      if (!spoiled.test(path(0))) {
+      if (!hasFlipped && !spoiled.test(path(0))) {
         throw new IllegalStateException(problem);
       }
     }

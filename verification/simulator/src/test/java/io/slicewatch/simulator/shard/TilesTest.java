@@ -170,11 +170,9 @@ class TilesTest {
     hold();
     ShardCopy copy = rig.copies().getFirst();
     Host host = rig.world.host(copy.node());
-    List<String> own =
-        host.disk().paths().stream()
-            .filter(path -> path.startsWith("shard/" + copy.id() + "/tiles/"))
-            .toList();
-    own.forEach(path -> host.disk().flipBit(path::equals));
+    List<String> own = tilesOf(copy);
+    // That is more than a tile can mend.
+    own.forEach(path -> flipBits(host, path, 200));
     if (restarts) {
       host.kill();
       rig.cluster.boot(host);
@@ -182,6 +180,38 @@ class TilesTest {
     }
     assertEveryHoldIsKnown();
     assertThat(own).isNotEmpty().doesNotContainAnyElementsOf(host.disk().paths());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFlippedBitInEveryTileOfEveryCopyLosesNothing(boolean restarts) {
+    hold();
+    rig.run(130);
+    for (ShardCopy copy : rig.copies()) {
+      assertThat(tilesOf(copy))
+          .isNotEmpty()
+          .allSatisfy(path -> flipBits(rig.world.host(copy.node()), path, 1));
+    }
+    if (restarts) {
+      for (Host host : rig.cluster.hosts()) {
+        host.kill();
+        rig.cluster.boot(host);
+        rig.run(10);
+      }
+    }
+    assertEveryHoldIsKnown();
+  }
+
+  private List<String> tilesOf(ShardCopy copy) {
+    return rig.world.host(copy.node()).disk().paths().stream()
+        .filter(path -> path.startsWith("shard/" + copy.id() + "/tiles/"))
+        .toList();
+  }
+
+  private static void flipBits(Host host, String path, int count) {
+    for (int i = 0; i < count; i++) {
+      host.disk().flipBit(path::equals);
+    }
   }
 
   @ParameterizedTest
