@@ -67,4 +67,7 @@ public interface RaceFacts {
 
   /** Takes that settlement, and returns its binding. */
   Binding takeSettlement();
+
+  /** Whether a race bears on a violation that a gap holds back, so that it stays a suspect. */
+  boolean bearsOnHeldBack(Verdict violation);
 }

@@ -89,7 +89,7 @@ final class Reports {
                 .review(
                     parts.whole(),
                     checker.intake().frontiers()::ofRule,
-                    checker.isOutOfMemory(),
+                    checker.isStuckForMemory() && parts.whole().isLargePartOfBudget(site.copiesHere()),
                     (long) elapsedNs)
             : Map.of(),
         parts.isWhole()

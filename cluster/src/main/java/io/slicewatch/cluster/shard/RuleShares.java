@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  * both to the clock and to the other rules. In a backlog all rules lose to the clock together, and
  * after one the cheap rules may catch up first, so neither loss alone is a rule's own doing.
  *
- * <p>A node that is out of memory stops every rule. If that lasts, and one rule has most of the
- * instances, the others are not kept waiting for it.
+ * <p>A node that is out of memory stops every rule. If that lasts, the rule that takes the most bytes
+ * is suspended, and if it lasts as long again, the next.
  */
 final class RuleShares {
   /**
@@ -43,14 +43,10 @@ final class RuleShares {
   /** Time for idle rows to reach the disk, and for ranges to move to nodes that have room. */
   private static final long MOST_FULL_NS = TimeUnit.SECONDS.toNanos(60);
 
-  private static final double LARGEST_PART = 0.75;
-
-  /** With fewer than this in a copy, a rule is not what has filled its node. */
-  private static final long MANY_INSTANCES = 10_000;
+  /** Twins must name the same rule, and may rank them differently, so each adds one this often. */
+  private static final long NEXT_HEAVIEST_NS = TimeUnit.SECONDS.toNanos(10);
 
   private static final String RAN_AWAY = "it fell 30 s behind, with more work than a rule's share";
-  private static final String FILLED_MEMORY =
-      "it had over three quarters of the instances in a shard that was out of memory for 60 s";
 
   private static final long MOST_STEPS_EACH = 100;
   private static final long SPARE_STEPS = 100_000;
@@ -78,9 +74,16 @@ final class RuleShares {
 
   private Map<Integer, Account> accounts = Map.of();
 
+  /** For how long the node has been out of memory with no rule stopped or added. */
   private long fullNs;
 
-  /** Takes stock after some time, and returns the rules to suspend, each with its reason. */
+  private List<Integer> running = List.of();
+
+  /**
+   * Takes stock after some time, and returns the rules to suspend, each with its reason.
+   *
+   * @param isOutOfMemory whether the copy is stuck for want of memory, and takes a large part of it
+   */
   Map<String, String> review(
       Engine engine, IntToLongFunction frontierNs, boolean isOutOfMemory, long elapsedNs) {
     Map<Integer, Account> next = new HashMap<>();
@@ -106,26 +109,42 @@ final class RuleShares {
       next.put(stats.rule(), after(before, stats, cutNs, othersNs, isBehind, elapsedNs));
     }
     accounts = next;
-    fullNs = isOutOfMemory ? fullNs + elapsedNs : 0;
+    List<Integer> ranBefore = running;
+    running = furthestFirst.stream().map(RuleVersion::index).sorted().toList();
+    fullNs = isOutOfMemory && running.equals(ranBefore) ? fullNs + elapsedNs : 0;
     Map<String, String> reasons = new TreeMap<>();
-    Map<String, Long> instances = new TreeMap<>();
     for (Account each : next.values()) {
       RuleVersion rule = engine.program().rule(each.stats.rule());
-      if (rule.untilNs() == Long.MAX_VALUE) {
-        instances.merge(rule.name(), each.instances(), Long::sum);
-        if (each.spareSteps < 0 && each.lostNs > MOST_LAG_NS - BEHIND_NS) {
-          reasons.put(rule.name(), RAN_AWAY);
-        }
+      if (rule.untilNs() == Long.MAX_VALUE
+          && each.spareSteps < 0
+          && each.lostNs > MOST_LAG_NS - BEHIND_NS) {
+        reasons.put(rule.name(), RAN_AWAY);
       }
     }
-    if (fullNs > MOST_FULL_NS
-        && engine.program().latest().rules().size() > 1
-        && !isFullOfDoubt(engine)) {
-      long all = next.values().stream().mapToLong(Account::instances).sum();
-      instances.values().removeIf(count -> count < MANY_INSTANCES || count <= LARGEST_PART * all);
-      instances.keySet().forEach(rule -> reasons.put(rule, FILLED_MEMORY));
+    if (fullNs > MOST_FULL_NS && !isFullOfDoubt(engine)) {
+      heaviest(engine).forEach(rule -> reasons.put(rule, ShardLoad.FILLED_MEMORY));
     }
     return reasons;
+  }
+
+  /**
+   * Returns the rules that take the most memory. One that is alone keeps no other waiting.
+   */
+  private List<String> heaviest(Engine engine) {
+    long[] bytes = engine.bytesByRule();
+    Map<String, Long> byName = new TreeMap<>();
+    running.forEach(
+        rule -> byName.merge(engine.program().rule(rule).name(), bytes[rule], Long::sum));
+    long mostBytes = byName.values().stream().mapToLong(each -> each).max().orElse(0);
+    if (byName.size() < 2) {
+      return List.of();
+    }
+    return byName.entrySet().stream()
+        .filter(rule -> rule.getValue() > mostBytes / 4)
+        .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+        .limit(1 + (fullNs - MOST_FULL_NS) / NEXT_HEAVIEST_NS)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /** Doubt follows from faults, and dismissing their gaps frees it with no instance lost. */

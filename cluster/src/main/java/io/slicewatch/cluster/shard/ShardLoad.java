@@ -47,6 +47,10 @@ public record ShardLoad(
     long heldRows,
     long tileBytes)
     implements Message {
+  /** The reason for suspending rules of which one may be enough. */
+  public static final String FILLED_MEMORY =
+      "it took the most memory in a shard that was out of memory for 60 s";
+
   /** What a rule uses, in all its versions. */
   public record RuleUse(long instances, long stepsPerSecond) {
     public RuleUse plus(RuleUse other) {

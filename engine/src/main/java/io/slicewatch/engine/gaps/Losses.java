@@ -155,6 +155,17 @@ final class Losses {
     }
   }
 
+  /** Drops the violations that a gap holds back, and that a late event may have prevented. */
+  void cancelHeldBack(Occasion.Event event, Stretch drop) {
+    RuleShape shape = cases.shape();
+    int trigger = event.route().trigger();
+    if (shape.isWriter(trigger)) {
+      Stretch span = Drops.span(event, drop);
+      judge.heldBack.forget(
+          event.binding(), new Cause(shape.typeBit(trigger), span.gap().fromNs(), span.untilNs()));
+    }
+  }
+
   /** Takes an event with known keys whose time has already been judged. */
   void late(Occasion.Event event, Stretch drop) {
     RuleShape shape = cases.shape();
@@ -164,11 +175,7 @@ final class Losses {
     boolean wasAllowedFor =
         latestNs <= event.timeNs()
             && cases.presumption.allowsFor(new Cause(shape.typeBit(trigger), eventNs, eventNs));
-    if (shape.isWriter(trigger)) {
-      Stretch span = Drops.span(event, drop);
-      judge.heldBack.forget(
-          event.binding(), new Cause(shape.typeBit(trigger), span.gap().fromNs(), span.untilNs()));
-    }
+    cancelHeldBack(event, drop);
     boolean pins = shape.isWriter(trigger) && !shape.isScope(shape.mask(trigger));
     String possible = LateSuspects.failure(event.route(), eventNs);
     forEachTouched(

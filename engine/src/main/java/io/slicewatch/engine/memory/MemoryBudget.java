@@ -84,6 +84,16 @@ public final class MemoryBudget {
         || heapBytes.get() > mostHeapBytes;
   }
 
+  /**
+   * Tells whether one of so many engines has at least an eighth of an equal part of what is short.
+   * If not, other engines or the table of sources have filled the memory.
+   */
+  public boolean isLargePart(long engineStateBytes, long engineHeapBytes, long engines) {
+    return heapBytes.get() > mostHeapBytes
+        ? 8 * engines * engineHeapBytes >= heapBytes.get()
+        : 8 * engines * engineStateBytes >= stateBytes.get();
+  }
+
   /** Tells whether the reserve is gone too, in which engines may work on towards freeing memory. */
   public boolean isOverrun() {
     return residentBytes.get() > bytes + bytes / 4 + 3 * TOLERATED_BYTES

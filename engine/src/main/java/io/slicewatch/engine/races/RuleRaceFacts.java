@@ -2,6 +2,7 @@ package io.slicewatch.engine.races;
 
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.RaceFacts;
+import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictId;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -106,5 +107,10 @@ final class RuleRaceFacts implements RaceFacts {
   @Override
   public Binding takeSettlement() {
     return Objects.requireNonNull(races).settlements.takeFirst();
+  }
+
+  @Override
+  public boolean bearsOnHeldBack(Verdict violation) {
+    return races != null && races.isHeldBack(violation);
   }
 }

@@ -21,6 +21,11 @@ import org.jspecify.annotations.Nullable;
  * shows is good until its next call.
  */
 public final class RingReader {
+  /** What finds a row that is in memory, and one that is in a tile. */
+  private static final int INDEX_BYTES = 12;
+
+  private static final int TILE_INDEX_BYTES = 4;
+
   /** Hears of some instances that were opened at about one time. */
   public interface Counter {
     void add(int state, long openedNs, long instances);
@@ -279,5 +284,18 @@ public final class RingReader {
   public int pageCount(int rule) {
     return cold.tileCount(rule)
         + store.partsOf(rule).stream().mapToInt(part -> part.ring.pages).sum();
+  }
+
+  /** Returns about how much memory a rule takes. A row counts in equal parts for its rules. */
+  public long residentBytes(int rule) {
+    long bytes = 0;
+    for (RingPart part : store.partsOf(rule)) {
+      RowRing ring = part.ring;
+      bytes += (ring.bytes + ring.rows * INDEX_BYTES) / ring.parts.length;
+    }
+    for (ColdKind kind : store.cold.kindsOf(rule)) {
+      bytes += kind.rows * TILE_INDEX_BYTES / kind.digests.length;
+    }
+    return bytes;
   }
 }

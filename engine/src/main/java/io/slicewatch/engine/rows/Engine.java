@@ -181,6 +181,12 @@ public interface Engine extends EngineCore, AutoCloseable {
   /** Returns the memory that rows, indexes and timers take, slack included. */
   long bytes();
 
+  /** Returns about how much of that memory each rule takes, by its index. It visits every page. */
+  long[] bytesByRule();
+
+  /** See {@link MemoryBudget#isLargePart}. */
+  boolean isLargePartOfBudget(long engines);
+
   /** Returns the size of the pages that are on disk. */
   long coldBytes();
 

@@ -413,6 +413,16 @@ public final class RowEngine implements Engine {
   }
 
   @Override
+  public long[] bytesByRule() {
+    return RuleWeights.of(this, store);
+  }
+
+  @Override
+  public boolean isLargePartOfBudget(long engines) {
+    return spiller.isLargePart(engines);
+  }
+
+  @Override
   public long coldBytes() {
     return store.pages.coldBytes();
   }

@@ -109,6 +109,10 @@ final class Spiller {
     }
   }
 
+  boolean isLargePart(long engines) {
+    return budget != null && budget.isLargePart(reportedStateBytes, reportedHeapBytes, engines);
+  }
+
   void leave() {
     if (budget != null) {
       budget.add(-reportedStateBytes, -reportedResidentBytes);

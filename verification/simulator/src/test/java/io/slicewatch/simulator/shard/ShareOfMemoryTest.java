@@ -3,15 +3,20 @@ package io.slicewatch.simulator.shard;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.cluster.lane.LaneMessage;
+import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.node.NodeAgent;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.shard.ShardStatus;
 import io.slicewatch.engine.Verdict;
+import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.Host;
+import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -53,12 +58,93 @@ class ShareOfMemoryTest {
   }
 
   @Test
-  void rulesThatShareItEvenlyAreAllWaitedFor() {
+  void ofRulesThatShareItEvenlyOneIsSuspendedAndAMinuteLaterTheNext() {
     fillMemory(12_000);
     rig.run(110);
 
+    assertThat(suspended()).hasSize(1);
+    assertThat(rig.total(ShardStatus::rows)).isEqualTo(2 * 12_000);
+
+    rig.run(120);
+    assertThat(suspended()).containsOnlyKeys("visitors", "logins");
+  }
+
+  @Test
+  void aRuleWithFewerAndLargerInstancesGoesFirst() {
+    rig.cluster.hosts().forEach(host -> host.disk().setTileReserve(Long.MAX_VALUE));
+    Application gate = rig.sourceOfLargeEvents("gate", "login");
+    rig.play(3000, 5, i -> gate.emit("login", Map.of("id", "l".repeat(900) + i)));
+    fillMemory(0);
+    rig.run(110);
+
+    assertThat(suspended()).containsOnlyKeys("logins");
+  }
+
+  @Test
+  void noRuleIsSuspendedForMemoryThatSomethingElseHasFilled() {
+    rig.play(12_000, 2, i -> shop.emit("visit", Map.of("id", "v" + i)));
+    budgets().forEach(budget -> budget.addHeap(budget.mostHeapBytes()));
+    rig.run(110);
+
+    assertThat(budgets()).allMatch(MemoryBudget::isExhausted);
     assertThat(suspended()).isEmpty();
-    assertThat(rig.total(ShardStatus::rows)).isEqualTo(2 * 24_000);
+  }
+
+  /** The reserve is gone too, so no copy reads on to the place of the suspension. */
+  @Test
+  void aSuspensionFreesMemoryThoughItLiesBehindABacklog() {
+    fillMemory(1000);
+    budgets().forEach(budget -> budget.add(0, 1L << 30));
+    rig.play(1000, 100, i -> shop.emit("capture", Map.of("id", "c" + i)));
+
+    assertThat(suspended()).containsOnlyKeys("visitors");
+    assertThat(rig.total(ShardStatus::rows)).isEqualTo(2 * 1000);
+  }
+
+  @Test
+  @KnownBug("N7803")
+  void soDoesADismissal() {
+    Host quiet = rig.source("quiet", "capture").host();
+    quiet.pause();
+    shop.emit("hold", Map.of("id", "h"));
+    rig.await(() -> rig.inconclusive().stream().anyMatch(Verdict::suspect));
+    budgets().forEach(budget -> budget.add(0, 1L << 30));
+    rig.play(100, 10, i -> shop.emit("capture", Map.of("id", "c" + i)));
+    dismissAll();
+    rig.run(30);
+
+    assertThat(rig.violated("settled", "id")).containsExactly("h");
+  }
+
+  @Test
+  void aRuleThatWaitsForASourceHearsThatItIsBack() {
+    Host slow = rig.source("slow", "capture").host();
+    slow.pause();
+    shop.emit("hold", Map.of("id", "h"));
+    rig.run(10);
+    fillMemory(0);
+    rig.run(3);
+    slow.resume();
+    rig.run(10);
+
+    assertThat(rig.violated("settled", "id")).containsExactly("h");
+    assertThat(rig.inconclusive()).isEmpty();
+  }
+
+  private void dismissAll() {
+    for (LogChain lane : rig.cluster.map().lanes()) {
+      rig.operator.await(
+          lane.primary(),
+          new LaneMessage.Dismiss(Gap.ALL),
+          Duration.ofSeconds(1));
+    }
+  }
+
+  private List<MemoryBudget> budgets() {
+    return rig.cluster.hosts().stream()
+        .map(host -> (NodeAgent) requireNonNull(host.actor(Address.agent(host.id()))))
+        .map(agent -> requireNonNull(agent.services()).rowBudget())
+        .toList();
   }
 
   private void fillMemory(int logins) {
@@ -74,9 +160,7 @@ class ShareOfMemoryTest {
           }
         });
     rig.run(3);
-    for (Host host : rig.cluster.hosts()) {
-      NodeAgent agent = (NodeAgent) requireNonNull(host.actor(Address.agent(host.id())));
-      MemoryBudget budget = requireNonNull(agent.services()).rowBudget();
+    for (MemoryBudget budget : budgets()) {
       while (!budget.isExhausted()) {
         budget.add(0, 1 << 20);
       }

@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.cluster.control.OperatorReply;
 import io.slicewatch.cluster.control.OperatorRequest;
+import io.slicewatch.cluster.control.OperatorRequest.Shuffle.Move;
 import io.slicewatch.cluster.shard.ShardStatus;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.Host;
-import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -120,12 +120,37 @@ class SuspendedRuleTest {
   }
 
   @Test
-  @KnownBug("N4124")
   void evenIfTheRuleWasSuspendedMeanwhile() {
     missADeadlineInASilence(() -> {
       suspend(false);
       suspend(true);
     });
+  }
+
+  /** The source was only cut off, and brings the event that saves one of the two. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void butNotOneThatALateEventPrevents(boolean moves) {
+    Application quiet = rig.source("quiet", "capture");
+    int node = quiet.host().id();
+    rig.world.network().isolate(node);
+    List.of("x", "saved").forEach(id -> shop.emit("hold", Map.of("id", id)));
+    rig.run(1);
+    quiet.emit("capture", Map.of("id", "saved"));
+    rig.await(() -> rig.inconclusive().stream().filter(Verdict::suspect).count() == 2);
+    suspend(false);
+    rig.run(3);
+    if (moves) {
+      rig.shuffle(Move.SPLIT_SHARD, 1);
+      rig.run(2);
+      rig.await(rig::isSettled);
+    }
+    assertThat(rig.subscriber.violations()).isEmpty();
+    rig.world.network().healAll();
+    rig.run(30);
+
+    assertThat(rig.violated("settled", "id")).containsExactly("x");
+    assertThat(rig.total(ShardStatus::digestMismatches)).isZero();
   }
 
   private void missADeadlineInASilence(Runnable meanwhile) {
