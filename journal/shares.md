@@ -41,12 +41,12 @@ An ended child now goes if its parent's case would give it the same again. `chec
 
 ## Memory
 
-One rule's instances could fill a copy, and then lanes refused every rule's events until somebody acted. Now the rule with over three quarters of a full copy's instances is suspended after 60 s (`ShareOfMemoryTest`).
+One rule's instances could fill a copy, and then lanes refused every rule's events until somebody acted. At first the rule with over three quarters of a full copy's instances was suspended after 60 s. Now it is the one with [the most bytes](bugs/N7802-two-rules-fill-the-memory.md) (`ShareOfMemoryTest`).
 Equal fixed shares were not built: most clusters have one large rule, which should have the room that the others leave.
 
 ## Left
 
-Intake stops during those 60 s, and for good if two rules fill the memory together. Instances are counted, not their bytes. A live child in doubt still takes a step for each of its parent's events.
+Intake stops during those 60 s. A live child in doubt still takes a step for each of its parent's events.
 
 ## The budgets
 

@@ -27,6 +27,8 @@ The choices below were reasoned. [The runs on real nodes](tiles-measured.md) cam
 - A snapshot of part of an engine sends whole tiles. The first restore kept their rows outside that part, and would have taken the whole engine's sums. `TiersAreInvisibleTest.withRingsInTiles` showed doubled instances in 23 of 100 seeds. Such a snapshot now says that it is a part.
 - Judged by uses alone, a page one second old went to disk. Pages under 3 s now stay unless memory is tight.
 - With background jobs starved, a test reached 64 layers. New tiles now wait at 48.
+- Due rows returned for all of a family's rules, so [one that trailed filled the memory](bugs/N7800-a-trailing-rule-fills-the-memory.md).
+- The twin was the only cure for damage, so [a bit in each lost the range](bugs/N7801-a-flipped-bit-in-each-twin.md). Tiles now have parity.
 
 ## The engine's own rows
 
@@ -49,5 +51,4 @@ A split, merge or move starts only if two nodes that may be twins could each hol
 - Some targets are missed. See [the runs](tiles-measured.md).
 - The engine's rows, windows, look-ups and doubt are not in tiles, so the frozen index and cold pages remain. Without the frozen index, each such row on disk would keep a whole entry of the hash index in memory.
 - A receiver's disk is not weighed. A transfer that finds no room fails, and is tried again.
-- Rows that are due return for all of a family's rules. If one rule stalls for long, its rows stay in memory.
 - A piece of a split reads each of its tiles on its shard's thread.

@@ -73,7 +73,7 @@ class ShareOfMemoryTest {
   void aRuleWithFewerAndLargerInstancesGoesFirst() {
     rig.cluster.hosts().forEach(host -> host.disk().setTileReserve(Long.MAX_VALUE));
     Application gate = rig.sourceOfLargeEvents("gate", "login");
-    rig.play(3000, 5, i -> gate.emit("login", Map.of("id", "l".repeat(900) + i)));
+    rig.play(3000, 5, i -> gate.emit("login", Map.of("id", "l".repeat(400) + i)));
     fillMemory(0);
     rig.run(110);
 

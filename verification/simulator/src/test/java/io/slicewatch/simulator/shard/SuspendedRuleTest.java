@@ -10,6 +10,7 @@ import io.slicewatch.engine.Verdict;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.Host;
+import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -27,8 +28,9 @@ class SuspendedRuleTest {
       rule once per id { expect open at most once in any 1m }
       """;
 
-  private final ShardRig rig =
-      new ShardRig(RULES, new Shape(3, 3, 2, 1, 256 << 20, Duration.ofSeconds(30)));
+  private static final Shape SHAPE = new Shape(3, 3, 2, 1, 256 << 20, Duration.ofSeconds(30));
+
+  private final ShardRig rig = new ShardRig(RULES, SHAPE);
   private final Application shop = rig.source("shop", "open", "hold", "capture");
 
   @AfterEach
@@ -125,6 +127,42 @@ class SuspendedRuleTest {
       suspend(false);
       suspend(true);
     });
+  }
+
+  @Test
+  @KnownBug("N4124")
+  void orHasALookUp() {
+    assertThat(releasedWithALookUp(true)).containsExactly("x");
+  }
+
+  @Test
+  void thoughSuchARuleHasThemIfItRunsOn() {
+    assertThat(releasedWithALookUp(false)).containsExactly("x");
+  }
+
+  private static List<String> releasedWithALookUp(boolean suspends) {
+    String rules =
+        """
+        event open(id: key) event capture(of: key)
+        event use(id: key) with id as of from last open by id within 1h
+        rule used per of { expect use followed by capture within 2s }
+        """;
+    try (ShardRig own = new ShardRig(rules, SHAPE)) {
+      Application shop = own.source("shop", "open", "use");
+      Host quiet = own.source("quiet", "capture").host();
+      shop.emit("open", Map.of("id", "x"));
+      own.run(2);
+      quiet.pause();
+      shop.emit("use", Map.of("id", "x"));
+      own.await(() -> own.inconclusive().stream().anyMatch(Verdict::suspect));
+      if (suspends) {
+        own.operator.await(new OperatorRequest.SuspendRules(List.of("used"), false));
+      }
+      own.run(3);
+      quiet.resume();
+      own.run(20);
+      return own.violated("used", "of");
+    }
   }
 
   /** The source was only cut off, and brings the event that saves one of the two. */
