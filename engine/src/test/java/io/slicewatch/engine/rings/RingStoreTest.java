@@ -273,7 +273,7 @@ class RingStoreTest {
 
   /**
    * The other rule has the same rows, with a timer that ends as soon or much later, or it has other
-   * rows.
+   * rows and is ahead from the start.
    */
   @ParameterizedTest
   @ValueSource(strings = {"hold 20s", "hold 7d", "account 20s"})
@@ -291,6 +291,9 @@ class RingStoreTest {
       for (HoldRings holds : both) {
         holds.advance(1);
         holds.setWaiting(0, true);
+        long leadNs = other.startsWith("account") ? 45 * SECOND : 0;
+        holds.advance(leadNs);
+        holds.nowNs -= leadNs;
         holdForSeconds(holds, 0, 40);
         for (int pass = 0; pass < 200; pass++) {
           holds.advance(SECOND / 4);
