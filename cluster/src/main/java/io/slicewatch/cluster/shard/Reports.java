@@ -89,7 +89,8 @@ final class Reports {
                 .review(
                     parts.whole(),
                     checker.intake().frontiers()::ofRule,
-                    checker.isStuckForMemory() && parts.whole().isLargePartOfBudget(site.copiesHere()),
+                    checker.isStuckForMemory()
+                        && parts.whole().isLargePartOfBudget(site.copiesHere()),
                     (long) elapsedNs)
             : Map.of(),
         parts.isWhole()

@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  * both to the clock and to the other rules. In a backlog all rules lose to the clock together, and
  * after one the cheap rules may catch up first, so neither loss alone is a rule's own doing.
  *
- * <p>A node that is out of memory stops every rule. If that lasts, the rule that takes the most bytes
- * is suspended, and if it lasts as long again, the next.
+ * <p>A node that is out of memory stops every rule. If that lasts, the rule that takes the most
+ * bytes is suspended, and if it lasts as long again, the next.
  */
 final class RuleShares {
   /**
@@ -127,9 +127,7 @@ final class RuleShares {
     return reasons;
   }
 
-  /**
-   * Returns the rules that take the most memory. One that is alone keeps no other waiting.
-   */
+  /** Returns the rules that take the most memory. One that is alone keeps no other waiting. */
   private List<String> heaviest(Engine engine) {
     long[] bytes = engine.bytesByRule();
     Map<String, Long> byName = new TreeMap<>();

@@ -12,7 +12,9 @@ import java.util.function.Predicate;
  * instances, and hears only the news about its past that releases or cancels those.
  */
 record SuspendedRule(Tracker tracker) {
-  /** Look-ups forget what they matched when their rule stops, so late events could cancel nothing. */
+  /**
+   * Look-ups forget what they matched when their rule stops, so late events could cancel nothing.
+   */
   static boolean keepsHeldBack(RuleVersion rule) {
     return rule.suspension() != null && !rule.hasLookups();
   }

@@ -190,7 +190,12 @@ final class ColdRings {
     TileSet set = holdsAny(rule) ? setIfAny(store.families().of(rule)) : null;
     return set == null
         ? Long.MAX_VALUE
-        : set.takeDue(store.families().member(rule), leastNs, untilNs, mostRows, row -> install(row, RowRing.Inflow.DUE));
+        : set.takeDue(
+            store.families().member(rule),
+            leastNs,
+            untilNs,
+            mostRows,
+            row -> install(row, RowRing.Inflow.DUE));
   }
 
   /**

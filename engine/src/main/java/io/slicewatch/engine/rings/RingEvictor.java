@@ -97,7 +97,11 @@ final class RingEvictor {
    */
   @SuppressWarnings("ArrayRecordComponent")
   private record Leaving(
-      TileBatch batch, List<RingPage.Claim> claims, long[] places, long ahead, TileSet.Writing writing) {}
+      TileBatch batch,
+      List<RingPage.Claim> claims,
+      long[] places,
+      long ahead,
+      TileSet.Writing writing) {}
 
   private final RingStore store;
   private final ColdRings cold;
@@ -203,7 +207,8 @@ final class RingEvictor {
           sparableRows += page.rows;
         }
         if (page.rows > 0) {
-          candidates.add(new Candidate(page, new Cohort(ring.familyId, ahead(page, leadingNs)), heat, cost));
+          candidates.add(
+              new Candidate(page, new Cohort(ring.familyId, ahead(page, leadingNs)), heat, cost));
         }
       }
     }
@@ -269,14 +274,16 @@ final class RingEvictor {
     for (int i = 0; i < claims.size(); i++) {
       RingPage page = claims.get(i).page;
       for (int number = 0; number < page.count; number++) {
-        if (!RowRing.hasEnded(page.address(number)) && copy(page, number, choice.ahead, cutNs, batch)) {
+        if (!RowRing.hasEnded(page.address(number))
+            && copy(page, number, choice.ahead, cutNs, batch)) {
           places.add((long) i << Integer.SIZE | number);
         }
       }
     }
     if (batch.count() > 0) {
       cold.kinds().forEach(kind -> kind.entryTimes.forEach(batch::listBy));
-      leaving.add(new Leaving(batch, claims, places.build().toArray(), choice.ahead, set.write(batch)));
+      leaving.add(
+          new Leaving(batch, claims, places.build().toArray(), choice.ahead, set.write(batch)));
     } else {
       batch.recycle();
       release(claims);

@@ -336,12 +336,13 @@ public final class TileSet implements AutoCloseable {
 
   /**
    * Takes an owner's rows that are due by a time, some that are due a little later, and those of
-   * others in the same tiles. Once it has taken
-   * {@code mostRows}, it stops at any time from {@code leastNs} on.
+   * others in the same tiles. Once it has taken {@code mostRows}, it stops at any time from {@code
+   * leastNs} on.
    *
    * @return the time by which none of its rows is due any more, which may be after {@code untilNs}
    */
-  public long takeDue(int owner, long leastNs, long untilNs, int mostRows, Consumer<TileRow> taker) {
+  public long takeDue(
+      int owner, long leastNs, long untilNs, int mostRows, Consumer<TileRow> taker) {
     long lastNs = Math.min(untilNs, TileRow.NEVER - 1);
     askedNs = Math.max(askedNs, lastNs);
     if (firstDueNs > lastNs) {

@@ -253,7 +253,8 @@ final class TileWriter {
         return file;
       }
       file.free();
-      files.warn("a new file of idle instances has other rows than were written. They stay in memory. Report this bug");
+      files.warn(
+          "a new file of idle instances has other rows than were written. They stay in memory. Report this bug");
     } catch (DamagedTileException e) {
       // The folder goes with its copy, even while a tile is being written.
       if (files.size(name) > 0) {

@@ -18,7 +18,8 @@ class TimeScanTest {
   private static final TimeField FIELD = new TimeField(1, 3);
 
   private final TileSet set =
-      new TileSet(new TileSpace(new HeapTileFiles().newFolder(), new MemoryBudget(8 << 20)), _ -> 1);
+      new TileSet(
+          new TileSpace(new HeapTileFiles().newFolder(), new MemoryBudget(8 << 20)), _ -> 1);
   private final Map<Long, Long> timeByHash = new HashMap<>();
   private final SplittableRandom random = new SplittableRandom(1);
 

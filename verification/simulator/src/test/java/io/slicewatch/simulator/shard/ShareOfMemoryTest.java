@@ -133,10 +133,7 @@ class ShareOfMemoryTest {
 
   private void dismissAll() {
     for (LogChain lane : rig.cluster.map().lanes()) {
-      rig.operator.await(
-          lane.primary(),
-          new LaneMessage.Dismiss(Gap.ALL),
-          Duration.ofSeconds(1));
+      rig.operator.await(lane.primary(), new LaneMessage.Dismiss(Gap.ALL), Duration.ofSeconds(1));
     }
   }
 
