@@ -17,6 +17,9 @@ pattern fits, so it need only not guess.
 
 **Not used: refusing to trade a pattern for an `if`.** Users could then do that only by forgetting the rule's instances.
 
+**What the first fix missed.** A new tester, a model, broke it twice. An old pattern stayed only if its field was gone, but a key's field never goes, so the third case stood for a pattern on a key. The condition is deleted.
+And a rename and a new pattern in one edit were still taken. That cannot be told from removing one event of a spelling and adding another, so both are now refused while an old text reads the first. Adding the new event first is taken.
+
 **Tests.** `PatternsAsConditionsTest` reads the two forms against each other, and `RefusedEditsTest.movingWhatTheFormerNameOfAnEventStillReads`. They fail without the fix.
 
 **Cost.** A record that lacks a pattern's text doubts every key for an instant, where one that lacks a field of an `if` doubts only its own. In a file, a `lost` line without that text is now an error.

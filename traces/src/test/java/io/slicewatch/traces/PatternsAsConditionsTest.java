@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class PatternsAsConditionsTest {
   private static final String KEY_ONLY = "(job: key)";
   private static final String BY_PATTERN = "(job: key, took: text from 'msg' like 'done in {}')";
+  private static final String BY_PATTERN_OF_KEY = "(job: key from 'msg' like 'done in {}')";
   private static final String BY_CONDITION = "(job: key, msg: text) if msg like 'done in *'";
 
   @ParameterizedTest
@@ -22,7 +23,7 @@ class PatternsAsConditionsTest {
     String members = "'msg':'%s'".formatted(text);
     for (String newest : List.of(BY_PATTERN, BY_CONDITION)) {
       assertThat(fate(members, newest)).isEqualTo(expected);
-      for (String old : List.of(BY_PATTERN, BY_CONDITION)) {
+      for (String old : List.of(BY_PATTERN, BY_CONDITION, BY_PATTERN_OF_KEY)) {
         assertThat(fate(members, newest, old)).as("%s after %s", newest, old).isEqualTo(expected);
       }
     }

@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.node;
 
+import static java.util.Objects.requireNonNull;
+
 import io.slicewatch.rules.HandoverSteps;
 import io.slicewatch.rules.LongerTotals;
 import io.slicewatch.rules.LostKeys;
@@ -110,7 +112,7 @@ record ChangeHazard(List<String> rules, String harm, String remedy) {
   }
 
   /**
-   * Whether an edit moves a renamed event's pattern or optional field. Its former name keeps the
+   * Whether an edit moves the pattern or an optional field of an event that it renames, or that has been renamed. Its former name keeps the
    * spelling, and would pass over records, or find the field absent, with no gap.
    */
   private static boolean respellsHeir(EventDeclaration old, Program present, Program next) {
@@ -124,16 +126,21 @@ record ChangeHazard(List<String> rules, String harm, String remedy) {
                 last.schema().isOptional(i) || FieldPath.of(last.spelling(i)).pattern() != null)
             .mapToObj(last::spelling)
             .collect(Collectors.toSet());
-    for (String heir : present.renames().heirsOf(old.name())) {
-      List<String> before = present.latest().declaration(heir).fieldSpellings();
-      EventDeclaration edited = next.latest().declarations().get(heir);
-      List<String> after = edited == null ? List.of() : edited.fieldSpellings();
-      if (!before.containsAll(after)
-          && before.stream().anyMatch(each -> silent.contains(each) && !after.contains(each))) {
-        return true;
-      }
-    }
-    return false;
+    BiPredicate<EventDeclaration, String> moves =
+        (before, heir) -> {
+          List<String> after = next.latest().declaration(heir).fieldSpellings();
+          return !before.fieldSpellings().containsAll(after)
+              && before.fieldSpellings().stream()
+                  .anyMatch(each -> silent.contains(each) && !after.contains(each));
+        };
+    Map<String, EventDeclaration> known = present.latest().declarations();
+    Map<Boolean, List<String>> heirs =
+        next.renames().heirsOf(old.name()).stream()
+            .collect(Collectors.partitioningBy(known::containsKey));
+    List<String> added = known.containsKey(old.name()) ? requireNonNull(heirs.get(false)) : List.of();
+    return requireNonNull(heirs.get(true)).stream()
+            .anyMatch(heir -> moves.test(present.latest().declaration(heir), heir))
+        || (!added.isEmpty() && added.stream().allMatch(heir -> moves.test(last, heir)));
   }
 
   /** Whether a field that was removed comes back with another spelling. */

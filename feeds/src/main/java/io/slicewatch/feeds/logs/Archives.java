@@ -3,7 +3,9 @@ package io.slicewatch.feeds.logs;
 import io.slicewatch.feeds.PathText;
 import io.slicewatch.feeds.logs.FileMark.Trait;
 import io.slicewatch.feeds.logs.WatchedFiles.Sighting;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +18,11 @@ import org.jspecify.annotations.Nullable;
  * is the only trace of one that came and went unseen.
  */
 final class Archives {
+  /** A listing can miss a file that is renamed meanwhile, so those before it count too. */
+  private static final int EARLIER_LISTINGS = 3;
+
+  private final Deque<List<Sighting>> earlier = new ArrayDeque<>();
+
   /** Null until the first listing, if the marks had none. */
   private @Nullable List<Sighting> known;
 
@@ -48,6 +55,7 @@ final class Archives {
     List<Sighting> now = sightingsOf(listed);
     if (known != null && !now.equals(known)) {
       Map<String, FileId> before = new HashMap<>();
+      earlier.forEach(all -> all.forEach(each -> before.put(each.id().inode(), each.id())));
       known.forEach(each -> before.put(each.id().inode(), each.id()));
       List<FoundFile> unexplained = new ArrayList<>();
       for (FoundFile archive : listed) {
@@ -59,6 +67,10 @@ final class Archives {
       unexplained.stream()
           .filter(archive -> !claim(archive, sources, false))
           .forEach(archive -> lose.accept(archive.path() + " may have lines that were not read"));
+    }
+    earlier.add(known == null ? List.of() : known);
+    if (earlier.size() > EARLIER_LISTINGS) {
+      earlier.remove();
     }
     known = now;
   }

@@ -172,16 +172,11 @@ final class FileChanges {
             && (now.place().equals(now.family())
                 || (!now.wasRenamed && inUse.containsKey(now.place())));
     boolean isRenamed =
-        !nameOf(now.firstFamily).equals(nameOf(now.family()))
-            || (!file.place.equals(now.place())
-                && !nameOf(LogNames.familyOf(file.place)).equals(nameOf(now.family())));
+        !LogNames.differOnlyInNumbers(now.firstFamily, now.place())
+            || !LogNames.differOnlyInNumbers(file.place, now.place());
     if ((isReplaced || isRenamed) && !file.is(Trait.DISPLACED)) {
       repeats.doubt(file, Trait.DISPLACED);
     }
-  }
-
-  private static String nameOf(String place) {
-    return place.substring(place.lastIndexOf('/'));
   }
 
   /** Starts on the files that have no marks, and gives them. */

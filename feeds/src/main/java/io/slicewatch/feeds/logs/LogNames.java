@@ -11,6 +11,7 @@ final class LogNames {
   private static final Pattern ROTATION =
       Pattern.compile("[._-]\\d[-\\d._T:]*$|(?:[._-]20\\d\\d[-\\d._T:]*|\\.\\d+)(?=\\.[A-Za-z]+$)");
 
+  private static final Pattern NUMBER = Pattern.compile("[._-]\\d+([T:]\\d+)*(\\.tmp$)?");
   private static final Pattern DATE = Pattern.compile("[._-]20\\d\\d[^/]*$");
   private static final Pattern COMPRESSED = Pattern.compile("\\.(gz|zip|zst|xz|bz2|lz4)(\\.tmp)?$");
 
@@ -18,6 +19,18 @@ final class LogNames {
 
   static String familyOf(String name) {
     return ROTATION.matcher(unpacked(name)).replaceFirst("");
+  }
+
+  /**
+   * Whether two files' names differ only in what rotation may add, which includes the {@code .tmp}
+   * that Logback puts after a date. Their families may differ, if the log's own name has a number.
+   */
+  static boolean differOnlyInNumbers(String one, String other) {
+    return stemOf(one).equals(stemOf(other));
+  }
+
+  private static String stemOf(String path) {
+    return NUMBER.matcher(unpacked(path.substring(path.lastIndexOf('/') + 1))).replaceAll("");
   }
 
   static boolean isDated(String name) {

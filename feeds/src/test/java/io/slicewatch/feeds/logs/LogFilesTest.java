@@ -15,6 +15,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -123,6 +124,40 @@ class LogFilesTest {
     rig.run();
 
     assertThat(rig.gaps).singleElement().matches(gap -> gap.has(writtenNs));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "worker.1.log, worker.1.log.1",
+    "app.log, app-7.log",
+    "app.log, app.log.2027-01-10.0123456789.tmp"
+  })
+  void aRenameThatOnlyAddsANumberOrADateLosesNoLine(String log, String rotated) throws IOException {
+    rig.run();
+    rig.write(log, rig.event(1));
+    rig.run();
+    Files.move(rig.logs.resolve(log), rig.logs.resolve(rotated));
+    rig.write(log, rig.event(2));
+    rig.run();
+
+    assertThat(rig.keys()).containsExactlyInAnyOrder("1", "2");
+    assertThat(rig.gaps).isEmpty();
+  }
+
+  /** A listing misses a file that is renamed while it runs. */
+  @Test
+  void anArchiveThatOneListingMissesIsNotNewToTheNext() throws IOException {
+    rig.run();
+    rig.write("a.log", rig.event(1));
+    rig.run();
+    rig.logrotate("a.log", "rotate 3", "create", "compress");
+    rig.run();
+    Path hidden = Files.move(rig.logs.resolve("a.log.1.gz"), rig.logs.resolve("hidden"));
+    var _ = rig.step();
+    Files.move(hidden, rig.logs.resolve("a.log.2.gz"));
+    rig.run();
+
+    assertThat(rig.gaps).isEmpty();
   }
 
   @Test

@@ -89,20 +89,20 @@ public record EventDeclaration(
 
   /**
    * The patterns that a record must fit to be this event, once it has been declared anew. Those of
-   * the new declaration hold, like all its spellings. An old one stays only if nothing has taken
-   * its place: its field is gone, and its member has no other pattern.
+   * the new declaration hold, like all its spellings. An old one stays unless another has taken its
+   * place, in its field or on its member.
    */
   public List<FieldPath> patternsBeside(EventDeclaration newest) {
     List<FieldPath> inForce = newest.patterns();
-    Set<String> kept =
+    Set<String> replaced =
         newest.schema.declaredFields().stream()
             .map(EventSchema.Field::name)
+            .filter(name -> FieldPath.of(newest.spelling(newest.schema.indexOf(name))).pattern() != null)
             .collect(Collectors.toSet());
     return Stream.concat(
             inForce.stream(),
-            without(kept).patterns().stream()
-                .filter(
-                    old -> inForce.stream().noneMatch(now -> now.member().equals(old.member()))))
+            without(replaced).patterns().stream()
+                .filter(old -> inForce.stream().noneMatch(now -> now.member().equals(old.member()))))
         .toList();
   }
 

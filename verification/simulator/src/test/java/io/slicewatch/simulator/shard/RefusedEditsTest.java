@@ -114,6 +114,10 @@ class RefusedEditsTest {
         """;
     Operator operator = found(Release.highestLevel(), rules);
     String renamed = rules.replace("shipped", "dispatched");
+    if (isRefused) {
+      assertThat(apply(operator, renamed.replace(before, after), false))
+          .contains("a renamed event another");
+    }
     assertThat(apply(operator, renamed, false)).isEqualTo(APPLIED);
 
     assertThat(apply(operator, renamed.replace(before, after), false))
