@@ -142,7 +142,13 @@ final class FileChanges {
             .anyMatch(each ->
                 each.size > 0
                     && each.modifiedNs >= file.modifiedNs
-                    && file.families.contains(each.family()));
+                    && takesOver(each, file));
+  }
+
+  /** A number in a name may be another writer's, as with {@code worker.2.log}. */
+  private static boolean takesOver(WatchedFile other, LogFile file) {
+    return other.place().equals(file.place)
+        || file.families.contains(LogNames.isDated(other.place()) ? other.family() : other.place());
   }
 
   /** Tells whether the file is of no more use. */

@@ -112,8 +112,17 @@ final class WatchedFile implements AutoCloseable {
   /** Whether nothing more is expected to be written to it. */
   boolean hasEnded(long nowNanos) {
     return writers == Writers.UNKNOWN
-        ? (isRotated || !isListed) && isIdle(nowNanos)
+        ? (isRotated || !isListed) && isIdle(nowNanos) && !isOpenForWriting()
         : writers == Writers.NONE;
+  }
+
+  /** A name only suggests that a file was rotated: two jobs may write logs that differ in a date. */
+  private boolean isOpenForWriting() {
+    try {
+      return pin != null && channel != null && pin.writers() == Writers.SOME;
+    } catch (IOException cannotAsk) {
+      return true;
+    }
   }
 
   void listedAs(FoundFile found, long nowNanos) {

@@ -134,10 +134,11 @@ class LogFilesTest {
   })
   void aRenameThatOnlyAddsANumberOrADateLosesNoLine(String log, String rotated) throws IOException {
     rig.run();
+    String ofTheSameTime = rig.event(2);
     rig.write(log, rig.event(1));
-    rig.run();
+    var _ = rig.step();
     Files.move(rig.logs.resolve(log), rig.logs.resolve(rotated));
-    rig.write(log, rig.event(2));
+    rig.write(log, ofTheSameTime);
     rig.run();
 
     assertThat(rig.keys()).containsExactlyInAnyOrder("1", "2");
@@ -328,6 +329,61 @@ class LogFilesTest {
 
     assertThat(rig.keys()).containsExactly("1", "3");
     assertThat(rig.gaps).singleElement().matches(gap -> gap.has(lostNs));
+  }
+
+  @Test
+  void anotherWorkersLogIsNotTheSuccessorOfADeletedOne() throws IOException {
+    rig.write("worker.1.log", "");
+    rig.run();
+    try (OutputStream writer = Files.newOutputStream(rig.logs.resolve("worker.1.log"), APPEND)) {
+      rig.shell("rm worker.1.log");
+      rig.write("worker.2.log", rig.event(1));
+      rig.run();
+      rig.close();
+      rig.run();
+      rig.pass(Duration.ofMinutes(1));
+      long writtenNs = rig.nowNs;
+      writer.write(rig.event(2).getBytes(UTF_8));
+      rig.pass(Duration.ofMinutes(1));
+      rig.run();
+
+      assertThat(rig.promisedNs).isLessThan(writtenNs);
+    }
+  }
+
+  @Test
+  void aQuietLogWithAnOlderDateIsNotFinishedWhileItsWriterHasItOpen() throws IOException {
+    Path older = rig.logs.resolve("job-2027-01-09.log");
+    rig.run();
+    rig.write("job-2027-01-09.log", rig.event(1));
+    rig.shell("touch -d '1 minute ago' job-2027-01-09.log");
+    try (OutputStream writer = Files.newOutputStream(older, APPEND)) {
+      rig.write("job-2027-01-10.log", rig.event(2));
+      rig.run();
+      rig.pass(Duration.ofMinutes(6));
+      rig.run();
+      rig.close();
+      long writtenNs = rig.nowNs;
+      writer.write(rig.event(3).getBytes(UTF_8));
+      Files.delete(older);
+      rig.run();
+
+      assertThat(rig.gaps).anyMatch(gap -> gap.has(writtenNs));
+    }
+  }
+
+  @Test
+  @KnownBug("N7020")
+  void aNumberedLogThatStartsBesideABusyOneLosesNoLine() throws IOException {
+    rig.write("app.log", "");
+    rig.run();
+    String ofTheSameTime = rig.event(2);
+    rig.write("app.log", rig.event(1));
+    var _ = rig.step();
+    rig.write("app.1.log", ofTheSameTime);
+    rig.run();
+
+    assertThat(rig.keys()).containsExactlyInAnyOrder("1", "2");
   }
 
   @Test
