@@ -83,6 +83,11 @@ record SeedFeatures(
     return seed / RANGE >= 12 && !isUpgraded;
   }
 
+  /** Whether some clients keep their posts back and say so, which needs the highest level. */
+  boolean statesWaits(long seed) {
+    return seed / RANGE >= 14 && !isUpgraded;
+  }
+
   /** Whether some lines of its rules say {@code resolve}, which needs the highest level. */
   boolean resolves() {
     return language == Language.MIXED && !isUpgraded && hasZones;

@@ -150,6 +150,9 @@ public final class Simulation {
     if (features.givesTimesOfDeath(recipe.seed())) {
       nemesis.giveTimesOfDeath();
     }
+    if (features.statesWaits(recipe.seed())) {
+      tenants.forEach(Tenant::stateWaits);
+    }
     this.backtests = features.keepsEvents() ? new BacktestJudge(cluster, operator, limits) : null;
     this.recovery = new RecoveryCheck(cluster, operator);
     Stream.<Network.Observer>of(

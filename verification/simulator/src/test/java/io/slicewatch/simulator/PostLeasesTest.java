@@ -7,6 +7,7 @@ import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.cluster.lane.PostDesk;
+import io.slicewatch.cluster.lane.Poster;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.engine.Verdict;
@@ -296,7 +297,7 @@ class PostLeasesTest extends LeaseScenario {
   private List<Message> offerCapture() {
     List<Message> answers = new ArrayList<>();
     Post capture = new Posted(RULES).event("shop", "capture", "a").unnumbered();
-    cluster.port(world.host(troubled)).accept(capture, answers::add);
+    cluster.port(world.host(troubled)).accept(capture, Poster.PLAIN, answers::add);
     return answers;
   }
 

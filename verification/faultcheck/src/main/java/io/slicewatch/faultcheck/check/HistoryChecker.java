@@ -7,7 +7,6 @@ import java.io.PrintStream;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +44,7 @@ public final class HistoryChecker {
     new WarehouseCheck(history, checker.findings).check(all);
     new RequestCheck(history, checker.findings).check(all);
     ProgressCheck.check(history, checker.findings);
-    checker.checkWithdrawals();
+    new WithdrawalCheck(history, checker.findings).check(checker.verdicts);
     checker.checkWebhook();
     checker.checkEmitters();
     checker.checkPosts();
@@ -119,23 +118,6 @@ public final class HistoryChecker {
           () -> "one ID for " + before.json() + " and " + verdict.json());
     }
     return verdict.id();
-  }
-
-  private void checkWithdrawals() {
-    Set<String> withdrawn = new HashSet<>();
-    for (ReceivedVerdict verdict : verdicts.values()) {
-      String id = verdict.withdraws();
-      ReceivedVerdict violation = verdicts.get(id);
-      if (!id.isEmpty()) {
-        findings.require(
-            Promise.STABLE_IDS,
-            violation != null
-                && violation.violation()
-                && violation.slice().equals(verdict.slice())
-                && withdrawn.add(id),
-            () -> "a withdrawal of nothing, or a second one: " + verdict);
-      }
-    }
   }
 
   private void checkWebhook() {

@@ -59,6 +59,10 @@ record ReceivedVerdict(
     return !violation && tree().path("suspect").asBoolean(false);
   }
 
+  String reason() {
+    return tree().path("reason").asString("");
+  }
+
   boolean isOfOldText() {
     return tree().path("old_text").asBoolean(false);
   }

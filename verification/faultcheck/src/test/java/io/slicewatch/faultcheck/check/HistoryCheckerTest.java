@@ -458,7 +458,19 @@ class HistoryCheckerTest {
         plant(
             "a withdrawal of another slice's violation",
             Promise.STABLE_IDS,
-            s -> s.mark("lost", "withdraws", "timeout")));
+            s -> s.mark("lost", "withdraws", "timeout")),
+        plant(
+            "a withdrawal for a gap that reaches back before its fault",
+            Promise.WITHDRAWALS_HAVE_EVIDENCE,
+            s -> s.withdrawFor("may have emitted ship", 0, 60_000)),
+        plant(
+            "one for a gap of another rule's types",
+            Promise.WITHDRAWALS_HAVE_EVIDENCE,
+            s -> s.withdrawFor("may have emitted quote", 4000, 9000)),
+        plant(
+            "one for a late event of another key",
+            Promise.WITHDRAWALS_HAVE_EVIDENCE,
+            s -> s.withdrawFor("was late (ship", 4000, 9000)));
   }
 
   static Stream<Arguments> wrongProgress() {

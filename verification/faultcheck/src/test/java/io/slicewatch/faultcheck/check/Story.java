@@ -93,6 +93,12 @@ final class Story {
     posted("quote", "r-unshipped", 0, 0);
     sent("order", "", "r-unshipped", 0, 2500);
     violation("unshipped", "shipped", "r-unshipped", "not shipped", 5500);
+    posted("quote", "r-withdrawn", 0, 0);
+    sent("order", "", "r-withdrawn", 0, 2500);
+    violation("withdrawn", "shipped", "r-withdrawn", "not shipped", 5500);
+    doubt("withdrawal", "shipped", "r-withdrawn", 5500);
+    mark("withdrawal", "withdraws", "withdrawn");
+    withdrawFor("may have emitted quote or ship", 4000, 60_000);
 
     sent("lend", "", "r-retired", 0, 1000);
     entries.add(new Entry.Vanished(span(1500, 3000), false));
@@ -168,6 +174,13 @@ final class Story {
     entries.add(new Entry.Lagged(2000, 41_000, false));
     entries.add(new Entry.Lagged(3000, 100, false));
     entries.add(new Entry.Survivable("a cut", -20_000, 10_000));
+  }
+
+  /** Says what the cluster has learned, which made it withdraw its one violation. */
+  void withdrawFor(String what, long fromMs, long untilMs) {
+    String from = Timestamps.format(fromMs * MILLISECOND);
+    String until = Timestamps.format(untilMs * MILLISECOND);
+    mark("withdrawal", "reason", "a source %s between %s and %s.".formatted(what, from, until));
   }
 
   /** Adds a member to a verdict. */

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.slicewatch.cluster.lane.KeptOut;
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.cluster.lane.PostDesk;
+import io.slicewatch.cluster.lane.Poster;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.runtime.Context;
 import io.slicewatch.cluster.runtime.Message;
@@ -24,7 +25,7 @@ public final class FakePort {
   /** The answer of a node that is not ready yet. */
   public record Unavailable() implements Message {}
 
-  private record Waiting(Post post, long arrivedNs, Consumer<Message> listener) {}
+  private record Waiting(Post post, Poster poster, long arrivedNs, Consumer<Message> listener) {}
 
   private final Host host;
   private final Operator operator;
@@ -45,8 +46,8 @@ public final class FakePort {
   }
 
   /** A post reaches the node now. The listener runs in the node's process, unless that ends. */
-  public void accept(Post post, Consumer<Message> listener) {
-    socket.add(new Waiting(post, host.monotonicNs(), listener));
+  public void accept(Post post, Poster poster, Consumer<Message> listener) {
+    socket.add(new Waiting(post, poster, host.monotonicNs(), listener));
     host.schedule(0, this::read);
   }
 
@@ -67,7 +68,7 @@ public final class FakePort {
       } else {
         operator.ask(
             desk,
-            new PostDesk.Submit(next.post, false, false, next.arrivedNs - 1, host.monotonicNs()),
+            new PostDesk.Submit(next.post, false, false, next.arrivedNs - 1, host.monotonicNs()).from(next.poster),
             next.listener);
       }
     }

@@ -3,6 +3,7 @@ package io.slicewatch.simulator.load;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.slicewatch.cluster.lane.Post;
+import io.slicewatch.cluster.lane.Poster;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.simulator.cluster.FakePort;
@@ -11,6 +12,7 @@ import io.slicewatch.simulator.load.TenantHistory.Cause;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.SimulatedWorld;
 import io.slicewatch.wire.EventSchema;
+import io.slicewatch.wire.Protocol;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,11 +26,14 @@ import org.jspecify.annotations.Nullable;
  * A client that posts its events over HTTP, one post at a time, and retries on any node.
  *
  * <p>No node can know how long a post was on its way to the cluster. So a first try arrives at the
- * instant at which its events happen, and only answers and retries cross the network.
+ * instant at which its events happen, and only answers and retries cross the network. A client that
+ * states its waits also keeps some posts back before their first try.
  */
 final class PostingClient implements Client {
   private static final int FIRST_HOST = 10_000;
   private static final long RETRY_NS = MILLISECONDS.toNanos(200);
+  private static final long LONGEST_WAIT_NS = MILLISECONDS.toNanos(3000);
+  private static final int POSTS_FOR_EACH_WAIT = 30;
   private static final long OWN_TIMES_LAG_NS = MILLISECONDS.toNanos(50);
 
   /** How it makes a retry safe, and who gives its events their times. */
@@ -60,6 +65,7 @@ final class PostingClient implements Client {
   private final String name;
   private final Host host;
   private final Style style;
+  private final boolean statesWaits;
   private final Client neighbour;
   private final TenantHistory history;
   private final long bornNs;
@@ -82,13 +88,14 @@ final class PostingClient implements Client {
    * @param neighbour it has the same event types, and takes the time from it
    */
   PostingClient(
-      SimulatedCluster cluster, String name, Style style, Client neighbour, TenantHistory history) {
+      SimulatedCluster cluster, String name, Style style, boolean statesWaits, Client neighbour, TenantHistory history) {
     this.cluster = cluster;
     this.world = cluster.world();
     this.random = world.newRandom();
     this.name = name;
     this.host = world.addHost(FIRST_HOST + world.hosts().size());
     this.style = style;
+    this.statesWaits = statesWaits;
     this.neighbour = neighbour;
     this.history = history;
     this.bornNs = world.trueTimeNs();
@@ -212,7 +219,23 @@ final class PostingClient implements Client {
     open = new Open(events, encode(events), closing);
     posts++;
     sequence += events.size();
-    attempt(open);
+    Open post = open;
+    if (statesWaits && random.nextInt(POSTS_FOR_EACH_WAIT) == 0) {
+      world.schedule(random.nextLong(LONGEST_WAIT_NS), () -> attempt(post));
+    } else {
+      attempt(post);
+    }
+  }
+
+  /** A short wait may make the events partly late, and a long one is a gap. */
+  private Poster stateWait(Open post) {
+    long waitedNs = statesWaits ? world.trueTimeNs() - post.events.getFirst().happenedNs() : 0;
+    if (waitedNs >= Protocol.MAX_ERROR_NS) {
+      allowGap(Cause.LOSS);
+    } else if (waitedNs > 0) {
+      post.events.forEach(history::allowLoss);
+    }
+    return new Poster(waitedNs, List.of());
   }
 
   private Post encode(List<Emission> events) {
@@ -282,7 +305,7 @@ final class PostingClient implements Client {
     cluster
         .port(node)
         .accept(
-            post.post, answer -> world.network().stream(node, host, () -> listener.accept(answer)));
+            post.post, stateWait(post), answer -> world.network().stream(node, host, () -> listener.accept(answer)));
     world.schedule(timeoutNs, () -> listener.accept(new FakePort.Unavailable()));
   }
 
@@ -338,7 +361,7 @@ final class PostingClient implements Client {
           () ->
               reachable().stream()
                   .findAny()
-                  .ifPresent(node -> cluster.port(node).accept(post.post, _ -> {})));
+                  .ifPresent(node -> cluster.port(node).accept(post.post, Poster.PLAIN, _ -> {})));
     }
   }
 

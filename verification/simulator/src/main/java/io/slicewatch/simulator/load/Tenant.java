@@ -66,6 +66,7 @@ public final class Tenant {
   private int pace = 1;
   private int newcomers;
   private boolean stopped;
+  private boolean statesWaits;
 
   /**
    * @param mayHaveRandomRules false where the load must be steady, since random timers may loop
@@ -123,6 +124,11 @@ public final class Tenant {
     return inTrueTime;
   }
 
+  /** If it is the lossy one, its posts without times will now and then wait in their clients. */
+  public void stateWaits() {
+    statesWaits = fate == Fate.LOSSY && inTrueTime;
+  }
+
   /** Starts the clients. The first declares every type. */
   public void start(SimulatedCluster cluster, Set<Habit> drawn) {
     habits = drawn;
@@ -148,7 +154,7 @@ public final class Tenant {
         PostingClient.Style style =
             inTrueTime ? pick(List.of(PLAIN, KEYED, NUMBERED)) : PostingClient.Style.OWN_TIMES;
         clients.add(
-            new PostingClient(cluster, name() + "-http-" + i, style, clients.getFirst(), history));
+            new PostingClient(cluster, name() + "-http-" + i, style, statesWaits, clients.getFirst(), history));
         keepSending(cluster.world(), clients.getLast());
       }
     }

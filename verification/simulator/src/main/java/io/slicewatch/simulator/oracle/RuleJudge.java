@@ -175,10 +175,14 @@ final class RuleJudge {
     checkOpenMatches(unsureNs, gaps);
     new MissJudge(stamped(accepted), lost(), scale)
         .judge(history, missReports, openMatches, untilNs);
+    WithdrawalJudge withdrawals = new WithdrawalJudge(types, scale, this::firstLateGapNs);
     OracleTally tally = OracleTally.NONE;
     for (Map<String, String> binding : bindings) {
       Slice slice = sliceOf(binding);
       List<Verdict> own = reported.getOrDefault(binding, List.of());
+      own.stream()
+          .filter(verdict -> verdict.withdraws() != null)
+          .forEach(verdict -> withdrawals.judge(verdict, mayBeLate(slice)));
       BindingJudge judge = new BindingJudge(binding, slice, scale, gaps, own);
       judge.checkAgainstAccepted(
           stamped.getOrDefault(binding, List.of()),
@@ -259,6 +263,18 @@ final class RuleJudge {
         Math.min(Math.min(pastNs, keysLostNs), firstGapNs(_ -> true)),
         Math.min(keysLostNs, firstGapNs(gap -> gap.cause() == Cause.LOSS)),
         Math.min(lookupLossNs, firstGapNs(gap -> gap.cause() != Cause.SILENCE)));
+  }
+
+  /** The first gap of one type that has no keys, and that the cluster may hear of late. */
+  private long firstLateGapNs(String type) {
+    return Math.min(
+        massLossNs(), firstGapNs(gap -> gap.cause() != Cause.SILENCE && gap.types().contains(type)));
+  }
+
+  /** Through a look-up, an event of any keys may bear on a slice. */
+  private List<TrueEvent> mayBeLate(Slice slice) {
+    return (lookups.isEmpty() ? slice.events() : events)
+        .stream().filter(event -> !event.isAccepted() || trace.mayBeLost(event)).toList();
   }
 
   /** The whole second of a late event counts as its gap. */

@@ -7,6 +7,7 @@ import static io.slicewatch.simulator.faults.Fault.KILL;
 import static io.slicewatch.simulator.faults.Fault.MOVE_SHARD;
 import static io.slicewatch.simulator.faults.Fault.NEAR_DEADLINES;
 import static io.slicewatch.simulator.faults.Fault.ONE_WAY_DELAY;
+import static io.slicewatch.simulator.faults.Fault.PAUSE;
 import static io.slicewatch.simulator.faults.Fault.POSTS;
 import static io.slicewatch.simulator.faults.Fault.SOURCE_DROPS;
 import static io.slicewatch.simulator.faults.Fault.SOURCE_HOST_LOSS;
@@ -14,6 +15,7 @@ import static io.slicewatch.simulator.faults.Fault.SOURCE_STRAGGLES;
 import static io.slicewatch.simulator.faults.Fault.SOURCE_VANISHES;
 import static io.slicewatch.simulator.faults.Fault.SPLIT_SHARD;
 
+import io.slicewatch.cluster.lane.KeptOut;
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictSink;
@@ -129,6 +131,14 @@ public enum PlantedBug {
               .map(part -> part.numbering() == Post.Numbering.KEY ? withNewKey(part) : part)
               .toList();
       return new Post(post.schemas(), parts, post.values(), post.arrival());
+    }
+  },
+
+  STARTS_A_GAP_A_MINUTE_EARLY(new Place("cluster.lane.PostTrouble", "keptOut", "KeptOut"), POSTS, PAUSE) {
+    @Override
+    Object spoiled(Object stretch) {
+      KeptOut posts = (KeptOut) stretch;
+      return new KeptOut(posts.fromNs() - 60_000_000_000L, posts.untilNs(), posts.wereOnlySlow());
     }
   },
 
