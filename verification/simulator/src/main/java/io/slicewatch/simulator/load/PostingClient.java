@@ -74,6 +74,7 @@ final class PostingClient implements Client {
   private @Nullable Open open;
   private @Nullable Emission lastTaken;
   private Emission.Tag tag = Emission.Tag.NONE;
+  private @Nullable Long firstFaultNs;
   private long clusterAheadNs;
   private long promisedNs;
   private long incarnation = 1;
@@ -186,6 +187,7 @@ final class PostingClient implements Client {
 
   @Override
   public void noteFaultOfCluster() {
+    firstFaultNs = firstFaultNs == null ? world.trueTimeNs() : firstFaultNs;
     // A retry has no time of its own, so the cluster must doubt the order of what follows a fault.
     allowGap(style == Style.OWN_TIMES ? Cause.SILENCE : Cause.LOSS);
   }
@@ -230,10 +232,13 @@ final class PostingClient implements Client {
   /** A short wait may make the events partly late, and a long one is a gap. */
   private Poster stateWait(Open post) {
     long waitedNs = statesWaits ? world.trueTimeNs() - post.events.getFirst().happenedNs() : 0;
-    if (waitedNs >= Protocol.MAX_ERROR_NS) {
-      allowGap(Cause.LOSS);
-    } else if (waitedNs > 0) {
-      post.events.forEach(history::allowLoss);
+    if (waitedNs > 0) {
+      post.events.forEach(history::noteWait);
+    }
+    if (waitedNs >= Protocol.MAX_ERROR_NS || (waitedNs > 0 && firstFaultNs != null)) {
+      // A node that has stood still must count the wait back from when that began.
+      long reachNs = firstFaultNs == null ? 0 : world.trueTimeNs() - firstFaultNs + waitedNs;
+      allowGap(Cause.LOSS, Duration.ofNanos(reachNs));
     }
     return new Poster(waitedNs, List.of());
   }

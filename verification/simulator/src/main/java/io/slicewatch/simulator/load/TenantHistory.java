@@ -41,6 +41,7 @@ public final class TenantHistory {
   private long guessNs;
   private long regainedAtNs;
   private final Map<Long, Long> aheadNsByStep = new HashMap<>();
+  private final BitSet waited = new BitSet();
   private final BitSet givenUp = new BitSet();
   private final Map<Integer, Long> answersNs = new HashMap<>();
   private final Map<String, Long> firstContactsNs = new HashMap<>();
@@ -116,6 +117,15 @@ public final class TenantHistory {
   /** Whether its client never learned what became of it, and did not retry. */
   public boolean wasGivenUp(Emission emission) {
     return givenUp.get(emission.serial());
+  }
+
+  /** Whether its client has said that it kept it back, which may make it partly late. */
+  public boolean hasWaited(Emission emission) {
+    return waited.get(emission.serial());
+  }
+
+  void noteWait(Emission emission) {
+    waited.set(emission.serial());
   }
 
   void noteAnswer(Emission emission, long trueNs) {

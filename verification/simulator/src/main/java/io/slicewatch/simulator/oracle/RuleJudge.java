@@ -183,7 +183,12 @@ final class RuleJudge {
       own.stream()
           .filter(verdict -> verdict.withdraws() != null)
           .forEach(verdict -> withdrawals.judge(verdict, mayBeLate(slice)));
-      BindingJudge judge = new BindingJudge(binding, slice, scale, gaps, own);
+      long waitedNs =
+          partlyLate(slice, gapReports).stream()
+              .filter(this::hasWaited)
+              .mapToLong(TrueEvent::earliestNs)
+              .reduce(gaps.anyFromNs(), Math::min);
+      BindingJudge judge = new BindingJudge(binding, slice, scale, new BindingJudge.Gaps(waitedNs, gaps.lastingFromNs(), gaps.toldLateFromNs()), own);
       judge.checkAgainstAccepted(
           stamped.getOrDefault(binding, List.of()),
           turned.getOrDefault(binding, List.of()),
@@ -274,13 +279,17 @@ final class RuleJudge {
   /** Through a look-up, an event of any keys may bear on a slice. */
   private List<TrueEvent> mayBeLate(Slice slice) {
     return (lookups.isEmpty() ? slice.events() : events)
-        .stream().filter(event -> !event.isAccepted() || trace.mayBeLost(event)).toList();
+        .stream().filter(event -> !event.isAccepted() || trace.mayBeLost(event) || hasWaited(event)).toList();
+  }
+
+  private boolean hasWaited(TrueEvent event) {
+    return tenant.history().hasWaited(event.emission());
   }
 
   /** The whole second of a late event counts as its gap. */
   private long firstLossOfLookupsNs() {
     return events.stream()
-        .filter(event -> !event.isAccepted() || tenant.history().mayBeLost(event.emission()))
+        .filter(event -> !event.isAccepted() || tenant.history().mayBeLost(event.emission()) || hasWaited(event))
         .filter(event ->
             lookups.stream()
                 .anyMatch(lookup ->
@@ -338,7 +347,7 @@ final class RuleJudge {
   private void checkGapReports(BindingJudge.Gaps gaps) {
     List<TrueEvent> lost = lost();
     Invariant.NO_NEEDLESS_DOUBT.require(
-        gapReports.isEmpty() || gaps.anyFromNs() != Long.MAX_VALUE || !lost.isEmpty(),
+        gapReports.isEmpty() || gaps.anyFromNs() != Long.MAX_VALUE || !lost.isEmpty() || events.stream().anyMatch(this::hasWaited),
         () -> "no fault allows " + gapReports.getFirst().toJson());
     List<Verdict.Gap> reported =
         gapReports.stream().flatMap(verdict -> verdict.gaps().stream()).distinct().toList();
@@ -401,7 +410,7 @@ final class RuleJudge {
                     gap.source().equals(event.emission().client())
                         && gap.fromNs() <= inClusterTime(event, event.latestNs())
                         && inClusterTime(event, event.earliestNs()) <= gap.untilNs()))
-        .filter(event -> tenant.history().mayBeLost(event.emission()))
+        .filter(event -> tenant.history().mayBeLost(event.emission()) || hasWaited(event))
         .toList();
   }
 
