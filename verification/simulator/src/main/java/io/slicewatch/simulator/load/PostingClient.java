@@ -358,9 +358,13 @@ final class PostingClient implements Client {
     }
   }
 
-  /** A proxy may send a post again that the client has had its answer to. */
+  /**
+   * A proxy may send a post again that the client has had its answer to. While a numbered client
+   * keeps its next one back, that would look like a lost answer, which is a gap.
+   */
   private void repeatNowAndThen(Open post) {
-    if (style != Style.PLAIN && random.nextInt(10) == 0) {
+    boolean mayRepeat = style != Style.PLAIN && !(style == Style.NUMBERED && statesWaits);
+    if (mayRepeat && random.nextInt(10) == 0) {
       world.schedule(
           random.nextLong(timeoutNs),
           () ->
