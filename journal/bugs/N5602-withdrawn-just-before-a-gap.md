@@ -1,6 +1,6 @@
 # N5602: a true violation just before a `delayed` gap was withdrawn
 
-State: fixed
+State: partly fixed
 
 **Found by** a tester, which is a model, with a checker that is not in this repository. It failed two [runs under faults](../promises-checked-for-0.4.0.md), with one violation each.
 
@@ -25,3 +25,4 @@ Longer bounds were noted by rule, for every step of every key. So one held-up po
 
 **Left.** Stretches are kept by rule, and are joined. So in a storm of violations, or 128 violations later, one may count as up to twice as late as the worst of its neighbours.
 A computed deadline still counts as 50 ms late, and a violation from before a checkpoint of 0.3.0 as 67 ms.
+`LateEventsInRacesTest.norOneBesideATimeoutWithAWideBound` is expected to fail. Only a bound in each verdict would end it, and that has not been tried.

@@ -24,4 +24,6 @@ A node that restarts behind a cut never becomes ready, so it has no desk and no 
 **Cost.** A 503 from the desk may wait for one sync. After a restart the gap may be up to 4 s longer. A first test expected a violation from the node's absence to stand, since it lies outside the gap. It does not: any gap that is announced late withdraws the later violations whose keys could have been in use in it.
 
 **What that left.** A node without a lease can still forget a post if it ends within 0.3 s of the post's arrival, or within one sync and 40 ms of a 429 or of a 503 that the port gave by itself. Since [N2410](N2410-posts-without-times-during-fault.md), the silence of a node that is cut off is a gap by itself, until 15 s after the map has it down. Only after that does its client count as having reached no node.
+That rest is not a delay of the cluster's. Such a client is told within 0.3 s, by a reset or a 503, just as if the process had been gone already, and the surviving nodes get the same messages as in a run with no post.
+Its retry says `waited_ms`, which [another node's lane now logs](N7500-stated-wait-doubts-every-type.md) with the events, whatever became of the first node.
 If the wall clock is set between a process that was never ready and the next, the gap was misplaced by as much, until [N1241](N1241-unready-posts-dated-by-the-wall-clock.md).

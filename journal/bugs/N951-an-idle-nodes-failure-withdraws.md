@@ -1,6 +1,6 @@
 # N951: the failure or restart of a node that has had no post withdraws true violations
 
-State: fixed
+State: partly fixed
 
 **Found by** a model that ran real nodes under load, with two clients that post events without times. It showed in each of four runs: a restart by `node can-stop` and SIGTERM, SIGTERM with a second fault,
 a cut, and the loss of a zone. Each withdrew 2 to 4 true violations of the one rule that used posted types. Each withdrawal left a suspect, and rules that only emitters feed kept all theirs.
@@ -37,5 +37,12 @@ The last word must be newer than what has been judged. So while any lease runs, 
 A report that is over 5 s old now counts as a last word only from the process that the lane knows already.
 
 **What remains.** If a node is silent and the first post comes over 1.2 s later, that post may be a retry. Violations have been reported by then, and the gap withdraws them. A holder's planned restart is still a gap, which withdraws nothing.
+
+`norForAPostOfAnotherTypeJustAfterItsSilence` is expected to fail for that. Two ways out were worked through on paper, and neither was built:
+
+| Option | Why not |
+|---|---|
+| Hold the posted types until the time for retries is over | The same failures become suspects, only without the page. Alerts would wait up to 16 s after every slow failover, with no post in sight |
+| Once that time has been judged, give each post a gap for its own client's types | The lane that suspects the trouble is seldom the post's, so promises would have to carry types. It saves nothing for the post's own rules, and the manual promises one gap for all posted types |
 
 **Tests.** In `PostLeasesTest`: `aTrueViolationIsNotWithdrawnWhenANodeWithoutALeaseFails`, `norWhenItFallsSilentWhilePostsAreComing` and `aPlannedRestartWithoutALeaseIsNoGap`.

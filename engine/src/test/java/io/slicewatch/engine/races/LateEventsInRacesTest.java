@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -185,6 +186,19 @@ class LateEventsInRacesTest extends StampedScenarios {
 
     assertThat(withdrawnMs(ORDERS + "rule r per k { expect order followed by pay within 3s }", 1))
         .hasSize(count);
+  }
+
+  /** Only the other key's timeout, which is stamped just before, may lie in the gap. */
+  @Test
+  @KnownBug("N5602")
+  void norOneBesideATimeoutWithAWideBound() {
+    emit(990, 500, "slow", "order", Map.of("k", "k2"));
+    emit(1000, 1, "shop", "order");
+    Gap gap = new Gap(1, "posts", List.of("order", "pay"), at(4200), Gap.Reason.DELAYED);
+    notice(new GapNotice.Stretch(at(4600), gap, at(9000)));
+
+    assertThat(withdrawnMs(ORDERS + "rule r per k { expect order followed by pay within 3s }", 1))
+        .doesNotContain(4000L);
   }
 
   /** The second order crosses the limit, unless the first truly came after it. */

@@ -11,10 +11,12 @@ import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Operator;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.load.Application;
+import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -72,6 +74,24 @@ class LateNewcomersTest extends ClusterScenario {
         .filteredOn(gap -> gap.cause().equals("died"))
         .isNotEmpty()
         .allMatch(gap -> gap.fromNs() > promisedNs);
+  }
+
+  /** Each has the directory from a healthy node at once, but some choose the slow node's lane. */
+  @Test
+  @KnownBug("N6957")
+  void oneWhoseHelloWaitsInASlowLinkOfTheClusterIsNotLate() {
+    connect("first", "hold");
+    int slow = cluster.map().lanes().getFirst().primary().node();
+    Runnable heal = world.network().delayOneWay(slow, false, Duration.ofMillis(1500));
+    for (int i = 0; i < 8; i++) {
+      new Application(cluster, "new" + i, List.of(RuleSet.compile(RULES).event("capture")), 1 << 20, 100)
+          .emit("capture", Map.of("hold", "h" + i));
+    }
+    run(5_000);
+    heal.run();
+    run(5_000);
+
+    assertThat(gaps()).noneMatch(gap -> gap.cause().equals("late"));
   }
 
   private Application captureUnheard(String hold) {

@@ -14,6 +14,7 @@ import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.simulator.cluster.FakePort;
 import io.slicewatch.simulator.world.FakeDisk;
+import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -524,6 +525,22 @@ class PostLeasesTest extends LeaseScenario {
     assertThat(subscriber.verdicts())
         .anyMatch(each -> each.binding().containsValue("a"))
         .noneMatch(each -> each.withdraws() != null);
+  }
+
+  /** The charge may be a retry, but is no evidence that any capture was held up. */
+  @Test
+  @KnownBug("N951")
+  void norForAPostOfAnotherTypeJustAfterItsSilence() {
+    post(healthy, "hold", "a");
+    run(4000);
+    world.network().isolate(troubled);
+    run(2000);
+    world.network().healAll();
+    assertThat(world.runUntil(() -> !standing().isEmpty(), Duration.ofSeconds(5))).isTrue();
+    post(healthy, "charge", "other");
+    run(5000);
+
+    assertThat(standing()).containsExactly("a");
   }
 
   /** A client may be waiting for it, so the failures since its last word are suspects at once. */
