@@ -7,8 +7,10 @@ State: open
 **How it showed.** Seven seconds after one node's link was slowed to 2 Mbit/s, a source that reconnects every second was told that the cluster was not ready for new sources.
 It emits without waiting to be watched. The cluster then refused 21 of its events as late, and reported that gap. Of its later counts, 10 said "counted ?" and 121 were suspects. The check named no false alert.
 
-**Cause,** by reading, and the simulator shows the same outcome. The source was not turned away. "Not ready for new sources" is only what an emitter says between its first directory and its first welcome.
+**Cause,** by reading. The source was not turned away. "Not ready for new sources" is only what an emitter says between its first directory and its first welcome.
 It had picked a lane at random, and its hello very likely waited in the slow link, while the cluster judged on. The node that gave it the directory cannot tell a newcomer from any other emitter, and does not learn its types.
+
+Delaying all that reaches the node by 1.5 s did not show it in the simulator, in two tries. The lane's own commits are then as slow as a hello. A real connection needs several round trips first, so the test delays only the newcomers.
 
 | Option, none of them built | Why not |
 |---|---|

@@ -76,19 +76,22 @@ class LateNewcomersTest extends ClusterScenario {
         .allMatch(gap -> gap.fromNs() > promisedNs);
   }
 
-  /** Each has the directory from a healthy node at once, but some choose the slow node's lane. */
+  /**
+   * Each has the directory from a healthy node at once, but some choose the slow node's lane. A cut
+   * stands for the round trips of their handshakes, which simulated connections lack.
+   */
   @Test
   @KnownBug("N6957")
   void oneWhoseHelloWaitsInASlowLinkOfTheClusterIsNotLate() {
     connect("first", "hold");
     int slow = cluster.map().lanes().getFirst().primary().node();
-    Runnable heal = world.network().delayOneWay(slow, false, Duration.ofMillis(1500));
     for (int i = 0; i < 8; i++) {
-      new Application(cluster, "new" + i, List.of(RuleSet.compile(RULES).event("capture")), 1 << 20, 100)
-          .emit("capture", Map.of("hold", "h" + i));
+      Application captures = new Application(cluster, "new" + i, List.of(RuleSet.compile(RULES).event("capture")), 1 << 20, 100);
+      world.network().cut(captures.host().id(), slow);
+      captures.emit("capture", Map.of("hold", "h" + i));
     }
-    run(5_000);
-    heal.run();
+    run(1_500);
+    world.network().healAll();
     run(5_000);
 
     assertThat(gaps()).noneMatch(gap -> gap.cause().equals("late"));
