@@ -17,6 +17,7 @@ import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.FakeDisk;
 import io.slicewatch.simulator.world.Host;
+import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -142,13 +143,24 @@ class SmallDisksTest {
 
   @Test
   void whatWaitsInTheLanesCostsNoStoredVerdict() {
-    // No rule reads the blobs, so the state does not grow, nor the room that is kept for it.
+    assertABurstCostsNoVerdict("event blob(id: key, body: text)");
+  }
+
+  /** A rule that reads the burst takes memory for it, and so more room is kept for checkpoints. */
+  @Test
+  @KnownBug("N7305")
+  void norDoesTheMemoryThatCheckingItTakes() {
+    assertABurstCostsNoVerdict(RULES);
+  }
+
+  private static void assertABurstCostsNoVerdict(String ofBlobs) {
     String rules =
-        """
-        event blob(id: key, body: text)
-        event boom(id: key, body: text)
-        rule loud per id { state start { on boom fail "boom" } }
-        """;
+        ofBlobs
+            + """
+
+            event boom(id: key, body: text)
+            rule loud per id { state start { on boom fail "boom" } }
+            """;
     try (ShardRig rig = new ShardRig(rules, THREE_NODES)) {
       Application source = rig.sourceOfLargeEvents("till", "blob", "boom");
       rig.play(3000, 10, i -> source.emit("boom", Map.of("id", "b" + i, "body", BODY)));
@@ -165,6 +177,31 @@ class SmallDisksTest {
       rig.world.network().setFilter((_, _, _) -> false);
       rig.run(60);
       assertThat(verdicts(rig).verdicts()).isEqualTo(before.verdicts());
+    }
+  }
+
+  @Test
+  void inputThatWaitsForASourceDoesNotFillTheDiskAndIsCheckedOnceThereIsRoom() {
+    try (ShardRig rig =
+        new ShardRig(RULES, new Shape(3, 3, 1, 1, 16 << 20, Duration.ofMinutes(5)))) {
+      Application late = rig.source("late", "keep", "audit");
+      Application source = rig.sourceOfLargeEvents("till", "blob");
+      late.host().pause();
+      stallShards(rig);
+      sendBlobs(rig, source, 40 * MIB, 20);
+      source.emit("blob", Map.of("id", "last", "body", ""));
+      rig.run(2);
+      leaveFree(rig, 80 * MIB);
+
+      rig.world.network().setFilter((_, _, _) -> false);
+      rig.run(30);
+      assertThat(rig.copies())
+          .extracting(copy -> rig.status(copy).spilledBytes())
+          .allSatisfy(bytes -> assertThat(bytes).isBetween(MIB, 20 * MIB));
+
+      leaveFree(rig, 100L << 30);
+      late.host().resume();
+      rig.await(() -> rig.violated("kept", "id").equals(List.of("last")));
     }
   }
 
