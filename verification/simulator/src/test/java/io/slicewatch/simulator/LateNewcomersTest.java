@@ -86,7 +86,9 @@ class LateNewcomersTest extends ClusterScenario {
     connect("first", "hold");
     int slow = cluster.map().lanes().getFirst().primary().node();
     for (int i = 0; i < 8; i++) {
-      Application captures = new Application(cluster, "new" + i, List.of(RuleSet.compile(RULES).event("capture")), 1 << 20, 100);
+      Application captures =
+          new Application(
+              cluster, "new" + i, List.of(RuleSet.compile(RULES).event("capture")), 1 << 20, 100);
       world.network().cut(captures.host().id(), slow);
       captures.emit("capture", Map.of("hold", "h" + i));
     }

@@ -65,8 +65,10 @@ final class WithdrawalCheck {
         case Entry.Vanished source -> add(typesOf("repaid"), source.stretch());
         case Entry.Overflowed drops -> add(typesOf("delivered"), drops.stretch());
         case Entry.Fault fault -> add(POSTED, began.inClusterTime(fault.fromMs(), fault.untilMs()));
-        case Entry.ClientsCutOff cut -> add(POSTED, began.inClusterTime(cut.fromMs(), cut.untilMs()));
-        case Entry.Suspended stop -> add(POSTED, began.inClusterTime(stop.fromMs(), stop.untilMs()));
+        case Entry.ClientsCutOff cut ->
+            add(POSTED, began.inClusterTime(cut.fromMs(), cut.untilMs()));
+        case Entry.Suspended stop ->
+            add(POSTED, began.inClusterTime(stop.fromMs(), stop.untilMs()));
         default -> {}
       }
     }

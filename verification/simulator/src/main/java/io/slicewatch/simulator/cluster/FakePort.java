@@ -68,7 +68,8 @@ public final class FakePort {
       } else {
         operator.ask(
             desk,
-            new PostDesk.Submit(next.post, false, false, next.arrivedNs - 1, host.monotonicNs()).from(next.poster),
+            new PostDesk.Submit(next.post, false, false, next.arrivedNs - 1, host.monotonicNs())
+                .from(next.poster),
             next.listener);
       }
     }

@@ -32,7 +32,9 @@ public enum Invariant {
   HELD_BACK_IS_RELEASED,
   /** Only a fault of a source makes a gap, and only a gap or a race makes a suspect. */
   NO_NEEDLESS_DOUBT,
-  /** What a withdrawal blames did happen: at that time, to those types, and to any keys it names. */
+  /**
+   * What a withdrawal blames did happen: at that time, to those types, and to any keys it names.
+   */
   WITHDRAWALS_HAVE_EVIDENCE,
   /** Cluster time neither gains nor loses on the true time, unless a gap says that it may have. */
   KEEPS_TRUE_TIME,

@@ -89,7 +89,12 @@ final class PostingClient implements Client {
    * @param neighbour it has the same event types, and takes the time from it
    */
   PostingClient(
-      SimulatedCluster cluster, String name, Style style, boolean statesWaits, Client neighbour, TenantHistory history) {
+      SimulatedCluster cluster,
+      String name,
+      Style style,
+      boolean statesWaits,
+      Client neighbour,
+      TenantHistory history) {
     this.cluster = cluster;
     this.world = cluster.world();
     this.random = world.newRandom();
@@ -310,7 +315,9 @@ final class PostingClient implements Client {
     cluster
         .port(node)
         .accept(
-            post.post, stateWait(post), answer -> world.network().stream(node, host, () -> listener.accept(answer)));
+            post.post,
+            stateWait(post),
+            answer -> world.network().stream(node, host, () -> listener.accept(answer)));
     world.schedule(timeoutNs, () -> listener.accept(new FakePort.Unavailable()));
   }
 

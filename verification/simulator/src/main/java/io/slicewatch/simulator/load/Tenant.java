@@ -154,7 +154,8 @@ public final class Tenant {
         PostingClient.Style style =
             inTrueTime ? pick(List.of(PLAIN, KEYED, NUMBERED)) : PostingClient.Style.OWN_TIMES;
         clients.add(
-            new PostingClient(cluster, name() + "-http-" + i, style, statesWaits, clients.getFirst(), history));
+            new PostingClient(
+                cluster, name() + "-http-" + i, style, statesWaits, clients.getFirst(), history));
         keepSending(cluster.world(), clients.getLast());
       }
     }

@@ -188,7 +188,13 @@ final class RuleJudge {
               .filter(this::hasWaited)
               .mapToLong(TrueEvent::earliestNs)
               .reduce(gaps.anyFromNs(), Math::min);
-      BindingJudge judge = new BindingJudge(binding, slice, scale, new BindingJudge.Gaps(waitedNs, gaps.lastingFromNs(), gaps.toldLateFromNs()), own);
+      BindingJudge judge =
+          new BindingJudge(
+              binding,
+              slice,
+              scale,
+              new BindingJudge.Gaps(waitedNs, gaps.lastingFromNs(), gaps.toldLateFromNs()),
+              own);
       judge.checkAgainstAccepted(
           stamped.getOrDefault(binding, List.of()),
           turned.getOrDefault(binding, List.of()),
@@ -273,13 +279,16 @@ final class RuleJudge {
   /** The first gap of one type that has no keys, and that the cluster may hear of late. */
   private long firstLateGapNs(String type) {
     return Math.min(
-        massLossNs(), firstGapNs(gap -> gap.cause() != Cause.SILENCE && gap.types().contains(type)));
+        massLossNs(),
+        firstGapNs(gap -> gap.cause() != Cause.SILENCE && gap.types().contains(type)));
   }
 
   /** Through a look-up, an event of any keys may bear on a slice. */
   private List<TrueEvent> mayBeLate(Slice slice) {
     return (lookups.isEmpty() ? slice.events() : events)
-        .stream().filter(event -> !event.isAccepted() || trace.mayBeLost(event) || hasWaited(event)).toList();
+        .stream()
+            .filter(event -> !event.isAccepted() || trace.mayBeLost(event) || hasWaited(event))
+            .toList();
   }
 
   private boolean hasWaited(TrueEvent event) {
@@ -289,7 +298,8 @@ final class RuleJudge {
   /** The whole second of a late event counts as its gap. */
   private long firstLossOfLookupsNs() {
     return events.stream()
-        .filter(event -> !event.isAccepted() || tenant.history().mayBeLost(event.emission()) || hasWaited(event))
+        .filter(event ->
+            !event.isAccepted() || tenant.history().mayBeLost(event.emission()) || hasWaited(event))
         .filter(event ->
             lookups.stream()
                 .anyMatch(lookup ->
@@ -347,7 +357,10 @@ final class RuleJudge {
   private void checkGapReports(BindingJudge.Gaps gaps) {
     List<TrueEvent> lost = lost();
     Invariant.NO_NEEDLESS_DOUBT.require(
-        gapReports.isEmpty() || gaps.anyFromNs() != Long.MAX_VALUE || !lost.isEmpty() || events.stream().anyMatch(this::hasWaited),
+        gapReports.isEmpty()
+            || gaps.anyFromNs() != Long.MAX_VALUE
+            || !lost.isEmpty()
+            || events.stream().anyMatch(this::hasWaited),
         () -> "no fault allows " + gapReports.getFirst().toJson());
     List<Verdict.Gap> reported =
         gapReports.stream().flatMap(verdict -> verdict.gaps().stream()).distinct().toList();

@@ -48,15 +48,19 @@ final class WithdrawalJudge {
     }
     long fromNs = ChronoUnit.NANOS.between(Instant.EPOCH, Instant.parse(news.group("from")));
     List<String> types =
-        List.of(news.group("types").split(" or ", -1)).stream().filter(ruleTypes::contains).toList();
+        List.of(news.group("types").split(" or ", -1)).stream()
+            .filter(ruleTypes::contains)
+            .toList();
     boolean hasEvent =
         news.group("keyed") != null
             && mayBeLate.stream()
-                .anyMatch(event -> types.contains(event.emission().type()) && reaches(event, fromNs));
+                .anyMatch(
+                    event -> types.contains(event.emission().type()) && reaches(event, fromNs));
     boolean hasGap =
         !types.isEmpty()
             && types.stream()
-                .allMatch(type -> scale.toClusterTime(firstGapNs.applyAsLong(type)) <= fromNs + COVER_NS);
+                .allMatch(
+                    type -> scale.toClusterTime(firstGapNs.applyAsLong(type)) <= fromNs + COVER_NS);
     Invariant.WITHDRAWALS_HAVE_EVIDENCE.require(
         fromNs <= verdict.timeNs() + COVER_NS && (hasEvent || hasGap),
         () -> "nothing in the run fits the time, types and keys of " + verdict.toJson());
@@ -64,7 +68,10 @@ final class WithdrawalJudge {
 
   private boolean reaches(TrueEvent event, long timeNs) {
     long earliestNs =
-        Math.min(scale.toClusterTime(event, event.earliestNs()), scale.firstLossByGuessNs(List.of(event)));
-    return earliestNs - COVER_NS <= timeNs && timeNs <= scale.toClusterTime(event, event.latestNs()) + COVER_NS;
+        Math.min(
+            scale.toClusterTime(event, event.earliestNs()),
+            scale.firstLossByGuessNs(List.of(event)));
+    return earliestNs - COVER_NS <= timeNs
+        && timeNs <= scale.toClusterTime(event, event.latestNs()) + COVER_NS;
   }
 }

@@ -134,7 +134,8 @@ public enum PlantedBug {
     }
   },
 
-  STARTS_A_GAP_A_MINUTE_EARLY(new Place("cluster.lane.PostTrouble", "keptOut", "KeptOut"), POSTS, PAUSE) {
+  STARTS_A_GAP_A_MINUTE_EARLY(
+      new Place("cluster.lane.PostTrouble", "keptOut", "KeptOut"), POSTS, PAUSE) {
     @Override
     Object spoiled(Object stretch) {
       KeptOut posts = (KeptOut) stretch;
