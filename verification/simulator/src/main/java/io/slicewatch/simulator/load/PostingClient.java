@@ -3,6 +3,7 @@ package io.slicewatch.simulator.load;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.slicewatch.cluster.lane.Post;
+import io.slicewatch.cluster.lane.Poster;
 import io.slicewatch.cluster.runtime.Message;
 import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.simulator.cluster.FakePort;
@@ -11,6 +12,7 @@ import io.slicewatch.simulator.load.TenantHistory.Cause;
 import io.slicewatch.simulator.world.Host;
 import io.slicewatch.simulator.world.SimulatedWorld;
 import io.slicewatch.wire.EventSchema;
+import io.slicewatch.wire.Protocol;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,11 +26,14 @@ import org.jspecify.annotations.Nullable;
  * A client that posts its events over HTTP, one post at a time, and retries on any node.
  *
  * <p>No node can know how long a post was on its way to the cluster. So a first try arrives at the
- * instant at which its events happen, and only answers and retries cross the network.
+ * instant at which its events happen, and only answers and retries cross the network. A client that
+ * states its waits also keeps some posts back before their first try.
  */
 final class PostingClient implements Client {
   private static final int FIRST_HOST = 10_000;
   private static final long RETRY_NS = MILLISECONDS.toNanos(200);
+  private static final long LONGEST_WAIT_NS = MILLISECONDS.toNanos(3000);
+  private static final int POSTS_FOR_EACH_WAIT = 30;
   private static final long OWN_TIMES_LAG_NS = MILLISECONDS.toNanos(50);
 
   /** How it makes a retry safe, and who gives its events their times. */
@@ -60,6 +65,7 @@ final class PostingClient implements Client {
   private final String name;
   private final Host host;
   private final Style style;
+  private final boolean statesWaits;
   private final Client neighbour;
   private final TenantHistory history;
   private final long bornNs;
@@ -68,6 +74,7 @@ final class PostingClient implements Client {
   private @Nullable Open open;
   private @Nullable Emission lastTaken;
   private Emission.Tag tag = Emission.Tag.NONE;
+  private @Nullable Long firstFaultNs;
   private long clusterAheadNs;
   private long promisedNs;
   private long incarnation = 1;
@@ -82,13 +89,19 @@ final class PostingClient implements Client {
    * @param neighbour it has the same event types, and takes the time from it
    */
   PostingClient(
-      SimulatedCluster cluster, String name, Style style, Client neighbour, TenantHistory history) {
+      SimulatedCluster cluster,
+      String name,
+      Style style,
+      boolean statesWaits,
+      Client neighbour,
+      TenantHistory history) {
     this.cluster = cluster;
     this.world = cluster.world();
     this.random = world.newRandom();
     this.name = name;
     this.host = world.addHost(FIRST_HOST + world.hosts().size());
     this.style = style;
+    this.statesWaits = statesWaits;
     this.neighbour = neighbour;
     this.history = history;
     this.bornNs = world.trueTimeNs();
@@ -179,6 +192,7 @@ final class PostingClient implements Client {
 
   @Override
   public void noteFaultOfCluster() {
+    firstFaultNs = firstFaultNs == null ? world.trueTimeNs() : firstFaultNs;
     // A retry has no time of its own, so the cluster must doubt the order of what follows a fault.
     allowGap(style == Style.OWN_TIMES ? Cause.SILENCE : Cause.LOSS);
   }
@@ -212,7 +226,26 @@ final class PostingClient implements Client {
     open = new Open(events, encode(events), closing);
     posts++;
     sequence += events.size();
-    attempt(open);
+    Open post = open;
+    if (statesWaits && random.nextInt(POSTS_FOR_EACH_WAIT) == 0) {
+      world.schedule(random.nextLong(LONGEST_WAIT_NS), () -> attempt(post));
+    } else {
+      attempt(post);
+    }
+  }
+
+  /** A short wait may make the events partly late, and a long one is a gap. */
+  private Poster stateWait(Open post) {
+    long waitedNs = statesWaits ? world.trueTimeNs() - post.events.getFirst().happenedNs() : 0;
+    if (waitedNs > 0) {
+      post.events.forEach(history::noteWait);
+    }
+    if (waitedNs >= Protocol.MAX_ERROR_NS || (waitedNs > 0 && firstFaultNs != null)) {
+      // A node that has stood still must count the wait back from when that began.
+      long reachNs = firstFaultNs == null ? 0 : world.trueTimeNs() - firstFaultNs + waitedNs;
+      allowGap(Cause.LOSS, Duration.ofNanos(reachNs));
+    }
+    return new Poster(waitedNs, List.of());
   }
 
   private Post encode(List<Emission> events) {
@@ -282,7 +315,9 @@ final class PostingClient implements Client {
     cluster
         .port(node)
         .accept(
-            post.post, answer -> world.network().stream(node, host, () -> listener.accept(answer)));
+            post.post,
+            stateWait(post),
+            answer -> world.network().stream(node, host, () -> listener.accept(answer)));
     world.schedule(timeoutNs, () -> listener.accept(new FakePort.Unavailable()));
   }
 
@@ -330,15 +365,19 @@ final class PostingClient implements Client {
     }
   }
 
-  /** A proxy may send a post again that the client has had its answer to. */
+  /**
+   * A proxy may send a post again that the client has had its answer to. While a numbered client
+   * keeps its next one back, that would look like a lost answer, which is a gap.
+   */
   private void repeatNowAndThen(Open post) {
-    if (style != Style.PLAIN && random.nextInt(10) == 0) {
+    boolean mayRepeat = style != Style.PLAIN && !(style == Style.NUMBERED && statesWaits);
+    if (mayRepeat && random.nextInt(10) == 0) {
       world.schedule(
           random.nextLong(timeoutNs),
           () ->
               reachable().stream()
                   .findAny()
-                  .ifPresent(node -> cluster.port(node).accept(post.post, _ -> {})));
+                  .ifPresent(node -> cluster.port(node).accept(post.post, Poster.PLAIN, _ -> {})));
     }
   }
 
