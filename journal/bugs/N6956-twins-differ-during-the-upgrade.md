@@ -48,3 +48,5 @@ It needs no level, since it only adds suspects.
 
 **Left.** A rule with look-ups and no window. The old text would have to start an instance after the edit, and some twenty places take "replaced" to mean "starts nothing". The rule reports its `past` gap, and that it found `no match:`.
 `EditedLookupsTest.soItDoesInARuleWithNoWindow` is expected to fail.
+
+A model that attacked this fix found the rest wider than first written. In a rule that has a window, a failing line that reads none still has no verdict, and nor has the one-line `at most N times in any T`.
