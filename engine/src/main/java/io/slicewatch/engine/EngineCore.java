@@ -41,6 +41,9 @@ public interface EngineCore extends Instances {
   /** Returns the engine's reasoning about gaps. */
   GapHooks gaps();
 
+  /** Reports a resolution that no row gives, past all reasoning about doubt. */
+  void resolved(Verdict resolution);
+
   /** Returns what that reasoning needs to know of races, windows and look-ups. */
   OtherDoubts others();
 }

@@ -19,7 +19,8 @@ public final class JsonStencil {
   private enum Kind {
     TEXT,
     OWN_TIME,
-    EVIDENCE_TIME
+    EVIDENCE_TIME,
+    SEQUENCE
   }
 
   /** The characters between a string's quotes. */
@@ -58,6 +59,13 @@ public final class JsonStencil {
           writeEscaped(in.array(), in.skip(length), length, out);
           copied = blank.end;
         }
+      } else if (blank.kind == Kind.SEQUENCE) {
+        // It follows the time of decision, which JSON does not show.
+        in.readSigned();
+        byte[] digits = Long.toString(in.readVarint()).getBytes(UTF_8);
+        out.writeRaw(line, copied, blank.start - copied);
+        out.writeRaw(digits, 0, digits.length);
+        copied = blank.end;
       } else {
         long movedNs = shiftNs + (blank.kind == Kind.OWN_TIME ? 0 : in.readSigned());
         if (movedNs != 0) {
@@ -111,6 +119,11 @@ public final class JsonStencil {
           VerdictJson.time(timeNs),
           isOwn ? Kind.OWN_TIME : Kind.EVIDENCE_TIME,
           timeNs);
+    }
+
+    @Override
+    public void sequence(JsonGenerator json, long sequence) {
+      cut(json, "sequence", Long.toString(sequence), Kind.SEQUENCE, 0);
     }
 
     private void cut(JsonGenerator json, String name, String value, Kind kind, long timeNs) {

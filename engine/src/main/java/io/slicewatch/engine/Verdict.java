@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param withdraws the violation that this verdict takes back, if any
  * @param lostEvents the size of the mass loss that this verdict stands for, or 0
  * @param acknowledgement null unless that is its kind
+ * @param sequence for a violation or a resolution that an event causes in a rule which resolves,
+ *     that event's number at its source. Otherwise {@link #NO_SEQUENCE}
  */
 public record Verdict(
     VerdictId id,
@@ -34,7 +36,9 @@ public record Verdict(
     boolean suspect,
     @Nullable VerdictId withdraws,
     long lostEvents,
-    @Nullable Acknowledgement acknowledgement) {
+    @Nullable Acknowledgement acknowledgement,
+    long sequence) {
+  public static final long NO_SEQUENCE = -1;
 
   /** Makes one that is no acknowledgement. */
   public Verdict(
@@ -65,7 +69,8 @@ public record Verdict(
         suspect,
         withdraws,
         lostEvents,
-        null);
+        null,
+        NO_SEQUENCE);
   }
 
   /** Makes a verdict that is no suspect, withdrawal or report of mass loss. */
@@ -92,7 +97,7 @@ public record Verdict(
   public enum Kind {
     VIOLATION,
     INCONCLUSIVE,
-    /** A line has said {@code resolve}. That ends its rule's earlier violations of that binding. */
+    /** A line has said {@code resolve}. That ends its binding's violations at earlier steps. */
     RESOLUTION,
     /** It has its violation's time. */
     ACKNOWLEDGEMENT;
@@ -149,9 +154,9 @@ public record Verdict(
     return acknowledgement != null
         ? acknowledgement.violation.equals(violation.id)
         : kind == Kind.RESOLUTION
-            && violation.timeNs < timeNs
             && rule.name.equals(violation.rule.name)
-            && binding.equals(violation.binding);
+            && binding.equals(violation.binding)
+            && StepOrder.of(violation).isBefore(StepOrder.of(this));
   }
 
   public Verdict withoutEvidence() {
@@ -169,7 +174,29 @@ public record Verdict(
         suspect,
         withdraws,
         lostEvents,
-        acknowledgement);
+        acknowledgement,
+        sequence);
+  }
+
+  public Verdict withSequence(long number) {
+    return number == sequence
+        ? this
+        : new Verdict(
+            id,
+            kind,
+            rule,
+            binding,
+            timeNs,
+            decidedNs,
+            message,
+            evidence,
+            reason,
+            gaps,
+            suspect,
+            withdraws,
+            lostEvents,
+            acknowledgement,
+            number);
   }
 
   public boolean isViolation() {
@@ -202,12 +229,15 @@ public record Verdict(
         gaps,
         suspect,
         withdraws,
-        lostEvents);
+        lostEvents,
+        acknowledgement,
+        sequence);
   }
 
   /** The same violation, told in other words. */
   public Verdict reworded(String newMessage, List<Evidence> steps, String why) {
-    return new Verdict(id, kind, rule, binding, timeNs, decidedNs, newMessage, steps, why, gaps);
+    return new Verdict(id, kind, rule, binding, timeNs, decidedNs, newMessage, steps, why, gaps)
+        .withSequence(sequence);
   }
 
   /** An inconclusive verdict about the same step. */

@@ -5,7 +5,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The binary form of a verdict. It starts with a version. Whatever carries it adds the checksum.
+ * The binary form of a verdict. It starts with a version. Whatever carries it adds the checksum and
+ * the length. A {@link Verdict#sequence} comes last, where releases before 0.5.0 do not read.
  */
 public final class VerdictCodec {
   private static final int VERSION = 2;
@@ -76,6 +77,9 @@ public final class VerdictCodec {
       out.writeLong(given.atNs());
       out.writeString(given.by());
       out.writeString(given.note());
+    }
+    if (verdict.sequence() != Verdict.NO_SEQUENCE) {
+      out.writeVarint(verdict.sequence());
     }
     return out.toArray();
   }
@@ -157,7 +161,8 @@ public final class VerdictCodec {
         (flags & SUSPECT) != 0,
         withdraws,
         lostEvents,
-        kind == Verdict.Kind.ACKNOWLEDGEMENT ? readAcknowledgement(in) : null);
+        kind == Verdict.Kind.ACKNOWLEDGEMENT ? readAcknowledgement(in) : null,
+        in.hasMore() ? in.readVarint() : Verdict.NO_SEQUENCE);
   }
 
   private static void writeEvidence(ByteWriter out, Evidence entry, long verdictNs) {

@@ -26,6 +26,11 @@ public final class VerdictJson {
     default void time(JsonGenerator json, long timeNs, boolean isOwn) {
       json.writeStringProperty("time", VerdictJson.time(timeNs));
     }
+
+    /** Writes the member {@code sequence}, as text since it may not fit a double. */
+    default void sequence(JsonGenerator json, long sequence) {
+      json.writeStringProperty("sequence", Long.toString(sequence));
+    }
   }
 
   private VerdictJson() {}
@@ -75,6 +80,9 @@ public final class VerdictJson {
     writeIfAny(json, "reason", verdict.reason());
     writeGaps(json, verdict.gaps());
     writeEvidence(json, verdict.evidence(), blanks);
+    if (verdict.sequence() != Verdict.NO_SEQUENCE) {
+      blanks.sequence(json, verdict.sequence());
+    }
     json.writeStringProperty("version", HexFormat.of().toHexDigits(rule.version()));
     if (rule.oldText()) {
       json.writeBooleanProperty("old_text", true);

@@ -15,9 +15,10 @@ import org.jspecify.annotations.Nullable;
  * <p>The verdicts of a storm tell one story about different keys. They differ in their ID and time,
  * which the caller keeps, and in their <em>blanks</em>. Those are, in order: the binding's keys;
  * for each piece of evidence, its variables, an event's source, field values and trace ID if it has
- * one, and then the time; and last {@link Verdict#decidedNs}. A text is written as 0 if it is the
- * model's, or as its length plus 1 and its UTF-8. A time is written as how far it is from where the
- * model has it, counting from the verdict's own time.
+ * one, and then the time; then {@link Verdict#decidedNs}; and last {@link Verdict#sequence} if it
+ * has one. A text is written as 0 if it is the model's, or as its length plus 1 and its UTF-8. A
+ * time is written as how far it is from where the model has it, counting from the verdict's own
+ * time.
  */
 public final class VerdictModel {
   private final Verdict model;
@@ -48,6 +49,7 @@ public final class VerdictModel {
         || !Objects.equals(verdict.withdraws(), model.withdraws())
         || verdict.lostEvents() != model.lostEvents()
         || verdict.acknowledgement() != null
+        || hasSequence(verdict) != hasSequence(model)
         || !writeValues(verdict.binding(), model.binding(), out)) {
       return false;
     }
@@ -60,7 +62,14 @@ public final class VerdictModel {
       out.writeSigned(story.get(i).timeNs() - usual.timeNs() - shiftNs);
     }
     out.writeSigned(verdict.decidedNs() - model.decidedNs() - shiftNs);
+    if (hasSequence(verdict)) {
+      out.writeVarint(verdict.sequence());
+    }
     return true;
+  }
+
+  private static boolean hasSequence(Verdict verdict) {
+    return verdict.sequence() != Verdict.NO_SEQUENCE;
   }
 
   /** Returns the verdict that has these blanks. */
@@ -86,7 +95,9 @@ public final class VerdictModel {
         model.gaps(),
         model.suspect(),
         model.withdraws(),
-        model.lostEvents());
+        model.lostEvents(),
+        null,
+        hasSequence(model) ? blanks.readVarint() : Verdict.NO_SEQUENCE);
   }
 
   /** Returns the model's JSON, ready to be filled in. */

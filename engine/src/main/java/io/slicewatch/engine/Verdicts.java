@@ -21,6 +21,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the parts of verdicts.
@@ -42,6 +43,7 @@ public final class Verdicts {
   private static final int SUSPECT_OF = 1;
   private static final int WITHDRAWAL_OF = 2;
   private static final int RESOLUTION_AT = 3;
+  private static final int RESOLUTION_AFTER = 4;
 
   private Verdicts() {}
 
@@ -102,6 +104,32 @@ public final class Verdicts {
     return derivedId(step, RESOLUTION_AT);
   }
 
+  /** Returns a resolution's message. A deadline has no route. */
+  public static String resolvedBy(@Nullable Route route) {
+    return "resolved by " + (route == null ? "a deadline" : route.type().name());
+  }
+
+  /** Returns the {@link Verdict#sequence} of an event's violation or resolution. */
+  public static long sequence(Route route, EventBlock block, int event) {
+    return route.rule().resolves() ? block.sequence(event) : Verdict.NO_SEQUENCE;
+  }
+
+  /** Makes a resolution's repeat for one violation, whose ID follows from that violation's. */
+  public static Verdict repeatAfter(Verdict resolution, VerdictId violation) {
+    return new Verdict(
+            derivedId(violation, RESOLUTION_AFTER),
+            resolution.kind(),
+            resolution.rule(),
+            resolution.binding(),
+            resolution.timeNs(),
+            resolution.decidedNs(),
+            resolution.message(),
+            resolution.evidence(),
+            "",
+            List.of())
+        .withSequence(resolution.sequence());
+  }
+
   /** Makes an acknowledgement. A retry gets the same ID, and another note gets another. */
   public static Verdict acknowledgement(Verdict violation, long atNs, String by, String note) {
     VerdictId id =
@@ -126,7 +154,8 @@ public final class Verdicts {
         false,
         null,
         0,
-        new Verdict.Acknowledgement(violation.id(), atNs, by, note));
+        new Verdict.Acknowledgement(violation.id(), atNs, by, note),
+        Verdict.NO_SEQUENCE);
   }
 
   /** Returns the ID of a verdict that an event causes. */

@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.slicewatch.reference.Finding;
 import io.slicewatch.reference.Interpreter;
 import io.slicewatch.reference.RandomRules;
+import io.slicewatch.reference.TraceEvent;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.ast.RuleText;
 import io.slicewatch.rules.program.Program;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -101,6 +103,59 @@ class ResolutionsTest {
 
     assertThat(play(RuleText.rule(form.rules().getFirst()), "1 paid a", "20 shipped a"))
         .containsExactly("violation a 11 {}", "resolution a 20 {}");
+  }
+
+  @Test
+  void withinAnInstantAResolutionEndsOnlyEarlierSteps() {
+    List<Verdict> found =
+        run(
+            "rule r per order { state s { on paid fail \"x\" on shipped resolve } }",
+            accepted("paid", 1, 0),
+            accepted("shipped", 1, 1),
+            accepted("paid", 1, 2));
+
+    assertThat(stillOpen(found)).extracting(Verdict::sequence).containsExactly(2L);
+  }
+
+  @Test
+  void andNoDeadlineOfThatInstant() {
+    List<Verdict> found =
+        run(
+            "rule r per order { state s { on paid -> t } state t { on shipped resolve after 1s fail \"x\" -> done } }",
+            accepted("paid", 1, 0),
+            accepted("shipped", 2, 1));
+
+    assertThat(found).filteredOn(Verdict::isEnding).hasSize(1);
+    assertThat(stillOpen(found)).hasSize(1);
+  }
+
+  @Test
+  void aViolationThatRestsOnADroppedEventIsResolved() {
+    List<Verdict> found =
+        run(
+            "rule r per order { expect paid followed by shipped within 10s, open until shipped for 1m }",
+            accepted("paid", 1, 0).lost(),
+            accepted("shipped", 20, 1));
+
+    assertThat(found).filteredOn(Verdict::isViolation).hasSize(1);
+    assertThat(stillOpen(found)).isEmpty();
+  }
+
+  private static Input.Event accepted(String type, long second, long sequence) {
+    Map<String, Object> fields = Map.of("order", "a", "shop", "s", "n", 0L);
+    return Input.Event.accepted(
+        TraceEvent.of(type, "app", second * EngineDriver.SECOND, fields), sequence);
+  }
+
+  private static List<Verdict> run(String rule, Input... inputs) {
+    Program program = Program.of(RuleSet.compile(EVENTS + rule));
+    return Fleet.plain(program).run(List.of(inputs), 1000 * EngineDriver.SECOND);
+  }
+
+  private static List<Verdict> stillOpen(List<Verdict> found) {
+    return found.stream()
+        .filter(each -> each.isViolation() && found.stream().noneMatch(other -> other.ends(each)))
+        .toList();
   }
 
   /** Each event is its second, its type and its order. */

@@ -181,14 +181,14 @@ final class BackupRoutes {
     return Answer.json(Map.of("message", restored + " All time until now is a gap."));
   }
 
-  /** What an operator suspended is suspended by one again. The rest its team may resume. */
+  /** What its team may not resume is suspended as by an operator. */
   private void suspendAgain(Map<String, String> suspended) {
     suspended.keySet().stream()
         .collect(
             Collectors.groupingBy(rule ->
-                Change.SUSPENDED_BY_OPERATOR.equals(suspended.get(rule))
-                    ? TeamNames.NONE
-                    : TeamNames.teamOf(rule)))
+                Change.isForTeamToResume(Objects.requireNonNull(suspended.get(rule)))
+                    ? TeamNames.teamOf(rule)
+                    : TeamNames.NONE))
         .forEach((team, rules) ->
             cluster.control(
                 new OperatorRequest.SuspendRules(rules, false, new Author(team, "")),

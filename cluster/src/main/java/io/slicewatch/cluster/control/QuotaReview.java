@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.control;
 
+import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.Settings;
 import io.slicewatch.cluster.shard.ShardLoad.RuleUse;
 import io.slicewatch.cluster.teams.Quota;
@@ -55,7 +56,7 @@ final class QuotaReview {
         excess =
             new Excess(
                 rule,
-                "it had the largest part of "
+                Change.SUSPENDED_BY_QUOTA
                     + total
                     + ", and that was over "
                     + team.describe(account.quota));

@@ -188,11 +188,11 @@ final class Requests {
   private @Nullable OperatorReply suspend(ClusterMap map, OperatorRequest.SuspendRules request) {
     boolean isOperator = request.author().team().isEmpty();
     for (String rule : request.rules()) {
-      if (request.resume()
-          && !isOperator
-          && Change.SUSPENDED_BY_OPERATOR.equals(map.inForce().suspended().get(rule))) {
+      String why = map.inForce().suspended().get(rule);
+      if (request.resume() && !isOperator && why != null && !Change.isForTeamToResume(why)) {
         return refuse(
-            "nothing was resumed: an operator suspended " + rule + ", so one must resume it");
+            "nothing was resumed: %s is suspended because %s, so an operator must resume it"
+                .formatted(rule, why));
       }
     }
     String reason = isOperator ? Change.SUSPENDED_BY_OPERATOR : "its team asked for it";

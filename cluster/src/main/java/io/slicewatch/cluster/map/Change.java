@@ -49,6 +49,14 @@ public record Change(
   /** Why a rule is suspended that only an operator may resume. */
   public static final String SUSPENDED_BY_OPERATOR = "an operator asked for it";
 
+  /** How the reason starts for a rule that its team's quota has suspended. */
+  public static final String SUSPENDED_BY_QUOTA = "it had the largest part of ";
+
+  /** Whether a team's token may resume a rule that is suspended for this reason. */
+  public static boolean isForTeamToResume(String reason) {
+    return !reason.equals(SUSPENDED_BY_OPERATOR) && !reason.startsWith(SUSPENDED_BY_QUOTA);
+  }
+
   /** The effective time while markers are still missing. */
   public static final long UNDECIDED = Long.MAX_VALUE;
 

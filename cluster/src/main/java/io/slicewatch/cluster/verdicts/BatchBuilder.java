@@ -63,7 +63,7 @@ public final class BatchBuilder {
   }
 
   /** See {@link VerdictBatch#wholeBytes}. */
-  long wholeBytes() {
+  public long wholeBytes() {
     return batch.size() + savedBytes;
   }
 

@@ -70,8 +70,7 @@ public final class VerdictPublisher {
   /** Hands over the batches that are not full. Any that it leaves follow by themselves. */
   public void flush() {
     while (!openByRule.isEmpty() && unconfirmed.size() < MANY_BATCHES) {
-      Map.Entry<Group, BatchBuilder> open = openByRule.pollFirstEntry();
-      close(open.getKey(), open.getValue());
+      closeOldest();
     }
   }
 
@@ -106,8 +105,9 @@ public final class VerdictPublisher {
 
   /** The batches that a checkpoint must hold. They never change, so they need no copy. */
   public List<byte[]> unpublished() {
-    openByRule.forEach(this::close);
-    openByRule.clear();
+    while (!openByRule.isEmpty()) {
+      closeOldest();
+    }
     return new ArrayList<>(unconfirmed.values());
   }
 
@@ -116,7 +116,18 @@ public final class VerdictPublisher {
     handOver(VerdictBatch.ruleOf(batch), batch);
   }
 
+  private void closeOldest() {
+    Map.Entry<Group, BatchBuilder> open = openByRule.pollFirstEntry();
+    close(open.getKey(), open.getValue());
+  }
+
+  /** A rule's endings go after the violations that they may end. */
   private void close(Group group, BatchBuilder open) {
+    Group ofVerdicts = new Group(group.rule, false);
+    BatchBuilder ahead = group.areEndings ? openByRule.remove(ofVerdicts) : null;
+    if (ahead != null) {
+      close(ofVerdicts, ahead);
+    }
     openBytes -= open.sizeBytes();
     handOver(group.rule, open.take());
   }

@@ -107,16 +107,17 @@ class VerdictBatchTest {
               : new Evidence.Deadline(timeNs, word(), word(), List.of(word())));
     }
     return new Verdict(
-        new VerdictId(random.nextLong(), random.nextLong()),
-        strays() ? Verdict.Kind.INCONCLUSIVE : Verdict.Kind.VIOLATION,
-        new Verdict.Rule("rule", strays() ? 1 : 2, word(), "", "", strays()),
-        map(),
-        timeNs,
-        time(),
-        word(),
-        evidence,
-        word(),
-        strays() ? List.of(new Verdict.Gap("g", word(), 0, Verdict.Gap.OPEN, "")) : List.of());
+            new VerdictId(random.nextLong(), random.nextLong()),
+            strays() ? Verdict.Kind.INCONCLUSIVE : Verdict.Kind.VIOLATION,
+            new Verdict.Rule("rule", strays() ? 1 : 2, word(), "", "", strays()),
+            map(),
+            timeNs,
+            time(),
+            word(),
+            evidence,
+            word(),
+            strays() ? List.of(new Verdict.Gap("g", word(), 0, Verdict.Gap.OPEN, "")) : List.of())
+        .withSequence(timeNs % 3 == 0 ? Verdict.NO_SEQUENCE : timeNs >>> 1);
   }
 
   private Map<String, String> map() {

@@ -26,6 +26,10 @@ record Move(
     return line != null && line.fails();
   }
 
+  boolean resolves() {
+    return line != null && line.resolves();
+  }
+
   boolean overflows() {
     return from >= 0 && to.state() == World.FROZEN;
   }

@@ -18,6 +18,13 @@ sealed interface Occasion {
 
   Evidence evidence(Move move);
 
+  /** See {@link Verdict#sequence}. */
+  default long sequence() {
+    return this instanceof Event on
+        ? Verdicts.sequence(on.route, on.block, on.index)
+        : Verdict.NO_SEQUENCE;
+  }
+
   /** An event, which is valid only while its block is being applied. */
   record Event(Route route, Sources sources, EventBlock block, int index) implements Occasion {
     @Override

@@ -98,7 +98,7 @@ final class Reporter {
   void resolution(
       Table table, BoundKeys keys, Row row, @Nullable Route route, long timeNs, Line line) {
     if (isOwned(table, keys, route)) {
-      String message = "resolved by " + (route == null ? "a deadline" : route.type().name());
+      String message = Verdicts.resolvedBy(route);
       Outcome outcome = new Outcome(Verdict.Kind.RESOLUTION, line.target(), message, Map.of());
       outlet.resolved(verdict(table, keys.toBinding(table.mask), row, route, timeNs, outcome));
     }
@@ -165,16 +165,20 @@ final class Reporter {
             ? Verdicts.id(outcome.kind(), binding, rule, timeNs)
             : Verdicts.id(outcome.kind(), binding, route, engine.sources(), block, event);
     return new Verdict(
-        outcome.kind() == Verdict.Kind.RESOLUTION ? Verdicts.resolutionId(id) : id,
-        outcome.kind(),
-        step.rule(),
-        last.keysOf(binding),
-        timeNs,
-        timeNs,
-        outcome.message(),
-        List.copyOf(evidence),
-        outcome.kind() == Verdict.Kind.INCONCLUSIVE ? OVERFLOW_REASON : "",
-        List.of());
+            outcome.kind() == Verdict.Kind.RESOLUTION ? Verdicts.resolutionId(id) : id,
+            outcome.kind(),
+            step.rule(),
+            last.keysOf(binding),
+            timeNs,
+            timeNs,
+            outcome.message(),
+            List.copyOf(evidence),
+            outcome.kind() == Verdict.Kind.INCONCLUSIVE ? OVERFLOW_REASON : "",
+            List.of())
+        .withSequence(
+            route == null || outcome.kind() == Verdict.Kind.INCONCLUSIVE
+                ? Verdict.NO_SEQUENCE
+                : Verdicts.sequence(route, block, event));
   }
 
   /** How late a failing step may truly have come, or an earlier event whose amount it met. */

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.rows;
 
+import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.AgeFilter;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
@@ -50,6 +51,7 @@ public final class RowEngine implements Engine {
   private final PositionRange range;
   private final Sources sources;
   private final int familySize;
+  private final VerdictSink outlet;
   private final RowStore store = new RowStore();
   private final SpillSpace spillSpace = new SpillSpace(store.slabs, store.pages);
   private final Spiller spiller = new Spiller(store);
@@ -82,6 +84,7 @@ public final class RowEngine implements Engine {
     this.range = range;
     this.sources = sources;
     this.familySize = familySize;
+    this.outlet = sink;
     this.inspector = new RowInspector(this, store);
     this.verdicts = new VerdictQueue(sink, spillSpace);
     this.earlyStops = new EarlyStops(this, verdicts);
@@ -103,6 +106,11 @@ public final class RowEngine implements Engine {
     this.timers = new Timers(store, stepper, spiller, interruptions, watchedRules);
     this.loop = new MatchLoop(this, store, watchedRules, stepper, timers, interruptions);
     setProgram(program);
+  }
+
+  @Override
+  public void resolved(Verdict resolution) {
+    outlet.resolved(resolution);
   }
 
   @Override

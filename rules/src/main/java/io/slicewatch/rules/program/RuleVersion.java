@@ -4,6 +4,7 @@ import io.slicewatch.rules.HandoverSteps;
 import io.slicewatch.rules.LingeringStates;
 import io.slicewatch.rules.ast.Durations;
 import io.slicewatch.rules.ast.Rule;
+import io.slicewatch.rules.ast.State;
 import io.slicewatch.rules.ast.Trigger;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
@@ -57,6 +58,8 @@ public final class RuleVersion {
 
   private volatile @Nullable SplicedRule spliced;
 
+  private final boolean resolves;
+
   /** This version before each edit that changes its lines, for as long as someone uses that. */
   private final Map<Long, WeakReference<RuleVersion>> beforeEdit = new TreeMap<>();
 
@@ -76,6 +79,7 @@ public final class RuleVersion {
     this.lastEditNs = history.lastEditNs();
     this.pastGapTypes = history.pastGapTypes;
     this.written = history.texts.firstEntry().getValue();
+    this.resolves = written.states().stream().anyMatch(State::resolves);
     this.eventNames = written.eventNames();
     this.levels = written.levels();
     this.layout = new Layout(written, history.ownParameter);
@@ -321,6 +325,11 @@ public final class RuleVersion {
 
   public boolean hasWindowsOrLookups() {
     return written.hasWindowsOrLookups();
+  }
+
+  /** Whether some line says {@code resolve}. */
+  public boolean resolves() {
+    return resolves;
   }
 
   public boolean hasWindows() {

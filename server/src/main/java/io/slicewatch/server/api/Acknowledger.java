@@ -3,11 +3,8 @@ package io.slicewatch.server.api;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.verdicts.BatchBuilder;
-import io.slicewatch.cluster.verdicts.VerdictBatch;
-import io.slicewatch.cluster.verdicts.VerdictMessage;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.Verdicts;
@@ -15,12 +12,10 @@ import io.slicewatch.server.http.Answer;
 import io.slicewatch.server.http.Call;
 import io.slicewatch.server.http.HttpFailure;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -40,10 +35,12 @@ final class Acknowledger {
 
   private final ClusterAccess cluster;
   private final VerdictLog log;
+  private final VerdictFinder finder;
 
   Acknowledger(ClusterAccess cluster, VerdictLog log) {
     this.cluster = cluster;
     this.log = log;
+    this.finder = new VerdictFinder(log, PATIENCE);
   }
 
   Answer acknowledge(Call call) {
@@ -92,31 +89,14 @@ final class Acknowledger {
   }
 
   private List<Verdict> find(Set<VerdictId> ids) {
-    Set<VerdictId> missing = new HashSet<>(ids);
-    List<Verdict> found = new ArrayList<>();
-    long startNanos = System.nanoTime();
-    boolean hasAll =
-        NewestFirst.search(
-            log,
-            PATIENCE,
-            bytes -> {
-              for (VerdictBatch batch = VerdictBatch.withEndings(bytes); batch.next(); ) {
-                if (missing.remove(new VerdictId(batch.idHigh(), batch.idLow()))) {
-                  found.add(batch.verdict().withoutEvidence());
-                }
-              }
-              return missing.isEmpty();
-            });
-    if (!hasAll) {
-      boolean isWhole = System.nanoTime() - startNanos < PATIENCE.toNanos();
+    VerdictFinder.Outcome found = finder.find(ids);
+    if (found.absent() != null) {
       throw new HttpFailure(
           404,
-          "nothing was acknowledged: %s is not among the %s"
-              .formatted(
-                  missing.iterator().next(),
-                  isWhole ? "stored verdicts" : "newest verdicts, and the search took too long"));
+          "nothing was acknowledged: %s is not among the stored verdicts"
+              .formatted(found.absent()));
     }
-    return found;
+    return found.verdicts();
   }
 
   private void store(List<Verdict> violations, String by, String note) {
@@ -127,12 +107,7 @@ final class Acknowledger {
           ofRule.stream().gather(Gatherers.windowFixed(BATCH_VERDICTS)).toList()) {
         BatchBuilder batch = new BatchBuilder();
         some.forEach(each -> batch.add(Verdicts.acknowledgement(each, nowNs, by, note)));
-        long number = ThreadLocalRandom.current().nextLong() >>> 1;
-        cluster.askPrimary(
-            LogChain.VERDICTS,
-            new VerdictMessage.Publish(number, batch.take()),
-            0,
-            VerdictMessage.Published.class);
+        log.publish(batch.take());
       }
     }
   }

@@ -13,12 +13,21 @@ public record Findings(@Nullable Integer leader, List<Trouble> troubles) {
   public static Findings of(ClusterAccess cluster) {
     StatusReport status = cluster.status();
     List<Trouble> troubles = new ArrayList<>();
-    for (StatusWaits.Wait wait : status.waits()) {
-      String rules =
-          wait.rules().isEmpty() ? "" : ", and holds up " + String.join(", ", wait.rules());
-      troubles.add(Trouble.of(wait.reason() + rules, wait.command()));
-    }
+    status.waits().forEach(wait -> troubles.add(troubleOf(wait)));
     status.warnings().forEach(warning -> troubles.add(Trouble.of(warning, null)));
     return new Findings(status.leader(), troubles);
+  }
+
+  /**
+   * Its ID leaves out what may change at every look: the rules, a source's state, and an outlook.
+   */
+  static Trouble troubleOf(StatusWaits.Wait wait) {
+    String subject =
+        wait.source() != null
+            ? "source " + wait.source() + " " + wait.command()
+            : wait.reason().replaceFirst("(?<= behind), and .*", "");
+    String rules =
+        wait.rules().isEmpty() ? "" : ", and holds up " + String.join(", ", wait.rules());
+    return Trouble.about(subject, wait.reason() + rules, wait.command());
   }
 }

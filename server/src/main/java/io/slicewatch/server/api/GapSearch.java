@@ -21,7 +21,8 @@ final class GapSearch {
 
   static boolean isInVerdict(VerdictLog log, long gapId, Duration patience) {
     String id = Gap.formatId(gapId);
-    return NewestFirst.search(log, patience, batch -> names(batch, id));
+    return new NewestFirst(log).search(patience, batch -> names(batch, id))
+        == NewestFirst.Result.FOUND;
   }
 
   private static boolean names(byte[] batch, String id) {

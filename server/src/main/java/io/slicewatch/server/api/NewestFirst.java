@@ -4,31 +4,56 @@ import io.slicewatch.cluster.verdicts.VerdictMessage;
 import java.time.Duration;
 import java.util.function.Predicate;
 
-/** Searches the verdict log from its end, so that an ID which was just read is soon found. */
+/**
+ * A search of the verdict log from its end, so that an ID which was just read is soon found. One
+ * that runs out of time keeps its place.
+ */
 final class NewestFirst {
+  /** How a try has ended. */
+  enum Result {
+    FOUND,
+    ABSENT,
+    UNFINISHED
+  }
+
   private static final int PAGE_BYTES = 4 << 20;
 
   /** How many entries of the log are searched first. Each further stretch is twice as long. */
   private static final long FIRST_STRETCH = 64;
 
-  private NewestFirst() {}
+  private final VerdictLog log;
 
-  /** Tells whether a batch passes a test in time. The test may see a batch twice. */
-  static boolean search(VerdictLog log, Duration patience, Predicate<byte[]> test) {
-    long startNs = System.nanoTime();
-    for (long end = log.end(), stretch = FIRST_STRETCH; end > 0; stretch *= 2) {
-      long from = Math.max(0, end - stretch);
-      for (long cursor = from; cursor < end; ) {
-        VerdictMessage.Page page = log.read(VerdictMessage.Read.inOrder(cursor, PAGE_BYTES, 0));
-        if (page.batches().stream().anyMatch(test)) {
-          return true;
-        } else if (page.from() >= end || System.nanoTime() - startNs > patience.toNanos()) {
-          return false;
-        }
-        cursor = Math.max(cursor, page.next());
+  // The stretch that is being searched, and how far that has got.
+  private long from;
+  private long cursor;
+  private long end;
+  private long nextStretch = FIRST_STRETCH;
+
+  NewestFirst(VerdictLog log) {
+    this.log = log;
+    this.end = log.end();
+    this.from = end;
+    this.cursor = end;
+  }
+
+  /** Looks for a batch that passes a test, which may see a batch twice. */
+  Result search(Duration patience, Predicate<byte[]> test) {
+    long startNanos = System.nanoTime();
+    do {
+      if (cursor >= end && from == 0) {
+        return Result.ABSENT;
+      } else if (cursor >= end) {
+        end = from;
+        from = Math.max(0, end - nextStretch);
+        cursor = from;
+        nextStretch *= 2;
       }
-      end = from;
-    }
-    return false;
+      VerdictMessage.Page page = log.read(VerdictMessage.Read.inOrder(cursor, PAGE_BYTES, 0));
+      if (page.batches().stream().anyMatch(test)) {
+        return Result.FOUND;
+      }
+      cursor = Math.max(cursor, page.next());
+    } while (System.nanoTime() - startNanos < patience.toNanos());
+    return Result.UNFINISHED;
   }
 }

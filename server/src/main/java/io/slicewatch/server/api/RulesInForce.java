@@ -34,7 +34,7 @@ public final class RulesInForce {
     return programOf(view).latest();
   }
 
-  static Program programOf(OperatorReply.NodeView view) {
+  public static Program programOf(OperatorReply.NodeView view) {
     ClusterMap map = view.map();
     NodeServices services = view.services();
     return map == null || services == null

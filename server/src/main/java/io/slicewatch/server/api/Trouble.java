@@ -13,7 +13,12 @@ import org.jspecify.annotations.Nullable;
 public record Trouble(String id, String summary, @Nullable String command) {
   /** A trouble whose identity is its text, less the times and counts that change. */
   public static Trouble of(String summary, @Nullable String command) {
-    String steady = summary.replaceAll("^[0-9]+ |[0-9]+ m?s\\b", "");
+    return about(summary, summary, command);
+  }
+
+  /** The same, for a trouble that only a part of its text identifies. */
+  static Trouble about(String subject, String summary, @Nullable String command) {
+    String steady = subject.replaceAll("^[0-9]+ |[0-9]+ m?s\\b", "");
     return new Trouble(
         UUID.nameUUIDFromBytes(steady.getBytes(StandardCharsets.UTF_8)).toString(),
         summary,

@@ -2,7 +2,10 @@ package io.slicewatch.server.api;
 
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.cluster.verdicts.VerdictBatch;
 import io.slicewatch.cluster.verdicts.VerdictMessage;
+import io.slicewatch.server.http.HttpFailure;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** The verdict log, wherever its primary is. Each call blocks, and may fail with a 503. */
@@ -34,6 +37,12 @@ public interface VerdictLog {
         ask(new VerdictMessage.Put(key, value), 0, VerdictMessage.Value.class);
       }
 
+      @Override
+      public void publish(byte[] batch) {
+        long number = ThreadLocalRandom.current().nextLong() >>> 1;
+        ask(new VerdictMessage.Publish(number, batch), 0, VerdictMessage.Published.class);
+      }
+
       private <T extends Message> T ask(Message message, long holdNs, Class<T> replyType) {
         return cluster.askPrimary(LogChain.VERDICTS, message, holdNs, replyType);
       }
@@ -53,4 +62,30 @@ public interface VerdictLog {
 
   /** Stores such a value on two disks, or removes it. */
   void put(String key, byte @Nullable [] value);
+
+  /** Stores those of a batch's verdicts that it does not have. */
+  void publish(byte[] batch);
+
+  /** Sees a batch's present verdict, with the batch's cursor, and tells whether to go on. */
+  interface Visitor {
+    boolean visit(VerdictBatch batch, long cursor);
+  }
+
+  /** Shows a visitor the verdicts and endings from a time on that lie before a cursor, in order. */
+  default void scanSince(long timeNs, long end, Visitor visitor) {
+    for (long cursor = firstSince(timeNs); cursor < end; ) {
+      VerdictMessage.Page page = read(VerdictMessage.Read.inOrder(cursor, 1 << 20, 0));
+      for (int i = 0; i < page.batches().size() && page.offsets().get(i) < end; i++) {
+        for (VerdictBatch batch = VerdictBatch.withEndings(page.batches().get(i)); batch.next(); ) {
+          if (batch.timeNs() >= timeNs && !visitor.visit(batch, page.offsets().get(i))) {
+            return;
+          }
+        }
+      }
+      if (page.next() <= cursor) {
+        throw HttpFailure.unavailable("the verdict log was read from a deposed primary");
+      }
+      cursor = page.next();
+    }
+  }
 }

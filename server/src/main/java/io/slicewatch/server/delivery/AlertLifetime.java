@@ -22,6 +22,8 @@ final class AlertLifetime {
   private static final int SECONDS_A_REMINDER = 10;
   private static final int SPARE_REMINDERS = 6;
   private static final long DAY_SECONDS = 86_400;
+  private static final long DEFAULT_WAIT_SECONDS = 30;
+  private static final long DEFAULT_INTERVAL_SECONDS = 300;
   private static final Pattern WAIT = Pattern.compile("group_(?:wait|interval): (\\w+)");
   private static final Pattern PART = Pattern.compile("(\\d{1,9})(ms|[smhdwy])");
   private static final Map<String, Long> SECONDS_BY_UNIT =
@@ -41,7 +43,7 @@ final class AlertLifetime {
 
   private final JsonPoster poster;
   private final List<URI> statusUrls;
-  private int reminders = LEAST_REMINDERS;
+  private long longestWaitSeconds = DEFAULT_INTERVAL_SECONDS;
   private int remindersUntilAsking;
   private boolean hasWarned;
 
@@ -51,12 +53,29 @@ final class AlertLifetime {
   }
 
   int reminders() {
-    return reminders;
+    return Math.max(LEAST_REMINDERS, remindersOfWait() + SPARE_REMINDERS);
+  }
+
+  /** The age at which an alert may end. Its first reminder may have come just after it fired. */
+  int remindersUntilNotified() throws InterruptedException {
+    ask();
+    return remindersOfWait() + 2;
+  }
+
+  private int remindersOfWait() {
+    return Math.clamp(longestWaitSeconds / SECONDS_A_REMINDER, 0, Integer.MAX_VALUE / 2);
   }
 
   /** Hears of a reminder. It asks only while some alert is old enough for the answer to matter. */
   void reminded(int oldestAge) throws InterruptedException {
-    if (--remindersUntilAsking > 0 || oldestAge < LEAST_REMINDERS - SPARE_REMINDERS) {
+    remindersUntilAsking = Math.max(0, remindersUntilAsking - 1);
+    if (oldestAge >= LEAST_REMINDERS - SPARE_REMINDERS) {
+      ask();
+    }
+  }
+
+  private void ask() throws InterruptedException {
+    if (remindersUntilAsking > 0) {
       return;
     }
     remindersUntilAsking = SPARE_REMINDERS;
@@ -70,12 +89,7 @@ final class AlertLifetime {
       page = pages.take();
     }
     if (!page.isEmpty()) {
-      long seconds = longestWaitSeconds(page);
-      reminders =
-          Math.clamp(
-              seconds / SECONDS_A_REMINDER + SPARE_REMINDERS,
-              LEAST_REMINDERS,
-              Integer.MAX_VALUE / 2);
+      longestWaitSeconds = longestWaitSeconds(page);
     } else if (hasWarned) {
       remindersUntilAsking = LEAST_REMINDERS;
     } else {
@@ -86,12 +100,16 @@ final class AlertLifetime {
     }
   }
 
+  /** The page leaves out what the top route has by default. That route's lines have two spaces. */
   private static long longestWaitSeconds(String status) {
+    long byDefault =
+        Math.max(
+            status.contains("\\n  group_wait: ") ? 0 : DEFAULT_WAIT_SECONDS,
+            status.contains("\\n  group_interval: ") ? 0 : DEFAULT_INTERVAL_SECONDS);
     return WAIT.matcher(status)
         .results()
         .mapToLong(wait -> secondsOf(wait.group(1)))
-        .max()
-        .orElse(0);
+        .reduce(byDefault, Math::max);
   }
 
   private static long secondsOf(String duration) {

@@ -1,10 +1,12 @@
 package io.slicewatch.server.delivery;
 
 import io.slicewatch.cluster.verdicts.VerdictBatch;
+import io.slicewatch.engine.StepOrder;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.VerdictJson;
 import io.slicewatch.rules.syntax.TeamNames;
+import io.slicewatch.server.api.OpenViolations;
 import io.slicewatch.server.api.Trouble;
 import io.slicewatch.server.api.VerdictLog;
 import io.slicewatch.server.http.Answer;
@@ -54,6 +56,13 @@ final class Alertmanager implements Receiver {
   /** With this many alerts refused in one reminder, it is taken to refuse all, and is spared. */
   private static final int MAX_REFUSALS = 20;
 
+  /** What a resolution must match. */
+  private record Violation(long slice, StepOrder step) {
+    static Violation of(Verdict verdict) {
+      return new Violation(OpenViolations.sliceOf(verdict), StepOrder.of(verdict));
+    }
+  }
+
   private static final class Alert {
     final Map<String, String> labels = new TreeMap<>();
     final Map<String, String> annotations = new TreeMap<>();
@@ -69,7 +78,10 @@ final class Alertmanager implements Receiver {
     long verdicts;
 
     /** For the alert of one violation. */
-    @Nullable Verdict violation;
+    @Nullable Violation violation;
+
+    /** Its violation is resolved, so it fires only until Alertmanager has notified of it. */
+    boolean isResolved;
 
     /** For how many reminders it keeps the next of its group back. */
     int pause = 1;
@@ -143,17 +155,19 @@ final class Alertmanager implements Receiver {
             .flatMap(group -> group.verdicts().stream())
             .filter(verdict -> verdict.withdraws() != null)
             .toList();
-    withdrawals.forEach(withdrawal -> endIfFiring(String.valueOf(withdrawal.withdraws())));
+    withdrawals.forEach(this::ended);
     List<Verdict> endings =
         notification.groups().stream()
             .flatMap(group -> group.verdicts().stream())
             .filter(Verdict::isEnding)
             .toList();
-    endings.forEach(this::endAlertsOf);
+    endings.forEach(this::ended);
     List<Alert> due = alerts.stream().filter(alert -> !mustWait(alert)).toList();
     willFire(due);
     if (!withdrawals.isEmpty()) {
       endWithdrawnGroups();
+    } else if (!endings.isEmpty()) {
+      endResolved();
     }
     // The rest end with the next reminder, so that halving a notification makes it smaller.
     List<Alert> resolved =
@@ -181,11 +195,29 @@ final class Alertmanager implements Receiver {
     }
   }
 
-  private void endAlertsOf(Verdict news) {
-    firing.values().stream()
-        .filter(alert -> alert.violation != null && news.ends(alert.violation))
+  /** A person has seen what is acknowledged, and nobody need see what is withdrawn. */
+  @Override
+  public void ended(Verdict news) {
+    Verdict.Acknowledgement given = news.acknowledgement();
+    VerdictId named = given != null ? given.violation() : news.withdraws();
+    if (named != null) {
+      endIfFiring(named.toString());
+      return;
+    }
+    long slice = OpenViolations.sliceOf(news);
+    for (Alert alert : firing.values()) {
+      Violation own = alert.violation;
+      alert.isResolved |=
+          own != null && own.slice == slice && own.step.isBefore(StepOrder.of(news));
+    }
+  }
+
+  private void endResolved() throws InterruptedException {
+    List<Alert> resolved = firing.values().stream().filter(alert -> alert.isResolved).toList();
+    int leastAge = resolved.isEmpty() ? 0 : lifetime.remindersUntilNotified();
+    resolved.stream()
+        .filter(alert -> alert.age >= leastAge)
         .map(Alert::key)
-        .toList()
         .forEach(this::endIfFiring);
   }
 
@@ -293,6 +325,7 @@ final class Alertmanager implements Receiver {
     willFire(due);
     repeat(due, this::postFiring, refusals).forEach(this::fired);
     endWithdrawnGroups();
+    endResolved();
     // An alert whose end is refused is no longer sent, and so ends by itself a little later.
     repeat(List.copyOf(ending), resolved -> post(List.of(), resolved), refusals);
     ending.clear();
@@ -384,7 +417,7 @@ final class Alertmanager implements Receiver {
       }
       alert.annotations.put(
           "summary", verdict.withdraws() == null ? summary : "Withdrawn: " + summary);
-      alert.violation = verdict.isViolation() ? verdict.withoutEvidence() : null;
+      alert.violation = verdict.isViolation() ? Violation.of(verdict) : null;
       describe(verdict, alert);
       alert.page = AlertText.pageOf(verdict, notification.from());
       alerts.add(alert);

@@ -11,9 +11,11 @@ import io.slicewatch.server.http.HttpFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,6 +50,7 @@ final class Courier implements Runnable {
   private final Supplier<TroubleWatch.Look> troubles;
   private final Predicate<VerdictBatch> isMuted;
   private final RefusedVerdicts refused;
+  private final HeardRules heard;
 
   /** A courier of verdicts saves nothing until it has read this, and so knows its cursor. */
   private volatile @Nullable DeliveryProgress saved;
@@ -65,6 +68,9 @@ final class Courier implements Runnable {
   private @Nullable String problem;
   private @Nullable String reminderProblem;
   private @Nullable String undelivered;
+  private @Nullable String putOffProblem;
+  private int putOffFailures;
+  private long putOffUntilNanos = System.nanoTime();
   private int failuresInARow;
   private boolean isBehind;
 
@@ -78,6 +84,7 @@ final class Courier implements Runnable {
     this.log = log;
     this.destination = destination;
     this.refused = refused;
+    this.heard = new HeardRules(log, destination);
     this.receivers = receivers;
     this.troubles = troubles;
     this.isMuted = isMuted;
@@ -117,6 +124,7 @@ final class Courier implements Runnable {
   private void carryVerdicts(Receiver receiver) throws InterruptedException {
     saved = destination.progress(log);
     receiver.takeOver();
+    heard.load();
     settled = saved.cursor();
     told = Math.max(settled, saved.told());
     missingUpTo = 0;
@@ -135,6 +143,7 @@ final class Courier implements Runnable {
       Duration pause =
           notification == null ? Duration.ZERO : deliver(notification, receiver, backlog, pacing);
       long notBeforeNanos = System.nanoTime() + pause.toNanos();
+      makePutOffCalls(receiver);
       if (System.nanoTime() - remindedNanos >= REMIND_EVERY.toNanos()) {
         remind(receiver);
         dropExpired(backlog);
@@ -145,6 +154,7 @@ final class Courier implements Runnable {
       told =
           Math.max(
               told, receiver.toldUpTo(Math.min(handedOver, backlog.oldestRefused().orElse(sent))));
+      heard.store();
       long wanted = Math.max(settled, receiver.settledUpTo(handedOver));
       settled = refused.write(backlog.waitingBefore(wanted)) ? wanted : settled;
       save();
@@ -161,12 +171,14 @@ final class Courier implements Runnable {
         continue;
       }
       Verdict verdict = refused.find(place);
-      Subject subject = verdict == null ? null : destination.subjectOf(verdict);
+      Subject subject = verdict == null ? null : heard.subjectOf(verdict, place.cursor());
       if (verdict == null) {
         gone.add(place);
       } else if (subject != null) {
         if (subject == Subject.WITHDRAWALS) {
           receiver.withdrawn(verdict, place.cursor());
+        } else if (subject == Subject.ENDINGS) {
+          receiver.ended(verdict);
         }
         backlog.addRefused(subject, verdict, place);
       }
@@ -183,6 +195,7 @@ final class Courier implements Runnable {
 
   private void dropExpired(DeliveryBacklog backlog) {
     try {
+      heard.dropExpired();
       backlog
           .oldestRefused()
           .ifPresent(oldest ->
@@ -203,7 +216,7 @@ final class Courier implements Runnable {
     boolean anyVerdict = false;
     for (boolean more = true; more && System.nanoTime() - untilNanos < 0; ) {
       long cursor = backlog.cursor();
-      long waitNs = backlog.isDue(System.nanoTime()) ? 0 : READ_WAIT.toNanos();
+      long waitNs = isDue(backlog, receiver) ? 0 : READ_WAIT.toNanos();
       boolean isLarge = isBehind && LARGE_PAGES.tryAcquire();
       try {
         int bytes = isLarge ? LARGE_PAGE_BYTES : SHARE_BYTES;
@@ -223,7 +236,7 @@ final class Courier implements Runnable {
         backlog.reach(page.next());
         isBehind = page.next() < page.end();
         boolean isEnough = isForOthers && System.nanoTime() - startNanos > PASSING_OVER.toNanos();
-        more = (isBehind && !isEnough) || !backlog.isDue(System.nanoTime());
+        more = (isBehind && !isEnough) || !isDue(backlog, receiver);
       } catch (HttpFailure unavailable) {
         Thread.sleep(Pacing.SHORTEST_PAUSE);
         break;
@@ -232,6 +245,27 @@ final class Courier implements Runnable {
       }
     }
     return anyVerdict;
+  }
+
+  private boolean isDue(DeliveryBacklog backlog, Receiver receiver) {
+    return backlog.isDue(System.nanoTime()) || arePutOffCallsDue(receiver);
+  }
+
+  private boolean arePutOffCallsDue(Receiver receiver) {
+    return receiver.hasPutOffCalls() && System.nanoTime() - putOffUntilNanos >= 0;
+  }
+
+  private void makePutOffCalls(Receiver receiver) throws InterruptedException {
+    try {
+      if (arePutOffCallsDue(receiver)) {
+        receiver.makePutOffCalls();
+        putOffFailures = 0;
+        putOffProblem = null;
+      }
+    } catch (PostFailure failure) {
+      putOffUntilNanos = System.nanoTime() + Pacing.backOff(++putOffFailures).toNanos();
+      putOffProblem = failure.getMessage();
+    }
   }
 
   private void noteMissing(VerdictMessage.Page page, long untold, DeliveryBacklog backlog) {
@@ -261,7 +295,7 @@ final class Courier implements Runnable {
     try {
       for (VerdictBatch batch = VerdictBatch.withEndings(bytes); batch.next(); ) {
         Verdict model = batch.model();
-        Subject subject = destination.subjectOf(model);
+        Subject subject = heard.subjectOf(model, backlog.cursor());
         if (subject != null && !subject.followsViolation() && isMuted.test(batch)) {
           continue;
         }
@@ -278,6 +312,8 @@ final class Courier implements Runnable {
           backlog.add(subject, model.rule().name(), batch::verdict);
         }
       }
+    } catch (HttpFailure unavailable) {
+      throw unavailable;
     } catch (RuntimeException malformed) {
       LOG.error("A batch of verdicts after cursor {} cannot be read", page.from(), malformed);
       String summary = "some verdicts after cursor " + page.from() + " cannot be read";
@@ -292,7 +328,7 @@ final class Courier implements Runnable {
       throws InterruptedException {
     while (true) {
       try {
-        receiver.send(notification);
+        send(notification, receiver, backlog);
         pacing.accepted(System.nanoTime());
         failuresInARow = 0;
         problem = backlog.holdsRefused() ? problem : null;
@@ -304,6 +340,16 @@ final class Courier implements Runnable {
         }
         Thread.sleep(pacing.pause());
       }
+    }
+  }
+
+  private static void send(Notification notification, Receiver receiver, DeliveryBacklog backlog)
+      throws PostFailure, InterruptedException {
+    try {
+      receiver.send(notification);
+    } finally {
+      // Even a try that fails may have opened some alerts.
+      backlog.followersOfNext().forEach(receiver::ended);
     }
   }
 
@@ -390,7 +436,10 @@ final class Courier implements Runnable {
         new DeliveryProgress(
             settled,
             told,
-            problem == null ? reminderProblem : problem,
+            Stream.of(problem, putOffProblem, reminderProblem)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null),
             undelivered,
             destination.revision());
     if (progress.equals(saved) || Thread.currentThread().isInterrupted()) {

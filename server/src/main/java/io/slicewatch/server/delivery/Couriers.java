@@ -1,18 +1,25 @@
 package io.slicewatch.server.delivery;
 
+import static java.util.Objects.requireNonNull;
+
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.map.Settings;
 import io.slicewatch.cluster.verdicts.VerdictBatch;
+import io.slicewatch.rules.program.RuleVersion;
 import io.slicewatch.server.api.ClusterAccess;
 import io.slicewatch.server.api.Mute;
+import io.slicewatch.server.api.RulesInForce;
 import io.slicewatch.server.api.VerdictLog;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * Runs the couriers that this node should. Verdicts are delivered by the verdict log's primary, and
  * so delivery fails over with it. Troubles are watched by every voter, since the trouble may be
  * that the others are gone. One that has reported that goes on after it has lost its vote. Two
- * couriers for one destination, for a moment, only repeat a notification.
+ * couriers for one destination, for a moment, only repeat a notification. The primary also runs the
+ * {@link ResolutionRepeater}.
  */
 public final class Couriers {
   private record Running(Thread thread, TroubleWatch watch) {}
@@ -31,6 +39,7 @@ public final class Couriers {
   private final Map<Destination, Running> running = new HashMap<>();
   private volatile Map<String, List<Mute>> mutesByRule = Map.of();
   private @Nullable Settings followed;
+  private @Nullable Thread repeater;
 
   /** Alerts link to the console at this address, which has no path. */
   public Couriers(ClusterAccess cluster, String console) {
@@ -56,12 +65,38 @@ public final class Couriers {
     if (map.member(cluster.node()) == null) {
       running.values().forEach(courier -> courier.watch.leave());
     }
+    boolean isPrimary = isPrimary(map, cluster.node());
+    if (isPrimary && repeater == null) {
+      repeater = startRepeater();
+    } else if (!isPrimary && repeater != null) {
+      repeater.interrupt();
+      repeater = null;
+    }
+  }
+
+  private Thread startRepeater() {
+    LongSupplier clusterNs =
+        () -> requireNonNull(cluster.viewWithRules().services()).clock().nowNs();
+    return Thread.ofVirtual()
+        .name("resolution-repeater")
+        .start(new ResolutionRepeater(VerdictLog.of(cluster), this::resolvingRules, clusterNs));
+  }
+
+  private Set<String> resolvingRules() {
+    return RulesInForce.programOf(cluster.viewWithRules()).rules().stream()
+        .filter(RuleVersion::resolves)
+        .map(RuleVersion::name)
+        .collect(Collectors.toSet());
+  }
+
+  private static boolean isPrimary(ClusterMap map, int node) {
+    LogChain verdicts = map.findLog(LogChain.VERDICTS);
+    return verdicts != null && verdicts.primary().node() == node;
   }
 
   /** The destinations that a node serves. */
   static List<Destination> wanted(ClusterMap map, int node, Predicate<Destination> hasStoodIn) {
-    LogChain verdicts = map.findLog(LogChain.VERDICTS);
-    boolean primary = verdicts != null && verdicts.primary().node() == node;
+    boolean primary = isPrimary(map, node);
     boolean voter = map.voters().contains(node);
     return Destination.allIn(map.settings()).stream()
         .filter(destination ->
@@ -91,13 +126,14 @@ public final class Couriers {
   private Running start(Destination destination, String clusterId) {
     TroubleWatch watch = new TroubleWatch(cluster.node());
     VerdictLog log = VerdictLog.of(cluster);
+    IntSupplier level = () -> cluster.map().level();
     Courier courier =
         new Courier(
             log,
             destination,
             new RefusedVerdicts(
-                log, destination.name(), () -> cluster.map().level() >= Release.THIRD_LEVEL),
-            () -> Receiver.of(destination, log, clusterId, console, this::isMuted),
+                log, destination.name(), () -> level.getAsInt() >= Release.THIRD_LEVEL),
+            () -> Receiver.of(destination, log, clusterId, console, this::isMuted, level),
             () -> watch.look(cluster),
             this::isMuted);
     return new Running(Thread.ofVirtual().name("courier-" + destination).start(courier), watch);

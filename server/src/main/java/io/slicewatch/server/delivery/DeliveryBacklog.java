@@ -1,10 +1,8 @@
 package io.slicewatch.server.delivery;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import io.slicewatch.engine.Verdict;
-import io.slicewatch.engine.VerdictId;
 import io.slicewatch.server.delivery.Notification.Group;
 import io.slicewatch.server.delivery.Notification.Loss;
 import java.time.Duration;
@@ -34,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  * <p>No verdict is given up while the log has it. If the receiver keeps blaming one alone, and has
  * taken another since it first did, it is told so, since a person may have to act.
  *
- * <p>A withdrawal or an ending waits for its violation, if that is still to be spelt out.
+ * <p>A withdrawal or an ending waits for each violation that it ends and that is still to be spelt
+ * out. It then waits for all those of its rule that are only counted, since they have no names.
  */
 final class DeliveryBacklog {
   private static final int LISTED_FOR_A_RULE = 100;
@@ -52,37 +51,11 @@ final class DeliveryBacklog {
   /** Others' turns are 15 s apart in an outage, so a service gets minutes to start again. */
   private static final int TURNS_AFTER_CRASH = 40;
 
-  private static final int MOST_FOLLOWERS = 4;
   private static final long BETWEEN_DOUBTS_NS = Duration.ofSeconds(5).toNanos();
-
-  /** A verdict that will be spelt out, and stands for {@code count} of its rule. */
-  private static final class Entry {
-    final VerdictId id;
-    final long cursor;
-    byte[] verdict;
-    long count = 1;
-    boolean wasBlamed;
-    boolean othersPassed;
-
-    /** Those since {@link #othersPassed}. */
-    int refusals;
-
-    /** The withdrawal and the endings that wait for it. */
-    final List<Entry> followers = new ArrayList<>(0);
-
-    final List<Object> slice;
-
-    Entry(Verdict verdict, long cursor) {
-      this.id = verdict.id();
-      this.slice = sliceOf(verdict);
-      this.cursor = cursor;
-      this.verdict = verdict.toBytes();
-    }
-  }
 
   /** One rule's entries. */
   private static final class Pile {
-    final List<Entry> entries = new ArrayList<>();
+    final List<WaitingVerdict> entries = new ArrayList<>();
     long from;
     int partSize = LISTED_FOR_A_RULE;
 
@@ -90,13 +63,13 @@ final class DeliveryBacklog {
       this.from = from;
     }
 
-    List<Entry> part() {
+    List<WaitingVerdict> part() {
       return entries.subList(0, Math.min(partSize, entries.size()));
     }
 
     /** Has the first entry stand for the verdicts that some entries only count. */
-    void countWithFirst(List<Entry> others) {
-      for (Entry other : others) {
+    void countWithFirst(List<WaitingVerdict> others) {
+      for (WaitingVerdict other : others) {
         long counted = other.count - 1;
         other.count = 1;
         entries.getFirst().count += counted;
@@ -108,8 +81,18 @@ final class DeliveryBacklog {
    * The piles that are sent together: a subject's new ones, or one that has been refused.
    *
    * @param failedAlone whether each of its verdicts has failed alone
+   * @param isHeld whether its piles wait for counted violations, and so get no turn
    */
-  private record Queue(Subject subject, @Nullable String refusedRule, boolean failedAlone) {
+  private record Queue(
+      Subject subject, @Nullable String refusedRule, boolean failedAlone, boolean isHeld) {
+    static Queue held(Subject subject) {
+      return new Queue(subject, null, false, true);
+    }
+
+    Queue(Subject subject, @Nullable String refusedRule, boolean failedAlone) {
+      this(subject, refusedRule, failedAlone, false);
+    }
+
     Queue(Subject subject, @Nullable String refusedRule) {
       this(subject, refusedRule, false);
     }
@@ -129,8 +112,8 @@ final class DeliveryBacklog {
 
   private final Map<Subject, Long> lastSentNanos = new EnumMap<>(Subject.class);
 
-  /** By their IDs, and the last of each rule and binding by those too. */
-  private final Map<Object, Entry> waitingViolations = new HashMap<>();
+  /** By their rules and bindings, oldest first. */
+  private final Map<List<Object>, List<WaitingVerdict>> waitingViolations = new HashMap<>();
 
   private final LossNotices losses = new LossNotices();
   private @Nullable Queue sending;
@@ -161,16 +144,20 @@ final class DeliveryBacklog {
 
   /** Adds a verdict from the batch at {@link #cursor}, and decodes it only if it is kept. */
   void add(Subject subject, String rule, Supplier<Verdict> verdict) {
-    List<Entry> entries = pile(new Queue(subject, null), rule, cursor).entries;
+    add(new Queue(subject, null), rule, verdict);
+  }
+
+  private void add(Queue queue, String rule, Supplier<Verdict> verdict) {
+    List<WaitingVerdict> entries = pile(queue, rule, cursor).entries;
     if (entries.isEmpty() || (entries.size() < LISTED_FOR_A_RULE && makeRoom(entries))) {
-      list(subject, new Entry(verdict.get(), cursor), entries);
+      list(new WaitingVerdict(queue.subject, verdict.get(), cursor), entries);
     } else {
       entries.getLast().count++;
     }
   }
 
   /** Tells whether a pile can have one more entry, if need be at the cost of a much longer one. */
-  private boolean makeRoom(List<Entry> wanting) {
+  private boolean makeRoom(List<WaitingVerdict> wanting) {
     while (listed >= LISTED_IN_ALL || bytes >= maxBytes) {
       if (wanting.size() + 1 >= longestPile) {
         return false;
@@ -182,7 +169,7 @@ final class DeliveryBacklog {
               .orElseThrow();
       longestPile = longest.entries.size();
       if (wanting.size() + 1 < longestPile) {
-        Entry last = longest.entries.removeLast();
+        WaitingVerdict last = longest.entries.removeLast();
         longest.entries.getLast().count += last.count;
         forget(last, longest);
       }
@@ -192,46 +179,73 @@ final class DeliveryBacklog {
 
   /** Adds what is to be spelt out after its violation, if that is still to be sent. */
   void addAfterViolation(Subject subject, Verdict follower) {
-    if (!waitsForViolation(follower, cursor)) {
-      add(subject, follower.rule().name(), () -> follower);
+    List<WaitingVerdict> violations = violationsEndedBy(follower);
+    String rule = follower.rule().name();
+    if (!violations.isEmpty()) {
+      new WaitingVerdict(subject, follower, cursor).follow(violations);
+    } else {
+      add(
+          countsViolationsOf(rule) ? Queue.held(subject) : new Queue(subject, null),
+          rule,
+          () -> follower);
     }
   }
 
-  private boolean waitsForViolation(Verdict follower, long itsCursor) {
-    Object key =
-        follower.acknowledgement() != null
-            ? follower.acknowledgement().violation()
-            : requireNonNullElse(follower.withdraws(), sliceOf(follower));
-    Entry violation = waitingViolations.get(key);
-    if (violation == null || violation.followers.size() == MOST_FOLLOWERS) {
-      return false;
-    }
-    return violation.followers.stream().anyMatch(known -> known.id.equals(follower.id()))
-        || violation.followers.add(new Entry(follower, itsCursor));
+  private List<WaitingVerdict> violationsEndedBy(Verdict follower) {
+    return waitingViolations.getOrDefault(WaitingVerdict.sliceOf(follower), List.of()).stream()
+        .filter(each -> each.id.equals(follower.withdraws()) || follower.ends(each.decoded()))
+        .toList();
   }
 
-  private static List<Object> sliceOf(Verdict verdict) {
-    return List.of(verdict.rule().name(), verdict.binding());
+  private boolean countsViolationsOf(String rule) {
+    return queues.entrySet().stream()
+        .filter(queue -> queue.getKey().subject == Subject.VIOLATIONS)
+        .map(queue -> queue.getValue().get(rule))
+        .anyMatch(pile -> pile != null && pile.entries.stream().anyMatch(each -> each.count > 1));
+  }
+
+  /** Gives a turn to the held piles whose rules have no counted violations left. */
+  private void releaseHeld() {
+    for (Queue held : queues.keySet().stream().filter(Queue::isHeld).toList()) {
+      requireNonNull(queues.remove(held))
+          .forEach((rule, pile) ->
+              keep(countsViolationsOf(rule) ? held : new Queue(held.subject, null), rule, pile));
+    }
+  }
+
+  /** The withdrawals and endings that wait for the violations which {@link #next} has spelt out. */
+  List<Verdict> followersOfNext() {
+    return pilesOf(queue -> queue.equals(sending))
+        .flatMap(pile -> pile.part().stream())
+        .flatMap(entry -> entry.followers.stream())
+        .distinct()
+        .map(WaitingVerdict::decoded)
+        .toList();
   }
 
   /** Takes over a verdict from an earlier courier's {@link #waitingBefore}, in that order. */
   void addRefused(Subject subject, Verdict verdict, RefusedVerdicts.Place place) {
-    if (!subject.followsViolation() || !waitsForViolation(verdict, place.cursor())) {
-      Entry entry = new Entry(verdict, place.cursor());
-      entry.count = place.count();
-      Pile pile = pile(new Queue(subject, REJOINED), verdict.rule().name(), place.from());
-      list(subject, entry, pile.entries);
+    WaitingVerdict entry = new WaitingVerdict(subject, verdict, place.cursor());
+    entry.count = place.count();
+    String rule = verdict.rule().name();
+    List<WaitingVerdict> violations =
+        subject.followsViolation() ? violationsEndedBy(verdict) : List.of();
+    if (violations.isEmpty()) {
+      boolean isHeld = subject.followsViolation() && countsViolationsOf(rule);
+      Queue queue = isHeld ? Queue.held(subject) : new Queue(subject, REJOINED);
+      list(entry, pile(queue, rule, place.from()).entries);
+    } else {
+      entry.follow(violations);
     }
   }
 
-  private void list(Subject subject, Entry entry, List<Entry> entries) {
+  private void list(WaitingVerdict entry, List<WaitingVerdict> entries) {
     entries.add(entry);
     listed++;
     longestPile = Math.max(longestPile, entries.size());
     bytes += entry.verdict.length;
-    if (subject == Subject.VIOLATIONS) {
-      waitingViolations.put(entry.id, entry);
-      waitingViolations.put(entry.slice, entry);
+    if (entry.subject == Subject.VIOLATIONS) {
+      waitingViolations.computeIfAbsent(entry.slice, _ -> new ArrayList<>(1)).add(entry);
     }
   }
 
@@ -275,18 +289,20 @@ final class DeliveryBacklog {
   List<RefusedVerdicts.Place> waitingBefore(long end) {
     List<RefusedVerdicts.Place> places = new ArrayList<>();
     for (Pile pile : pilesOf(_ -> true).filter(each -> each.from < end).toList()) {
-      for (Entry entry : pile.entries) {
+      for (WaitingVerdict entry : pile.entries) {
         places.add(placeOf(entry, pile));
         entry.followers.forEach(follower -> places.add(placeOf(follower, pile)));
       }
     }
     // It reads again those from the cursor on, but not the earlier ones that they count.
     places.removeIf(place -> place.cursor() >= end && place.count() == 1);
-    places.sort(Comparator.comparingLong(RefusedVerdicts.Place::cursor));
-    return places;
+    return places.stream()
+        .distinct()
+        .sorted(Comparator.comparingLong(RefusedVerdicts.Place::cursor))
+        .toList();
   }
 
-  private static RefusedVerdicts.Place placeOf(Entry entry, Pile pile) {
+  private static RefusedVerdicts.Place placeOf(WaitingVerdict entry, Pile pile) {
     long from = entry.count == 1 ? entry.cursor : Math.min(entry.cursor, pile.from);
     return new RefusedVerdicts.Place(entry.id.low(), entry.cursor, entry.count, from);
   }
@@ -356,7 +372,7 @@ final class DeliveryBacklog {
       groups.add(
           new Group(
               pile.part().stream().mapToLong(entry -> entry.count).sum(),
-              pile.part().stream().map(entry -> Verdict.fromBytes(entry.verdict)).toList()));
+              pile.part().stream().map(WaitingVerdict::decoded).toList()));
     }
     return new Notification(queue.subject, from, cursor, groups, told);
   }
@@ -427,7 +443,7 @@ final class DeliveryBacklog {
     });
   }
 
-  private Stream<Entry> entriesOf(Predicate<Queue> wanted) {
+  private Stream<WaitingVerdict> entriesOf(Predicate<Queue> wanted) {
     return pilesOf(wanted).flatMap(pile -> pile.entries.stream());
   }
 
@@ -445,21 +461,22 @@ final class DeliveryBacklog {
     Queue queue = requireNonNull(sending);
     Map<String, Pile> piles = requireNonNull(queues.remove(queue));
     piles.forEach((rule, pile) -> action.apply(queue, rule, pile));
+    releaseHeld();
     queueLosses();
   }
 
   private void refusedAlone(Pile pile, String why, boolean blamesContent) {
-    Entry entry = pile.entries.removeFirst();
+    WaitingVerdict entry = pile.entries.removeFirst();
     pile.entries.addLast(entry);
     if (blamesContent && entry.verdict.length > LARGE_VERDICT_BYTES) {
       bytes -= entry.verdict.length;
-      entry.verdict = Verdict.fromBytes(entry.verdict).withoutEvidence().toBytes();
+      entry.verdict = entry.decoded().withoutEvidence().toBytes();
       bytes += entry.verdict.length;
     }
     if (blamesContent && entry.othersPassed && ++entry.refusals == REFUSALS_BEFORE_NOTICE) {
       String summary =
           "verdict %s of rule %s is refused, and is tried again while it is stored: %s"
-              .formatted(entry.id, Verdict.fromBytes(entry.verdict).rule().name(), why);
+              .formatted(entry.id, entry.decoded().rule().name(), why);
       tell(new Loss(LossNotices.REFUSED, pile.from, cursor, entry.id.toString(), summary));
     }
   }
@@ -484,10 +501,12 @@ final class DeliveryBacklog {
         }
       }
     }
+    releaseHeld();
   }
 
   private void dropBefore(long end, String rule, Pile pile) {
-    List<Entry> expired = pile.entries.stream().filter(entry -> entry.cursor < end).toList();
+    List<WaitingVerdict> expired =
+        pile.entries.stream().filter(entry -> entry.cursor < end).toList();
     if (expired.isEmpty()) {
       return;
     }
@@ -509,7 +528,7 @@ final class DeliveryBacklog {
     }
     Pile kept = pile(queue, rule, pile.from);
     kept.partSize = kept.entries.isEmpty() ? pile.partSize : kept.partSize;
-    for (Entry entry : pile.entries) {
+    for (WaitingVerdict entry : pile.entries) {
       if (kept.entries.size() < 2 * LISTED_FOR_A_RULE) {
         kept.entries.add(entry);
         longestPile = Math.max(longestPile, kept.entries.size());
@@ -529,25 +548,29 @@ final class DeliveryBacklog {
     return pile;
   }
 
-  private void forget(Entry entry, Pile pile) {
+  private void forget(WaitingVerdict entry, Pile pile) {
     listed--;
     bytes -= entry.verdict.length;
-    waitingViolations.remove(entry.id, entry);
-    waitingViolations.remove(entry.slice, entry);
+    List<WaitingVerdict> ofSlice = waitingViolations.get(entry.slice);
+    if (ofSlice != null && ofSlice.remove(entry) && ofSlice.isEmpty()) {
+      waitingViolations.remove(entry.slice);
+    }
     losses.remove(entry.id);
     queueLosses();
-    for (Entry follower : entry.followers) {
-      Verdict verdict = Verdict.fromBytes(follower.verdict);
-      Subject subject = verdict.isEnding() ? Subject.ENDINGS : Subject.WITHDRAWALS;
-      Pile own = pile(new Queue(subject, null), verdict.rule().name(), pile.from);
-      list(subject, follower, own.entries);
+    for (WaitingVerdict follower : entry.followers) {
+      if (--follower.violationsAhead == 0) {
+        String rule = follower.decoded().rule().name();
+        list(follower, pile(Queue.held(follower.subject), rule, pile.from).entries);
+      }
     }
   }
 
   private boolean isDue(Queue queue, long nowNanos) {
-    if (queue.failedAlone
+    if (queue.isHeld) {
+      return false;
+    } else if (queue.failedAlone
         && turnsBeforeLoneIsDue > 0
-        && queues.keySet().stream().anyMatch(other -> !other.failedAlone)) {
+        && queues.keySet().stream().anyMatch(other -> !other.failedAlone && !other.isHeld)) {
       return false;
     }
     if (wasRefused(queue)) {

@@ -148,6 +148,10 @@ public record Destination(
     return Boolean.TRUE.equals(confined);
   }
 
+  boolean wantsEndings() {
+    return Boolean.TRUE.equals(endings);
+  }
+
   /** The subject that it was added for. */
   Subject subject() {
     return topic == Topic.INCONCLUSIVE ? Subject.INCONCLUSIVE : Subject.VIOLATIONS;
@@ -166,7 +170,7 @@ public record Destination(
     if (rule.shadow() || !takes(rule.name(), rule.owner(), rule.severity())) {
       return null;
     } else if (verdict.isEnding()) {
-      return Boolean.TRUE.equals(endings) ? Subject.ENDINGS : null;
+      return wantsEndings() ? Subject.ENDINGS : null;
     } else if (topic == Topic.INCONCLUSIVE) {
       return verdict.isViolation() ? null : Subject.INCONCLUSIVE;
     } else if (verdict.isViolation()) {

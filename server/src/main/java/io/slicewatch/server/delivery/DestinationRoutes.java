@@ -238,6 +238,7 @@ public final class DestinationRoutes {
     log.put(StoredAlerts.key(name), null);
     log.put(RefusedVerdicts.key(name), null);
     log.put(PagedViolations.key(name), null);
+    log.put(HeardRules.key(name), null);
     return Answer.json(Map.of("message", "Removed the destination " + name + "."));
   }
 
@@ -255,7 +256,8 @@ public final class DestinationRoutes {
     String message = "%s has accepted a test from node %d.".formatted(name, cluster.node());
     boolean isAccepted = false;
     try {
-      Receiver.of(destination, log, clusterId, console, _ -> false).test();
+      Receiver.of(destination, log, clusterId, console, _ -> false, () -> cluster.map().level())
+          .test();
       isAccepted = true;
     } catch (PostFailure failure) {
       message =

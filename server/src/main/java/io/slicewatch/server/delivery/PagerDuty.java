@@ -11,14 +11,17 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,11 +30,15 @@ import org.jspecify.annotations.Nullable;
  * <p>That takes one alert a call, and 120 calls a minute. So only a rule's first few violations get
  * alerts of their own, which end with them. The others share one for each ten minutes. Every
  * alert's key is made from its verdicts, so a call may be repeated, by any courier.
+ *
+ * <p>Endings, suspects and mass loss are put off, and told a few at a time between notifications.
+ * So a violation waits for few of their calls, however many there are.
  */
 final class PagerDuty implements Receiver {
   private static final int SINGLES_AT_ONCE = 10;
   private static final Duration BETWEEN_SINGLES = Duration.ofSeconds(30);
   private static final long GROUP_NS = Duration.ofMinutes(10).toNanos();
+  private static final int PUT_OFF_CALLS_A_TURN = 2;
   private static final int MOST_TROUBLES = 20;
   private static final int SUMMARY_CHARS = 1024;
   private static final int MOST_EXAMPLES = 10;
@@ -40,6 +47,24 @@ final class PagerDuty implements Receiver {
 
   /** An alert, and the console's page for it. */
   private record Trigger(String key, Map<String, Object> payload, String page, String runbook) {}
+
+  /** Verdicts of one rule and subject that share an alert, the first of them at a cursor. */
+  private record Shared(Subject subject, long from, long count, List<Verdict> examples) {
+    String key() {
+      Verdict latest = examples.getLast();
+      String rule = latest.rule().name();
+      return "%s-%s-%08x-%d"
+          .formatted(
+              subject.word(),
+              AlertText.cut(rule, 100),
+              rule.hashCode(),
+              latest.timeNs() / GROUP_NS);
+    }
+
+    Shared and(Shared later) {
+      return new Shared(subject, Math.min(from, later.from), count + later.count, later.examples);
+    }
+  }
 
   private final Destination destination;
   private final String cluster;
@@ -53,6 +78,11 @@ final class PagerDuty implements Receiver {
 
   private final PagedViolations paged;
 
+  /** The suspects and mass loss that have been put off, by subject and rule, in turn. */
+  private final SequencedMap<String, Shared> doubts = new LinkedHashMap<>();
+
+  private boolean isTurnOfDoubts;
+
   /** The last notification, and the keys of its shared alerts that a retry need not repeat. */
   private @Nullable Notification last;
 
@@ -63,9 +93,10 @@ final class PagerDuty implements Receiver {
 
   private final Set<String> toldTroubles = new HashSet<>();
 
-  PagerDuty(Destination destination, VerdictLog log, String cluster, String console) {
+  PagerDuty(
+      Destination destination, VerdictLog log, String cluster, String console, IntSupplier level) {
     this.destination = destination;
-    this.paged = new PagedViolations(log, destination.name());
+    this.paged = new PagedViolations(log, destination.name(), level);
     this.cluster = cluster;
     this.console = console;
     this.poster = new JsonPoster(destination, destination.urls());
@@ -82,8 +113,8 @@ final class PagerDuty implements Receiver {
   }
 
   @Override
-  public void ended(Verdict ending) {
-    paged.end(ending);
+  public void ended(Verdict news) {
+    paged.end(news);
   }
 
   @Override
@@ -96,20 +127,59 @@ final class PagerDuty implements Receiver {
       String key = loss.cause() + "-" + Objects.requireNonNullElse(loss.id(), loss.from());
       triggerOnce(aboutCluster(key, "Slicewatch could not deliver here: " + loss.summary(), ""));
     }
+    Subject subject = notification.subject();
     // With many rules at once, each gets its first page before any gets its tenth.
     int mostSingles = Math.max(1, 2 * SINGLES_AT_ONCE / Math.max(1, notification.groups().size()));
     for (Notification.Group group : notification.groups()) {
-      if (notification.subject().followsViolation()) {
-        group.verdicts().forEach(this::ended);
-      } else {
+      if (subject == Subject.SUSPECTS || subject == Subject.MASS_LOSS) {
+        List<Verdict> examples =
+            group.verdicts().reversed().stream()
+                .limit(MOST_EXAMPLES)
+                .map(Verdict::withoutEvidence)
+                .toList()
+                .reversed();
+        Shared shared = new Shared(subject, notification.from(), group.count(), examples);
+        doubts.merge(subject + " " + group.rule().name(), shared, Shared::and);
+      } else if (!subject.followsViolation()) {
         triggerFor(notification, group, mostSingles);
       }
     }
-    for (PagedViolations.Due due : paged.due()) {
-      post(due.action(), due.violation().toString(), Map.of());
-      paged.told(due.violation(), due.action());
+  }
+
+  @Override
+  public boolean hasPutOffCalls() {
+    return !doubts.isEmpty() || paged.due() != null;
+  }
+
+  /** A call that fails goes to the back, so that it keeps no other from being made. */
+  @Override
+  public void makePutOffCalls() throws PostFailure, InterruptedException {
+    for (int made = 0; made < PUT_OFF_CALLS_A_TURN && hasPutOffCalls(); made++) {
+      PagedViolations.Due due = paged.due();
+      isTurnOfDoubts = !isTurnOfDoubts;
+      if (due == null || (isTurnOfDoubts && !doubts.isEmpty())) {
+        Map.Entry<String, Shared> first = doubts.firstEntry();
+        doubts.putLast(first.getKey(), first.getValue());
+        trigger(alertFor(first.getValue()));
+        doubts.remove(first.getKey());
+      } else {
+        paged.tried(due.violation());
+        post(due.action(), due.violation().toString(), Map.of());
+        paged.told(due.violation(), due.action());
+      }
     }
+  }
+
+  @Override
+  public long toldUpTo(long sent) {
+    return doubts.values().stream().mapToLong(Shared::from).reduce(sent, Math::min);
+  }
+
+  @Override
+  public long settledUpTo(long sent) {
+    // The cursor may then pass endings that are still to be told.
     paged.store();
+    return toldUpTo(sent);
   }
 
   private void triggerFor(Notification notification, Notification.Group group, int mostSingles)
@@ -133,7 +203,8 @@ final class PagerDuty implements Receiver {
     }
     if (group.count() > singles.size()) {
       List<Verdict> examples = others.isEmpty() ? singles : others;
-      triggerOnce(shared(notification, group.count() - singles.size(), examples));
+      long count = group.count() - singles.size();
+      triggerOnce(alertFor(new Shared(subject, notification.from(), count, examples)));
     }
   }
 
@@ -167,8 +238,10 @@ final class PagerDuty implements Receiver {
   /**
    * PagerDuty adds each further trigger to the alert's log, or opens it again if it is resolved.
    */
-  private Trigger shared(Notification notification, long count, List<Verdict> examples) {
-    Subject subject = notification.subject();
+  private Trigger alertFor(Shared shared) {
+    Subject subject = shared.subject;
+    long count = shared.count;
+    List<Verdict> examples = shared.examples;
     Verdict latest = examples.getLast();
     String rule = latest.rule().name();
     Map<String, Object> details =
@@ -176,22 +249,15 @@ final class PagerDuty implements Receiver {
             "count",
             count,
             "cursor",
-            notification.from(),
+            shared.from,
             "examples",
             examples.stream()
                 .limit(MOST_EXAMPLES)
                 .map(verdict -> AlertText.cut(AlertText.line(verdict), SUMMARY_CHARS))
                 .toList());
     String summary = AlertText.counted(subject, count, rule) + ", and any that follow soon";
-    String key =
-        "%s-%s-%08x-%d"
-            .formatted(
-                subject.word(),
-                AlertText.cut(rule, 100),
-                rule.hashCode(),
-                latest.timeNs() / GROUP_NS);
     return new Trigger(
-        key,
+        shared.key(),
         payload(subject, latest, summary, details),
         AlertText.pageOf(latest.rule()),
         latest.rule().runbook());

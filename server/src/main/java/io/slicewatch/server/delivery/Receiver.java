@@ -5,6 +5,7 @@ import io.slicewatch.engine.Verdict;
 import io.slicewatch.server.api.Trouble;
 import io.slicewatch.server.api.VerdictLog;
 import java.util.List;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 
 /** Speaks one kind of destination's protocol. A call that throws may be made again. */
@@ -15,12 +16,13 @@ interface Receiver {
       VerdictLog log,
       String cluster,
       String console,
-      Predicate<VerdictBatch> isMuted) {
+      Predicate<VerdictBatch> isMuted,
+      IntSupplier level) {
     return switch (destination.kind()) {
       case WEBHOOK -> new Webhook(destination, cluster, System::nanoTime);
       case ALERTMANAGER -> new Alertmanager(destination, log, cluster, console, isMuted);
       case SLACK -> new Slack(destination, console);
-      case PAGERDUTY -> new PagerDuty(destination, log, cluster, console);
+      case PAGERDUTY -> new PagerDuty(destination, log, cluster, console, level);
     };
   }
 
@@ -41,8 +43,19 @@ interface Receiver {
   /** Gives a withdrawal from the page at a cursor, even if no notification will spell it out. */
   default void withdrawn(Verdict withdrawal, long from) {}
 
-  /** Does the same with a resolution or an acknowledgement. */
-  default void ended(Verdict ending) {}
+  /**
+   * Gives an ending when it is read. An ending or a withdrawal also comes here after each try to
+   * send a violation that it ends.
+   */
+  default void ended(Verdict news) {}
+
+  /** Whether it has calls to make that no violation should wait for. */
+  default boolean hasPutOffCalls() {
+    return false;
+  }
+
+  /** Makes a few of those. */
+  default void makePutOffCalls() throws PostFailure, InterruptedException {}
 
   /** Says that every verdict before a cursor has been in a notification that it accepted. */
   default void sentUpTo(long cursor) {}

@@ -28,6 +28,11 @@ final class TroubleWatch {
   private final int node;
   private final Map<String, Long> firstSeenNanos = new HashMap<>();
 
+  /** The troubles of the last look, by their IDs, and since when some have not been seen. */
+  private final Map<String, Trouble> listed = new TreeMap<>();
+
+  private final Map<String, Long> goneSinceNanos = new HashMap<>();
+
   /** It has reported for want of a leader. One that returns may never have known those troubles. */
   private boolean standsIn;
 
@@ -61,6 +66,10 @@ final class TroubleWatch {
     if (hasLeft) {
       return lastLook();
     }
+    if (leader == null && ledSinceNanos != null) {
+      // It can no longer see what the leader knew, and so must not go on reporting that.
+      listed.clear();
+    }
     List<Trouble> present = lasting(seen, nowNanos);
     if (leader == null) {
       ledSinceNanos = null;
@@ -83,14 +92,30 @@ final class TroubleWatch {
     return last;
   }
 
+  /**
+   * A trouble that gets worse may go by another ID. So while a new one has yet to last, those that
+   * have gone stay listed: for as long as that takes, or else the list would say that all is well.
+   */
   private List<Trouble> lasting(List<Trouble> seen, long nowNanos) {
     Map<String, Trouble> present = new TreeMap<>();
     seen.forEach(trouble -> present.put(trouble.id(), trouble));
     firstSeenNanos.keySet().retainAll(present.keySet());
-    present
+    boolean anyIsNew =
+        present
+            .keySet()
+            .removeIf(id -> !hasLasted(firstSeenNanos, id, nowNanos) && !listed.containsKey(id));
+    goneSinceNanos.keySet().removeAll(present.keySet());
+    listed
         .keySet()
         .removeIf(id ->
-            nowNanos - firstSeenNanos.computeIfAbsent(id, _ -> nowNanos) < PATIENCE.toNanos());
-    return List.copyOf(present.values());
+            !present.containsKey(id)
+                && (!anyIsNew || (hasLasted(goneSinceNanos, id, nowNanos) && !present.isEmpty())));
+    listed.putAll(present);
+    goneSinceNanos.keySet().retainAll(listed.keySet());
+    return List.copyOf(listed.values());
+  }
+
+  private static boolean hasLasted(Map<String, Long> sinceNanos, String id, long nowNanos) {
+    return nowNanos - sinceNanos.computeIfAbsent(id, _ -> nowNanos) >= PATIENCE.toNanos();
   }
 }

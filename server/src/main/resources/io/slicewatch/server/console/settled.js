@@ -21,10 +21,19 @@ export const isEnding = (verdict) => verdict.verdict === 'resolution' || verdict
 /** Pads a time to nine places, so that two compare as texts. */
 const exact = (time) => time.replace(/(?:\.(\d+))?Z$/, (_, places = '') => `.${places.padEnd(9, '0')}`);
 
+/** Whether one verdict's step came before another's: by time, then by source and sequence, with a deadline last. */
+function isBefore(first, second) {
+  if (exact(first.time) !== exact(second.time)) return exact(first.time) < exact(second.time);
+  const [one, other] = [first, second].map((verdict) => verdict.evidence?.at(-1)?.source);
+  if (one === undefined || other === undefined) return one !== undefined;
+  if (one !== other) return one < other;
+  return Boolean(first.sequence && second.sequence) && BigInt(first.sequence) < BigInt(second.sequence);
+}
+
 /** Whether a verdict takes a violation off the list of open ones. */
 export function ends(later, violation) {
   return later.withdraws === violation.id || later.acknowledges === violation.id
-    || (later.verdict === 'resolution' && later.rule === violation.rule && exact(violation.time) < exact(later.time)
+    || (later.verdict === 'resolution' && later.rule === violation.rule && isBefore(violation, later)
       && JSON.stringify(later.binding) === JSON.stringify(violation.binding));
 }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import com.sun.net.httpserver.HttpServer;
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.Verdicts;
@@ -35,12 +36,21 @@ class AlertmanagerTest {
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
   private final Set<VerdictId> muted = ConcurrentHashMap.newKeySet();
   private final Set<String> refused = ConcurrentHashMap.newKeySet();
+  private volatile String routes = "route:\n  group_wait: 1s\n  group_interval: 5s\n";
   private Receiver receiver;
 
   AlertmanagerTest() throws IOException {
     server.createContext(
         "/",
         exchange -> {
+          if (exchange.getRequestMethod().equals("GET")) {
+            byte[] page =
+                Answer.JSON.writeValueAsBytes(Map.of("config", Map.of("original", routes)));
+            exchange.sendResponseHeaders(200, page.length);
+            exchange.getResponseBody().write(page);
+            exchange.close();
+            return;
+          }
           JsonNode alerts = Answer.JSON.readTree(exchange.getRequestBody().readAllBytes());
           if (alerts.findValuesAsString("id").stream().anyMatch(refused::contains)) {
             exchange.sendResponseHeaders(400, -1);
@@ -259,11 +269,45 @@ class AlertmanagerTest {
     receiver.send(
         new Notification(
             Subject.ENDINGS, 3, 4, List.of(new Notification.Group(2, endings)), List.of()));
+    assertThat(resolved).containsExactly(CourierTest.violation(2).id().toString());
+    receiver.remind();
+    receiver.remind();
 
     assertThat(resolved)
         .containsExactlyInAnyOrder(
             CourierTest.violation(0).id().toString(), CourierTest.violation(2).id().toString());
     assertThat(counts("SlicewatchEnding")).hasSize(2);
+  }
+
+  @Test
+  void soDoesOneThatNoNotificationSpellsOut() throws Exception {
+    storeAndSend(0, 3);
+
+    receiver.ended(Verdicts.acknowledgement(CourierTest.violation(2), 9, "ann", "seen"));
+    receiver.ended(CourierTest.resolutionOf(CourierTest.violation(0)));
+    receiver.remind();
+    receiver.remind();
+
+    assertThat(firing)
+        .extracting(labels -> labels.path("id").asString())
+        .containsExactly(CourierTest.violation(1).id().toString());
+  }
+
+  @Test
+  void aResolvedViolationFiresUntilTheDefaultIntervalHasPassed() throws Exception {
+    routes = "route:\n  routes:\n  - receiver: pager\n    group_interval: 15s\n";
+    storeAndSend(0, 1);
+    Notification.Group group =
+        new Notification.Group(1, List.of(CourierTest.resolutionOf(CourierTest.violation(0))));
+
+    receiver.send(new Notification(Subject.ENDINGS, 1, 2, List.of(group), List.of()));
+    for (int reminder = 0; reminder < 31; reminder++) {
+      receiver.remind();
+    }
+    assertThat(resolved).isEmpty();
+
+    receiver.remind();
+    assertThat(resolved).hasSize(1);
   }
 
   private static Verdict withdrawalOf(int number) {
@@ -324,6 +368,7 @@ class AlertmanagerTest {
         log,
         "c",
         "http://node",
-        batch -> muted.contains(batch.verdict().id()));
+        batch -> muted.contains(batch.verdict().id()),
+        () -> Release.FOURTH_LEVEL);
   }
 }

@@ -3,6 +3,7 @@ package io.slicewatch.server.delivery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.Verdicts;
@@ -244,6 +245,29 @@ class CourierTest {
     assertThat(awaitBodyWith("\"expired\"")).contains("refused until");
   }
 
+  @Test
+  void aResolutionFollowsItsViolationThoughTheRuleHasOtherLabelsByThen() throws Exception {
+    log.store(violation(1));
+    start("webhook", ",\"endings\":true");
+    awaitBodyWith("o-1");
+    while (progress().cursor() < 1) {
+      Thread.sleep(20);
+    }
+    couriers.getFirst().interrupt();
+    couriers.getFirst().join();
+    log.store(inShadow(resolutionOf(violation("unheard", 2))));
+    log.store(inShadow(resolutionOf(violation(1))));
+    start("webhook", ",\"endings\":true");
+
+    assertThat(awaitBodyWith("\"endings\"")).contains("o-1").doesNotContain("o-2");
+  }
+
+  private static Verdict inShadow(Verdict ending) {
+    Verdict.Rule rule = new Verdict.Rule(ending.rule().name(), 1, "", "", "", true);
+    return new Verdict(
+        ending.id(), ending.kind(), rule, ending.binding(), 2, 2, "", List.of(), "", List.of());
+  }
+
   private void refuseTheFirstOfThree() {
     refuses = body -> body.contains("o-1");
     log.store(violation(1));
@@ -292,6 +316,21 @@ class CourierTest {
 
     assertThat(DeliveryProgress.fromBytes(stored))
         .isEqualTo(new DeliveryProgress(7, 0, null, null, 2));
+  }
+
+  /** A violation of the same rule and binding as another. */
+  static Verdict again(Verdict first, int number, long timeNs) {
+    return new Verdict(
+        new VerdictId(number, number),
+        first.kind(),
+        first.rule(),
+        first.binding(),
+        timeNs,
+        timeNs,
+        "broken",
+        List.of(),
+        "",
+        List.of());
   }
 
   static Verdict violation(int number) {
@@ -353,7 +392,14 @@ class CourierTest {
                 log,
                 to,
                 new RefusedVerdicts(log, to.name(), () -> mayStoreRefused),
-                () -> Receiver.of(to, log, cluster, "http://127.0.0.1", _ -> false),
+                () ->
+                    Receiver.of(
+                        to,
+                        log,
+                        cluster,
+                        "http://127.0.0.1",
+                        _ -> false,
+                        () -> Release.FOURTH_LEVEL),
                 () -> new TroubleWatch.Look(troubles, true),
                 _ -> false)));
   }

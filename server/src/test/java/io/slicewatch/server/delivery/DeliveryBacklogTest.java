@@ -197,6 +197,66 @@ class DeliveryBacklogTest {
   }
 
   @Test
+  void endingsWaitForViolationsThatAreOnlyCountedAndAStormDoesNotStarveThem() {
+    add(0, 1);
+    offer(1, _ -> true);
+    long violations = 0;
+    long endings = 0;
+    for (int from = 1000; from < 5000; from += 1000) {
+      add(from, from + 150);
+      for (int number : range(from, from + 150)) {
+        backlog.addAfterViolation(
+            Subject.ENDINGS, CourierTest.resolutionOf(CourierTest.violation(number)));
+      }
+      Notification next = Objects.requireNonNull(backlog.next(0));
+      long count = next.groups().getFirst().count();
+      violations += next.subject() == Subject.VIOLATIONS ? count : 0;
+      endings += next.subject() == Subject.ENDINGS ? count : 0;
+      backlog.accepted();
+      assertThat(endings).isLessThanOrEqualTo(violations);
+    }
+    assertThat(endings).isPositive();
+
+    offer(20, _ -> true);
+    assertThat(counted + violations + endings).isEqualTo(1 + 2 * 4 * 150);
+    assertNothingWaits();
+  }
+
+  @Test
+  void aResolutionWaitsForEveryViolationThatItEnds() {
+    Verdict second = CourierTest.again(CourierTest.violation(1), 2, 5);
+    add(1, 2);
+    offer(3, _ -> false);
+    backlog.add(Subject.VIOLATIONS, "rule", () -> second);
+    backlog.addAfterViolation(Subject.ENDINGS, CourierTest.resolutionOf(second));
+
+    offer(20, numbers -> !numbers.contains(1));
+    assertThat(spelt).containsExactly(2);
+
+    offer(20, _ -> true);
+    assertThat(spelt).hasSize(3).startsWith(2, 1);
+  }
+
+  @Test
+  void noNumberOfNotesLetsAnEndingOrAWithdrawalPass() {
+    Verdict violation = CourierTest.violation(1);
+    Verdict withdrawal = Verdicts.withdrawal(violation, "late", List.of());
+    add(1, 2);
+    for (int note = 0; note < 9; note++) {
+      backlog.addAfterViolation(
+          Subject.ENDINGS, Verdicts.acknowledgement(violation, 9, "", "note " + note));
+    }
+    backlog.addAfterViolation(Subject.WITHDRAWALS, withdrawal);
+
+    offer(20, numbers -> !numbers.contains(1));
+    assertThat(spelt).isEmpty();
+
+    offer(20, _ -> true);
+    assertThat(spelt).startsWith(1).contains((int) withdrawal.id().low());
+    assertThat(counted).isEqualTo(11);
+  }
+
+  @Test
   void verdictsThatFailForEverDoNotHoldUpThoseThatWereSetAsideWithThem() {
     for (int from = 0; from < 90; from += 3) {
       add(from, from + 3);

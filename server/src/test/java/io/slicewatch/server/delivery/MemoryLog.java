@@ -1,6 +1,7 @@
 package io.slicewatch.server.delivery;
 
 import io.slicewatch.cluster.verdicts.BatchBuilder;
+import io.slicewatch.cluster.verdicts.VerdictBatch;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Page;
 import io.slicewatch.cluster.verdicts.VerdictMessage.Read;
 import io.slicewatch.engine.Verdict;
@@ -17,10 +18,10 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** A verdict log in memory, whose cursors count batches. */
-final class MemoryLog implements VerdictLog {
+public final class MemoryLog implements VerdictLog {
   private static final int BATCHES_IN_A_PAGE = 100;
 
-  final List<byte[]> batches = Collections.synchronizedList(new ArrayList<>());
+  public final List<byte[]> batches = Collections.synchronizedList(new ArrayList<>());
 
   /** So many reads will throw an error. */
   final AtomicInteger crashesLeft = new AtomicInteger();
@@ -32,7 +33,7 @@ final class MemoryLog implements VerdictLog {
   volatile long lostEnd;
   private final Map<String, byte[]> values = new ConcurrentHashMap<>();
 
-  void store(Verdict... verdicts) {
+  public void store(Verdict... verdicts) {
     BatchBuilder batch = new BatchBuilder();
     List.of(verdicts).forEach(batch::add);
     batches.add(batch.take());
@@ -53,8 +54,20 @@ final class MemoryLog implements VerdictLog {
   }
 
   @Override
+  public void publish(byte[] batch) {
+    batches.add(batch);
+  }
+
+  @Override
   public long firstSince(long timeNs) {
-    return 0;
+    for (int cursor = 0; cursor < batches.size(); cursor++) {
+      for (VerdictBatch batch = VerdictBatch.withEndings(batches.get(cursor)); batch.next(); ) {
+        if (batch.timeNs() >= timeNs) {
+          return cursor;
+        }
+      }
+    }
+    return end();
   }
 
   @Override

@@ -5,6 +5,7 @@ import static io.slicewatch.server.delivery.CourierTest.violation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictId;
 import io.slicewatch.engine.Verdicts;
@@ -19,6 +20,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Against a mock that checks events and keeps alerts as the Events API's documentation says. */
@@ -30,6 +33,7 @@ class PagerDutyTest {
   private final Map<String, String> open = new ConcurrentHashMap<>();
 
   private final ServiceMock service = new ServiceMock(this::take);
+  private int level = Release.FOURTH_LEVEL;
   private Receiver pager = takeOver();
 
   PagerDutyTest() throws IOException {}
@@ -65,8 +69,10 @@ class PagerDutyTest {
     service.close();
   }
 
-  @Test
-  void eachKindOfEndingReachesItsAlertAfterAFailover() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {Release.THIRD_LEVEL, Release.FOURTH_LEVEL})
+  void eachKindOfEndingReachesItsAlertAfterAFailover(int atLevel) throws Exception {
+    level = atLevel;
     send(Subject.VIOLATIONS, violation(1), violation(2), violation(3), violation(4));
     pager = takeOver();
     send(Subject.WITHDRAWALS, Verdicts.withdrawal(violation(1), "late", List.of()));
@@ -82,7 +88,7 @@ class PagerDutyTest {
   }
 
   @Test
-  void aResolutionEndsOnlyEarlierViolationsWheneverThoseAreStored() throws Exception {
+  void aResolutionEndsOnlyEarlierViolations() throws Exception {
     Verdict first = violation(1);
     Verdict again =
         new Verdict(
@@ -96,26 +102,28 @@ class PagerDutyTest {
             List.of(),
             "",
             List.of());
-    send(Subject.ENDINGS, resolutionOf(first));
     send(Subject.VIOLATIONS, first, again);
+    send(Subject.ENDINGS, resolutionOf(first));
 
     assertThat(open).containsOnlyKeys(keyOf(2));
+  }
+
+  @Test
+  void andOnlyTheEarlierStepsOfItsOwnInstant() throws Exception {
+    Verdict[] violations = {Steps.violation("r", "k", 5, 1), Steps.violation("r", "k", 5, 3)};
+    log.store(violations);
+    send(Subject.VIOLATIONS, violations);
+
+    send(Subject.ENDINGS, Steps.resolution("r", "k", 5, 2));
+
+    assertThat(open).containsOnlyKeys("c-" + violations[1].id());
   }
 
   @Test
   void aStormIsAFewAlertsAndHidesNoOtherRuleNorAnEnding() throws Exception {
     log.store(IntStream.range(0, 5000).mapToObj(CourierTest::violation).toArray(Verdict[]::new));
     log.store(violation("other", 9000));
-    Destination to = CourierTest.destination("pagerduty", service.server, ",\"endings\":true");
-    Thread courier =
-        Thread.startVirtualThread(
-            new Courier(
-                log,
-                to,
-                new RefusedVerdicts(log, to.name(), () -> true),
-                () -> Receiver.of(to, log, "c", "http://127.0.0.1", _ -> false),
-                () -> new TroubleWatch.Look(List.of(), false),
-                _ -> false));
+    Thread courier = startCourier();
     try {
       while (!open.containsKey(keyOf(9000))) {
         Thread.sleep(10);
@@ -136,6 +144,101 @@ class PagerDutyTest {
     } finally {
       courier.interrupt();
     }
+  }
+
+  private Thread startCourier() {
+    Destination to = CourierTest.destination("pagerduty", service.server, ",\"endings\":true");
+    return Thread.startVirtualThread(
+        new Courier(
+            log,
+            to,
+            new RefusedVerdicts(log, to.name(), () -> true),
+            () -> Receiver.of(to, log, "c", "http://127.0.0.1", _ -> false, () -> level),
+            () -> new TroubleWatch.Look(List.of(), false),
+            _ -> false));
+  }
+
+  @Test
+  void anEndingThatIsReadBeforeItsViolationIsSentOutlastsThousandsOfOthers() throws Exception {
+    log.store(violation(1));
+    log.store(
+        IntStream.range(1, 5000)
+            .mapToObj(number -> resolutionOf(violation(number)))
+            .toArray(Verdict[]::new));
+    Thread courier = startCourier();
+    try {
+      while (service.accepted.size() < 2) {
+        Thread.sleep(10);
+      }
+      assertThat(actions()).containsExactly("trigger", "resolve");
+    } finally {
+      courier.interrupt();
+    }
+  }
+
+  @Test
+  void aViolationThatIsAcknowledgedWhileItsTriggerFailsIsStillTriggered() throws Exception {
+    service.judge = _ -> 503;
+    assertThatThrownBy(() -> send(Subject.VIOLATIONS, violation(1))).hasMessageContaining("503");
+    pager.ended(Verdicts.acknowledgement(violation(1), 5, "ann", ""));
+    service.judge = this::take;
+
+    send(Subject.VIOLATIONS, violation(2));
+    send(Subject.VIOLATIONS, violation(1));
+
+    assertThat(open).isEqualTo(Map.of(keyOf(1), "acknowledge", keyOf(2), "trigger"));
+  }
+
+  @Test
+  void noRepeatOpensAResolvedAlertAgain() throws Exception {
+    send(Subject.VIOLATIONS, violation(1));
+    send(Subject.ENDINGS, resolutionOf(violation(1)));
+
+    send(Subject.VIOLATIONS, violation(1));
+    pager = takeOver();
+    send(Subject.VIOLATIONS, violation(1));
+
+    assertThat(actions()).containsExactly("trigger", "resolve");
+  }
+
+  @Test
+  void theNextCourierTellsTheEndingsThatTheCursorHasPassed() throws Exception {
+    send(Subject.VIOLATIONS, violation(1), violation(2));
+    pager.ended(resolutionOf(violation(1)));
+    assertThat(pager.settledUpTo(7)).isEqualTo(7);
+
+    pager = takeOver();
+    makePutOffCalls();
+
+    assertThat(open).containsOnlyKeys(keyOf(2));
+  }
+
+  @Test
+  void aViolationPassesTheCallsForEndingsAndSuspects() throws Exception {
+    send(Subject.VIOLATIONS, violation(1), violation(2), violation(3));
+    IntStream.of(1, 2, 3).forEach(number -> pager.ended(resolutionOf(violation(number))));
+    pager.send(notification(Subject.SUSPECTS, violation("doubted", 4)));
+
+    pager.send(notification(Subject.VIOLATIONS, violation("urgent", 5)));
+
+    assertThat(service.accepted).hasSize(4);
+    assertThat(open).containsKey(keyOf(5));
+    assertThat(pager.settledUpTo(7)).as("the suspect holds the cursor").isZero();
+    makePutOffCalls();
+    assertThat(service.accepted).hasSize(8);
+    assertThat(pager.settledUpTo(7)).isEqualTo(7);
+  }
+
+  @Test
+  void anEndingThatIsRefusedHoldsUpNoOther() throws Exception {
+    send(Subject.VIOLATIONS, violation(1), violation(2));
+    service.judge = event -> event.toString().contains(keyOf(1)) ? 400 : take(event);
+    IntStream.of(1, 2).forEach(number -> pager.ended(resolutionOf(violation(number))));
+
+    assertThatThrownBy(this::makePutOffCalls).hasMessageContaining("400");
+    assertThatThrownBy(this::makePutOffCalls).hasMessageContaining("400");
+
+    assertThat(open).containsOnlyKeys(keyOf(1));
   }
 
   @Test
@@ -176,11 +279,11 @@ class PagerDutyTest {
 
   @Test
   void aFloodingRuleForgetsOnlyItsOwnAlerts() {
-    PagedViolations paged = new PagedViolations(log, "d");
+    PagedViolations paged = new PagedViolations(log, "d", () -> level);
     paged.add(violation("rare", -1));
     IntStream.range(0, 500).forEach(number -> paged.add(violation(number)));
     paged.store();
-    PagedViolations next = new PagedViolations(log, "d");
+    PagedViolations next = new PagedViolations(log, "d", () -> level);
     next.load();
 
     assertThat(next.has(violation("rare", -1).id())).isTrue();
@@ -203,14 +306,34 @@ class PagerDutyTest {
 
   private Receiver takeOver() {
     Destination to = CourierTest.destination("pagerduty", service.server, "");
-    Receiver next = Receiver.of(to, log, "c", "http://127.0.0.1", _ -> false);
+    Receiver next = Receiver.of(to, log, "c", "http://127.0.0.1", _ -> false, () -> level);
     next.takeOver();
     return next;
   }
 
+  /** Does what a courier does with verdicts, until no call is left. */
   private void send(Subject subject, Verdict... verdicts) throws Exception {
+    if (subject.followsViolation()) {
+      List.of(verdicts).forEach(pager::ended);
+    }
+    pager.send(notification(subject, verdicts));
+    makePutOffCalls();
+    pager.settledUpTo(1);
+  }
+
+  private void makePutOffCalls() throws Exception {
+    while (pager.hasPutOffCalls()) {
+      pager.makePutOffCalls();
+    }
+  }
+
+  private static Notification notification(Subject subject, Verdict... verdicts) {
     Notification.Group group = new Notification.Group(verdicts.length, List.of(verdicts));
-    pager.send(new Notification(subject, 0, 1, List.of(group), List.of()));
+    return new Notification(subject, 0, 1, List.of(group), List.of());
+  }
+
+  private List<String> actions() {
+    return service.accepted.stream().map(event -> event.path("event_action").asString()).toList();
   }
 
   private static String keyOf(int number) {

@@ -42,6 +42,28 @@ class TroubleWatchTest {
     assertThat(reportsInAMinute(null, LEADERLESS)).containsExactly(List.of());
   }
 
+  @Test
+  void aTroubleThatChangesItsIdIsReplacedWithNoAllClearBetween() {
+    reportsInAMinute(1, SILENT);
+    Trouble worse = Trouble.of("a gap is open", "");
+
+    assertThat(reportsInAMinute(1, worse))
+        .containsOnly(List.of(SILENT), List.of(worse))
+        .endsWith(List.of(worse));
+    assertThat(reportsInAMinute(1)).containsOnly(List.of());
+  }
+
+  @Test
+  void norIsThereOneWhileItsIdChangesAtEveryLook() {
+    reportsInAMinute(1, SILENT);
+
+    for (char wording = 'a'; wording <= 'z'; wording++) {
+      nowNs += Duration.ofSeconds(5).toNanos();
+      assertThat(watch.look(1, List.of(Trouble.of("it is " + wording, "")), nowNs).troubles())
+          .isNotEmpty();
+    }
+  }
+
   private List<List<Trouble>> reportsInAMinute(@Nullable Integer leader, Trouble... seen) {
     List<List<Trouble>> reports = new ArrayList<>();
     for (int i = 0; i < 12; i++) {

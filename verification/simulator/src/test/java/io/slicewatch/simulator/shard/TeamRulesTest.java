@@ -180,6 +180,14 @@ class TeamRulesTest {
         .extracting(gap -> gap.rule().name())
         .containsOnly("cards.settled");
     assertThat(rig.violated("cards.once", "id")).containsExactly("twice");
+
+    List<String> rule = List.of("cards.settled");
+    assertThat(
+            rig.operator.await(
+                new OperatorRequest.SuspendRules(rule, true, new Author("cards", ""))))
+        .containsInstanceOf(OperatorReply.Refused.class);
+    assertThat(rig.operator.await(new OperatorRequest.SuspendRules(rule, true)))
+        .containsInstanceOf(OperatorReply.Done.class);
   }
 
   @ParameterizedTest
