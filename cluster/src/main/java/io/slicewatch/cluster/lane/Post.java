@@ -106,7 +106,7 @@ public record Post(
    * A stretch of a relayed log whose events will never be known.
    *
    * @param types none for all that the log has
-   * @param fromNs 0 for the log's last promise
+   * @param fromNs how {@link #start} is sent
    * @param isGuess whether the times are only those that the log gave its records, which need not
    *     be near their events'
    */
@@ -114,6 +114,23 @@ public record Post(
       Gap.Reason reason, List<String> types, long fromNs, long untilNs, boolean isGuess) {
     public Loss(Gap.Reason reason, List<String> types, long fromNs, long untilNs) {
       this(reason, types, fromNs, untilNs, false);
+    }
+
+    /** What a relay knows of where a loss starts. */
+    public sealed interface Start {
+      /** No lost event is earlier. */
+      record At(long timeNs) implements Start {}
+
+      /** It knows no time, but all that its log has promised has been relayed. */
+      record SinceThePromise() implements Start {}
+    }
+
+    public static Loss sinceThePromise(Gap.Reason reason, List<String> types, long untilNs) {
+      return new Loss(reason, types, 0, untilNs);
+    }
+
+    public Start start() {
+      return fromNs > 0 ? new Start.At(fromNs) : new Start.SinceThePromise();
     }
   }
 
@@ -261,6 +278,9 @@ public record Post(
       int offset,
       int length,
       long tagGiver) {
+    /** In place of a tag's time. Release 0.4.0 takes it for no tag, and compares the same IDs. */
+    private static final long NO_IDENTITY = Tags.NONE - 1;
+
     /** An event with no tag, or one that is only a time. */
     public Line(
         int number,
@@ -277,12 +297,15 @@ public record Post(
     /**
      * Gives a line with no tag the ID that its record's repeats share. See {@link RelayedIds}.
      *
+     * @param hasIdentity see {@link #lacksIdentity}
      * @param isForgotten whether its relay may have sent that record before
      * @param version of the way in which the hash was made. Only its lowest bit is kept
      */
-    public Line withId(long hash, boolean isForgotten, int version) {
+    public Line withId(long hash, boolean hasIdentity, boolean isForgotten, int version) {
       long marks = version % 2 == 1 ? 2 : Long.MIN_VALUE;
-      return withGiver((hash << 2) | marks | (isForgotten ? 1 : 0));
+      long giver = (hash << 2) | marks | (isForgotten ? 1 : 0);
+      long noTagNs = hasIdentity ? Tags.NONE : NO_IDENTITY;
+      return new Line(number, schema, timeNs, noTagNs, lost, traceOffset, offset, length, giver);
     }
 
     int idVersion() {
@@ -291,7 +314,7 @@ public record Post(
 
     /** Whether its ID was made from its content, which a retry's route may have added to. */
     boolean lacksIdentity() {
-      return idVersion() == 0 && (tagGiver & 4) != 0;
+      return tagNs == NO_IDENTITY;
     }
 
     boolean hasId() {

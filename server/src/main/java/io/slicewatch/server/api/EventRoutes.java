@@ -7,6 +7,7 @@ import io.slicewatch.cluster.control.OperatorReply;
 import io.slicewatch.cluster.lane.KeptOutSource;
 import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.cluster.lane.PostDesk;
+import io.slicewatch.cluster.lane.Poster;
 import io.slicewatch.cluster.map.Change;
 import io.slicewatch.cluster.map.ClusterMap;
 import io.slicewatch.cluster.runtime.Message;
@@ -131,20 +132,28 @@ final class EventRoutes {
       events = read(call, options, rules);
     } catch (HttpFailure refusal) {
       RefusedBody body = refusedBody(call, options, rules);
-      if (!body.linesBySource().isEmpty()) {
+      if (body.linesBySource().isEmpty()) {
+        confirm(rules, again);
+      } else {
         passOn(call, options, rules, body, again);
       }
       throw refusal;
     }
     if (events.size() == 0 && options.ownTimes() == null && options.types() == null) {
+      if (events.ignored() > 0) {
+        confirm(rules, again);
+      }
       return Answer.json(
           new Outcome(null, events.ignored(), 0, events.ignored(), 0, null, null, null, null));
     }
+    ClusterClock clock = clock();
     Message reply = passOn(call, options, rules, events, again);
     if (reply instanceof Post.Conflict conflict) {
       return explain(conflict);
     }
     Post.Taken taken = (Post.Taken) reply;
+    long sinceDueNs = clock.nowNs() - Math.max(taken.answerAtNs(), taken.tag().timeNs());
+    call.arrival().couldBeAnsweredAt(System.nanoTime() - sinceDueNs);
     call.arrival().awaitBacklog();
     // A record that is several events is listed if any of them is refused.
     boolean isAllRefused = !taken.refused().isEmpty() && taken.refused().size() == events.wanted();
@@ -157,9 +166,12 @@ final class EventRoutes {
 
   /** The time by which a post's lines are read if they have none. */
   private long untimedNs(Call call, PostOptions options, Readings rules) {
-    long nowNs = requireNonNull(cluster.recentReadyView().services()).clock().nowNs();
     long waitedNs = options.onArrival() ? 0 : System.nanoTime() - call.arrival().readNs();
-    return rules.untimedNs(nowNs - waitedNs);
+    return rules.untimedNs(clock().nowNs() - waitedNs);
+  }
+
+  private ClusterClock clock() {
+    return requireNonNull(cluster.recentReadyView().services()).clock();
   }
 
   private PostedEvents read(Call call, PostOptions options, Readings rules) {
@@ -275,15 +287,22 @@ final class EventRoutes {
       int change,
       PostDesk.@Nullable Reread again) {
     return new PostDesk.Submit(
-        options.toPost(events, call.body()),
-        events instanceof RefusedBody,
-        options.onArrival(),
-        call.arrival().earliestNs(),
-        call.arrival().readNs(),
-        change,
-        again,
-        null,
-        null);
+            options.toPost(events, call.body()),
+            events instanceof RefusedBody,
+            options.onArrival(),
+            call.arrival().earliestNs(),
+            call.arrival().readNs(),
+            change,
+            again)
+        .from(new Poster(options.waitedNs(), call.arrival().types()));
+  }
+
+  /**
+   * Makes sure that a request was read by the newest rules. Only a lane knows that, so call this
+   * before a final answer that rests on the declarations, and that no lane has had a part in.
+   */
+  void confirm(Readings rules, PostDesk.@Nullable Reread again) throws Outdated {
+    answerOf(submit(PostDesk.Submit.toConfirm(rules.change(), again)));
   }
 
   CompletableFuture<Message> submit(PostDesk.Submit submit) {
