@@ -13,7 +13,7 @@ other. Like any other, they are in no backup. `docs/open-now.md` says how they a
 | The shard looks the violation up in the log | A read from a shard to the verdict log, which a replay after a failover could answer otherwise. |
 | **The rule and the binding** | Chosen. |
 
-A resolution ends each violation of its rule and binding with a strictly earlier time. The engine keeps
+A resolution ends each violation of its rule and binding at an earlier [step](order-of-endings.md). The engine keeps
 nothing new: `open until` is spelled out as one more state, `overdue`, and `resolve` is an effect like
 `violation`. The reader does the matching (`OpenViolations`), from a table that a node builds when it is
 first asked.
@@ -36,6 +36,6 @@ With 200,000 violations and all but 10 resolved, `alerts --open` took 1.0 s and 
 
 ## Left
 
-- The table of what has ended is in memory, at about 96 bytes an entry. Beyond its share the list of open
-  violations is refused, with advice on retention.
+- The table of what has ended is in memory, at about 112 bytes an entry. Beyond its share the list is refused
+  [for the rule with the most](bugs/N7608-idle-resolutions-stop-the-open-list.md), with advice on retention.
 - An acknowledgement cannot be taken back.

@@ -46,6 +46,6 @@ Such a note is now left for a process whose token allows its types. That was che
 
 - Teams do not hide anything from each other, and a source's name belongs to nobody.
 - A quota is judged every second and acts after a minute, so it does not stop a burst from filling the memory. Windows and doubt take memory that `instances` does not count.
-- A team may resume a rule that an operator or its quota suspended.
+- A team may start a rule that its quota suspended by [editing it](bugs/N7611-a-team-resumes-past-its-quota.md).
 - Verdicts have no quota of their own. Each counts as 8 steps.
 - An Alertmanager group that lay beside muted violations resolves by time, even if all of its own are withdrawn.
