@@ -1,6 +1,5 @@
 package io.slicewatch.engine.rows;
 
-import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.AgeFilter;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.ByteReader;
@@ -18,6 +17,7 @@ import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.StepDigests;
 import io.slicewatch.engine.StepState;
 import io.slicewatch.engine.TileCarriage;
+import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.VerdictSink;
 import io.slicewatch.engine.gaps.Doubts;
 import io.slicewatch.engine.gaps.GapNotice;
