@@ -22,7 +22,7 @@ public final class Steps {
       Verdict.Kind kind, String rule, String key, long timeNs, long sequence) {
     long hash = List.of(kind.word(), rule, key, timeNs).hashCode();
     return new Verdict(
-            new VerdictId(hash, hash << 32 | sequence),
+            new VerdictId(hash, (hash << 32) | sequence),
             kind,
             new Verdict.Rule(rule, 1, "", "", "", false),
             Map.of("id", key),
