@@ -63,7 +63,7 @@ class OpenViolationsTest {
     for (int step = 0; step < 400; step++) {
       String rule = "r" + random.nextInt(1 + step / 150);
       String key = "k" + random.nextInt(40);
-      long timeNs = step / 4 - random.nextInt(30);
+      long timeNs = step / 4L - random.nextInt(30);
       stored.add(
           random.nextInt(3) == 0
               ? violation(rule, key, timeNs, step)
