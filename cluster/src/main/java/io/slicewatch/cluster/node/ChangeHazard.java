@@ -112,8 +112,9 @@ record ChangeHazard(List<String> rules, String harm, String remedy) {
   }
 
   /**
-   * Whether an edit moves the pattern or an optional field of an event that it renames, or that has been renamed. Its former name keeps the
-   * spelling, and would pass over records, or find the field absent, with no gap.
+   * Whether an edit moves the pattern or an optional field of an event that it renames, or that has
+   * been renamed. Its former name keeps the spelling, and would pass over records, or find the
+   * field absent, with no gap.
    */
   private static boolean respellsHeir(EventDeclaration old, Program present, Program next) {
     if (next.latest().declarations().containsKey(old.name())) {
@@ -137,7 +138,8 @@ record ChangeHazard(List<String> rules, String harm, String remedy) {
     Map<Boolean, List<String>> heirs =
         next.renames().heirsOf(old.name()).stream()
             .collect(Collectors.partitioningBy(known::containsKey));
-    List<String> added = known.containsKey(old.name()) ? requireNonNull(heirs.get(false)) : List.of();
+    List<String> added =
+        known.containsKey(old.name()) ? requireNonNull(heirs.get(false)) : List.of();
     return requireNonNull(heirs.get(true)).stream()
             .anyMatch(heir -> moves.test(present.latest().declaration(heir), heir))
         || (!added.isEmpty() && added.stream().allMatch(heir -> moves.test(last, heir)));

@@ -140,9 +140,7 @@ final class FileChanges {
     return Files.notExists(requireNonNull(file.path().getParent()))
         || watched.all().stream()
             .anyMatch(each ->
-                each.size > 0
-                    && each.modifiedNs >= file.modifiedNs
-                    && takesOver(each, file));
+                each.size > 0 && each.modifiedNs >= file.modifiedNs && takesOver(each, file));
   }
 
   /** A number in a name may be another writer's, as with {@code worker.2.log}. */

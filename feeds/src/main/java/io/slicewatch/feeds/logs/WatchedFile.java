@@ -116,7 +116,9 @@ final class WatchedFile implements AutoCloseable {
         : writers == Writers.NONE;
   }
 
-  /** A name only suggests that a file was rotated: two jobs may write logs that differ in a date. */
+  /**
+   * A name only suggests that a file was rotated: two jobs may write logs that differ in a date.
+   */
   private boolean isOpenForWriting() {
     try {
       return pin != null && channel != null && pin.writers() == Writers.SOME;

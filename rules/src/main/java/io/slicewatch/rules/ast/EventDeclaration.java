@@ -97,12 +97,14 @@ public record EventDeclaration(
     Set<String> replaced =
         newest.schema.declaredFields().stream()
             .map(EventSchema.Field::name)
-            .filter(name -> FieldPath.of(newest.spelling(newest.schema.indexOf(name))).pattern() != null)
+            .filter(name ->
+                FieldPath.of(newest.spelling(newest.schema.indexOf(name))).pattern() != null)
             .collect(Collectors.toSet());
     return Stream.concat(
             inForce.stream(),
             without(replaced).patterns().stream()
-                .filter(old -> inForce.stream().noneMatch(now -> now.member().equals(old.member()))))
+                .filter(
+                    old -> inForce.stream().noneMatch(now -> now.member().equals(old.member()))))
         .toList();
   }
 
