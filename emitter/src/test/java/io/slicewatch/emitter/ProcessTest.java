@@ -1,5 +1,7 @@
 package io.slicewatch.emitter;
 
+import java.nio.file.StandardOpenOption;
+import java.nio.channels.FileChannel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.emitter.host.ClusterEndpoint;
@@ -222,6 +224,43 @@ class ProcessTest {
     alive.waitFor();
     assertThat(node.lane.sources().get(0).texts()).containsExactly("alive 1");
     assertThat(node.lane.sources().get(0).ending).isEqualTo(Ending.CLEAN);
+  }
+
+  @Test
+  void aMissingLockDoesNotShowThatAProcessInAnotherNamespaceIsDead() throws Exception {
+    startAndAwait().destroyForcibly().waitFor();
+    Path folder = folderWithASpool();
+    String unseen = folder.getFileName().toString().replaceFirst("^(\\d+-\\d+)-\\d+", "$1-1");
+    folder = Files.move(folder, spools.resolve(unseen));
+    Files.delete(folder.resolve("lock"));
+
+    // An agent that has adopted a later process has looked here too.
+    startAndAwait().destroyForcibly().waitFor();
+    adoptOne();
+    assertThat(folder.resolve("lock")).doesNotExist();
+    assertThat(node.lane.sources().get(0).ending).isNull();
+
+    Files.createFile(folder.resolve("lock"));
+    adoptOne();
+    assertThat(node.lane.sources().get(0).ending).isEqualTo(Ending.ADOPTED);
+  }
+
+  @Test
+  void aLiveProcessLocksAnewAndOneThatIsSeenToBeDeadNeedsNoLock() throws Exception {
+    Process process = startAndAwait();
+    Path lock = folderWithASpool().resolve("lock");
+    Files.delete(lock);
+    while (!Files.exists(lock)) {
+      Thread.sleep(10);
+    }
+    try (FileChannel channel = FileChannel.open(lock, StandardOpenOption.WRITE)) {
+      assertThat(channel.tryLock()).isNull();
+    }
+
+    process.destroyForcibly().waitFor();
+    Files.delete(lock);
+    adoptOne();
+    assertThat(node.lane.only().ending).isEqualTo(Ending.ADOPTED);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.slicewatch.feeds.otlp;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -33,6 +35,7 @@ class RepeatedRecordsTest implements Nodes {
 
   private final List<String> relayed = new ArrayList<>();
   private final List<Boolean> isVouchedFor = new ArrayList<>();
+  private @Nullable Set<Integer> uncounted;
   private final ReceiverLog log =
       new ReceiverLog(
           new OtlpSettings(
@@ -163,12 +166,34 @@ class RepeatedRecordsTest implements Nodes {
     assertThat(relayed).containsExactly("event", "event", "event", "event");
   }
 
-  private void send(List<OtlpRecord> records) throws InterruptedException {
+  /** Some of its events may have counted, and a lane forgets that at a failover. */
+  @Test
+  void aRejectedRecordIsRejectedAgainWithoutBeingRelayed() throws Exception {
+    uncounted = Set.of(0);
+    assertThat(send(log("a", LOG, "order=1")).rejected()).isEqualTo(1);
+    uncounted = Set.of();
+
+    assertThat(send(log("a", LOG, "order=1")).rejected()).isEqualTo(1);
+    assertThat(relayed).containsExactly("event");
+  }
+
+  @Test
+  void equalLogsWithNoTimeAreEachAGap() throws Exception {
+    uncounted = Set.of(0);
+    byte[] request = request("Logs", "logRecords", "a", "'eventName':'pay'", "order=1");
+    send(new ExportReader(true, 8).logs(request));
+    send(new ExportReader(true, 9).logs(request));
+
+    assertThat(relayed).containsExactly("gap", "gap");
+  }
+
+  private Receipt send(List<OtlpRecord> records) throws InterruptedException {
     CompletableFuture<Receipt> answer =
         CompletableFuture.supplyAsync(() -> log.add(records), Thread::startVirtualThread);
     while (!answer.isDone()) {
       assertThat(log.step()).isTrue();
     }
+    return answer.join();
   }
 
   private static List<OtlpRecord> span(String gateway, String members, String... attributes)
@@ -202,7 +227,7 @@ class RepeatedRecordsTest implements Nodes {
       relayed.add(new String(entry.value(), UTF_8).contains(OtlpRecord.UNUSABLE) ? "gap" : "event");
       isVouchedFor.add(entry.timeNs() > requireNonNull(batch.header().ids()).forgottenUntilNs());
     }
-    return new RelayBatch.Receipt(batch.header().next(), 0, 0, 0, 0, null);
+    return new RelayBatch.Receipt(batch.header().next(), 0, 0, 0, 0, null, null, uncounted, null);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.slicewatch.server.api;
 
+import org.junit.jupiter.api.Test;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -94,6 +95,27 @@ class FieldsAsSentTest {
       }
     }
     assertThat(values).isGreaterThan(500);
+  }
+
+  /** A backtest may read any declared field, though no rule in force does. */
+  @Test
+  void aFieldThatNoRuleReadsIsKeptIfItFits() {
+    String event = "event pay(id: key, a: int, b: text, c: bool from \"n.c\")";
+    List<AppliedRules> history = new ArrayList<>();
+    add(history, event + " rule r per id { state start { on pay fail \"x\" } }");
+    Program program = Program.of(history, 0);
+    Declarations declared =
+        new Readings(program, last(program, Release.THIRD_LEVEL), NOW_NS).posted;
+    RuleSet tried =
+        RuleSet.compile(
+            "event pay(id: key, a: int) rule t per id { state start { on pay if a > 1 fail \"x\" } }");
+    Random random = new Random(1);
+    for (int i = 0; i < 200; i++) {
+      String line = line(random);
+      assertThat(read(line, declared, Program.of(tried).latestType("pay"), "a"))
+          .as(line)
+          .isEqualTo(readAlone(line, tried, "a"));
+    }
   }
 
   private static void add(List<AppliedRules> history, String file) {

@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.lane;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.gaps.GapNotice;
@@ -24,6 +26,35 @@ class LostHostsTest {
 
     assertThat(rig.toAgent).contains(new LaneMessage.Retired(List.of("plain"), List.of()));
     assertThat(rig.notices).singleElement().isInstanceOf(GapNotice.Stretch.class);
+  }
+
+  @Test
+  void norIsABridgeRetiredBecauseItsHostIsNotListed() {
+    rig.clockedSender("plain", "capture").keepUp(0, 500);
+    rig.sender("bridge", "capture").keepUp(0, 500);
+    rig.run(3000);
+
+    rig.tell(new LaneMessage.Retire(Set.of(), Set.of("another-host")));
+    rig.run(1000);
+
+    assertThat(rig.toAgent).contains(new LaneMessage.Retired(List.of("plain"), List.of()));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "prod/n1/boot/b1, prod/n1/boot/b1, true, true",
+    "prod/n1/boot/b1, prod/n1, true, true",
+    "prod/n1/pod/u1/boot/b1, prod/n1, true, true",
+    "prod/n1/pod/u1/boot/b1, prod/n1/u1, true, true",
+    "prod/n1/boot/b1, n1, true, false",
+    "prod/n1/boot/b1, prod, false, false",
+    "prod/n1/boot/b1, prod/n1/boot/b2, false, false",
+    "prod/n1/pod/u1/boot/b1, prod/n1/u2, false, false",
+    "prod/n10/boot/b1, prod/n1, false, false"
+  })
+  void aHostIsAlsoNamedByItsPlace(String host, String name, boolean spares, boolean retires) {
+    assertThat(HostNames.mayName(Set.of(name), host)).isEqualTo(spares);
+    assertThat(HostNames.surelyName(Set.of(name), host)).isEqualTo(retires);
   }
 
   @Test

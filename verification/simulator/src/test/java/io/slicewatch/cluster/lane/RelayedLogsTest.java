@@ -100,6 +100,36 @@ class RelayedLogsTest {
   }
 
   @Test
+  void aRecordIsInDoubtAsAWholeIfOneOfItsEventsReadsLikeAnothers() {
+    long timeNs = rig.nowNs() + 500 * MS;
+    exportTickAndLogin("a", 0, "first", 7, timeNs);
+    exportTickAndLogin("a", 1, "second", 9, timeNs);
+    exportTickAndLogin("b", 0, "second", 9, timeNs);
+
+    assertThat(rig.transcript).containsOnlyOnce("first", "shared").doesNotContain("second");
+    assertThat(rig.notices).isNotEmpty();
+  }
+
+  /** Exports one record that has no identity, and is two events. */
+  private void exportTickAndLogin(
+      String receiver, long position, String key, long id, long timeNs) {
+    Posted two =
+        new Posted(RULES)
+            .line("", "tick", key, timeNs, Post.ABSENT, false)
+            .line("", "login", "shared", timeNs, Post.ABSENT, false);
+    Post post = OwnTimesTest.relayed(two, position, timeNs - 100 * MS, false);
+    Post.Part part = post.parts().getFirst();
+    List<Post.Line> lines =
+        part.lines().stream()
+            .map(each -> new Post.Line(0, each.schema(), timeNs, Post.ABSENT, false, -1, each.offset(), each.length()))
+            .map(each -> each.withId(id, false, 2))
+            .toList();
+    part = new Post.Part(receiver, part.numbering(), 1, position, part.ownTimes(), lines);
+    Post.Relay relay = new Post.Relay(position + 1, 0, false, List.of(), Set.of(), null, timeNs);
+    send(new Post(post.schemas(), List.of(part), post.values(), null, relay));
+  }
+
+  @Test
   void idsThatMadeRoomLeaveTheirTimeInDoubt() {
     RelayedIds ids = new RelayedIds(16);
     LongStream.rangeClosed(1, 100).forEach(id -> ids.add(1, id, id));
