@@ -103,7 +103,9 @@ final class BacktestCommand implements Callable<Integer> {
       runs.add(
           new Backtest(replaced, verdict -> difference.take(ViolationDiff.Side.REMOVED, verdict)));
     }
-    KeptEventOptions.Played played = kept.play(client, catalog, inForce, fresh, runs);
+    KeptEventOptions.Past past =
+        fresh ? KeptEventOptions.Past.EMPTY_AS_STATED : KeptEventOptions.Past.UNKNOWN;
+    KeptEventOptions.Played played = kept.play(client, catalog, inForce, past, runs);
     difference.printTo(output);
     output.flush();
     String summary =

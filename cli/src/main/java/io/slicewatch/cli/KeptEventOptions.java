@@ -1,5 +1,6 @@
 package io.slicewatch.cli;
 
+import java.util.function.LongPredicate;
 import io.slicewatch.cluster.kept.KeptCatalog;
 import io.slicewatch.cluster.kept.Playback;
 import io.slicewatch.cluster.runtime.Codec;
@@ -36,6 +37,14 @@ final class KeptEventOptions {
     String times() {
       return "from " + VerdictJson.time(fromNs) + " to " + VerdictJson.time(untilNs);
     }
+  }
+
+  /** What is taken to have happened before the first event that is played. */
+  enum Past {
+    UNKNOWN,
+    /** Nothing, if the start is the one that the user meant. */
+    EMPTY_AS_STATED,
+    IRRELEVANT
   }
 
   @Option(
@@ -95,7 +104,7 @@ final class KeptEventOptions {
       ClusterClient client,
       KeptCatalog catalog,
       RuleSet inForce,
-      boolean isFresh,
+      Past past,
       List<? extends Playback.Audience> audiences) {
     long untilNs = Math.min(catalog.nowNs(), until == null ? Long.MAX_VALUE : nanos(until));
     long bytesPerSecond = Units.bytesIn(readRate);
@@ -120,10 +129,20 @@ final class KeptEventOptions {
       var _ =
           progress.scheduleWithFixedDelay(
               report, PROGRESS_EVERY_S, PROGRESS_EVERY_S, TimeUnit.SECONDS);
-      List<Playback.Stretch> played = playback.play(fromNs, untilNs, isFresh, audiences);
+      LongPredicate isFreshAt =
+          startNs ->
+              past == Past.IRRELEVANT
+                  || (past == Past.EMPTY_AS_STATED
+                      && isMeantStart(startNs, fromNs, audiences, catalog));
+      List<Playback.Stretch> played = playback.play(fromNs, untilNs, isFreshAt, audiences);
       if (played.isEmpty()) {
         throw CommandFailure.unfinished(
             "the nodes that answer have not kept the events of that time; see 'slicewatch retention'");
+      }
+      if (past == Past.EMPTY_AS_STATED && !isFreshAt.test(played.getFirst().fromNs())) {
+        TraceFileOptions.note(
+            "--fresh does not hold for this later start. If nothing happened before it either, give --since "
+                + Instant.EPOCH.plusNanos(played.getFirst().fromNs()));
       }
       long dueFromNs = Math.max(fromNs, catalog.dueFromNs());
       boolean lacksStart =
@@ -140,6 +159,23 @@ final class KeptEventOptions {
           playback.events(),
           noteHoles(played, untilNs) && !lacksStart);
     }
+  }
+
+  /**
+   * Without {@code --since} the user means the oldest kept event. A start that waited for a
+   * declaration is later, if another of the rules' events was being kept by then.
+   */
+  private boolean isMeantStart(
+      long startNs, long declaredNs, List<? extends Playback.Audience> runs, KeptCatalog catalog) {
+    if (since != null) {
+      return startNs <= sinceNs();
+    }
+    return startNs > declaredNs
+        || runs.stream()
+            .flatMap(run -> run.rules().rules().stream())
+            .flatMap(rule -> rule.eventNames().stream())
+            .noneMatch(
+                type -> emitted.contains(type) || catalog.declared(type).sinceNs() < startNs);
   }
 
   /** Returns whether there are none. */

@@ -76,13 +76,13 @@ final class SourcesCommand implements Callable<Integer> {
         names = "--live-hosts",
         paramLabel = "FILE",
         description =
-            "Retire the silent sources on every host that this file does not list, one a line.")
+            "Retire the silent sources, except bridges, on every host or place that this file does not list, one a line.")
     @Nullable Path liveHosts;
 
     @Option(
         names = "--host",
         paramLabel = "HOST",
-        description = "Retire the silent sources on this host, except bridges.")
+        description = "Retire the silent sources on this host or place, except bridges.")
     List<String> hosts = List.of();
 
     @Option(

@@ -1,5 +1,7 @@
 package io.slicewatch.traces;
 
+import java.util.HashSet;
+import java.util.Set;
 import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.HashMap;
@@ -51,6 +53,7 @@ public final class Repeats {
 
   private record Last(long offset, long detail, @Nullable HashValue128 lookalike, Moment moment) {}
 
+
   private final int window;
 
   /** In order of offset. */
@@ -58,6 +61,9 @@ public final class Repeats {
 
   /** The lookalikes in {@link #lasts}, each with how many have it. */
   private final Map<HashValue128, Integer> lookalikes = new HashMap<>();
+
+  /** Those of {@link #lasts} that have been {@linkplain #reject rejected}. */
+  private final Set<HashValue128> rejected = new HashSet<>();
 
   /** No record that has come, and whose ID is not in {@link #lasts}, is after this. */
   private Moment forgotten = Moment.NONE;
@@ -79,6 +85,7 @@ public final class Repeats {
   public Seen add(Id id, long offset, Moment moment) {
     while (!lasts.isEmpty()
         && (lasts.size() > window || lasts.firstEntry().getValue().offset < offset - window)) {
+      rejected.remove(lasts.firstEntry().getKey());
       Last oldest = lasts.pollFirstEntry().getValue();
       count(oldest.lookalike, -1);
       forgetUntil(oldest.moment);
@@ -120,9 +127,14 @@ public final class Repeats {
         : OptionalLong.of(lasts.firstEntry().getValue().offset);
   }
 
-  /** Takes back a record that did not count, so that a repeat of it does not pass for accepted. */
-  public void remove(Id id) {
-    Last last = lasts.remove(id.hash);
-    count(last == null ? null : last.lookalike, -1);
+  /** Notes that a record was a gap, wholly or in part, so that no repeat passes for accepted. */
+  public void reject(Id id) {
+    if (lasts.containsKey(id.hash)) {
+      rejected.add(id.hash);
+    }
+  }
+
+  public boolean wasRejected(Id id) {
+    return rejected.contains(id.hash);
   }
 }

@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.kept;
 
+import java.util.function.LongPredicate;
 import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.entries.LaneRecords;
 import io.slicewatch.cluster.feed.RangeRouter;
@@ -73,10 +74,10 @@ public final class Playback {
   /**
    * Plays all that is kept between two times. Call it once.
    *
-   * @param isFresh whether nothing that matters happened before the first stretch
+   * @param isFreshAt given the first stretch's start, whether nothing that matters happened before
    */
   public List<Stretch> play(
-      long sinceNs, long untilNs, boolean isFresh, List<? extends Audience> audiences) {
+      long sinceNs, long untilNs, LongPredicate isFreshAt, List<? extends Audience> audiences) {
     List<Stretch> played = new ArrayList<>();
     long fromNs =
         Math.max(
@@ -95,7 +96,7 @@ public final class Playback {
         firstNs = isFirst ? startNs : firstNs;
         List<Input> inputs =
             audiences.stream()
-                .map(each -> new Input(each, startNs, untilNs, isFresh && isFirst))
+                .map(each -> new Input(each, startNs, untilNs, isFirst && isFreshAt.test(startNs)))
                 .toList();
         Stretch stretch = playStretch(inputs, startNs, untilNs);
         audiences.forEach(Audience::end);

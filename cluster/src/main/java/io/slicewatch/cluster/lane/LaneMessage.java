@@ -22,9 +22,9 @@ public interface LaneMessage extends Message {
    * Declares silent sources dead, which ends their gaps. The answer is {@link Retired}.
    *
    * @param names the sources to retire
-   * @param liveHosts if given, the sources on all other hosts are retired too, but none whose host
-   *     is not known
-   * @param goneHosts so are the sources on these, except bridges, whose events go on without them
+   * @param liveHosts if given, the sources on all other hosts are retired too
+   * @param goneHosts so are the sources on these. Neither chooses a source whose host is not known,
+   *     or a bridge, whose events go on without it
    * @param deadSinceNs if given, the operator's word that they had no event after this time
    */
   record Retire(
@@ -54,8 +54,9 @@ public interface LaneMessage extends Message {
     boolean chooses(Source source) {
       String host = source.info.host();
       return names.contains(source.info.name())
-          || (goneHosts.contains(host) && source.countsBack())
-          || (liveHosts != null && !host.equals(PostIntake.HOST) && !liveHosts.contains(host));
+          || (source.countsBack()
+              && (HostNames.surelyName(goneHosts, host)
+                  || (liveHosts != null && !HostNames.mayName(liveHosts, host))));
     }
   }
 

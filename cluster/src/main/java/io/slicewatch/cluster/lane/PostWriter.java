@@ -1,5 +1,7 @@
 package io.slicewatch.cluster.lane;
 
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.cluster.entries.LaneSource;
@@ -33,6 +35,7 @@ final class PostWriter implements FrameIntake.Refusals {
   private final long promisedNs;
   private final long nowNs;
   private final Map<Integer, DropReason> refused = new TreeMap<>();
+  private final Set<Post.Line> refusedLines = new HashSet<>();
   private final int[] schemaIndexes;
   private final BlockWriter block = new BlockWriter();
   private @Nullable DeclaredTypes types;
@@ -69,6 +72,11 @@ final class PostWriter implements FrameIntake.Refusals {
   /** Why events became gaps, by their numbers. */
   Map<Integer, DropReason> refused() {
     return refused;
+  }
+
+  /** Whether an event became a gap. Others of its record may have counted. */
+  boolean hasRefused(Post.Line line) {
+    return refusedLines.contains(line);
   }
 
   /** The types that were written and how many events of each were taken, or null for none. */
@@ -240,7 +248,10 @@ final class PostWriter implements FrameIntake.Refusals {
     // No rule can use an event without fields, which is how an undeclared one is logged.
     part.lines().subList(first, first + count).stream()
         .filter(line -> !post.schemas().get(line.schema()).fields().isEmpty())
-        .forEach(line -> refused.put(line.number(), reason));
+        .forEach(line -> {
+          refused.put(line.number(), reason);
+          refusedLines.add(line);
+        });
   }
 
   @Override

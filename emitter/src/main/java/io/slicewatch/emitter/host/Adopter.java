@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A process is dead when it is not seen to run <em>and</em> its lock is free. Neither is enough:
  * a process in another container cannot be seen, and one that opens and closes its own lock file,
- * as a backup tool in it might, silently loses the lock. The adopter then holds the lock, so that
+ * as a backup tool in it might, silently loses the lock. A lock that is missing is not free. The adopter then holds the lock, so that
  * there is only one. If the cluster does not answer it, or turns it away, it lets go again, since
  * another process may be able to get through.
  *
@@ -132,6 +132,7 @@ public final class Adopter {
       return;
     }
     scanLater(ofSeries);
+    SpoolFiles.restoreOwnLocks();
     if (scans % STAY_INFORMED.dividedBy(interval) == 0) {
       sender.stayInformed();
     }
@@ -170,7 +171,18 @@ public final class Adopter {
 
   private void adoptIfUnlocked(Path folder, ProcessIdentity owner) throws IOException {
     UntrustedFolder left = new UntrustedFolder(folder);
-    left.create(SpoolFiles.LOCK);
+    if (owner.canBeSeen()) {
+      left.create(SpoolFiles.LOCK);
+    } else if (!Files.exists(folder.resolve(SpoolFiles.LOCK), NOFOLLOW_LINKS)) {
+      // A cleaner has deleted it. If its process lives, that puts it back.
+      if (!SpoolFiles.removeIfEmpty(folder) && scans % LOOK_AGAIN.dividedBy(interval) == 0) {
+        WarningLog.warn(
+            "the spools in " + folder + " have lost their lock, so they are not adopted. If their"
+                + " process is dead, make an empty file named lock beside them",
+            null);
+      }
+      return;
+    }
     FileChannel lock = left.open(SpoolFiles.LOCK);
     List<CompletableFuture<?>> closing = new ArrayList<>();
     try {

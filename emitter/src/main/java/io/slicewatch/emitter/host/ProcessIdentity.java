@@ -74,9 +74,14 @@ record ProcessIdentity(String boot, long pidNamespace, long pid, long startTicks
     return !boot.equals("0") && boot.equals(SELF.boot);
   }
 
-  /** Returns whether it is seen to run. One in another PID namespace cannot be seen. */
+  /** Returns whether it would be seen if it ran. One in another PID namespace would not. */
+  boolean canBeSeen() {
+    return boot.equals(SELF.boot) && pidNamespace == SELF.pidNamespace;
+  }
+
+  /** Returns whether it is seen to run. */
   boolean isRunning() {
-    if (!boot.equals(SELF.boot) || pidNamespace != SELF.pidNamespace) {
+    if (!canBeSeen()) {
       return false;
     } else if (startTicks == 0) {
       return ProcessHandle.of(pid).isPresent();

@@ -1,7 +1,8 @@
 package io.slicewatch.emitter.host;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.slicewatch.emitter.spool.SpoolMemory;
@@ -172,12 +173,42 @@ final class SpoolFiles {
     String name = ProcessIdentity.SELF.folderName(ThreadLocalRandom.current().nextInt());
     Path folder =
         Files.createDirectory(root.resolve(POSIX ? "." + name : name), privately("rwx------"));
-    FileChannel lock = FileChannel.open(folder.resolve(LOCK), CREATE_NEW, WRITE);
+    FileChannel lock = createLocked(folder.resolve(LOCK));
+    return new OwnFolder(Files.move(folder, root.resolve(name)), lock);
+  }
+
+  private static FileChannel createLocked(Path file) throws IOException {
+    FileChannel lock = FileChannel.open(file, CREATE, WRITE);
     if (lock.tryLock() == null) {
       lock.close();
       throw new IOException("files cannot be locked there");
     }
-    return new OwnFolder(Files.move(folder, root.resolve(name)), lock);
+    return lock;
+  }
+
+  /** Replaces the locks that a cleaner has deleted, so that this process's death can be seen. */
+  static void restoreOwnLocks() {
+    synchronized (OWN_FOLDERS) {
+      OWN_FOLDERS.replaceAll((root, folder) -> withLock(folder));
+    }
+  }
+
+  private static OwnFolder withLock(OwnFolder folder) {
+    Path named = folder.path().resolve(LOCK);
+    if (Files.exists(named) || !Files.isDirectory(folder.path())) {
+      return folder;
+    }
+    // It gets its name only once it is locked.
+    Path draft = folder.path().resolve("." + LOCK);
+    OwnFolder relocked = folder;
+    try {
+      folder.lock().close();
+      relocked = new OwnFolder(folder.path(), createLocked(draft));
+      Files.move(draft, named, ATOMIC_MOVE);
+    } catch (IOException triedAgainSoon) {
+      // Until then its death is a silence, and so a gap.
+    }
+    return relocked;
   }
 
   /** Returns the free space beside a process's folder, which thousands of spools may ask for. */

@@ -156,11 +156,13 @@ final class ExportReader {
             && sequence >= 0
             && sequence < MAX_SEQUENCE;
     String identity = isNumbered ? sequence + " " + timeNs + " " + sender : origin.identity;
+    // Nothing shows that a record with no time at all is an earlier one's repeat.
+    long observedNs = timeNs > 0 ? origin.observedNs : arrivedNs;
     Repeats.Id id =
         identity != null
             ? OtlpIds.ofNamed(identity, type, origin.ownTimeNs)
             : OtlpIds.ofContent(
-                event, origin.context, origin.ownTimeNs == 0, origin.observedNs, resourceHash);
+                event, origin.context, origin.ownTimeNs == 0, observedNs, resourceHash);
     int copy = copies.merge(id, 1, Integer::sum);
     if (copy > 1 && identity != null) {
       return;

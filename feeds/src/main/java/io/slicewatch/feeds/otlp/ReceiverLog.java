@@ -49,7 +49,7 @@ final class ReceiverLog {
     }
   }
 
-  private record Unsent(OtlpRecord record, Export export, boolean isFirstOfItsId) {}
+  private record Unsent(OtlpRecord record, Export export) {}
 
   private final OtlpSettings settings;
   private final RelayedLog log;
@@ -135,6 +135,7 @@ final class ReceiverLog {
     long settledUntilNs = open.settledUntilNs();
     waiting.drainTo(exports);
     Deque<Unsent> unsent = new ArrayDeque<>();
+    List<Unsent> repeats = new ArrayList<>();
     long aheadNs = clock.getAsLong() + Protocol.MAX_AHEAD_NS;
     for (Export export : exports) {
       for (OtlpRecord record : export.records) {
@@ -146,14 +147,13 @@ final class ReceiverLog {
             unsent.add(
                 new Unsent(
                     isInDoubt ? record.asGap("it may repeat one that has been forgotten") : record,
-                    export,
-                    true));
+                    export));
           }
           case PERHAPS ->
               unsent.add(
                   new Unsent(
-                      record.asGap("it may repeat one that differs a little"), export, false));
-          case YES -> {}
+                      record.asGap("it may repeat one that differs a little"), export));
+          case YES -> repeats.add(new Unsent(record, export));
         }
       }
     }
@@ -170,6 +170,12 @@ final class ReceiverLog {
       }
       gaps = List.of();
     } while (!unsent.isEmpty());
+    for (Unsent repeat : repeats) {
+      if (seen.wasRejected(repeat.record.id())) {
+        Receipt again = Receipt.rejected(repeat.record, "it repeats one that was rejected");
+        repeat.export.outcome = repeat.export.outcome.and(again);
+      }
+    }
     exports.forEach(export -> export.accepted.complete(export.outcome));
     return true;
   }
@@ -227,8 +233,8 @@ final class ReceiverLog {
     }
     for (int i = 0; i < unsent.size(); i++) {
       Receipt outcome = Receipt.of(records.get(i), i, receipt);
-      if (outcome.rejected() > 0 && unsent.get(i).isFirstOfItsId) {
-        seen.remove(records.get(i).id());
+      if (outcome.rejected() > 0) {
+        seen.reject(records.get(i).id());
       }
       Export export = unsent.get(i).export;
       export.outcome = export.outcome.and(outcome);

@@ -224,8 +224,13 @@ final class DeclarationHistory {
     EventDeclaration least =
         together(required, needs, false).without(namesBeyond(required, needed));
     EventDeclaration noted = notingLeftOut(least, needed);
+    List<EventDeclaration> needsAndEvent = Stream.concat(needs.stream(), Stream.of(event)).toList();
     List<EventDeclaration> tries = new ArrayList<>();
     for (EventDeclaration type : List.of(all, optionalBeyond(required, needed), noted)) {
+      if (logsAttempts) {
+        // A backtest may read a field that no running text does.
+        tries.add(withAttempts(notingLeftOut(type, event), needsAndEvent));
+      }
       tries.add(logsAttempts ? withAttempts(type, needs) : type);
     }
     // Attempts may make too many fields. Without them, one misfit is a gap for several texts.

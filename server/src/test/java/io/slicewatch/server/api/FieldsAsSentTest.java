@@ -102,7 +102,9 @@ class FieldsAsSentTest {
   void aFieldThatNoRuleReadsIsKeptIfItFits() {
     String event = "event pay(id: key, a: int, b: text, c: bool from \"n.c\")";
     List<AppliedRules> history = new ArrayList<>();
-    add(history, event + " rule r per id { state start { on pay fail \"x\" } }");
+    String rule = " rule r per id { state start { on pay fail \"x\" } }";
+    add(history, "event pay(id: key)" + rule);
+    add(history, event + rule);
     Program program = Program.of(history, 0);
     Declarations declared =
         new Readings(program, last(program, Release.THIRD_LEVEL), NOW_NS).posted;

@@ -383,7 +383,7 @@ class KeptEventsTest extends ClusterScenario {
         .play(
             sinceNs,
             Math.min(untilNs, nowNs),
-            false,
+            _ -> false,
             List.of(new Backtest(RuleSet.compile(tried), found::add)));
   }
 

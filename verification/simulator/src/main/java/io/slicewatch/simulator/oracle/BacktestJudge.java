@@ -73,7 +73,7 @@ public final class BacktestJudge {
             () -> cluster.hosts().stream().noneMatch(host -> host.disk().hasSlowOperations()),
             Duration.ofMinutes(3));
     KeptCatalog catalog = catalog();
-    List<Playback.Stretch> kept = playback(catalog).play(0, catalog.nowNs(), false, List.of());
+    List<Playback.Stretch> kept = playback(catalog).play(0, catalog.nowNs(), _ -> false, List.of());
     boolean isWhole =
         kept.size() == 1
             && kept.getFirst().fromNs() <= keptFromNs
@@ -87,7 +87,7 @@ public final class BacktestJudge {
       if (tenant.fate() != Tenant.Fate.EDITED) {
         List<Verdict> found = new ArrayList<>();
         Backtest backtest = new Backtest(RuleSet.compile(tenant.rules().text()), found::add);
-        playback(catalog).play(0, catalog.nowNs(), isWhole, List.of(backtest));
+        playback(catalog).play(0, catalog.nowNs(), _ -> isWhole, List.of(backtest));
         if (!isWhole) {
           // The oracle learns from the witness which events were accepted.
           String witness = tenant.rules().witness();

@@ -321,7 +321,7 @@ class LaneTest {
   @Test
   void retiringEndsTheGapOfASilentSourceAndSparesOneThatIsHeard() {
     rig.sender("accounts", "close").keepUp(0, 35_000);
-    rig.tell(new LaneMessage.Retire(Set.of(), Set.of("another-host")));
+    rig.tell(new LaneMessage.Retire(Set.of("payments", "accounts"), null));
     rig.run(500);
 
     assertThat(rig.toAgent)

@@ -151,7 +151,7 @@ class OwnTimesTest {
   @Test
   void aSourceWhoseHostIsNotKnownIsNotRetiredByAListOfHosts() {
     promise(rig.nowNs(), false);
-    rig.sender("java", "tick");
+    rig.clockedSender("java", "tick");
     rig.run(5000);
     rig.tell(new LaneMessage.Retire(Set.of(), Set.of("some-host")));
     rig.run(200);

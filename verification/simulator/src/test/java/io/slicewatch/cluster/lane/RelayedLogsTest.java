@@ -102,21 +102,21 @@ class RelayedLogsTest {
   @Test
   void aRecordIsInDoubtAsAWholeIfOneOfItsEventsReadsLikeAnothers() {
     long timeNs = rig.nowNs() + 500 * MS;
-    exportTickAndLogin("a", 0, "first", 7, timeNs);
-    exportTickAndLogin("a", 1, "second", 9, timeNs);
-    exportTickAndLogin("b", 0, "second", 9, timeNs);
+    exportTwoEvents("a", 0, "first", 7, timeNs);
+    exportTwoEvents("a", 1, "second", 9, timeNs);
+    exportTwoEvents("b", 0, "second", 9, timeNs);
 
     assertThat(rig.transcript).containsOnlyOnce("first", "shared").doesNotContain("second");
     assertThat(rig.notices).isNotEmpty();
   }
 
   /** Exports one record that has no identity, and is two events. */
-  private void exportTickAndLogin(
+  private void exportTwoEvents(
       String receiver, long position, String key, long id, long timeNs) {
     Posted two =
         new Posted(RULES)
             .line("", "tick", key, timeNs, Post.ABSENT, false)
-            .line("", "login", "shared", timeNs, Post.ABSENT, false);
+            .line("", "tick", "shared", timeNs, Post.ABSENT, false);
     Post post = OwnTimesTest.relayed(two, position, timeNs - 100 * MS, false);
     Post.Part part = post.parts().getFirst();
     List<Post.Line> lines =
