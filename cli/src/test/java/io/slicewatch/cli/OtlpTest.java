@@ -77,7 +77,9 @@ class OtlpTest {
     String[] options = {"--types=charge,receipt", "--port=" + port};
     Process receiver = receiver(options);
     client.applyRules(Map.of("newer-than-the-gap", SAMPLED_RULES), true, false);
-    assertThat(answerTo(chargeAsJson("unlisted").replace("POST /charge", "elsewhere")))
+    String unlisted =
+        chargeAsJson("unlisted").replace("POST /charge", "elsewhere").replace("eee19", "fff19");
+    assertThat(answerTo(unlisted))
         .contains("--types lacks elsewhere");
 
     String retried = chargeAsJson("retried");
