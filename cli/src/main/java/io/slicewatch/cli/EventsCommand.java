@@ -77,7 +77,12 @@ final class EventsCommand implements Callable<Integer>, SliceStory.Listener {
     checkOptions(found);
     SliceStory story = new SliceStory(inForce.withRules(List.of(found)), keys, this);
     KeptEventOptions.Played played =
-        kept.play(client, KeptEventOptions.catalog(client), inForce, KeptEventOptions.Past.IRRELEVANT, List.of(story));
+        kept.play(
+            client,
+            KeptEventOptions.catalog(client),
+            inForce,
+            KeptEventOptions.Past.IRRELEVANT,
+            List.of(story));
     Map<String, String> filter =
         Map.of(
             "rule",

@@ -1,6 +1,5 @@
 package io.slicewatch.cli;
 
-import java.util.function.LongPredicate;
 import io.slicewatch.cluster.kept.KeptCatalog;
 import io.slicewatch.cluster.kept.Playback;
 import io.slicewatch.cluster.runtime.Codec;
@@ -17,6 +16,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 

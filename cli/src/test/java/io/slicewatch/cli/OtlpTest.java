@@ -79,8 +79,7 @@ class OtlpTest {
     client.applyRules(Map.of("newer-than-the-gap", SAMPLED_RULES), true, false);
     String unlisted =
         chargeAsJson("unlisted").replace("POST /charge", "elsewhere").replace("eee19", "fff19");
-    assertThat(answerTo(unlisted))
-        .contains("--types lacks elsewhere");
+    assertThat(answerTo(unlisted)).contains("--types lacks elsewhere");
 
     String retried = chargeAsJson("retried");
     post(retried);

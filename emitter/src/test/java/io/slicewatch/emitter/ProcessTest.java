@@ -1,7 +1,5 @@
 package io.slicewatch.emitter;
 
-import java.nio.file.StandardOpenOption;
-import java.nio.channels.FileChannel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.emitter.host.ClusterEndpoint;
@@ -11,8 +9,10 @@ import io.slicewatch.testing.KnownBug;
 import io.slicewatch.wire.Request.Ending;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;

@@ -1,14 +1,14 @@
 package io.slicewatch.traces;
 
-import java.util.HashSet;
-import java.util.Set;
 import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +52,6 @@ public final class Repeats {
   }
 
   private record Last(long offset, long detail, @Nullable HashValue128 lookalike, Moment moment) {}
-
 
   private final int window;
 

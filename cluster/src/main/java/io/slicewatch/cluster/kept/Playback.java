@@ -1,6 +1,5 @@
 package io.slicewatch.cluster.kept;
 
-import java.util.function.LongPredicate;
 import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.entries.LaneRecords;
 import io.slicewatch.cluster.feed.RangeRouter;
@@ -19,6 +18,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntToLongFunction;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 

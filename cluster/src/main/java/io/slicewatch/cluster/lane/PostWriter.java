@@ -1,7 +1,5 @@
 package io.slicewatch.cluster.lane;
 
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.slicewatch.cluster.entries.LaneSource;
@@ -15,8 +13,10 @@ import io.slicewatch.wire.Tags;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 

@@ -29,9 +29,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A process is dead when it is not seen to run <em>and</em> its lock is free. Neither is enough:
  * a process in another container cannot be seen, and one that opens and closes its own lock file,
- * as a backup tool in it might, silently loses the lock. A lock that is missing is not free. The adopter then holds the lock, so that
- * there is only one. If the cluster does not answer it, or turns it away, it lets go again, since
- * another process may be able to get through.
+ * as a backup tool in it might, silently loses the lock. A lock that is missing is not free. The
+ * adopter then holds the lock, so that there is only one. If the cluster does not answer it, or
+ * turns it away, it lets go again, since another process may be able to get through.
  *
  * <p>Another cluster's spool is left alone, however old. Its age does not show that its cluster is
  * gone.
@@ -177,7 +177,9 @@ public final class Adopter {
       // A cleaner has deleted it. If its process lives, that puts it back.
       if (!SpoolFiles.removeIfEmpty(folder) && scans % LOOK_AGAIN.dividedBy(interval) == 0) {
         WarningLog.warn(
-            "the spools in " + folder + " have lost their lock, so they are not adopted. If their"
+            "the spools in "
+                + folder
+                + " have lost their lock, so they are not adopted. If their"
                 + " process is dead, make an empty file named lock beside them",
             null);
       }

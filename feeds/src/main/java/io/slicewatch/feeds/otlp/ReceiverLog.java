@@ -153,8 +153,7 @@ final class ReceiverLog {
           }
           case PERHAPS ->
               unsent.add(
-                  new Unsent(
-                      record.asGap("it may repeat one that differs a little"), export));
+                  new Unsent(record.asGap("it may repeat one that differs a little"), export));
           case YES -> repeats.add(new Unsent(record, export));
         }
       }

@@ -1,7 +1,5 @@
 package io.slicewatch.cluster.lane;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.gaps.GapNotice;
@@ -11,6 +9,8 @@ import io.slicewatch.wire.SourceKind;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a lane makes of sources that are lost with their spools. */
 class LostHostsTest {

@@ -114,8 +114,7 @@ class RelayedLogsTest {
   }
 
   /** Exports one record that has no identity, and is two events. */
-  private void exportTwoEvents(
-      String receiver, long position, String key, long id, long timeNs) {
+  private void exportTwoEvents(String receiver, long position, String key, long id, long timeNs) {
     Posted two =
         new Posted(RULES)
             .line("", "tick", key, timeNs, Post.ABSENT, false)
@@ -124,7 +123,9 @@ class RelayedLogsTest {
     Post.Part part = post.parts().getFirst();
     List<Post.Line> lines =
         part.lines().stream()
-            .map(each -> new Post.Line(0, each.schema(), timeNs, Post.ABSENT, false, -1, each.offset(), each.length()))
+            .map(each ->
+                new Post.Line(
+                    0, each.schema(), timeNs, Post.ABSENT, false, -1, each.offset(), each.length()))
             .map(each -> each.withId(id, false, false, 1))
             .toList();
     part = new Post.Part(receiver, part.numbering(), 1, position, part.ownTimes(), lines);
