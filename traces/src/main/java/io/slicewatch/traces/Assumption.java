@@ -21,16 +21,16 @@ public enum Assumption {
   NO_PADDING("no column is a char(n)"),
 
   /** Debezium sends MySQL's 0000-00-00 as null, or as 1970-01-01 if the column has no NULL. */
-  NO_ZERO_DATES("no date has a zero for its month or day"),
+  NO_ZERO_DATES("no date has a zero for its year, month or day"),
 
   /**
    * A column that is generated or excluded is not sent, and so looks like one that is not there.
    */
   ALL_COLUMNS("each column that an event declares is sent, if its table has it"),
 
-  /** Otherwise Postgres logs only a deleted row's key, and Debezium makes up the other columns. */
+  /** Otherwise Postgres logs only an old row's key, and Debezium makes up the other columns. */
   FULL_IDENTITY(
-      "each table has replica identity full, or events read only the primary key of its deleted rows"),
+      "each table has replica identity full, or events read only the primary key of its old rows"),
 
   /** Without its column's type, the string 7.0 may or may not mean the same as 7. */
   NO_NUMERIC_TEXT("no event reads a numeric column as a key or as text"),

@@ -46,7 +46,7 @@ final class ChangeExport {
         .ifPresent(refusal -> {
           throw new IllegalArgumentException(refusal);
         });
-    if (change.mayLackOldRow(options.assumed()) && !change.hasSchema()) {
+    if (change.isDelete() && change.mayLackOldRow(options.assumed()) && !change.hasSchema()) {
       throw new IllegalArgumentException(
           "without its schema, any column of this deleted row may be one that Debezium has made up. If %s, add --assume %s"
               .formatted(Assumption.FULL_IDENTITY.meaning(), Assumption.FULL_IDENTITY));

@@ -477,6 +477,9 @@ final class EventDecoder {
         throw unread(id, layout.spelling);
       }
     }
+    if (line.kind(member) == Kind.ARRAY && layout.sumPaths[field] == null) {
+      member = MemberPart.headerValue(line, member);
+    }
     if (type == FieldType.KEY && line.kind(member) == Kind.ARRAY) {
       member = MemberPart.onlyElement(line, member);
     }

@@ -12,6 +12,9 @@ import tools.jackson.databind.JsonNode;
 
 /** A value that lies inside a member. It becomes a member too, once it is looked for. */
 sealed interface MemberPart {
+  /** OpenTelemetry's conventions make these arrays, since a header may be given several times. */
+  Pattern CAPTURED_HEADER = Pattern.compile("\\.(header|metadata)\\.");
+
   /** The number of the name of the member that it lies in. */
   int wholeId();
 
@@ -54,12 +57,27 @@ sealed interface MemberPart {
     }
   }
 
-  /** The string in an array of one, as OpenTelemetry gives a header, or else the array itself. */
+  /** The string in an array of one, or else the array itself. */
   static int onlyElement(Members line, int array) {
     JsonNode tree = Element.treeOf(line, array);
     return tree.size() == 1 && tree.get(0).isString() && !tree.equals(UnknownValue.node())
         ? line.addPart(Declarations.NONE, Kind.STRING, tree.get(0).asString())
         : array;
+  }
+
+  /** The value of a captured header that has only one, however often, or else the member itself. */
+  static int headerValue(Members line, int member) {
+    if (line.kind(member) != Kind.ARRAY || !CAPTURED_HEADER.matcher(line.name(member)).find()) {
+      return member;
+    }
+    JsonNode tree = Element.treeOf(line, member);
+    JsonNode first = tree.path(0);
+    return first.isValueNode()
+            && !first.isNull()
+            && !tree.equals(UnknownValue.node())
+            && tree.valueStream().allMatch(first::equals)
+        ? line.addPart(Declarations.NONE, Element.kindOf(first), first.asString())
+        : member;
   }
 
   private static void requireUtf8(Members line, int member) {
@@ -207,7 +225,8 @@ sealed interface MemberPart {
     }
 
     @Override
-    public int take(Members line, int whole, int id) {
+    public int take(Members line, int member, int id) {
+      int whole = headerValue(line, member);
       if (line.kind(whole) != Kind.STRING && line.kind(whole) != Kind.CELL) {
         throw line.wrong(whole, "but 'like' needs a string");
       }

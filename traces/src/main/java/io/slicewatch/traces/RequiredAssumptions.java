@@ -8,7 +8,7 @@ import java.util.Set;
 
 /**
  * Decides what an operator must have stated before a database's changes can be judged. That depends
- * only on the kind of its log, and never on a change's own time. See journal/debezium.md.
+ * only on the kind of its log and format, and never on a change's own time. See journal/debezium.md.
  */
 public final class RequiredAssumptions {
   /** These connectors' times may be cut to the second. */
@@ -56,6 +56,10 @@ public final class RequiredAssumptions {
     if (change.isOfBinlog()) {
       required.add(Assumption.NO_XA);
       required.add(Assumption.NO_CASCADES);
+      if (change.lacksTypes()) {
+        // Any value may then be the default that a zero date was replaced by.
+        required.add(Assumption.NO_ZERO_DATES);
+      }
     }
     if (!timeColumn.equals("time") && !timeColumn.startsWith("source.ts_")) {
       return required;

@@ -152,7 +152,7 @@ public final class RowChange {
         .put("time", time().toString());
     for (String side : List.of("before", "after")) {
       if (envelope.get(side) instanceof ObjectNode row) {
-        event.set(side, readRow(row, assumed, key));
+        event.set(side, readRow(row, side.equals("before") && mayLackOldRow(assumed), assumed, key));
       } else if (operation.equals("u") && !envelope.hasNonNull(side)) {
         // An update has both rows, even if the database has logged only one.
         event.putObject(side).put(UnknownValue.PARTIAL, true);
@@ -162,15 +162,33 @@ public final class RowChange {
   }
 
   /**
-   * Whether the database may have logged only the key of this deleted row. No member says if it
-   * has.
+   * Whether the database may have logged only a part of the old row that this has: its key, or an
+   * index that is its table's identity. No member says if it has.
    */
   public boolean mayLackOldRow(Set<Assumption> assumed) {
-    return operation.equals("d") && isOfPostgres() && !assumed.contains(Assumption.FULL_IDENTITY);
+    return envelope.hasNonNull("before") && isOfPostgres() && !assumed.contains(Assumption.FULL_IDENTITY);
   }
 
   public String table() {
     return source.path(source.has("collection") ? "collection" : "table").asString("");
+  }
+
+  /** Whether a topic of this name may be that of a table of which this one is a partition. */
+  public boolean mayBePartitionOf(String name) {
+    // Debezium writes an underscore for each character that a topic's name cannot have.
+    String own = table().replaceAll("[^\\w.-]", "_");
+    return isOfPostgres()
+        ? !own.isEmpty() && !own.equals(name) && !own.endsWith("." + name)
+        : own.startsWith(name + "_");
+  }
+
+  boolean isDelete() {
+    return operation.equals("d");
+  }
+
+  /** Whether it has a row, and a column of that has no stated type. */
+  boolean lacksTypes() {
+    return (envelope.hasNonNull("before") || envelope.hasNonNull("after")) && !columns.areTyped();
   }
 
   boolean hasSchema() {
@@ -178,7 +196,8 @@ public final class RowChange {
   }
 
   /** A value that an update has left alone is the old row's, if that has it. */
-  private ObjectNode readRow(ObjectNode row, Set<Assumption> assumed, JsonNode key) {
+  private ObjectNode readRow(
+      ObjectNode row, boolean mayBeFilledIn, Set<Assumption> assumed, JsonNode key) {
     ObjectNode known = row.objectNode();
     // Protobuf leaves out a column that is NULL.
     ObjectNode whole = row.objectNode().setAll(row);
@@ -189,10 +208,11 @@ public final class RowChange {
           !old.isMissingNode()
               && !old.isNull()
               && !old.asString("?").isEmpty()
-              && !isPlaceholder(old);
+              && !isPlaceholder(old)
+              && !(mayLackOldRow(assumed) && columns.mayBeMadeUp(column, old, key.has(column)));
       JsonNode sent = !isPlaceholder(value) ? value : hasOld ? old : UnknownValue.node();
       boolean mayBeMadeUp =
-          (mayLackOldRow(assumed) && columns.mayBeMadeUp(column, value, key.has(column)))
+          (mayBeFilledIn && columns.mayBeMadeUp(column, value, key.has(column)))
               || (mayHaveZeroDates(assumed) && columns.isDefaultDate(column, value));
       known.set(
           column,

@@ -57,6 +57,10 @@ public final class TableColumns {
     return types.keySet();
   }
 
+  boolean areTyped() {
+    return !types.isEmpty() && !types.containsValue(ColumnType.UNSTATED);
+  }
+
   ColumnType typeOf(String column) {
     return types.getOrDefault(column, ColumnType.UNSTATED);
   }

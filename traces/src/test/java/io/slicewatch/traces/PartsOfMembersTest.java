@@ -22,6 +22,10 @@ class PartsOfMembersTest {
           event moved(payer: key from "legs[0].to.account", amount: decimal from "legs[0].n", fee: optional int from "legs[1].n")
           event last(leg: optional text from "legs[0].account")
           event header(order: key)
+          event first(order: key from "a.header.x[0]", next: optional text from "a.header.x[1]")
+          event whole(note: text from "a.header.x")
+          event user(id: key from "a.header.x" like "user-{}")
+          event sizes(total: int from sum "a.metadata.n[]")
           event slow(k: key like "*-*-*-{}-*x")
           """);
 
@@ -45,6 +49,12 @@ class PartsOfMembersTest {
           moved  ; 'legs':['{\\'to.account\\':7,\\'n\\':1}',[]]       ; moved(7|1|0|false)
           last   ; 'legs':''                                       ; last(|false)
           header ; 'order':['o1']                                  ; header(o1)
+          first  ; 'a.header.x':['o1']                             ; first(o1||false)
+          first  ; 'a.header.x':['o1','o1']                        ; first(o1|o1|true)
+          whole  ; 'a.header.x':['o1']                             ; whole(o1)
+          whole  ; 'a.header.x':['o1','o1']                        ; whole(o1)
+          user   ; 'a.header.x':['user-7']                         ; user(7)
+          sizes  ; 'a.metadata.n':[5,5]                            ; sizes(10)
           """)
   void aPartIsRead(String event, String members, String expected) {
     assertThat(read(event, members)).endsWith(" " + expected);
@@ -65,6 +75,7 @@ class PartsOfMembersTest {
           moved  ; 'legs':[{'to.account':7.0,'n':1}]                 ; a key is a string
           moved  ; 'legs':[{'to.account':'a','n':1},3]               ; field ~legs[1]~ is a number, but .n leads into an object
           moved  ; 'legs':[{'to.account':'a','n':1,'n':2}]           ; not a JSON array
+          whole  ; 'a.header.x':['o1','o2']                          ; is an array
           header ; 'order':['o1','o2']                               ; a key is a string
           """)
   void whatMayBeThereButCannotBeReadIsRefused(String event, String members, String message) {

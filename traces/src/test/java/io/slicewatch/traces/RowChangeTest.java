@@ -1,5 +1,6 @@
 package io.slicewatch.traces;
 
+import static io.slicewatch.traces.Assumption.NO_ZERO_DATES;
 import static io.slicewatch.traces.Assumption.EXACT_TIMES;
 import static io.slicewatch.traces.Assumption.NO_CASCADES;
 import static io.slicewatch.traces.Assumption.NO_XA;
@@ -107,9 +108,9 @@ class RowChangeTest {
       delimiter = '|',
       textBlock =
           """
-          mysql   | g | no-xa,no-cascades,exact-times
-          mysql   |   | no-xa,no-cascades,quick-commits,exact-times
-          mariadb | g | no-xa,no-cascades,quick-commits,exact-times
+          mysql   | g | no-xa,no-cascades,exact-times,no-zero-dates
+          mysql   |   | no-xa,no-cascades,quick-commits,exact-times,no-zero-dates
+          mariadb | g | no-xa,no-cascades,quick-commits,exact-times,no-zero-dates
           oracle  |   | quick-commits,exact-times
           mongodb |   | exact-times
           """)
@@ -134,10 +135,10 @@ class RowChangeTest {
   void onlyTheDatabasesOwnTimesNeedAStatement() {
     String[] file = {timed("mariadb", "g", "c", 0), timed("mariadb", "g", "u", 2000)};
 
-    assertThat(check(DEADLINE, options("event", "row.at", NO_XA, NO_CASCADES), file))
+    assertThat(check(DEADLINE, options("event", "row.at", NO_XA, NO_CASCADES, NO_ZERO_DATES), file))
         .containsExactly("violation");
     assertThatThrownBy(
-            () -> check(DEADLINE, options("event", "source.ts_ms", NO_XA, NO_CASCADES), file))
+            () -> check(DEADLINE, options("event", "source.ts_ms", NO_XA, NO_CASCADES, NO_ZERO_DATES), file))
         .hasMessageContaining("--assume quick-commits,exact-times.");
   }
 
@@ -147,11 +148,11 @@ class RowChangeTest {
 
     assertThat(
             RequiredAssumptions.refusalOf(
-                change, options("event", "time", NO_XA, NO_CASCADES), true))
+                change, options("event", "time", NO_XA, NO_CASCADES, NO_ZERO_DATES), true))
         .hasValueSatisfying(why -> assertThat(why).contains("--assume quick-commits."));
     assertThat(
             RequiredAssumptions.refusalOf(
-                change, options("event", "time", NO_XA, NO_CASCADES, QUICK_COMMITS), true))
+                change, options("event", "time", NO_XA, NO_CASCADES, NO_ZERO_DATES, QUICK_COMMITS), true))
         .isEmpty();
   }
 
@@ -160,7 +161,7 @@ class RowChangeTest {
     assertThat(
             check(
                 DEADLINE,
-                options("event", "time", NO_XA, NO_CASCADES, EXACT_TIMES),
+                options("event", "time", NO_XA, NO_CASCADES, NO_ZERO_DATES, EXACT_TIMES),
                 timed("mysql", null, "r", 0),
                 timed("mysql", "g1", "c", 1000),
                 timed("mysql", "g2", "u", 3000)))
@@ -370,6 +371,14 @@ class RowChangeTest {
     assertThat(rowValue(delete)).isEqualTo(isReal ? sent : "['@unknown']");
     assertThat(rowValue(delete, Assumption.FULL_IDENTITY)).isEqualTo(sent);
     assertThat(rowValue(delete.replace("postgresql", "mysql"))).isEqualTo(sent);
+
+    // An update of a column of an identity index has such an old row too.
+    RowChange update = parse(delete.replace("'op':'d'", "'op':'u','after':{'v':" + sent + "}"));
+    String value = sent.replace('\'', '"');
+    assertThat(update.toEvent(Set.of()).at("/before/v"))
+        .hasToString(isReal ? value : "[\"@unknown\"]");
+    assertThat(update.toEvent(Set.of()).at("/after/v")).hasToString(value);
+    assertThat(update.toEvent(Set.of(Assumption.FULL_IDENTITY)).at("/before/v")).hasToString(value);
   }
 
   @Test
@@ -381,6 +390,25 @@ class RowChangeTest {
         .hasMessageContainingAll("line 1:", "--assume full-identity");
     assertThat(check(rules, options("event", "time", Assumption.FULL_IDENTITY), delete))
         .containsExactly("violation");
+  }
+
+  /** A zero date comes as its column's default, and only a type shows which columns are dates. */
+  @Test
+  void withoutTypesMySqlNeedsTheWordThatNoDateIsZero() {
+    String bare = timed("mysql", "a:1", "c", 0);
+    String typed =
+        """
+        {'schema':{'fields':[{'field':'after','fields':[{'field':'id',\
+        'parameters':{'__debezium.source.column.type':'INT'}}]}]},'payload':%s}\
+        """
+            .formatted(bare);
+    TraceOptions options = options("event", "at", Assumption.NO_XA, Assumption.NO_CASCADES);
+
+    assertThat(RequiredAssumptions.refusalOf(parse(typed), options, false)).isEmpty();
+    for (String change : List.of(bare, typed.replace("__debezium", "other"))) {
+      assertThat(RequiredAssumptions.refusalOf(parse(change), options, false))
+          .hasValueSatisfying(why -> assertThat(why).contains("--assume no-zero-dates"));
+    }
   }
 
   @Test

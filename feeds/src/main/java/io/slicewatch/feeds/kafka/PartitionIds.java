@@ -41,6 +41,11 @@ final class PartitionIds {
   /** A note that is further behind than this many windows is not worth reading on from. */
   private static final int MOST_WINDOWS_RECALLED = 10;
 
+  /** Reads the records before the recalled ones, from the first that was written at a time. */
+  interface EarlierRecords {
+    void searchSince(long writtenNs, PartitionIds with);
+  }
+
   private final TopicFormat format;
   private final TraceOptions layout;
   private final long delayNs;
@@ -53,6 +58,9 @@ final class PartitionIds {
 
   /** Whether records are missing before the next one that is recalled. */
   private boolean hasMissed;
+
+  /** Whether no note says how late the records before the recalled ones were. */
+  private boolean lacksNote;
 
   /** Whether a record with no key may repeat one that Kafka put in another partition. */
   private boolean mayScatter;
@@ -196,6 +204,7 @@ final class PartitionIds {
       }
     }
     hasMissed = from > 0;
+    lacksNote = hasMissed;
     return from;
   }
 
@@ -204,11 +213,20 @@ final class PartitionIds {
     hasMissed = true;
   }
 
-  void endRecall() {
+  /**
+   * The recalled records may be the middle of a replay, whose originals went further. Those were
+   * written no earlier than they happened, so without a note they are looked for from that time.
+   */
+  void endRecall(EarlierRecords earlier) {
     if (hasMissed) {
       repeats.forgetUntil(latest);
     }
     hasMissed = false;
+    if (lacksNote && repeats.forgotten().timeNs() > Protocol.MAX_AHEAD_NS) {
+      PartitionIds before = new PartitionIds(format, layout, delayNs, clock);
+      earlier.searchSince(repeats.forgotten().timeNs() - Protocol.MAX_AHEAD_NS, before);
+      repeats.forgetUntil(before.latest);
+    }
   }
 
   /**

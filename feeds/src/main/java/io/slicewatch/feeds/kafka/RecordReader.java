@@ -93,7 +93,7 @@ final class RecordReader {
   /** Does the same if a change is of a partition, whose name would hide it from the rules. */
   void requireOwnTopic(RowChange change, String topic) {
     String named = topic.substring(topic.lastIndexOf('.') + 1);
-    if (layout.eventColumn().equals("event") && change.table().startsWith(named + "_")) {
+    if (layout.eventColumn().equals("event") && change.mayBePartitionOf(named)) {
       throw new KafkaProblem(
           ("%s has changes of the table %s, which rules about %s would ignore. If that is a"
                   + " partition, set publish_via_partition_root on the connector's publication, or"

@@ -297,6 +297,7 @@ final class StartOffsets {
         ids.missRecords();
       }
       AtomicLong next = new AtomicLong(from);
+      Runnable moved = () -> relay.send(new RelayBatch(catchingUp, List.of()), _ -> "");
       try (KafkaConsumer<byte[], byte[]> consumer = consumers.alone("earliest")) {
         RecentIds.recall(
             consumer,
@@ -313,9 +314,21 @@ final class StartOffsets {
               }
             },
             relay::isStopped,
-            () -> relay.send(new RelayBatch(catchingUp, List.of()), _ -> ""));
+            moved);
+        ids.endRecall((writtenNs, with) ->
+            RecentIds.recall(
+                consumer,
+                id,
+                brokers.firstFrom(id, writtenNs),
+                from,
+                record -> {
+                  if (record.value() != null) {
+                    reader.readOrWait(record, with);
+                  }
+                },
+                relay::isStopped,
+                moved));
       }
-      ids.endRecall();
     }
     Partition partition =
         new Partition(

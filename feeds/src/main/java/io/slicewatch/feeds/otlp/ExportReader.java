@@ -27,7 +27,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -55,9 +54,6 @@ final class ExportReader {
    */
   private record Origin(
       @Nullable String identity, String context, long ownTimeNs, long observedNs) {}
-
-  /** OpenTelemetry's conventions make these arrays, since a header may be given several times. */
-  private static final Pattern CAPTURED_HEADER = Pattern.compile("\\.(header|metadata)\\.");
 
   private final boolean isJson;
   private final long arrivedNs;
@@ -162,7 +158,7 @@ final class ExportReader {
         identity != null
             ? OtlpIds.ofNamed(identity, type, origin.ownTimeNs)
             : OtlpIds.ofContent(
-                event, origin.context, origin.ownTimeNs == 0, observedNs, resourceHash);
+                event, origin.context, observedNs, resourceHash);
     int copy = copies.merge(id, 1, Integer::sum);
     if (copy > 1 && identity != null) {
       return;
@@ -188,6 +184,9 @@ final class ExportReader {
       records.add(record.asGap("it may repeat an equal one in its request"));
     } else if (timeNs <= 0) {
       records.add(record.asGap("it has no time"));
+    } else if (origin.ownTimeNs == 0 && !isNumbered && OtlpIds.isLineOfAFile(event)) {
+      // It gets a new time whenever it is read, so once its ID is forgotten it passes for new.
+      records.add(record.asGap("it has only its reader's time: parse the line's own"));
     } else {
       records.add(json.length > OtlpRecord.MAX_BYTES ? record.asGap("it is over 256 KiB") : record);
     }
@@ -195,14 +194,7 @@ final class ExportReader {
 
   private static ObjectNode members(List<KeyValue> attributes) {
     ObjectNode object = JSON.objectNode();
-    for (KeyValue attribute : attributes) {
-      List<AnyValue> values = attribute.getValue().getArrayValue().getValuesList();
-      boolean isOneHeader =
-          !values.isEmpty()
-              && CAPTURED_HEADER.matcher(attribute.getKey()).find()
-              && values.stream().allMatch(values.getFirst()::equals);
-      object.set(attribute.getKey(), json(isOneHeader ? values.getFirst() : attribute.getValue()));
-    }
+    attributes.forEach(attribute -> object.set(attribute.getKey(), json(attribute.getValue())));
     return object;
   }
 

@@ -35,19 +35,11 @@ final class OtlpIds {
    * Of a record without one.
    *
    * @param context the IDs of the span that it was written in
-   * @param isObserved whether its time is only when it was observed
    * @param observedNs differs for a line that is read again, but also for a second, equal line
    */
   static Repeats.Id ofContent(
-      ObjectNode event, String context, boolean isObserved, long observedNs, long resourceHash) {
-    // A line that is read again is observed again.
-    boolean hasReadersTime =
-        isObserved && event.propertyNames().stream().anyMatch(OtlpIds::namesItsFile);
-    Predicate<String> isOfRoute =
-        name ->
-            namesItsFile(name)
-                || name.equals(ExportReader.SERVICE)
-                || (hasReadersTime && name.equals(OtlpRecord.LAYOUT.timeColumn()));
+      ObjectNode event, String context, long observedNs, long resourceHash) {
+    Predicate<String> isOfRoute = name -> namesItsFile(name) || name.equals(ExportReader.SERVICE);
     HashValue128 hash = putMembers(stream(), event, isOfRoute.negate()).putString(context).get();
     return new Repeats.Id(
         hash,
@@ -56,6 +48,10 @@ final class OtlpIds {
             .putLong(resourceHash)
             .getAsLong(),
         null);
+  }
+
+  static boolean isLineOfAFile(ObjectNode event) {
+    return event.propertyNames().stream().anyMatch(OtlpIds::namesItsFile);
   }
 
   /** Whether a log's span and time are so exact that another request would hardly share them. */

@@ -114,6 +114,16 @@ class PartitionIdsTest {
   }
 
   @Test
+  void itAlsoReadsWhatWasWrittenSinceThenInCaseThatIsAReplay() {
+    write(0, 40, this::event);
+    write(0, 20, this::event);
+    takeOver("");
+
+    assertThat(write(20, 40, this::event)).containsOnly(BEYOND_WINDOW);
+    assertThat(write(40, 50, this::event)).containsOnly(NONE);
+  }
+
+  @Test
   void aNoteSaysNothingOfRecordsThatTheClusterHasNotHad() {
     write(0, 20, this::event);
     takeOver(ids.noteForSuccessor(2), 2);
@@ -128,7 +138,7 @@ class PartitionIdsTest {
     assertThat(ids.beginRecall("", 4)).isZero();
     ids.missRecords();
     reader.readOrWait(written.getLast(), ids);
-    ids.endRecall();
+    ids.endRecall((_, _) -> {});
 
     assertThat(write(2, 5, this::event)).containsExactly(BEYOND_WINDOW, REPEAT, NONE);
   }
@@ -140,10 +150,13 @@ class PartitionIdsTest {
   private void takeOver(String note, int position) {
     written.subList(position, written.size()).clear();
     ids = newIds();
-    written.stream()
-        .skip(ids.beginRecall(note, position))
-        .forEach(record -> reader.readOrWait(record, ids));
-    ids.endRecall();
+    long from = ids.beginRecall(note, position);
+    written.stream().skip(from).forEach(record -> reader.readOrWait(record, ids));
+    ids.endRecall((writtenNs, with) ->
+        written.stream()
+            .limit(from)
+            .dropWhile(record -> record.timestamp() * 1_000_000 < writtenNs)
+            .forEach(record -> reader.readOrWait(record, with)));
   }
 
   private String event(int n) {

@@ -76,12 +76,13 @@ class PartitionTest implements Nodes {
     Partition partition = open(false, 0, changeReader(false, Set.of()));
     String ofTable = change("postgresql", 0).replace("\"ts_ms", "\"table\":\"%s\",\"ts_ms");
     relay(partition, new byte[0], ofTable.formatted("pay"));
-    relay(partition, new byte[1], ofTable.formatted("payouts"));
 
-    assertThatThrownBy(() -> relay(partition, new byte[2], ofTable.formatted("pay_2027")))
-        .isInstanceOfSatisfying(KafkaProblem.class, it -> assertThat(it.isBadSetting()).isTrue())
-        .hasMessageContaining("publish_via_partition_root");
-    assertThat(partition.fetchedUntil().offset()).isEqualTo(2);
+    for (String table : List.of("pay_2027", "p2027")) {
+      assertThatThrownBy(() -> relay(partition, new byte[2], ofTable.formatted(table)))
+          .isInstanceOfSatisfying(KafkaProblem.class, it -> assertThat(it.isBadSetting()).isTrue())
+          .hasMessageContaining("publish_via_partition_root");
+    }
+    assertThat(partition.fetchedUntil().offset()).isEqualTo(1);
   }
 
   @Test
@@ -302,7 +303,7 @@ class PartitionTest implements Nodes {
   private RelayBatch.Header batchOf(String op) throws InterruptedException {
     Partition partition = open(true, 0, reader(true));
     String json =
-        "{'op':'%s','source':{'connector':'postgresql','table':'t','ts_ms':%d,'snapshot':'incremental'}}"
+        "{'op':'%s','source':{'connector':'postgresql','table':'pay','ts_ms':%d,'snapshot':'incremental'}}"
             .formatted(op, CHANGE_MS)
             .replace('\'', '"');
     long nowNs = (CHANGE_MS + 5000) * 1_000_000;

@@ -75,7 +75,7 @@ class ExportHandlerTest {
   }
 
   @Test
-  void aCapturedHeaderWithOneValueIsThatValue() throws Exception {
+  void aCapturedHeaderStaysAnArraySinceOnlyTheRulesSayHowItIsRead() throws Exception {
     String attribute = "{'key':'%s','value':{'arrayValue':{'values':[%s]}}}";
     String one = "{'stringValue':'o1'}";
     String attributes =
@@ -92,7 +92,7 @@ class ExportHandlerTest {
         .isEqualTo(200);
 
     assertThat(new String(relayed.getFirst().entry().value(), UTF_8).replace('"', '\''))
-        .contains("x-order':'o1'", "metadata.order':'o1'", "via':['o1','o2']", "'amounts':[5]");
+        .contains("x-order':['o1']", "metadata.order':['o1','o1']", "via':['o1','o2']", "'amounts':[5]");
   }
 
   @Test

@@ -160,13 +160,13 @@ class RepeatedRecordsTest implements Nodes {
   }
 
   @Test
-  void soIsAnEqualLineOfAFileThatHasNoTimeOfItsOwn() throws Exception {
+  void aFilesLineWithNoTimeOfItsOwnIsAGapSinceItMayBeReadAgainAtAnyTime() throws Exception {
     for (String file : List.of("log.file.name=x.log", "from=an SDK")) {
       send(log("a", "'eventName':'pay','observedTimeUnixNano':'5'", "order=1", file));
       send(log("a", "'eventName':'pay','observedTimeUnixNano':'6'", "order=1", file));
     }
 
-    assertThat(relayed).containsExactly("event", "gap", "event", "event");
+    assertThat(relayed).containsExactly("gap", "gap", "event", "event");
   }
 
   @Test

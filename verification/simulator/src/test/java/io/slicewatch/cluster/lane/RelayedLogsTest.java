@@ -1,5 +1,10 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.engine.Sources;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.HashMap;
+import java.util.Map;
 import static io.slicewatch.cluster.lane.LaneRig.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -111,6 +116,42 @@ class RelayedLogsTest {
 
     assertThat(rig.transcript).containsOnlyOnce("first", "shared").doesNotContain("second");
     assertThat(rig.notices).isNotEmpty();
+  }
+
+  @Test
+  void theEventsOfOneRecordShareAnOrderWithNoRecordThatTheyMayRace() {
+    RecordOrders orders = new RecordOrders(1);
+    Post.Part first = recordsOfTwoEvents(100, 105, 120, 121);
+    Post.Part second = recordsOfTwoEvents(119, 200);
+    Map<Long, List<Long>> timesBySource = new HashMap<>();
+    Set<List<Long>> sequences = new HashSet<>();
+    for (Post.Part batch : List.of(first, second)) {
+      for (Post.Part part : orders.split(batch, 1000).ordered()) {
+        for (int i = 0; i < part.lines().size(); i++) {
+          timesBySource
+              .computeIfAbsent(part.incarnation(), _ -> new ArrayList<>())
+              .add(part.lines().get(i).timeNs());
+          assertThat(sequences.add(List.of(part.incarnation(), part.firstSequence() + i))).isTrue();
+        }
+      }
+    }
+
+    assertThat(timesBySource.keySet()).allMatch(Sources::isOrdered);
+    assertThat(timesBySource.values())
+        .containsExactlyInAnyOrder(
+            List.of(100L, 100L, 121L, 121L, 200L, 200L),
+            List.of(105L, 105L, 120L, 120L),
+            List.of(119L, 119L));
+  }
+
+  /** Their times may be wrong by 5 ns. */
+  private static Post.Part recordsOfTwoEvents(long... timesNs) {
+    List<Post.Line> lines = new ArrayList<>();
+    for (int i = 0; i < 2 * timesNs.length; i++) {
+      lines.add(new Post.Line(i / 2, 0, timesNs[i / 2], Post.ABSENT, false, -1, i, 1));
+    }
+    return new Post.Part(
+        "log", Post.Numbering.CLIENT, 1, 0, new Post.OwnTimes(5, 0, false), lines);
   }
 
   /** Exports one record that has no identity, and is two events. */
