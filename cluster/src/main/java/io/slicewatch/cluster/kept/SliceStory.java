@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.kept;
 
+import io.slicewatch.engine.gaps.FirstEvents;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Evidence;
 import io.slicewatch.engine.Sources;
@@ -103,7 +104,7 @@ public final class SliceStory implements Playback.Audience {
     @Override
     public void apply(GapNotice notice, BitSet rules) {
       tellOpenGaps(notice.atNs());
-      if (startNs(notice) > untilNs) {
+      if (startNs(notice) > untilNs || FirstEvents.isNotice(notice)) {
         return;
       }
       switch (notice) {

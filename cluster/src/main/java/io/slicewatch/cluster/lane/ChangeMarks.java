@@ -68,6 +68,14 @@ final class ChangeMarks {
     return programs.latest(map).latest().events().keySet();
   }
 
+  /** Whether a rule's past may last until this type's first event. */
+  boolean awaitsFirstEvent(ClusterMap map, String type) {
+    Change last = map.changes().getLast();
+    return (!last.inForce() && PastTypes.lastUntilFirstEvents(map, last))
+        || programs.latest(map).rules().stream()
+            .anyMatch(rule -> rule.awaitsFirstEvent() && rule.eventNames().contains(type));
+  }
+
   Renames renames(ClusterMap map) {
     return programs.latest(map).renames();
   }

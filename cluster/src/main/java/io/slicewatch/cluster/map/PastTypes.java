@@ -1,5 +1,6 @@
 package io.slicewatch.cluster.map;
 
+import java.util.Collections;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dynatrace.hash4j.hashing.Hashing;
@@ -41,6 +42,21 @@ public final class PastTypes {
   /** The types that have a past for the next change of rules, given those that lanes have used. */
   public static Set<String> forChange(ClusterMap map, Set<String> used) {
     return areAll(map) ? Set.of(AppliedRules.EVERY_TYPE) : used;
+  }
+
+  /** The same, as it is stored with a change whose lanes tell of each type's first event. */
+  public static Set<String> storedFor(ClusterMap map, Change change, Set<String> used) {
+    if (!lastUntilFirstEvents(map, change)) {
+      return forChange(map, used);
+    }
+    Set<String> types = new TreeSet<>(used);
+    types.addAll(Set.of(AppliedRules.EVERY_TYPE, AppliedRules.OTHERS_UNUSED));
+    return Collections.unmodifiableSet(types);
+  }
+
+  /** Whether the past of a change's rules lasts until the first of their events. */
+  public static boolean lastUntilFirstEvents(ClusterMap map, Change change) {
+    return areAll(map) && change.level() >= Release.FOURTH_LEVEL && !change.fresh();
   }
 
   /** Stands for a spelling that cannot be logged as it is. It must never change. */

@@ -49,6 +49,10 @@ final class Explanations {
   private static String what(Stretch stretch) {
     Gap gap = stretch.gap();
     String types = gap.types().isEmpty() ? "events" : String.join(" or ", gap.types());
+    if (FirstEvents.isOfOne(gap)) {
+      return "the cluster had no %s until %s, so applications may not have emitted them yet"
+          .formatted(types, time(stretch.untilNs() + 1));
+    }
     if (gap.reason() == Gap.Reason.PAST) {
       return "this version of the rule took effect at %s, and has not seen any %s before that"
           .formatted(time(stretch.untilNs() + 1), types);

@@ -46,7 +46,7 @@ final class Ledger {
   }
 
   private boolean note(GapNotice notice) {
-    if (skews.add(notice)) {
+    if (skews.add(notice) || FirstEvents.isNotice(notice)) {
       return false;
     }
     lastStartNs = notice.precedesEvents() ? Math.max(lastStartNs, notice.atNs()) : lastStartNs;

@@ -48,6 +48,15 @@ public record AppliedRules(
   /** Among the {@link #pastTypes}, it stands for all of them. No event can have this name. */
   public static final String EVERY_TYPE = "*";
 
+  /** Among them, it says that those which are named are all that the cluster had accepted. */
+  public static final String OTHERS_UNUSED = "+";
+
+  /** Whether a rule's applications may not have begun to emit, so that its past goes on. */
+  static boolean awaitsFirstEvent(Rule rule, Set<String> pastTypes) {
+    return pastTypes.contains(OTHERS_UNUSED)
+        && rule.eventNames().stream().noneMatch(pastTypes::contains);
+  }
+
   /** Those of a rule's events that have a past, given a change's {@link #pastTypes}. */
   public static Set<String> eventsWithAPast(Rule rule, Set<String> pastTypes) {
     return rule.eventNames().stream()

@@ -271,6 +271,11 @@ public final class RuleVersion {
     return !pastGapTypes.isEmpty();
   }
 
+  /** Whether none of its events had come when it took effect. Its past then ends with the first. */
+  public boolean awaitsFirstEvent() {
+    return history.awaitsFirstEvent;
+  }
+
   /** Those of the rule's event types that the cluster had accepted before {@link #fromNs()}. */
   public Set<String> pastGapTypes() {
     return pastGapTypes;

@@ -54,6 +54,7 @@ final class VersionHistory {
   final long key;
   final long fromNs;
   final Set<String> pastGapTypes;
+  final boolean awaitsFirstEvent;
 
   /** Whether release 0.1.0 began it. Its texts then have the states of {@link FirstRelease}. */
   final boolean isOfFirstRelease;
@@ -104,6 +105,7 @@ final class VersionHistory {
     this.fromNs = change.fromNs();
     this.isOfFirstRelease = !change.adjusts();
     this.pastGapTypes = Set.copyOf(pastGapTypes);
+    this.awaitsFirstEvent = AppliedRules.awaitsFirstEvent(rule, change.pastTypes());
     this.firstDeclarations =
         rule.eventNames().stream()
             .distinct()

@@ -42,6 +42,53 @@ class FirstDayTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, false, true", "false, true, false", "true, false, false"})
+  void thePastLastsUntilTheFirstEventIfApplicationsBeginLater(
+      boolean noPast, boolean fresh, boolean isGap) {
+    try (ShardRig rig = cluster(noPast)) {
+      apply(rig, fresh, false);
+      rig.run(40);
+      var shop = rig.source("shop", "refunded");
+      rig.run(1);
+      shop.emit("refunded", Map.of("order", "early"));
+      rig.run(25);
+      // Neither another type's first event nor another lane's begins anything.
+      for (int i = 0; i < 4; i++) {
+        var till = rig.source("till" + i, "charged", "refunded");
+        rig.run(1);
+        till.emit("charged", Map.of("order", "good" + i));
+        till.emit("refunded", Map.of("order", "good" + i));
+      }
+      rig.run(1);
+      shop.emit("refunded", Map.of("order", "late"));
+      rig.run(3);
+
+      assertThat(rig.violated("paid", "order"))
+          .isEqualTo(isGap ? List.of("late") : List.of("early", "late"));
+      assertThat(suspects(rig)).isEqualTo(isGap ? List.of("early") : List.of());
+    }
+  }
+
+  @Test
+  void thatPastDoesNotExcuseTheFirstEventsOwnDeadline() {
+    try (ShardRig rig = cluster(false)) {
+      String rule = "rule back per order { expect charged followed by refunded within 5s }";
+      rig.operator.await(new OperatorRequest.ApplyRules(Map.of("all", EVENTS + rule), false, false));
+      rig.run(20);
+      var shop = rig.source("shop", "charged", "refunded");
+      rig.run(1);
+      shop.emit("charged", Map.of("order", "first"));
+      rig.run(2);
+      shop.emit("charged", Map.of("order", "second"));
+      shop.emit("refunded", Map.of("order", "second"));
+      rig.run(8);
+
+      assertThat(rig.violated("back", "order")).containsExactly("first");
+      assertThat(suspects(rig)).isEmpty();
+    }
+  }
+
   @Test
   void aResumedRuleHasAPastToo() {
     try (ShardRig rig = cluster(false)) {
