@@ -15,3 +15,24 @@ Nothing here was measured: the doubt is that of any edited rule.
 
 `--no-past` is off by default because nothing can check it, and if it is untrue, violations are false. The chart leaves it off too. A restored cluster has a past for every type, whatever it was founded with.
 `bench` and `faultcheck` mint their own keys, and apply their first rules with `--fresh`, which also suits a cluster that they did not found.
+
+## When the past ends
+
+Rules are applied first, and applications may begin to emit days later. The past had then long ended.
+
+| It ends | Outcome |
+|---|---|
+| For each type at its own first event, and is open until then | Sound, but the tutorial's `cancelled` may never come. Every timeout would be a suspect until somebody cancels an order |
+| The same, but told only once that event comes | It is too late for the failures before, and the first capture makes a suspect of every open hold |
+| **At the first event of any of the rule's types** | **Chosen.** It is as if the rule had been applied just then, so it costs what any new rule costs |
+
+**What cannot be told.** Take a rule "paid or cancelled within 15 minutes", whose orders are placed and paid, and one order that times out. In one run nobody has cancelled. In the other, a service that does not emit yet
+has cancelled it. The cluster receives the same bytes in both, and only in the first is the violation true. The same goes for a second service of a known type. So the manual says to apply a rule once all its services emit.
+
+**How.** No shard knows a rule's first event, since it has only some keys. The change of rules stores which types lanes had accepted, each lane logs a notice with its first event of a type, and each shard takes the earliest (`FirstEvents`).
+A lane that logged the gap itself would have prolonged it at every lane's first event.
+
+The gap ends 1 s before that event, which is the widest error bound. Otherwise a hidden capture could follow the first hold. My first version opened it as a gap that is told too late, which leaves every key in any state, and so
+made a suspect of the first hold's own timeout. But a rule has judged nothing before its first event. `FirstDayTest.thatPastDoesNotExcuseTheFirstEventsOwnDeadline` failed then.
+
+A backtest's past still ends at its start.

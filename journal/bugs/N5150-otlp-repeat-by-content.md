@@ -17,5 +17,8 @@ The hashes changed, so a retry across the receiver's upgrade would have counted 
 
 **Cost.** Two processes that write equal logs with one timestamp give one event and a gap. While receivers of both releases run, the lane forgets at each change between them, so more records are gaps.
 
-**Left.** A log with no identity counts twice if two routes give the record itself different attributes. A file's line with no timestamp counts twice if it is read again after its ID is forgotten, since nothing dates it.
-At a second receiver the lane takes a doubtful record for a repeat and says nothing. The `sampled` gap covers that.
+**A file's line with no timestamp** still counted twice if it was read again after its ID was forgotten, as when a host restarts with its Collector and its receiver. It is now always a gap, and the answer says to parse its time.
+Counting such lines until an ID is forgotten would have turned them all into gaps at some later restart, with no change by the user. `RepeatedRecordsTest.aFilesLineWithNoTimeOfItsOwnIsAGapSinceItMayBeReadAgainAtAnyTime` failed before.
+A line from which the Collector has removed every `log.file.` attribute is byte for byte an SDK's log that was observed twice, so nothing can notice that.
+
+Routes that add different attributes are [N6052](N6052-gateway-adds-an-attribute.md). At a second receiver the lane takes a doubtful record for a repeat, which the `sampled` gap covers.

@@ -17,8 +17,11 @@ A successor gets that time from a note on the group's offset. `check` keeps 63 b
 **Cost.** A new record that is older than a forgotten one is a gap: the backlog of a producer that was down while others filled the window, or the rest of a batch with one time that is longer than the window.
 Records with no time of their own are all gaps while the window spans less than `--max-delay`. The log says to raise it. `check --debezium` takes up to 22 bytes more for each change.
 
-**Left.** A record with no time counts twice if its repeat is written over `--max-delay` later and from beyond the window, which breaks the stated delay.
-So does the rest of a long replay if a command takes over in its middle and Kafka has no note.
+**A takeover with no note.** The rest of a long replay counted twice if a command took over in its middle, and the group's offsets were gone. The successor took the oldest record of the window for the latest before it.
+Any later original was written after that record's time, so it now asks Kafka for the offset of that time, and reads from there to the window. In healthy traffic that is a second or two of records.
+To count as having forgotten everything until now would have made gaps of the backlog at each first start, which has no note either. `PartitionIdsTest.itAlsoReadsWhatWasWrittenSinceThenInCaseThatIsAReplay` failed before.
+
+Records with no time are [N6051](N6051-untimed-replay-counts-twice.md).
 
 **Other partitions.** `--id-column` looks only within a partition, and Kafka may put the repeat of a record with no key in another. Such a record is now a gap for its type, as are Debezium's changes and truncations.
 A producer that chooses its partitions looks the same, so its operator states that with `--assume same-partition`. `PartitionTest` has the case.

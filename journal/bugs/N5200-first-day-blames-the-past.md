@@ -18,4 +18,5 @@ My first version missed a cluster of one node. It has no lanes to give a change 
 
 **Cost.** The first rules of a cluster give suspects for as long as they remember, unless their keys are `new key`. A cluster that is upgraded has no way to state `--no-past`, so there only `--fresh` avoids that.
 
-**Left.** Before `upgrade finalize`, a rule of new types still has no past. The gap ends when the rule takes effect, so an application that begins to emit days later has a past that nobody knows of.
+**An application that begins days later.** The gap ended when the rule took effect, so its first refunds were violations again. From level 4, a rule none of whose types had been accepted has a past until its first event.
+`FirstDayTest.thePastLastsUntilTheFirstEventIfApplicationsBeginLater` shows that. [The journal](../past-of-new-rules.md#when-the-past-ends) has the design, and why a type that begins after the rule's others cannot be told from a rare one.

@@ -23,4 +23,5 @@ JSON number, which fits no key and no text, and MySQL's 0 is unknown as its NULL
 
 **Cost.** Without the statement, an event that reads a real NULL or 0 of a deleted row is a gap.
 
-**Left.** By reading, and not seen: if a table's identity is an index that has the whole primary key and more, an update of the index's other columns has a `before` that is filled in likewise.
+**Updates.** By reading, and not seen: if a table's identity is an index that has the primary key and more, an update of its other columns has a `before` that is filled in likewise. So every old row is now read as a deleted one is,
+and a value that may be made up does not stand in for a large one that the update left out. The first test above failed for updates before.

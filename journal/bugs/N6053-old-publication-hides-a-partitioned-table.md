@@ -8,8 +8,11 @@ State: fixed
 
 **Cause.** Debezium does not alter a publication that exists. The changes then name the partition, which no rule declares.
 
-**Fix.** `kafka` exits with 2 at a change whose table's name is its topic's last part, an underscore and more, unless `--event-column` says what its type is. Refusing every table that differs from its topic would have stopped those who route all tables to one.
+**Fix.** `kafka` exits with 2 at a change of Postgres whose table is not its topic's last part, unless `--event-column` says what its type is. For other databases, whose partitions have no names in the log, it does so if the table's name extends that part.
+The first fix had that test for Postgres too, to spare those who route all tables to one topic. It missed a partition such as `p2027`.
 
 **Test.** `PartitionTest.soDoesAChangeOfWhatMayBeAPartitionOfItsTopicsTable`.
 
-**Left.** A partition that is not named after its table, and is routed to its topic, is still taken for an undeclared table. The command's log names it once.
+**Cost.** Those who route several tables of Postgres to one topic must give `--event-column source.table`.
+
+**What cannot be noticed.** Partitions that go to topics of their own leave their table's topic as a table with no changes would.

@@ -12,4 +12,5 @@ State: fixed
 
 **Test.** `RowChangeTest.soIsADatesDefaultAndAYearOfZeroIsZero`.
 
-**Left.** A format without types shows neither defaults nor years.
+**Without types.** Such a format shows neither defaults nor years, so any value may be one of these. Its changes are refused without `--assume no-zero-dates`, which covers years too.
+`RowChangeTest.withoutTypesMySqlNeedsTheWordThatNoDateIsZero` failed before.
