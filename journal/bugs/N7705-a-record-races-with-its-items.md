@@ -10,6 +10,8 @@ State: partly fixed
 
 **Fix.** A record of several events goes to an ordered source, a *chain*, whose earlier records ended before its own bound begins. Those are in order anyway. This covers Kafka and OpenTelemetry.
 
+My first version gave chains hashes for incarnations. Records of one time were then sorted by those, and not as the log has them. Only failures of the stamped order are weighed, so a suspect between two records vanished.
+
 | Not used | Why |
 |---|---|
 | A source for each record | Each takes 148 bytes in every shard's table, and a record may come every microsecond |

@@ -1,5 +1,8 @@
 package io.slicewatch.cluster.lane;
 
+import static java.util.Comparator.comparingInt;
+import java.util.TreeMap;
+import java.util.Iterator;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
@@ -12,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the order among the events of one record, in a log whose records have none.
@@ -35,56 +37,64 @@ final class RecordOrders {
   /** A part's lines, by source. Those that are left have no order. */
   record Split(List<Post.Part> ordered, List<Post.Line> left) {}
 
-  private final long seed;
+  private final long firstIncarnation;
   private final NavigableSet<Chain> chains =
       new TreeSet<>(comparingLong(Chain::untilNs).thenComparingInt(Chain::index));
+  private int made;
 
   /** Takes a number that no other has had, since it does not know how far their chains have got. */
   RecordOrders(long seed) {
-    this.seed = seed;
+    firstIncarnation = Hashing.komihash5_0().hashLongToLong(seed) & -MOST_CHAINS;
   }
 
   /** Chains the records that are several events, and no later than a time. */
   Split split(Post.Part part, long latestNs) {
     long errorNs = requireNonNull(part.ownTimes()).errorNs();
-    List<List<Post.Line>> records =
-        new ArrayList<>(
-            part.lines().stream()
-                .collect(groupingBy(Post.Line::number, LinkedHashMap::new, toList()))
-                .values());
-    records.sort(comparingLong(RecordOrders::effectiveNs));
+    Map<Long, List<List<Post.Line>>> recordsByTime =
+        part.lines().stream()
+            .collect(groupingBy(Post.Line::number, LinkedHashMap::new, toList()))
+            .values()
+            .stream()
+            .collect(groupingBy(RecordOrders::effectiveNs, TreeMap::new, toList()));
     Map<Integer, Post.Part> byChain = new LinkedHashMap<>();
     List<Post.Line> left = new ArrayList<>();
-    for (List<Post.Line> lines : records) {
-      Chain chain =
-          lines.size() > 1 && effectiveNs(lines) <= latestNs
-              ? takeChainBefore(lines.getFirst().timeNs() - errorNs)
-              : null;
-      if (chain == null) {
-        left.addAll(lines);
-        continue;
+    recordsByTime.forEach((timeNs, records) -> {
+      boolean needsChains = timeNs <= latestNs && records.stream().anyMatch(all -> all.size() > 1);
+      long earliestNs =
+          records.stream().mapToLong(all -> all.getFirst().timeNs()).min().orElseThrow() - errorNs;
+      Iterator<Chain> free = take(needsChains ? records.size() : 0, earliestNs).iterator();
+      for (List<Post.Line> lines : records) {
+        if (!free.hasNext()) {
+          left.addAll(lines);
+          continue;
+        }
+        Chain chain = free.next();
+        chains.add(new Chain(timeNs + errorNs, chain.index, chain.nextSequence + lines.size()));
+        byChain
+            .computeIfAbsent(
+                chain.index,
+                index ->
+                    part.with(new ArrayList<>()).numbered(firstIncarnation + index, chain.nextSequence))
+            .lines()
+            .addAll(lines);
       }
-      chains.add(
-          new Chain(effectiveNs(lines) + errorNs, chain.index, chain.nextSequence + lines.size()));
-      long incarnation = Hashing.komihash5_0().hashLongLongToLong(seed, chain.index);
-      byChain
-          .computeIfAbsent(
-              chain.index,
-              _ -> part.with(new ArrayList<>()).numbered(incarnation, chain.nextSequence))
-          .lines()
-          .addAll(lines);
-    }
+    });
     return new Split(List.copyOf(byChain.values()), left);
   }
 
-  /** The latest one that fits keeps a batch in few parts. */
-  private @Nullable Chain takeChainBefore(long timeNs) {
-    Chain free = chains.lower(new Chain(timeNs, -1, 0));
-    if (free != null) {
-      chains.remove(free);
-      return free;
+  /**
+   * Takes up to so many chains that ended before a time. The latest that fit keep a batch in few
+   * parts. They come in the order of their incarnations, which is how the trace sorts events of one
+   * time, so such records stay in the log's order.
+   */
+  private List<Chain> take(int count, long timeNs) {
+    List<Chain> taken = new ArrayList<>();
+    NavigableSet<Chain> free = chains.headSet(new Chain(timeNs, -1, 0), false);
+    while (taken.size() < count && (!free.isEmpty() || made < MOST_CHAINS)) {
+      taken.add(free.isEmpty() ? new Chain(0, made++, 0) : free.removeLast());
     }
-    return chains.size() < MOST_CHAINS ? new Chain(0, chains.size(), 0) : null;
+    taken.sort(comparingInt(Chain::index));
+    return taken;
   }
 
   private static long effectiveNs(List<Post.Line> record) {
