@@ -8,7 +8,8 @@ import java.util.Set;
 
 /**
  * Decides what an operator must have stated before a database's changes can be judged. That depends
- * only on the kind of its log and format, and never on a change's own time. See journal/debezium.md.
+ * only on the kind of its log and format, and never on a change's own time. See
+ * journal/debezium.md.
  */
 public final class RequiredAssumptions {
   /** These connectors' times may be cut to the second. */

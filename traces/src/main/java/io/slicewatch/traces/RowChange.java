@@ -152,7 +152,8 @@ public final class RowChange {
         .put("time", time().toString());
     for (String side : List.of("before", "after")) {
       if (envelope.get(side) instanceof ObjectNode row) {
-        event.set(side, readRow(row, side.equals("before") && mayLackOldRow(assumed), assumed, key));
+        event.set(
+            side, readRow(row, side.equals("before") && mayLackOldRow(assumed), assumed, key));
       } else if (operation.equals("u") && !envelope.hasNonNull(side)) {
         // An update has both rows, even if the database has logged only one.
         event.putObject(side).put(UnknownValue.PARTIAL, true);
@@ -166,7 +167,9 @@ public final class RowChange {
    * index that is its table's identity. No member says if it has.
    */
   public boolean mayLackOldRow(Set<Assumption> assumed) {
-    return envelope.hasNonNull("before") && isOfPostgres() && !assumed.contains(Assumption.FULL_IDENTITY);
+    return envelope.hasNonNull("before")
+        && isOfPostgres()
+        && !assumed.contains(Assumption.FULL_IDENTITY);
   }
 
   public String table() {

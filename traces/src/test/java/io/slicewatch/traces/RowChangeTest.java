@@ -1,9 +1,9 @@
 package io.slicewatch.traces;
 
-import static io.slicewatch.traces.Assumption.NO_ZERO_DATES;
 import static io.slicewatch.traces.Assumption.EXACT_TIMES;
 import static io.slicewatch.traces.Assumption.NO_CASCADES;
 import static io.slicewatch.traces.Assumption.NO_XA;
+import static io.slicewatch.traces.Assumption.NO_ZERO_DATES;
 import static io.slicewatch.traces.Assumption.QUICK_COMMITS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -137,8 +137,11 @@ class RowChangeTest {
 
     assertThat(check(DEADLINE, options("event", "row.at", NO_XA, NO_CASCADES, NO_ZERO_DATES), file))
         .containsExactly("violation");
-    assertThatThrownBy(
-            () -> check(DEADLINE, options("event", "source.ts_ms", NO_XA, NO_CASCADES, NO_ZERO_DATES), file))
+    assertThatThrownBy(() ->
+            check(
+                DEADLINE,
+                options("event", "source.ts_ms", NO_XA, NO_CASCADES, NO_ZERO_DATES),
+                file))
         .hasMessageContaining("--assume quick-commits,exact-times.");
   }
 
@@ -152,7 +155,9 @@ class RowChangeTest {
         .hasValueSatisfying(why -> assertThat(why).contains("--assume quick-commits."));
     assertThat(
             RequiredAssumptions.refusalOf(
-                change, options("event", "time", NO_XA, NO_CASCADES, NO_ZERO_DATES, QUICK_COMMITS), true))
+                change,
+                options("event", "time", NO_XA, NO_CASCADES, NO_ZERO_DATES, QUICK_COMMITS),
+                true))
         .isEmpty();
   }
 

@@ -237,7 +237,9 @@ final class Changes {
             && change.suspended().keySet().containsAll(map.inForce().suspended().keySet());
     Change done =
         change.putInForce(
-            sameRules ? Set.of() : PastTypes.storedFor(map, change, Collections.unmodifiableSet(types)));
+            sameRules
+                ? Set.of()
+                : PastTypes.storedFor(map, change, Collections.unmodifiableSet(types)));
     return spreadHomes(plan.map()).with(done).withNewLanes(0);
   }
 

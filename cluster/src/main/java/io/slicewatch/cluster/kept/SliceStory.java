@@ -1,11 +1,11 @@
 package io.slicewatch.cluster.kept;
 
-import io.slicewatch.engine.gaps.FirstEvents;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Evidence;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.Verdicts;
+import io.slicewatch.engine.gaps.FirstEvents;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.order.TraceSink;

@@ -1,8 +1,6 @@
 package io.slicewatch.cluster.lane;
 
 import static java.util.Comparator.comparingInt;
-import java.util.TreeMap;
-import java.util.Iterator;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
@@ -10,10 +8,12 @@ import static java.util.stream.Collectors.toList;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
@@ -74,7 +74,8 @@ final class RecordOrders {
             .computeIfAbsent(
                 chain.index,
                 index ->
-                    part.with(new ArrayList<>()).numbered(firstIncarnation + index, chain.nextSequence))
+                    part.with(new ArrayList<>())
+                        .numbered(firstIncarnation + index, chain.nextSequence))
             .lines()
             .addAll(lines);
       }

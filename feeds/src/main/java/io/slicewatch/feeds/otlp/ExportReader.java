@@ -157,8 +157,7 @@ final class ExportReader {
     Repeats.Id id =
         identity != null
             ? OtlpIds.ofNamed(identity, type, origin.ownTimeNs)
-            : OtlpIds.ofContent(
-                event, origin.context, observedNs, resourceHash);
+            : OtlpIds.ofContent(event, origin.context, observedNs, resourceHash);
     int copy = copies.merge(id, 1, Integer::sum);
     if (copy > 1 && identity != null) {
       return;

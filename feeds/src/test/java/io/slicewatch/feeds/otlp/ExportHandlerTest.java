@@ -92,7 +92,8 @@ class ExportHandlerTest {
         .isEqualTo(200);
 
     assertThat(new String(relayed.getFirst().entry().value(), UTF_8).replace('"', '\''))
-        .contains("x-order':['o1']", "metadata.order':['o1','o1']", "via':['o1','o2']", "'amounts':[5]");
+        .contains(
+            "x-order':['o1']", "metadata.order':['o1','o1']", "via':['o1','o2']", "'amounts':[5]");
   }
 
   @Test

@@ -42,7 +42,15 @@ class ItemsOfOneRecordTest extends ClusterScenario {
         IntStream.range(0, 6)
             .mapToObj(records.parts().getFirst().lines()::get)
             .map(line ->
-                new Post.Line(line.number() / 2, line.schema(), timeNs, Post.ABSENT, false, -1, line.offset(), line.length()))
+                new Post.Line(
+                    line.number() / 2,
+                    line.schema(),
+                    timeNs,
+                    Post.ABSENT,
+                    false,
+                    -1,
+                    line.offset(),
+                    line.length()))
             .toList();
   }
 

@@ -1,17 +1,17 @@
 package io.slicewatch.cluster.lane;
 
-import io.slicewatch.engine.Sources;
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.HashMap;
-import java.util.Map;
 import static io.slicewatch.cluster.lane.LaneRig.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.Posted;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
@@ -150,8 +150,7 @@ class RelayedLogsTest {
     for (int i = 0; i < 2 * timesNs.length; i++) {
       lines.add(new Post.Line(i / 2, 0, timesNs[i / 2], Post.ABSENT, false, -1, i, 1));
     }
-    return new Post.Part(
-        "log", Post.Numbering.CLIENT, 1, 0, new Post.OwnTimes(5, 0, false), lines);
+    return new Post.Part("log", Post.Numbering.CLIENT, 1, 0, new Post.OwnTimes(5, 0, false), lines);
   }
 
   /** Exports one record that has no identity, and is two events. */

@@ -74,7 +74,8 @@ class FirstDayTest {
   void thatPastDoesNotExcuseTheFirstEventsOwnDeadline() {
     try (ShardRig rig = cluster(false)) {
       String rule = "rule back per order { expect charged followed by refunded within 5s }";
-      rig.operator.await(new OperatorRequest.ApplyRules(Map.of("all", EVENTS + rule), false, false));
+      rig.operator.await(
+          new OperatorRequest.ApplyRules(Map.of("all", EVENTS + rule), false, false));
       rig.run(20);
       var shop = rig.source("shop", "charged", "refunded");
       rig.run(1);
