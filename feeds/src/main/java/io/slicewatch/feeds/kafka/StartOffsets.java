@@ -320,45 +320,52 @@ final class StartOffsets {
     return partition;
   }
 
-  /** Reads the IDs before a position again, and meanwhile tells the cluster that it is catching up. */
-  private void recall(TopicPartition id, long position, PartitionIds ids, Brokers.Policy policy, Relay relay, RelayBatch.Header catchingUp) {
-      long from = ids.beginRecall(brokers.noteOf(groupId(), id), position);
-      if (brokers.start(id) > from) {
-        ids.missRecords();
-      }
-      AtomicLong next = new AtomicLong(from);
-      Runnable moved = () -> relay.send(new RelayBatch(catchingUp, List.of()), _ -> "");
-      try (KafkaConsumer<byte[], byte[]> consumer = consumers.alone("earliest")) {
-        RecentIds.recall(
-            consumer,
-            id,
-            from,
-            position,
-            record -> {
-              if (next.getAndSet(record.offset() + 1) < record.offset()
-                  && policy.mayBeCompacted()) {
-                ids.missRecords();
-              }
-              if (record.value() != null) {
-                reader.readOrWait(record, ids);
-              }
-            },
-            relay::isStopped,
-            moved);
-        ids.endRecall((writtenNs, with) ->
-            RecentIds.recall(
-                consumer,
-                id,
-                brokers.firstFrom(id, writtenNs),
-                from,
-                record -> {
-                  if (record.value() != null) {
-                    reader.readOrWait(record, with);
-                  }
-                },
-                relay::isStopped,
-                moved));
-      }
+  /**
+   * Reads the IDs before a position again, and meanwhile tells the cluster that it is catching up.
+   */
+  private void recall(
+      TopicPartition id,
+      long position,
+      PartitionIds ids,
+      Brokers.Policy policy,
+      Relay relay,
+      RelayBatch.Header catchingUp) {
+    long from = ids.beginRecall(brokers.noteOf(groupId(), id), position);
+    if (brokers.start(id) > from) {
+      ids.missRecords();
+    }
+    AtomicLong next = new AtomicLong(from);
+    Runnable moved = () -> relay.send(new RelayBatch(catchingUp, List.of()), _ -> "");
+    try (KafkaConsumer<byte[], byte[]> consumer = consumers.alone("earliest")) {
+      RecentIds.recall(
+          consumer,
+          id,
+          from,
+          position,
+          record -> {
+            if (next.getAndSet(record.offset() + 1) < record.offset() && policy.mayBeCompacted()) {
+              ids.missRecords();
+            }
+            if (record.value() != null) {
+              reader.readOrWait(record, ids);
+            }
+          },
+          relay::isStopped,
+          moved);
+      ids.endRecall((writtenNs, with) ->
+          RecentIds.recall(
+              consumer,
+              id,
+              brokers.firstFrom(id, writtenNs),
+              from,
+              record -> {
+                if (record.value() != null) {
+                  reader.readOrWait(record, with);
+                }
+              },
+              relay::isStopped,
+              moved));
+    }
   }
 
   /**
