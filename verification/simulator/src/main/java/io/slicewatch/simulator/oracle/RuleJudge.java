@@ -175,11 +175,26 @@ final class RuleJudge {
     checkOpenMatches(unsureNs, gaps);
     new MissJudge(stamped(accepted), lost(), scale)
         .judge(history, missReports, openMatches, untilNs);
+    WithdrawalJudge withdrawals = new WithdrawalJudge(types, scale, this::firstLateGapNs);
     OracleTally tally = OracleTally.NONE;
     for (Map<String, String> binding : bindings) {
       Slice slice = sliceOf(binding);
       List<Verdict> own = reported.getOrDefault(binding, List.of());
-      BindingJudge judge = new BindingJudge(binding, slice, scale, gaps, own);
+      own.stream()
+          .filter(verdict -> verdict.withdraws() != null)
+          .forEach(verdict -> withdrawals.judge(verdict, mayBeLate(slice)));
+      long waitedNs =
+          partlyLate(slice, gapReports).stream()
+              .filter(this::hasWaited)
+              .mapToLong(TrueEvent::earliestNs)
+              .reduce(gaps.anyFromNs(), Math::min);
+      BindingJudge judge =
+          new BindingJudge(
+              binding,
+              slice,
+              scale,
+              new BindingJudge.Gaps(waitedNs, gaps.lastingFromNs(), gaps.toldLateFromNs()),
+              own);
       judge.checkAgainstAccepted(
           stamped.getOrDefault(binding, List.of()),
           turned.getOrDefault(binding, List.of()),
@@ -261,10 +276,30 @@ final class RuleJudge {
         Math.min(lookupLossNs, firstGapNs(gap -> gap.cause() != Cause.SILENCE)));
   }
 
+  /** The first gap of one type that has no keys, and that the cluster may hear of late. */
+  private long firstLateGapNs(String type) {
+    return Math.min(
+        massLossNs(),
+        firstGapNs(gap -> gap.cause() != Cause.SILENCE && gap.types().contains(type)));
+  }
+
+  /** Through a look-up, an event of any keys may bear on a slice. */
+  private List<TrueEvent> mayBeLate(Slice slice) {
+    return (lookups.isEmpty() ? slice.events() : events)
+        .stream()
+            .filter(event -> !event.isAccepted() || trace.mayBeLost(event) || hasWaited(event))
+            .toList();
+  }
+
+  private boolean hasWaited(TrueEvent event) {
+    return tenant.history().hasWaited(event.emission());
+  }
+
   /** The whole second of a late event counts as its gap. */
   private long firstLossOfLookupsNs() {
     return events.stream()
-        .filter(event -> !event.isAccepted() || tenant.history().mayBeLost(event.emission()))
+        .filter(event ->
+            !event.isAccepted() || tenant.history().mayBeLost(event.emission()) || hasWaited(event))
         .filter(event ->
             lookups.stream()
                 .anyMatch(lookup ->
@@ -322,7 +357,10 @@ final class RuleJudge {
   private void checkGapReports(BindingJudge.Gaps gaps) {
     List<TrueEvent> lost = lost();
     Invariant.NO_NEEDLESS_DOUBT.require(
-        gapReports.isEmpty() || gaps.anyFromNs() != Long.MAX_VALUE || !lost.isEmpty(),
+        gapReports.isEmpty()
+            || gaps.anyFromNs() != Long.MAX_VALUE
+            || !lost.isEmpty()
+            || events.stream().anyMatch(this::hasWaited),
         () -> "no fault allows " + gapReports.getFirst().toJson());
     List<Verdict.Gap> reported =
         gapReports.stream().flatMap(verdict -> verdict.gaps().stream()).distinct().toList();
@@ -385,7 +423,7 @@ final class RuleJudge {
                     gap.source().equals(event.emission().client())
                         && gap.fromNs() <= inClusterTime(event, event.latestNs())
                         && inClusterTime(event, event.earliestNs()) <= gap.untilNs()))
-        .filter(event -> tenant.history().mayBeLost(event.emission()))
+        .filter(event -> tenant.history().mayBeLost(event.emission()) || hasWaited(event))
         .toList();
   }
 
