@@ -154,7 +154,7 @@ class ShippedPostsTest {
     String pid = Files.readString(scratch.folder().resolve("node-1/pid")).strip();
     Processes.run(new ProcessBuilder("kill", "-STOP", pid), "").outIfOk();
     try {
-      assertThat(api.post(unknown, "").status()).isEqualTo(503);
+      assertThat(api.call("POST", unknown, "").status()).isEqualTo(503);
     } finally {
       Processes.run(new ProcessBuilder("kill", "-CONT", pid), "").outIfOk();
     }
