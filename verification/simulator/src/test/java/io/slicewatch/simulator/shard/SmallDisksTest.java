@@ -7,7 +7,10 @@ import io.slicewatch.cluster.feed.FeedMessage.Delivery;
 import io.slicewatch.cluster.lane.LaneMessage;
 import io.slicewatch.cluster.lane.LaneStatus;
 import io.slicewatch.cluster.map.LogChain;
+import io.slicewatch.cluster.lane.Post;
+import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.cluster.map.Member;
+import io.slicewatch.rules.RuleSet;
 import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.shard.ShardStatus;
@@ -22,6 +25,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
 
@@ -51,10 +55,30 @@ class SmallDisksTest {
 
   @Test
   void aLogThatOutgrowsTheDisksIsHeldBackTrimmedAndFinished() {
+    assertALargeLogIsFinished(_ -> {});
+  }
+
+  @Test
+  @KnownBug("N7021")
+  void soIsOneThatOutgrowsThemWithinAStatedDelay() {
+    assertALargeLogIsFinished(rig -> {
+      Post.Part none = new Post.Part("", Post.Numbering.NODE, 0, 0, null, List.of());
+      Post announcement =
+          new Post(List.of(RuleSet.compile(RULES).event("audit")), List.of(none), new byte[0], null)
+              .with(new Post.Batching(Duration.ofSeconds(20).toNanos(), 0));
+      long nowNs = rig.world.host(0).monotonicNs();
+      var submit = new PostDesk.Submit(announcement, false, false, nowNs, nowNs);
+      rig.ask(PostDesk.address(0), submit, Post.Taken.class);
+      rig.run(40);
+    });
+  }
+
+  private static void assertALargeLogIsFinished(Consumer<ShardRig> beforeTheBurst) {
     try (ShardRig rig = new ShardRig(RULES)) {
       Application source = rig.source("till", "keep", "blob", "audit");
       rig.play(KEPT, 5, i -> source.emit("keep", Map.of("id", "k" + i)));
       rig.run(10);
+      beforeTheBurst.accept(rig);
       List<FakeDisk> disks =
           rig.cluster.map().members().stream()
               .map(Member::id)
