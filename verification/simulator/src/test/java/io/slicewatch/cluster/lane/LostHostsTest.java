@@ -3,6 +3,7 @@ package io.slicewatch.cluster.lane;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.gaps.GapNotice;
+import io.slicewatch.testing.KnownBug;
 import io.slicewatch.wire.Reply;
 import io.slicewatch.wire.Request;
 import io.slicewatch.wire.SourceKind;
@@ -105,6 +106,18 @@ class LostHostsTest {
     ledger.keepUp(0, 500);
 
     ledger.close(0, Request.Ending.UNKNOWN_TAIL);
+    rig.run(1000);
+
+    assertThat(rig.notices).singleElement().isInstanceOf(GapNotice.Stretch.class);
+  }
+
+  @Test
+  @KnownBug("N5057")
+  void aKilledProcessMayHaveActedWithoutItsEvent() {
+    LaneRig.Sender shop = rig.clockedSender("shop", "capture");
+    shop.keepUp(0, 500);
+
+    shop.close(0, Request.Ending.ADOPTED);
     rig.run(1000);
 
     assertThat(rig.notices).singleElement().isInstanceOf(GapNotice.Stretch.class);
