@@ -81,6 +81,10 @@ final class PostIntake {
    */
   LaneMessage take(Post sent, Poster poster, boolean refused, boolean mayBeLate, long admittedNs) {
     if (refused && sent.size() == 0) {
+      if (poster.waitedLong() && !sent.parts().isEmpty()) {
+        Post empty = identified(sent);
+        noteRefusedWait(empty, poster, sources.recallClient(empty, poster));
+      }
       return new Post.Noted();
     }
     long nowNs = clock.nowNs();
@@ -91,7 +95,8 @@ final class PostIntake {
     if (sent.relay() != null) {
       return relays.take(sent, sent.relay(), nowNs, horizonNs);
     }
-    Post post = sent.with(sent.parts().stream().map(this::identify).toList(), sent.arrival());
+    Post post = identified(sent);
+    Source client = sources.recallClient(post, poster);
     LaneMessage answer = refused ? new Post.Noted() : objectionTo(post, nowNs, horizonNs);
     if (answer == null) {
       return accept(post, poster, mayBeLate, nowNs);
@@ -111,6 +116,7 @@ final class PostIntake {
       if (skipping != null && skipping.declarations.names.isEmpty()) {
         sources.gather(skipping, post);
       }
+      noteRefusedWait(post, poster, client);
       refusedPosts.add(poster.backdate(post), skipping, nowNs);
       if (post.arrival() != null) {
         trouble.postArrived(post.arrival().latestNs());
@@ -124,6 +130,19 @@ final class PostIntake {
       postedTypes.add(awaited(post, newTypes(post)));
     }
     return answer instanceof Post.Busy ? answer : backpressure();
+  }
+
+  /** A numbered client's other events may be queued behind a post, even one that is refused. */
+  private void noteRefusedWait(Post post, Poster poster, @Nullable Source client) {
+    Post.Arrival arrival = post.arrival();
+    if (client != null && arrival != null && poster.waitedLong()) {
+      long sinceNs = arrival.earliestNs() - arrival.errorNs() - poster.waitedNs();
+      trouble.clientWasHeld(typesOfClient(post, client), sinceNs, sinceNs, clock.nowNs());
+    }
+  }
+
+  private Post identified(Post sent) {
+    return sent.with(sent.parts().stream().map(this::identify).toList(), sent.arrival());
   }
 
   /**

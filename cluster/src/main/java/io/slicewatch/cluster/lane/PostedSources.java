@@ -58,6 +58,25 @@ final class PostedSources {
     return registry.recall(info(part, hostOf(post)), 0, draft.state().nextPostedRef());
   }
 
+  /**
+   * Finds the source of a numbered client that posts without times. A receipt keeps no types, so
+   * one that is back from its receipt counts from then on as having sent all that it may have.
+   */
+  @Nullable Source recallClient(Post post, Poster poster) {
+    Post.Part part = post.parts().getFirst();
+    if (part.numbering() != Post.Numbering.CLIENT || part.ownTimes() != null) {
+      return null;
+    }
+    boolean wasKnown = draft.state().find(info(part), 0) != null;
+    Source client = recall(post, part);
+    if (client != null && !wasKnown) {
+      Collection<String> types =
+          poster.types().isEmpty() ? draft.state().postedNs().keySet() : poster.types();
+      declare(client, types.stream().sorted().limit(Protocol.MAX_EVENT_TYPES).toList(), 0);
+    }
+    return client;
+  }
+
   /** Says why the lane has no room for a new source, or gives null. */
   Post.@Nullable Busy objectionTo(Post.Part part, long nowNs) {
     if (part.numbering() != Post.Numbering.NODE && draft.state().receipts().isFull()) {

@@ -238,7 +238,7 @@ public final class Arrivals {
 
   private final KernelWaits kernel = new KernelWaits();
   private final SilentClients silentClients =
-      new SilentClients(kernel::unansweredNs, this::keptWaiting);
+      new SilentClients(kernel::unansweredNs, kernel::roundTripNs, this::keptWaiting);
   private final Set<Arrival> unanswered = new HashSet<>();
   private long tickNs = System.nanoTime();
   private long tickBeforeNs = tickNs;

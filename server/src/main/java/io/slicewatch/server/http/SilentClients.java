@@ -28,7 +28,7 @@ final class SilentClients {
   /** The most that Linux allows. A host that is lost for good is a gap for about two minutes. */
   private static final int MOST_PROBES = 127;
 
-  /** The first probe has had time to be answered, so the sweep waits. */
+  /** A round trip after this, the first probe has had time to be answered, so the sweep waits. */
   private static final long OVERDUE_NS = Duration.ofMillis(1200).toNanos();
 
   /** So has the second. */
@@ -71,11 +71,13 @@ final class SilentClients {
   }
 
   private final ToLongFunction<Channel> unansweredNs;
+  private final ToLongFunction<Channel> roundTripNs;
   private final Listener listener;
   private final Map<Channel, Client> clients = new HashMap<>();
 
   /** {@code unansweredNs} tells how long ago a peer that owes an answer was heard, or else 0. */
-  SilentClients(ToLongFunction<Channel> unansweredNs, Listener listener) {
+  SilentClients(ToLongFunction<Channel> unansweredNs, ToLongFunction<Channel> roundTripNs, Listener listener) {
+    this.roundTripNs = roundTripNs;
     this.unansweredNs = unansweredNs;
     this.listener = listener;
   }
@@ -108,7 +110,7 @@ final class SilentClients {
         all.remove();
         endSilence(client);
       } else if (nowNs - client.checkAtNs >= 0) {
-        check(client, unansweredNs.applyAsLong(each.getKey()), nowNs);
+        check(client, each.getKey(), nowNs);
       }
       if (client.state != State.HEARD && client.untoldNs - untilNs < 0) {
         untilNs = client.untoldNs;
@@ -117,15 +119,18 @@ final class SilentClients {
     return untilNs;
   }
 
-  private void check(Client client, long quietNs, long nowNs) {
+  private void check(Client client, Channel channel, long nowNs) {
+    long quietNs = unansweredNs.applyAsLong(channel);
+    long travelNs = quietNs == 0 ? 0 : roundTripNs.applyAsLong(channel);
+    long overdueNs = OVERDUE_NS + travelNs;
     if (client.state == State.DOUBTED && nowNs - client.beganNs > RESENT_NS) {
       client.state = State.HEARD;
     }
-    if (client.state == State.HEARD && quietNs > OVERDUE_NS) {
+    if (client.state == State.HEARD && quietNs > overdueNs) {
       client.state = State.DOUBTED;
       client.beganNs = client.untoldNs = nowNs - quietNs;
     }
-    if (quietNs > SILENT_NS) {
+    if (quietNs > SILENT_NS + travelNs) {
       client.state = State.SILENT;
       if (nowNs - client.untoldNs >= TELL_EVERY_NS) {
         listener.silent(client.types, client.beganNs, client.untoldNs);
@@ -134,7 +139,7 @@ final class SilentClients {
     } else if (client.state == State.SILENT) {
       endSilence(client);
     }
-    long dueNs = quietNs <= OVERDUE_NS ? OVERDUE_NS - quietNs : CHECK_EVERY_NS;
+    long dueNs = quietNs <= overdueNs ? overdueNs - quietNs : CHECK_EVERY_NS;
     client.checkAtNs = nowNs + Math.min(dueNs, CHECK_EVERY_NS);
   }
 

@@ -1,5 +1,6 @@
 package io.slicewatch.server.net;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.channel.Channel;
@@ -24,6 +25,13 @@ public final class KernelWaits {
     return info.probes() == 0 && info.retransmits() == 0
         ? 0
         : MILLISECONDS.toNanos(Math.min(info.lastAckRecv(), info.lastDataRecv()));
+  }
+
+  /** The connection's smoothed round trip, or 0 if the kernel cannot be asked. */
+  public synchronized long roundTripNs(Channel channel) {
+    return channel instanceof EpollSocketChannel socket && channel.isOpen()
+        ? MICROSECONDS.toNanos(socket.tcpInfo(tcpInfo).rtt())
+        : 0;
   }
 
   /** It is empty if the kernel cannot be asked. */

@@ -19,7 +19,8 @@ class SilentClientsTest {
 
   private final EmbeddedChannel channel = new EmbeddedChannel();
   private final List<Told> told = new ArrayList<>();
-  private final SilentClients clients = new SilentClients(_ -> unansweredNs(), this::hear);
+  private long roundTripNs;
+  private final SilentClients clients = new SilentClients(_ -> unansweredNs(), _ -> roundTripNs, this::hear);
   private boolean isCutOff;
   private long nowNs;
   private long sweptNs;
@@ -64,6 +65,30 @@ class SilentClientsTest {
 
     assertThat(told).containsExactly(new Told(0, 0, postedNs));
     assertThat(sweptNs).isEqualTo(nowNs);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {280, 600, 1400})
+  void aDistantHostHasItsRoundTripToAnswer(int roundTripMs) {
+    roundTripNs = roundTripMs * MS;
+    isCutOff = true;
+    run(1000 + roundTripMs);
+    isCutOff = false;
+    run(600);
+    assertThat(sweptNs).isEqualTo(nowNs);
+    clients.posted(channel, TYPES, nowNs);
+
+    assertThat(told).isEmpty();
+  }
+
+  @Test
+  void aDistantHostThatMissesAProbeIsAGapFromItsLastAnswer() {
+    roundTripNs = 280 * MS;
+    isCutOff = true;
+    run(1560);
+    clients.posted(channel, TYPES, nowNs);
+
+    assertThat(told).containsExactly(new Told(0, 0, nowNs));
   }
 
   @Test

@@ -123,6 +123,35 @@ class StatedWaitsTest extends LeaseScenario {
   }
 
   @Test
+  void orBehindOneThatIsRefused() {
+    post(healthy, "hold", "a");
+    waited(troubled, new Posted(RULES).event("shop", "capture", "b").numbered(0), 0);
+    run(9000);
+    submit(troubled, new Posted(RULES).keyless("shop", "charge").numbered(1), true, waitOf(8000));
+    post(troubled, "capture", "a");
+
+    assertOnlyAPlantedViolationStands();
+  }
+
+  @Test
+  void evenIfTheLaneHadKeptOnlyTheClientsReceipt() {
+    waited(troubled, new Posted(RULES).event("shop", "capture", "b").numbered(0), 0);
+    // Each of these is an idle source, and together they crowd the first out of its lane.
+    for (int i = 2; i < 20_000; i++) {
+      send(new Posted(RULES).event("shop", "capture", "b").as(Post.Numbering.CLIENT, i, 0, null), 0);
+      run(i % 100 == 0 ? 20 : 0);
+    }
+    run(20_000);
+    waited(troubled, new Posted(RULES).event("shop", "charge", "b").numbered(1), 0);
+    post(healthy, "hold", "a");
+    run(9000);
+    waited(troubled, new Posted(RULES).event("shop", "charge", "c").numbered(2), 8000);
+    waited(troubled, new Posted(RULES).event("shop", "capture", "a").numbered(3), 0);
+
+    assertOnlyAPlantedViolationStands();
+  }
+
+  @Test
   void aLimitedClientThatRepeatsAPostDoubtsOnlyItsOwnTypes() {
     Poster limited = new Poster(0, List.of("charge"));
     Post charge = new Posted(RULES).event("shop", "charge", "b").numbered(0);
