@@ -27,4 +27,4 @@ A connection is now also checked at the very moment that its probe is overdue. I
 
 **Cost.** After one lost probe, alerts on posted types wait up to 4.4 s, where they waited 2.2 s. If that client happens to post in that time, it is a gap.
 
-**Left.** A cut that falls between two probes, or ends within 0.2 s of one, delays a post by up to 1.4 s. No node gets a packet that shows it.
+**Left.** A cut that falls between two probes, or ends within 0.2 s and a round trip of one, delays a post by up to 1.4 s and that round trip. No node gets a packet that shows it.

@@ -81,10 +81,6 @@ final class PostIntake {
    */
   LaneMessage take(Post sent, Poster poster, boolean refused, boolean mayBeLate, long admittedNs) {
     if (refused && sent.size() == 0) {
-      if (poster.waitedLong() && !sent.parts().isEmpty()) {
-        Post empty = identified(sent);
-        noteRefusedWait(empty, poster, sources.recallClient(empty, poster));
-      }
       return new Post.Noted();
     }
     long nowNs = clock.nowNs();
@@ -95,7 +91,7 @@ final class PostIntake {
     if (sent.relay() != null) {
       return relays.take(sent, sent.relay(), nowNs, horizonNs);
     }
-    Post post = identified(sent);
+    Post post = sent.with(sent.parts().stream().map(this::identify).toList(), sent.arrival());
     Source client = sources.recallClient(post, poster);
     LaneMessage answer = refused ? new Post.Noted() : objectionTo(post, nowNs, horizonNs);
     if (answer == null) {
@@ -139,10 +135,6 @@ final class PostIntake {
       long sinceNs = arrival.earliestNs() - arrival.errorNs() - poster.waitedNs();
       trouble.clientWasHeld(typesOfClient(post, client), sinceNs, sinceNs, clock.nowNs());
     }
-  }
-
-  private Post identified(Post sent) {
-    return sent.with(sent.parts().stream().map(this::identify).toList(), sent.arrival());
   }
 
   /**
