@@ -3,10 +3,12 @@ package io.slicewatch.traces;
 import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +61,9 @@ public final class Repeats {
   /** The lookalikes in {@link #lasts}, each with how many have it. */
   private final Map<HashValue128, Integer> lookalikes = new HashMap<>();
 
+  /** Those of {@link #lasts} that have been {@linkplain #reject rejected}. */
+  private final Set<HashValue128> rejected = new HashSet<>();
+
   /** No record that has come, and whose ID is not in {@link #lasts}, is after this. */
   private Moment forgotten = Moment.NONE;
 
@@ -79,6 +84,7 @@ public final class Repeats {
   public Seen add(Id id, long offset, Moment moment) {
     while (!lasts.isEmpty()
         && (lasts.size() > window || lasts.firstEntry().getValue().offset < offset - window)) {
+      rejected.remove(lasts.firstEntry().getKey());
       Last oldest = lasts.pollFirstEntry().getValue();
       count(oldest.lookalike, -1);
       forgetUntil(oldest.moment);
@@ -120,9 +126,14 @@ public final class Repeats {
         : OptionalLong.of(lasts.firstEntry().getValue().offset);
   }
 
-  /** Takes back a record that did not count, so that a repeat of it does not pass for accepted. */
-  public void remove(Id id) {
-    Last last = lasts.remove(id.hash);
-    count(last == null ? null : last.lookalike, -1);
+  /** Notes that a record was a gap, wholly or in part, so that no repeat passes for accepted. */
+  public void reject(Id id) {
+    if (lasts.containsKey(id.hash)) {
+      rejected.add(id.hash);
+    }
+  }
+
+  public boolean wasRejected(Id id) {
+    return rejected.contains(id.hash);
   }
 }

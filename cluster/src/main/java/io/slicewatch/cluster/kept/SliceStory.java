@@ -5,6 +5,7 @@ import io.slicewatch.engine.Evidence;
 import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.Verdicts;
+import io.slicewatch.engine.gaps.FirstEvents;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.order.TraceSink;
@@ -103,7 +104,7 @@ public final class SliceStory implements Playback.Audience {
     @Override
     public void apply(GapNotice notice, BitSet rules) {
       tellOpenGaps(notice.atNs());
-      if (startNs(notice) > untilNs) {
+      if (startNs(notice) > untilNs || FirstEvents.isNotice(notice)) {
         return;
       }
       switch (notice) {

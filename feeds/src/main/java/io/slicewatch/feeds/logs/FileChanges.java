@@ -140,9 +140,13 @@ final class FileChanges {
     return Files.notExists(requireNonNull(file.path().getParent()))
         || watched.all().stream()
             .anyMatch(each ->
-                each.size > 0
-                    && each.modifiedNs >= file.modifiedNs
-                    && file.families.contains(each.family()));
+                each.size > 0 && each.modifiedNs >= file.modifiedNs && takesOver(each, file));
+  }
+
+  /** A number in a name may be another writer's, as with {@code worker.2.log}. */
+  private static boolean takesOver(WatchedFile other, LogFile file) {
+    return other.place().equals(file.place)
+        || file.families.contains(LogNames.isDated(other.place()) ? other.family() : other.place());
   }
 
   /** Tells whether the file is of no more use. */
@@ -172,16 +176,11 @@ final class FileChanges {
             && (now.place().equals(now.family())
                 || (!now.wasRenamed && inUse.containsKey(now.place())));
     boolean isRenamed =
-        !nameOf(now.firstFamily).equals(nameOf(now.family()))
-            || (!file.place.equals(now.place())
-                && !nameOf(LogNames.familyOf(file.place)).equals(nameOf(now.family())));
+        !LogNames.differOnlyInNumbers(now.firstFamily, now.place())
+            || !LogNames.differOnlyInNumbers(file.place, now.place());
     if ((isReplaced || isRenamed) && !file.is(Trait.DISPLACED)) {
       repeats.doubt(file, Trait.DISPLACED);
     }
-  }
-
-  private static String nameOf(String place) {
-    return place.substring(place.lastIndexOf('/'));
   }
 
   /** Starts on the files that have no marks, and gives them. */

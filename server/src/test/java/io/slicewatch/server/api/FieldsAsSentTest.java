@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -94,6 +95,29 @@ class FieldsAsSentTest {
       }
     }
     assertThat(values).isGreaterThan(500);
+  }
+
+  /** A backtest may read any declared field, though no rule in force does. */
+  @Test
+  void aFieldThatNoRuleReadsIsKeptIfItFits() {
+    String event = "event pay(id: key, a: int, b: text, c: bool from \"n.c\")";
+    List<AppliedRules> history = new ArrayList<>();
+    String rule = " rule r per id { state start { on pay fail \"x\" } }";
+    add(history, "event pay(id: key)" + rule);
+    add(history, event + rule);
+    Program program = Program.of(history, 0);
+    Declarations declared =
+        new Readings(program, last(program, Release.THIRD_LEVEL), NOW_NS).posted;
+    RuleSet tried =
+        RuleSet.compile(
+            "event pay(id: key, a: int) rule t per id { state start { on pay if a > 1 fail \"x\" } }");
+    Random random = new Random(1);
+    for (int i = 0; i < 200; i++) {
+      String line = line(random);
+      assertThat(read(line, declared, Program.of(tried).latestType("pay"), "a"))
+          .as(line)
+          .isEqualTo(readAlone(line, tried, "a"));
+    }
   }
 
   private static void add(List<AppliedRules> history, String file) {

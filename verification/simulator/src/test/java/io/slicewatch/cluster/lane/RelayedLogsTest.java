@@ -3,10 +3,15 @@ package io.slicewatch.cluster.lane;
 import static io.slicewatch.cluster.lane.LaneRig.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.slicewatch.engine.Sources;
 import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.Posted;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
@@ -100,6 +105,72 @@ class RelayedLogsTest {
 
     assertThat(rig.notices).hasSize(1);
     assertThat(rig.transcript).filteredOn("first"::equals).hasSize(3);
+  }
+
+  @Test
+  void aRecordIsInDoubtAsAWholeIfOneOfItsEventsReadsLikeAnothers() {
+    long timeNs = rig.nowNs() + 500 * MS;
+    exportTwoEvents("a", 0, "first", 7, timeNs);
+    exportTwoEvents("a", 1, "second", 9, timeNs);
+    exportTwoEvents("b", 0, "second", 9, timeNs);
+
+    assertThat(rig.transcript).containsOnlyOnce("first", "shared").doesNotContain("second");
+    assertThat(rig.notices).isNotEmpty();
+  }
+
+  @Test
+  void theEventsOfOneRecordShareAnOrderWithNoRecordThatTheyMayRace() {
+    RecordOrders orders = new RecordOrders(1);
+    Post.Part first = recordsOfTwoEvents(100, 105, 120, 121);
+    Post.Part second = recordsOfTwoEvents(119, 200);
+    Map<Long, List<Long>> timesBySource = new HashMap<>();
+    Set<List<Long>> sequences = new HashSet<>();
+    for (Post.Part batch : List.of(first, second)) {
+      for (Post.Part part : orders.split(batch, 1000).ordered()) {
+        for (int i = 0; i < part.lines().size(); i++) {
+          timesBySource
+              .computeIfAbsent(part.incarnation(), _ -> new ArrayList<>())
+              .add(part.lines().get(i).timeNs());
+          assertThat(sequences.add(List.of(part.incarnation(), part.firstSequence() + i))).isTrue();
+        }
+      }
+    }
+
+    assertThat(timesBySource.keySet()).allMatch(Sources::isOrdered);
+    assertThat(timesBySource.values())
+        .containsExactlyInAnyOrder(
+            List.of(100L, 100L, 121L, 121L, 200L, 200L),
+            List.of(105L, 105L, 120L, 120L),
+            List.of(119L, 119L));
+  }
+
+  /** Their times may be wrong by 5 ns. */
+  private static Post.Part recordsOfTwoEvents(long... timesNs) {
+    List<Post.Line> lines = new ArrayList<>();
+    for (int i = 0; i < 2 * timesNs.length; i++) {
+      lines.add(new Post.Line(i / 2, 0, timesNs[i / 2], Post.ABSENT, false, -1, i, 1));
+    }
+    return new Post.Part("log", Post.Numbering.CLIENT, 1, 0, new Post.OwnTimes(5, 0, false), lines);
+  }
+
+  /** Exports one record that has no identity, and is two events. */
+  private void exportTwoEvents(String receiver, long position, String key, long id, long timeNs) {
+    Posted two =
+        new Posted(RULES)
+            .line("", "tick", key, timeNs, Post.ABSENT, false)
+            .line("", "tick", "shared", timeNs, Post.ABSENT, false);
+    Post post = OwnTimesTest.relayed(two, position, timeNs - 100 * MS, false);
+    Post.Part part = post.parts().getFirst();
+    List<Post.Line> lines =
+        part.lines().stream()
+            .map(each ->
+                new Post.Line(
+                    0, each.schema(), timeNs, Post.ABSENT, false, -1, each.offset(), each.length()))
+            .map(each -> each.withId(id, false, false, 1))
+            .toList();
+    part = new Post.Part(receiver, part.numbering(), 1, position, part.ownTimes(), lines);
+    Post.Relay relay = new Post.Relay(position + 1, 0, false, List.of(), Set.of(), null, timeNs);
+    send(new Post(post.schemas(), List.of(part), post.values(), null, relay));
   }
 
   @Test
