@@ -76,7 +76,10 @@ final class SilentClients {
   private final Map<Channel, Client> clients = new HashMap<>();
 
   /** {@code unansweredNs} tells how long ago a peer that owes an answer was heard, or else 0. */
-  SilentClients(ToLongFunction<Channel> unansweredNs, ToLongFunction<Channel> roundTripNs, Listener listener) {
+  SilentClients(
+      ToLongFunction<Channel> unansweredNs,
+      ToLongFunction<Channel> roundTripNs,
+      Listener listener) {
     this.roundTripNs = roundTripNs;
     this.unansweredNs = unansweredNs;
     this.listener = listener;

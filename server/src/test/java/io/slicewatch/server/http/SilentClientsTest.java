@@ -20,7 +20,8 @@ class SilentClientsTest {
   private final EmbeddedChannel channel = new EmbeddedChannel();
   private final List<Told> told = new ArrayList<>();
   private long roundTripNs;
-  private final SilentClients clients = new SilentClients(_ -> unansweredNs(), _ -> roundTripNs, this::hear);
+  private final SilentClients clients =
+      new SilentClients(_ -> unansweredNs(), _ -> roundTripNs, this::hear);
   private boolean isCutOff;
   private long nowNs;
   private long sweptNs;

@@ -138,7 +138,8 @@ class StatedWaitsTest extends LeaseScenario {
     waited(troubled, new Posted(RULES).event("shop", "capture", "b").numbered(0), 0);
     // Each of these is an idle source, and together they crowd the first out of its lane.
     for (int i = 2; i < 20_000; i++) {
-      send(new Posted(RULES).event("shop", "capture", "b").as(Post.Numbering.CLIENT, i, 0, null), 0);
+      send(
+          new Posted(RULES).event("shop", "capture", "b").as(Post.Numbering.CLIENT, i, 0, null), 0);
       run(i % 100 == 0 ? 20 : 0);
     }
     run(20_000);
