@@ -28,6 +28,7 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [repeats](repeats.md): Telling repeats from new records
 - [log-files](log-files.md): Log files, exactly once
 - [parts-of-members](parts-of-members.md): Keys inside a text or an array
+- [stated-waits](stated-waits.md): What a client's stated wait puts in doubt
 
 ## Time and order
 
@@ -48,6 +49,8 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [sources](sources.md): Forgetting sources
 - [moving-sources](moving-sources.md): Sources that change lane
 - [log-as-queue](log-as-queue.md): The log is the only queue
+- [one-budget-for-a-disk](one-budget-for-a-disk.md): One budget for a disk
+- [ten-minutes-and-many-days](ten-minutes-and-many-days.md): What ten minutes of backlog, and many days, do to the logs
 
 ## Rules
 
@@ -114,6 +117,7 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [console-trends](console-trends.md): Trends in the console
 - [alerts-that-end](alerts-that-end.md): Alerts that end
 - [open-instances](open-instances.md): Listing instances by state and age
+- [order-of-endings](order-of-endings.md): The order of endings
 
 ## Shards and placement
 
@@ -205,3 +209,5 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [promises-checked-for-0.4.0](promises-checked-for-0.4.0.md): The promises under faults, before 0.4.0
 - [one-harness](one-harness.md): One harness for tests, and a shorter CI
 - [layered-manual](layered-manual.md): A manual in three layers
+- [steady-ci](steady-ci.md): Sharing out CI's cores
+- [evidence-for-withdrawals](evidence-for-withdrawals.md): Checking that each withdrawal has evidence

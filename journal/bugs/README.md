@@ -424,7 +424,7 @@ read only by its author.
 | [N855](N855-expired-mark-makes-a-mark.md) | fixed | an expired mark made a new one in some twins only |
 | [N856](N856-drop-that-must-overflow.md) | fixed | a dropped event that would have started an instance only by overflowing does not name its key |
 | [N900](N900-no-gap-for-a-newcomer-after-a-guess.md) | fixed | the oracle found no gap for a newcomer's dropped event, after a guess of the time |
-| [N951](N951-an-idle-nodes-failure-withdraws.md) | fixed | the failure or restart of a node that has had no post withdraws true violations |
+| [N951](N951-an-idle-nodes-failure-withdraws.md) | partly fixed | the failure or restart of a node that has had no post withdraws true violations |
 | [N1020](N1020-a-push-of-3-ms-is-not-told.md) | fixed | a jump of 3 ms in the leader's every clock could go unreported |
 | [N1021](N1021-stated-error-on-a-slow-link.md) | fixed | on a slow link, an emitter stated an error of 4 ms while its events had bounds of hundreds |
 | [N1022](N1022-a-vote-with-a-negative-trip.md) | fixed | one voter's jump of 30 s gave the cluster's time an error of 15 s |
@@ -639,7 +639,7 @@ read only by its author.
 | [N4121](N4121-trace-that-starts-with-null.md) | fixed | `check` refuses a trace whose first line is `null` |
 | [N4122](N4122-mistyped-gap-is-dismissed.md) | fixed | dismissing a mistyped gap exits with 0 while a rule waits for a stated delay |
 | [N4123](N4123-replaced-node-exits-with-3.md) | fixed | a replaced node exits with 3 while its successor runs |
-| [N4124](N4124-suspension-forgets-held-violations.md) | open | a suspension forgets the violations that a gap held back |
+| [N4124](N4124-suspension-forgets-held-violations.md) | partly fixed | a suspension forgot the violations that a gap held back |
 | [N4125](N4125-scenarios-failed-on-starved-cores.md) | partly fixed | four fault scenarios failed on starved cores |
 | [N4141](N4141-large-post-before-finalize.md) | fixed | a large post before `upgrade finalize` stops checking, and `status` does not say why |
 | [N4160](N4160-unread-field-becomes-required.md) | fixed | a second case makes an unread field required |
@@ -710,9 +710,9 @@ read only by its author.
 | [N6751](N6751-handshakes-hold-every-rule.md) | fixed | a new backup's handshakes held every rule for seconds |
 | [N6752](N6752-slow-machines-skip-their-rehearsal.md) | fixed | the slowest machines skipped their rehearsal |
 | [N6902](N6902-alerts-are-late-after-a-fast-fill.md) | open | alerts are late after a fast fill to 200M instances |
-| [N6956](N6956-twins-differ-during-the-upgrade.md) | open | twins of two releases differ, and one failure across an edit had no verdict |
+| [N6956](N6956-twins-differ-during-the-upgrade.md) | partly fixed | twins of two releases differ, and a failure across an edit of a rule with a look-up has no verdict |
 | [N6957](N6957-newcomer-turned-away-is-late.md) | open | a source that connected beside a slow link was turned away, and then was late |
-| [N6958](N6958-posts-behind-lost-packets-swap.md) | open | posts without times waited behind lost packets, and gave false violations |
+| [N6958](N6958-posts-behind-lost-packets-swap.md) | fixed | posts without times waited behind lost packets, and gave false violations |
 | [N7001](N7001-a-kill-takes-longer-than-in-0.3.0.md) | open | a node's kill holds events for longer than in 0.3.0 |
 | [N5000](N5000-events-behind-a-slow-answer.md) | fixed | events that waited behind a slow answer were blamed |
 | [N5001](N5001-poster-cut-off-from-every-node.md) | fixed | a client that was cut off from every node was blamed |
@@ -725,7 +725,7 @@ read only by its author.
 | [N5054](N5054-one-foreign-line-loses-the-batch.md) | fixed | One ordinary log line cost its whole post |
 | [N5055](N5055-post-with-a-delay-is-stamped-on-arrival.md) | fixed | A post that stated a delay, and had no times, was stamped on arrival |
 | [N5056](N5056-gzipped-post-is-called-bad-json.md) | fixed | A gzipped post was called bad JSON |
-| [N5057](N5057-kill-between-action-and-emit.md) | fixed | The manual did not say that a kill between an action and its `emit` gives a violation |
+| [N5057](N5057-kill-between-action-and-emit.md) | open | a kill between an action and its `emit` gives a violation |
 | [N5100](N5100-postgres-columns-and-partitions.md) | fixed | Partitioned tables, padded keys and NaN gave false violations |
 | [N5101](N5101-mysql-log-leaves-things-out.md) | fixed | MySQL and MariaDB gave false violations |
 | [N5102](N5102-equal-changes-pass-for-repeats.md) | fixed | A change that looked like another was dropped with no gap |
@@ -755,7 +755,7 @@ read only by its author.
 | [N5500](N5500-status-lag-of-the-leading-rule.md) | fixed | `status` gave the lag of the leading rule as the cluster's |
 | [N5600](N5600-short-pause-withdraws-later.md) | fixed | a short pause of a node withdraws true violations up to 15 s later |
 | [N5601](N5601-message-just-after-an-adjustment.md) | fixed | just after an adjustment, a violation had the old message or none |
-| [N5602](N5602-withdrawn-just-before-a-gap.md) | fixed | a true violation just before a `delayed` gap was withdrawn |
+| [N5602](N5602-withdrawn-just-before-a-gap.md) | partly fixed | a true violation just before a `delayed` gap was withdrawn |
 | [N5650](N5650-delete-without-its-old-row.md) | fixed | a delete without its old row has null or 0 in the other columns |
 | [N5900](N5900-late-gap-renews-an-ended-mark.md) | fixed | after two late events in a rule with look-ups, twins could differ on a suspect |
 | [N5901](N5901-partly-late-event-passes-for-one-more.md) | fixed | a partly late event could give a false violation |
@@ -763,3 +763,65 @@ read only by its author.
 | [N5950](N5950-overlapping-moves-stop-trimming.md) | fixed | overlapping moves stopped the trimming of lanes |
 | [N5951](N5951-every-copy-scans-the-verdict-log.md) | fixed | after a late gap, every copy was sent the whole verdict log |
 | [N5952](N5952-posts-use-only-founding-lanes.md) | partly fixed | posts and bridges use only the lanes that a cluster began with |
+| [N7010](N7010-a-backlog-suspends-a-sound-rule.md) | fixed | a backlog suspended a sound rule |
+| [N7011](N7011-a-pattern-is-treated-as-a-spelling.md) | fixed | a pattern was treated as a spelling, though it picks records |
+| [N7012](N7012-a-dropped-record-mints-a-key.md) | fixed | a dropped record that may have been no event minted a key |
+| [N7013](N7013-an-adjusted-guard-on-time.md) | fixed | after an adjusted limit, a guard on `time` left no doubt |
+| [N7014](N7014-a-longer-timer-hides-a-longer-count.md) | fixed | a longer timer elsewhere in a rule defeated the refusal of a longer count |
+| [N7015](N7015-one-dismissal-uncovers-anothers-drops.md) | fixed | dismissing one source's overflow uncovered another's drops |
+| [N7016](N7016-an-index-into-an-empty-value.md) | fixed | a path with an index was an error where one with dots is missing |
+| [N7017](N7017-a-resting-twin-is-taken-for-a-level-one.md) | fixed | a resting twin was taken for a level one |
+| [N7018](N7018-plain-rotation-makes-gaps.md) | fixed | plain rotation made gaps, once the log agent proved its files |
+| [N7019](N7019-a-live-log-is-judged-by-its-name.md) | fixed | a live log was taken for a rotated one, or for another's successor, by its name |
+| [N7020](N7020-a-numbered-log-is-taken-for-a-copy.md) | open | a numbered log that starts beside a busy one is taken for its copy |
+| [N7021](N7021-a-full-disk-freezes-a-stated-delay.md) | open | a full disk freezes a stated delay, and the cluster does not recover |
+| [N7100](N7100-losses-of-the-core-hide-a-slow-clock.md) | fixed | losing its core hid a slow clock from an emitter |
+| [N7101](N7101-a-node-that-is-behind-keeps-no-events.md) | fixed | a node that was behind said that the cluster keeps no events |
+| [N7102](N7102-tests-that-counted-on-a-quick-machine.md) | partly fixed | tests on real processes counted on a quick machine |
+| [N7200](N7200-values-that-0.4.0-misreads.md) | fixed | five values kept their shape and changed their meaning after 0.4.0 |
+| [N7201](N7201-old-name-blocks-every-edit.md) | fixed | below level 3, a member named like `a[0]` blocked every edit |
+| [N7202](N7202-older-node-ignores-a-filter.md) | fixed | through a node of 0.3.0, `alerts --open` listed every verdict |
+| [N7300](N7300-a-lost-nodes-copies-stop-events.md) | fixed | after one kill, the survivors filled their disks with the lost node's lanes |
+| [N7301](N7301-a-backlog-deletes-verdicts.md) | fixed | a burst deleted stored verdicts |
+| [N7302](N7302-lanes-refuse-with-room.md) | fixed | lanes refused events though they had room |
+| [N7303](N7303-status-hides-a-backlog.md) | fixed | `status` hid a backlog, or said that it would end in 0 s while nothing moved |
+| [N7304](N7304-small-drops-prolong-a-mass-loss.md) | fixed | small drops kept a mass loss going |
+| [N7305](N7305-room-for-checkpoints-costs-verdicts.md) | open | the room for checkpoints grows in a burst, and costs verdicts that were near their share |
+| [N7400](N7400-log-agent-guesses-which-file-is-which.md) | fixed | log lines are skipped or read twice, with no gap |
+| [N7401](N7401-root-agent-follows-a-users-link-to-a-log.md) | fixed | a root agent follows a user's link, and puts root's secrets in verdicts |
+| [N7402](N7402-first-tail-withdraws-every-violation.md) | fixed | starting `agent --tail` on one more host withdraws every stored violation |
+| [N7403](N7403-relayed-loss-makes-a-gap-in-1970.md) | fixed | a relayed loss makes a `clock` gap in 1970, or at the last reboot |
+| [N7404](N7404-unended-line-holds-a-hosts-rules.md) | fixed | one unended line holds all of a host's rules |
+| [N7405](N7405-odd-name-ends-the-agent-and-files-stay-open.md) | fixed | a file's name ends the agent, and finished files stay open |
+| [N7406](N7406-log-is-deleted-under-its-writer-unwatched.md) | open | a log is deleted while the agent is down, and its writer keeps it |
+| [N7500](N7500-stated-wait-doubts-every-type.md) | fixed | one client's `waited_ms` put every posted type in doubt, and could be lost |
+| [N7501](N7501-node-behind-on-rules-refuses.md) | fixed | a node that was behind on the rules refused a right post, with no gap |
+| [N7502](N7502-drain-blinds-posted-types.md) | fixed | a planned drain was a gap of 17 s for posted types |
+| [N7503](N7503-stuttering-node-stops-posted-rules.md) | fixed | one node that kept stalling stopped every rule on a posted type |
+| [N7504](N7504-second-deflated-stream-is-dropped.md) | fixed | part of a deflated post was dropped, with a 200 |
+| [N7505](N7505-late-record-of-two-events-gets-200.md) | fixed | a post whose every event was late got 200 |
+| [N7550](N7550-three-regressions-of-posts-without-times.md) | fixed | a distant client was an endless gap, and two kinds of stated wait covered too few types |
+| [N7600](N7600-resolved-in-the-same-instant.md) | fixed | a violation stayed open if its resolution had the same time |
+| [N7601](N7601-no-resolution-after-a-drop.md) | fixed | a violation that rested on a dropped event was never resolved |
+| [N7602](N7602-an-ending-overtakes-its-violation.md) | fixed | a webhook got an ending or a withdrawal before its violation |
+| [N7603](N7603-a-resolved-violation-opens-again.md) | fixed | a violation that was stored after its resolution opened again, and never ended in a pager |
+| [N7604](N7604-alertmanager-misses-endings.md) | fixed | past 100 endings Alertmanager's alerts went on firing, and a quick one paged nobody |
+| [N7605](N7605-pagerduty-loses-track.md) | fixed | PagerDuty's alerts were never triggered, opened again, or left open, and a page waited a minute |
+| [N7606](N7606-an-edit-strands-alerts.md) | fixed | an edit of a rule's severity, owner or shadow mode left its alerts open for ever |
+| [N7607](N7607-all-clear-while-a-trouble-lasts.md) | fixed | destinations were told that all was well while a trouble got worse |
+| [N7608](N7608-idle-resolutions-stop-the-open-list.md) | fixed | one team's healthy traffic stopped the list of open violations for everybody |
+| [N7609](N7609-acknowledging-gets-404.md) | fixed | acknowledging a stored violation got a 404 |
+| [N7610](N7610-a-backtest-calls-a-failure-removed.md) | fixed | a backtest's diff said that an edit removed a failure which the new text has too |
+| [N7611](N7611-a-team-resumes-past-its-quota.md) | fixed | a team could resume a rule that its quota had suspended |
+| [N7700](N7700-retry-counts-part-of-a-record-twice.md) | fixed | an OpenTelemetry retry counted part of a record twice |
+| [N7701](N7701-live-spool-is-adopted.md) | fixed | a live Java emitter's spool was adopted once its lock was deleted |
+| [N7702](N7702-live-hosts-retires-too-much.md) | fixed | `sources retire --live-hosts` retired bridges, and sources of listed places |
+| [N7703](N7703-a-moved-start-stays-fresh.md) | fixed | `rules backtest --fresh` stayed fresh when its start was moved |
+| [N7704](N7704-backtest-calls-an-event-dropped.md) | fixed | a backtest called an accepted event dropped |
+| [N7705](N7705-a-record-races-with-its-items.md) | partly fixed | a record raced with its own items |
+| [N7706](N7706-index-into-a-header.md) | fixed | an index into a captured header failed if it had one value |
+| [N7800](N7800-a-trailing-rule-fills-the-memory.md) | fixed | a rule that trailed another filled the memory, and was suspended |
+| [N7801](N7801-a-flipped-bit-in-each-twin.md) | fixed | one flipped bit in a tile of each twin lost the whole range |
+| [N7802](N7802-two-rules-fill-the-memory.md) | fixed | two rules that filled the memory together stopped intake for good |
+| [N7803](N7803-a-dismissal-waits-behind-the-backlog.md) | open | a dismissal that would free memory waits behind the backlog |
+| [N7804](N7804-the-heaps-bounds-do-not-add-up.md) | open | the bounds on a node's queues add up to more than its heap |
