@@ -20,3 +20,6 @@ My first version missed a cluster of one node. It has no lanes to give a change 
 
 **An application that begins days later.** The gap ended when the rule took effect, so its first refunds were violations again. From level 4, a rule none of whose types had been accepted has a past until its first event.
 `FirstDayTest.thePastLastsUntilTheFirstEventIfApplicationsBeginLater` shows that. [The journal](../past-of-new-rules.md#when-the-past-ends) has the design, and why a type that begins after the rule's others cannot be told from a rare one.
+
+**The first event to arrive need not be the earliest.** A model that read this fix saw that a lane logged its notice only once, so an earlier event that was still on time was judged with no past. `FirstDayTest.itEndsAtTheEarliestEventThoughALaterOneReachesTheLaneFirst`
+showed that false violation. A lane now logs another notice for each earlier event that shards have yet to pass.

@@ -714,55 +714,6 @@ read only by its author.
 | [N6957](N6957-newcomer-turned-away-is-late.md) | open | a source that connected beside a slow link was turned away, and then was late |
 | [N6958](N6958-posts-behind-lost-packets-swap.md) | fixed | posts without times waited behind lost packets, and gave false violations |
 | [N7001](N7001-a-kill-takes-longer-than-in-0.3.0.md) | open | a node's kill holds events for longer than in 0.3.0 |
-| [N5000](N5000-events-behind-a-slow-answer.md) | fixed | events that waited behind a slow answer were blamed |
-| [N5001](N5001-poster-cut-off-from-every-node.md) | fixed | a client that was cut off from every node was blamed |
-| [N5002](N5002-stated-delay-is-called-a-trouble.md) | fixed | a delay that a sender had stated was called a trouble |
-| [N5003](N5003-oracle-dates-a-newcomers-drop-before-the-guess.md) | fixed | the oracle dated one end of a newcomer's drop by the time before a guess |
-| [N5050](N5050-path-into-a-string-is-absent.md) | fixed | A path into a string or an array passed for an absent field |
-| [N5051](N5051-captured-header-is-no-key.md) | fixed | A captured header could not be a key |
-| [N5052](N5052-strict-tests-skip-files.md) | fixed | `rules test FOLDER --strict` passed a folder that did not compile |
-| [N5053](N5053-error-status-applies-part-of-a-post.md) | fixed | A post got an error though it was applied, so a shipper's retry counted twice |
-| [N5054](N5054-one-foreign-line-loses-the-batch.md) | fixed | One ordinary log line cost its whole post |
-| [N5055](N5055-post-with-a-delay-is-stamped-on-arrival.md) | fixed | A post that stated a delay, and had no times, was stamped on arrival |
-| [N5056](N5056-gzipped-post-is-called-bad-json.md) | fixed | A gzipped post was called bad JSON |
-| [N5057](N5057-kill-between-action-and-emit.md) | open | a kill between an action and its `emit` gives a violation |
-| [N5100](N5100-postgres-columns-and-partitions.md) | fixed | Partitioned tables, padded keys and NaN gave false violations |
-| [N5101](N5101-mysql-log-leaves-things-out.md) | fixed | MySQL and MariaDB gave false violations |
-| [N5102](N5102-equal-changes-pass-for-repeats.md) | fixed | A change that looked like another was dropped with no gap |
-| [N5150](N5150-otlp-repeat-by-content.md) | fixed | a span or log that came again by another route counted twice |
-| [N5151](N5151-repeat-beyond-the-window.md) | fixed | a Kafka record that repeated one from before the window counted twice |
-| [N5152](N5152-client-file-outlasts-the-source-wait.md) | fixed | a vendor's client file made a takeover outlast the source wait |
-| [N5153](N5153-collector-retries-after-the-grace.md) | fixed | the Collector retried after a restarted receiver had stopped waiting |
-| [N5154](N5154-protobuf-schemas-as-text.md) | fixed | one Protobuf record ended the command if the registry gave only text |
-| [N5155](N5155-warning-of-undeclared-types.md) | fixed | healthy feeds warned of undeclared types |
-| [N5156](N5156-kafka-exits-at-a-start-without-brokers.md) | fixed | `kafka` exited if the brokers were down while it started |
-| [N5200](N5200-first-day-blames-the-past.md) | fixed | on a cluster's first day, a refund of last week's charge was a violation |
-| [N5250](N5250-a-rule-that-never-ran-throws.md) | fixed | a rule that is suspended from its start throws, also while it is abandoned |
-| [N5251](N5251-a-full-table-blamed-on-a-rule.md) | fixed | a full table is blamed on the rule that happens to be at work |
-| [N5252](N5252-removed-rule-keeps-its-held-violations.md) | fixed | twins differ for good after a rule is removed |
-| [N5300](N5300-a-stall-widens-clock-bounds.md) | fixed | a stall widened the clock bounds of its whole backlog |
-| [N5350](N5350-crashes-lose-kept-events.md) | fixed | a crash left the last kept events on one disk, or on none |
-| [N5400](N5400-bench-holds-time-out-after-a-surge.md) | fixed | after an overload of over five times, the benchmark's own holds timed out |
-| [N5401](N5401-bench-leaves-spools.md) | fixed | a benchmark that was cut off left its spools in shared memory |
-| [N5450](N5450-doubted-record-is-an-event.md) | fixed | a Kafka record that may have been a repeat still counted |
-| [N5451](N5451-equal-logs-hide-a-second-charge.md) | fixed | a second, equal OTLP log was dropped as a repeat |
-| [N5452](N5452-foreign-first-line-loses-the-batch.md) | fixed | a foreign first line still cost a shipper its batch |
-| [N5453](N5453-unsent-columns-read-as-absent.md) | fixed | A generated column and a zero date read as absent |
-| [N5454](N5454-number-types-were-known-by-name.md) | fixed | A domain's number, or an unsigned one, was another key |
-| [N5455](N5455-old-node-counts-a-doubted-record.md) | fixed | a node of 0.3.0 counts a record that `kafka` has marked as doubted |
-| [N5456](N5456-lone-brace-costs-a-batch.md) | fixed | a post that starts inside a printed object still gets 400 |
-| [N5457](N5457-receivers-of-two-releases-count-a-retry-twice.md) | fixed | beside nodes of 0.3.0, receivers of two releases count a retry twice |
-| [N5500](N5500-status-lag-of-the-leading-rule.md) | fixed | `status` gave the lag of the leading rule as the cluster's |
-| [N5600](N5600-short-pause-withdraws-later.md) | fixed | a short pause of a node withdraws true violations up to 15 s later |
-| [N5601](N5601-message-just-after-an-adjustment.md) | fixed | just after an adjustment, a violation had the old message or none |
-| [N5602](N5602-withdrawn-just-before-a-gap.md) | partly fixed | a true violation just before a `delayed` gap was withdrawn |
-| [N5650](N5650-delete-without-its-old-row.md) | fixed | a delete without its old row has null or 0 in the other columns |
-| [N5900](N5900-late-gap-renews-an-ended-mark.md) | fixed | after two late events in a rule with look-ups, twins could differ on a suspect |
-| [N5901](N5901-partly-late-event-passes-for-one-more.md) | fixed | a partly late event could give a false violation |
-| [N5902](N5902-late-gap-renews-a-windows-doubt.md) | fixed | after a late gap in a rule that windows steer, twins could differ on a suspect |
-| [N5950](N5950-overlapping-moves-stop-trimming.md) | fixed | overlapping moves stopped the trimming of lanes |
-| [N5951](N5951-every-copy-scans-the-verdict-log.md) | fixed | after a late gap, every copy was sent the whole verdict log |
-| [N5952](N5952-posts-use-only-founding-lanes.md) | partly fixed | posts and bridges use only the lanes that a cluster began with |
 | [N7010](N7010-a-backlog-suspends-a-sound-rule.md) | fixed | a backlog suspended a sound rule |
 | [N7011](N7011-a-pattern-is-treated-as-a-spelling.md) | fixed | a pattern was treated as a spelling, though it picks records |
 | [N7012](N7012-a-dropped-record-mints-a-key.md) | fixed | a dropped record that may have been no event minted a key |
@@ -825,3 +776,53 @@ read only by its author.
 | [N7802](N7802-two-rules-fill-the-memory.md) | fixed | two rules that filled the memory together stopped intake for good |
 | [N7803](N7803-a-dismissal-waits-behind-the-backlog.md) | open | a dismissal that would free memory waits behind the backlog |
 | [N7804](N7804-the-heaps-bounds-do-not-add-up.md) | open | the bounds on a node's queues add up to more than its heap |
+| [N5000](N5000-events-behind-a-slow-answer.md) | fixed | events that waited behind a slow answer were blamed |
+| [N5001](N5001-poster-cut-off-from-every-node.md) | fixed | a client that was cut off from every node was blamed |
+| [N5002](N5002-stated-delay-is-called-a-trouble.md) | fixed | a delay that a sender had stated was called a trouble |
+| [N5003](N5003-oracle-dates-a-newcomers-drop-before-the-guess.md) | fixed | the oracle dated one end of a newcomer's drop by the time before a guess |
+| [N5050](N5050-path-into-a-string-is-absent.md) | fixed | A path into a string or an array passed for an absent field |
+| [N5051](N5051-captured-header-is-no-key.md) | fixed | A captured header could not be a key |
+| [N5052](N5052-strict-tests-skip-files.md) | fixed | `rules test FOLDER --strict` passed a folder that did not compile |
+| [N5053](N5053-error-status-applies-part-of-a-post.md) | fixed | A post got an error though it was applied, so a shipper's retry counted twice |
+| [N5054](N5054-one-foreign-line-loses-the-batch.md) | fixed | One ordinary log line cost its whole post |
+| [N5055](N5055-post-with-a-delay-is-stamped-on-arrival.md) | fixed | A post that stated a delay, and had no times, was stamped on arrival |
+| [N5056](N5056-gzipped-post-is-called-bad-json.md) | fixed | A gzipped post was called bad JSON |
+| [N5057](N5057-kill-between-action-and-emit.md) | open | a kill between an action and its `emit` gives a violation |
+| [N5100](N5100-postgres-columns-and-partitions.md) | fixed | Partitioned tables, padded keys and NaN gave false violations |
+| [N5101](N5101-mysql-log-leaves-things-out.md) | fixed | MySQL and MariaDB gave false violations |
+| [N5102](N5102-equal-changes-pass-for-repeats.md) | fixed | A change that looked like another was dropped with no gap |
+| [N5150](N5150-otlp-repeat-by-content.md) | fixed | a span or log that came again by another route counted twice |
+| [N5151](N5151-repeat-beyond-the-window.md) | fixed | a Kafka record that repeated one from before the window counted twice |
+| [N5152](N5152-client-file-outlasts-the-source-wait.md) | fixed | a vendor's client file made a takeover outlast the source wait |
+| [N5153](N5153-collector-retries-after-the-grace.md) | fixed | the Collector retried after a restarted receiver had stopped waiting |
+| [N5154](N5154-protobuf-schemas-as-text.md) | fixed | one Protobuf record ended the command if the registry gave only text |
+| [N5155](N5155-warning-of-undeclared-types.md) | fixed | healthy feeds warned of undeclared types |
+| [N5156](N5156-kafka-exits-at-a-start-without-brokers.md) | fixed | `kafka` exited if the brokers were down while it started |
+| [N5200](N5200-first-day-blames-the-past.md) | fixed | on a cluster's first day, a refund of last week's charge was a violation |
+| [N5250](N5250-a-rule-that-never-ran-throws.md) | fixed | a rule that is suspended from its start throws, also while it is abandoned |
+| [N5251](N5251-a-full-table-blamed-on-a-rule.md) | fixed | a full table is blamed on the rule that happens to be at work |
+| [N5252](N5252-removed-rule-keeps-its-held-violations.md) | fixed | twins differ for good after a rule is removed |
+| [N5300](N5300-a-stall-widens-clock-bounds.md) | fixed | a stall widened the clock bounds of its whole backlog |
+| [N5350](N5350-crashes-lose-kept-events.md) | fixed | a crash left the last kept events on one disk, or on none |
+| [N5400](N5400-bench-holds-time-out-after-a-surge.md) | fixed | after an overload of over five times, the benchmark's own holds timed out |
+| [N5401](N5401-bench-leaves-spools.md) | fixed | a benchmark that was cut off left its spools in shared memory |
+| [N5450](N5450-doubted-record-is-an-event.md) | fixed | a Kafka record that may have been a repeat still counted |
+| [N5451](N5451-equal-logs-hide-a-second-charge.md) | fixed | a second, equal OTLP log was dropped as a repeat |
+| [N5452](N5452-foreign-first-line-loses-the-batch.md) | fixed | a foreign first line still cost a shipper its batch |
+| [N5453](N5453-unsent-columns-read-as-absent.md) | fixed | A generated column and a zero date read as absent |
+| [N5454](N5454-number-types-were-known-by-name.md) | fixed | A domain's number, or an unsigned one, was another key |
+| [N5455](N5455-old-node-counts-a-doubted-record.md) | fixed | a node of 0.3.0 counts a record that `kafka` has marked as doubted |
+| [N5456](N5456-lone-brace-costs-a-batch.md) | fixed | a post that starts inside a printed object still gets 400 |
+| [N5457](N5457-receivers-of-two-releases-count-a-retry-twice.md) | fixed | beside nodes of 0.3.0, receivers of two releases count a retry twice |
+| [N5500](N5500-status-lag-of-the-leading-rule.md) | fixed | `status` gave the lag of the leading rule as the cluster's |
+| [N5600](N5600-short-pause-withdraws-later.md) | fixed | a short pause of a node withdraws true violations up to 15 s later |
+| [N5601](N5601-message-just-after-an-adjustment.md) | fixed | just after an adjustment, a violation had the old message or none |
+| [N5602](N5602-withdrawn-just-before-a-gap.md) | partly fixed | a true violation just before a `delayed` gap was withdrawn |
+| [N5650](N5650-delete-without-its-old-row.md) | fixed | a delete without its old row has null or 0 in the other columns |
+| [N5900](N5900-late-gap-renews-an-ended-mark.md) | fixed | after two late events in a rule with look-ups, twins could differ on a suspect |
+| [N5901](N5901-partly-late-event-passes-for-one-more.md) | fixed | a partly late event could give a false violation |
+| [N5902](N5902-late-gap-renews-a-windows-doubt.md) | fixed | after a late gap in a rule that windows steer, twins could differ on a suspect |
+| [N5950](N5950-overlapping-moves-stop-trimming.md) | fixed | overlapping moves stopped the trimming of lanes |
+| [N5951](N5951-every-copy-scans-the-verdict-log.md) | fixed | after a late gap, every copy was sent the whole verdict log |
+| [N5952](N5952-posts-use-only-founding-lanes.md) | partly fixed | posts and bridges use only the lanes that a cluster began with |
+| [N7022](N7022-a-clients-first-short-wait-is-a-gap.md) | open | a client's first stated wait of half a second to a second is a gap for its own keys |

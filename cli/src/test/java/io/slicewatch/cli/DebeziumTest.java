@@ -81,6 +81,7 @@ class DebeziumTest {
       assertThat(children.outputOf(writer)).containsPattern("from cursor [1-9]");
 
       settleHolds("broker", "\\! kill -9 " + kafka.first().pid());
+      Thread.sleep(Duration.ofSeconds(10 + 10));
       kafka.restartFirst();
       awaitExpected(verdicts);
     }

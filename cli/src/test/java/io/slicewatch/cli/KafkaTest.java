@@ -106,16 +106,18 @@ class KafkaTest {
   /** The last partition stays idle, and a hold's capture is in another partition than it. */
   @Test
   void everyCommittedRecordCountsOnceThroughKillsAndRebalances() throws IOException {
-    Process first = relay("pay", "tick,hold,capture");
+    // A takeover must outlast the delay and the deadline together.
+    ProcessBuilder command = commandWith("pay", "tick,hold,capture", "--max-delay=4s");
+    Process first = ready(command);
     AtomicBoolean enough = new AtomicBoolean();
     CompletableFuture<Integer> producing =
         CompletableFuture.supplyAsync(() -> produce(enough), Thread::startVirtualThread);
-    Process second = relay("pay", "tick,hold,capture");
+    Process second = ready(command);
     Children.kill(first);
     children.awaitOutput(second, "ready: relaying 4 of");
     second.destroy();
     second.onExit().join();
-    Process third = relay("pay", "tick,hold,capture");
+    Process third = ready(command);
     enough.set(true);
     int rounds = producing.join();
 

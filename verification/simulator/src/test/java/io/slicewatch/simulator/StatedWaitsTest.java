@@ -6,6 +6,7 @@ import io.slicewatch.cluster.lane.Post;
 import io.slicewatch.cluster.lane.PostDesk;
 import io.slicewatch.cluster.lane.Poster;
 import io.slicewatch.cluster.runtime.Message;
+import io.slicewatch.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -59,6 +60,17 @@ class StatedWaitsTest extends LeaseScenario {
     run(7000);
 
     assertThat(standing()).hasSize(20).doesNotContain("a");
+  }
+
+  @Test
+  @KnownBug("N7022")
+  void aClientsFirstShortWaitIsNoGap() {
+    post(healthy, "hold", "a");
+    run(2000);
+    waited(troubled, event("capture", "a"), 950);
+    run(7000);
+
+    assertThat(subscriber.verdicts()).isEmpty();
   }
 
   @Test

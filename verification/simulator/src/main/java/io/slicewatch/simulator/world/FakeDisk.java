@@ -365,7 +365,7 @@ public final class FakeDisk {
 
     @Override
     public void warn(String problem) {
-      if (!hasFlipped && !spoiled.test(path(0))) {
+      if (!(hasFlipped && problem.endsWith("now mended")) && !spoiled.test(path(0))) {
         throw new IllegalStateException(problem);
       }
     }

@@ -7,6 +7,8 @@ import io.slicewatch.cluster.control.OperatorReply.RuleOutcome;
 import io.slicewatch.cluster.control.OperatorRequest;
 import io.slicewatch.cluster.map.Author;
 import io.slicewatch.cluster.map.Settings;
+import io.slicewatch.simulator.cluster.Shape;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -71,6 +73,28 @@ class FirstDayTest {
   }
 
   @Test
+  void itEndsAtTheEarliestEventThoughALaterOneReachesTheLaneFirst() {
+    Shape oneLane = new Shape(3, 3, 1, 2, 1L << 30, Duration.ofSeconds(30));
+    try (ShardRig rig = cluster(false, oneLane)) {
+      apply(rig, false, false);
+      rig.run(40);
+      var slow = rig.source("slow", "refunded");
+      var quick = rig.source("quick", "refunded");
+      rig.run(1);
+      slow.host().pause();
+      slow.emit("refunded", Map.of("order", "earlier"));
+      rig.run(2);
+      quick.emit("refunded", Map.of("order", "later"));
+      rig.run(1);
+      slow.host().resume();
+      rig.run(5);
+
+      assertThat(rig.violated("paid", "order")).isEmpty();
+      assertThat(suspects(rig)).containsExactlyInAnyOrder("earlier", "later");
+    }
+  }
+
+  @Test
   void thatPastDoesNotExcuseTheFirstEventsOwnDeadline() {
     try (ShardRig rig = cluster(false)) {
       String rule = "rule back per order { expect charged followed by refunded within 5s }";
@@ -108,7 +132,11 @@ class FirstDayTest {
   }
 
   private static ShardRig cluster(boolean noPast) {
-    ShardRig rig = new ShardRig(EVENTS);
+    return cluster(noPast, Shape.PLAIN);
+  }
+
+  private static ShardRig cluster(boolean noPast, Shape shape) {
+    ShardRig rig = new ShardRig(EVENTS, shape);
     rig.operator.await(OperatorRequest.SetValue.of(Settings.NO_PAST, noPast ? "" : null));
     rig.run(1);
     return rig;

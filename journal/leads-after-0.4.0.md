@@ -1,0 +1,99 @@
+# What testers saw after 0.4.0, and nobody has traced
+
+Six models tested on real processes: three at the start, and three on the fixes of the log agent, of posts and of backlogs. Each found new bugs, and the three who attacked fixes found regressions in the first two.
+Their finds have files in [bugs](bugs/README.md). **The fixes of endings, of the other feeds and of tiles (N7600 to N7804), and those of the regressions, have been attacked on no real cluster.** This page has the leads that are left.
+
+| Lead | Seen |
+|---|---|
+| Two scenarios of the record check under a backlog, with a kill and with an outage, failed. Lists lacked instances, which fits the first page's `as_of`. The second also had 53 needless `inconclusive` verdicts, mostly `late`. The other seven were not run | Once each, at a load of over 50 |
+| A twin trailed by 62 s and did not take its leader's state. It does so only if that is cheaper, which was not checked | Once, on a starved machine |
+| `can-stop --wait` rightly said no for 100 s, as the twin lost ground. So its script could not finish | The same |
+| A Java process that started and died within an outage, with no agent, made a `clock` gap | Once |
+| Chains of edits and rollbacks had 19 violations that a checker did not expect. It does not model lengthened timers, which all five that were read had | Once |
+| A backtest with a hole counted 6,869 events of 4,996 | Once |
+| With `max_delay_ms`, a malformed line of a type that the token lacks gets 200, "now a gap", and makes none | Once |
+| A refused body with no line that could be an event reaches no lane, so its stated wait covers nothing | By reading |
+| A client's first event of a type, queued behind a long wait, is not covered | By reading |
+| Many idle rotated logs that leave one listing lose their marks, and would be read again. A deleted folder counts as a successor, though its writer goes on | By reading |
+| A process in another PID namespace that opens and closes its own spool's lock can still be adopted | By reading |
+| `HandOvers.matching` recalls all of a parent's children from tiles at once. Under 1 GiB free, no tiles are folded | By reading |
+| With three or more rules in one notification, each gets fewer than 10 alerts of its own from PagerDuty | By reading |
+
+A seventh model only read the changes from 32fab7040 to 3ad403aa. Its first lead was a false violation, which is [fixed](bugs/N5200-first-day-blames-the-past.md). These are its others, with the lines of 3ad403aa.
+
+## 2. A gap counts as a rule's first event, and ends its past early (N5200)
+
+**Steps.** Apply the same rule. Before the application emits, cause any gap on `charged` or `refunded`: a refused trial post, or a feed that relays a loss while it is idle.
+Deploy the application a day later. Its first refund of an old charge is a violation, though the cluster had accepted no event of either type.
+
+**Cause.** Gaps call the same `noteUse` as events (`FrameIntake.java:516` and `545`, `RefusedPosts.java:233`, `273` and `299`). That logs the notice and marks the type as used, so no later one follows.
+The suspect's text also says that the cluster had no such event "until" that time.
+
+**How sure.** Of the path, sure. A refused event arguably shows that its application has begun. A feed's loss that holds no record shows nothing.
+
+**Smallest fix.** Name it under "Left" and in the manual. A real fix has a stretch without keys log no notice, and needs a note of its own for the first event, apart from first use.
+
+## 3. After a failover, Alertmanager pages again for violations that had been resolved (N7604)
+
+**Steps.** Use routes with `group_wait: 5s` and `group_interval: 10s`. Raise violation A, and leave it open. Raise B and resolve it, and wait until its alert has ended. Within ten minutes of A, kill the verdict log's primary.
+B fires again, for long enough to notify. With Alertmanager's defaults, kill it between 5 min 20 s and 10 min after A.
+
+**Cause.** A holds the saved cursor (`Alertmanager.java:349`), so the next courier reads B and its resolution again. B is a new alert of age 0, and `endResolved` (line 215) now keeps it until it has surely notified.
+The replay is old, but it used to end B within seconds, mostly inside `group_wait`. A courier that starts again after a 503 does the same.
+
+**How sure.** Fairly. The manual allows repeats after a failover, but this one pages for what is over.
+
+**Smallest fix.** Name it under "Cost". Or store the IDs of resolved alerts that have ended and lie after the cursor, and do not fire those. Being before `told` is not enough, since that does not show that a page went out.
+
+## 4. Within one instant, endings and the trace order chained records differently (N7600 with N7705)
+
+**Steps.** A rule fails on `fault` and resolves on `ok`. A Kafka log has no sources, an error bound above 0, and records of several events. After some such records, send two of one millisecond for one key: first `fault`, then `ok`.
+The violation may stay open. With `ok` first, the later violation may be ended.
+
+**Cause.** The trace puts such records in the log's order by their chains' incarnations (`RecordOrders.java:97`). `StepOrder.java:31` sees one name and compares sequences, and each chain counts from 0 by itself (`RecordOrders.java:72` and `95`).
+It shows whenever the earlier record's chain has the higher count. N7600 calls the order of two incarnations arbitrary, which chains have made untrue.
+
+**How sure.** Of the orders, sure. The two records also race, and it was not traced whether that makes the failure a suspect.
+
+**Smallest fix.** Name it under "Left". A fix puts the incarnation after the sequence in the verdict, and compares that first.
+
+## 5. A full disk keeps a tile from being mended (N7801)
+
+**Steps.** Fill both twins' disks down to the controller's reserve. Flip one bit in a tile of each, and name those rows. Both drop their states, as before the fix.
+
+**Cause.** `TileParity.java:99` writes through `TileDisk.java:185`, which asks for room though it only overwrites. The rebuilt bytes are then thrown away, and `TileFile.check` reads the damage again.
+
+**How sure.** Of the path, sure. It takes two faults at once.
+
+**Smallest fix.** Ask for room only for bytes beyond the file's end.
+
+## 6. The lighter of two rules may be suspended, by its name (N7802)
+
+**Steps.** Rules `a` and `z` fill the memory, and `a` has a third of the bytes of `z`. Keep a change pending, or the controller without a leader, from 60 to 70 s after that began. `a` is suspended, and a minute later perhaps `z` too.
+Twins that rank two rules differently also get the first by name.
+
+**Cause.** By then each copy names both (`RuleShares.java:143`). The names travel in sorted maps, and `Upkeep.suspendRunaways` takes the first.
+
+**How sure.** Sure, but narrow.
+
+**Smallest fix.** Have the controller prefer the rule that has been named the longest.
+
+## 7. A status page that hangs holds up Alertmanager's violations (N7604)
+
+**Steps.** Put a proxy before Alertmanager that takes `/api/v2/alerts` and never answers `/api/v2/status`. Raise and resolve a violation, and raise another. The second is up to 10 s late. That recurs after a minute, and then every ten.
+
+**Cause.** `endResolved` asks for the page on the courier's own thread (`Alertmanager.java:217`, `AlertLifetime.ask`). The wait is old, but only alerts of nine minutes used to cause it.
+
+**How sure.** Sure, and small.
+
+**Smallest fix.** Ask in the background, and use the last answer meanwhile.
+
+## Read, with no lead
+
+- Beside 0.4.0: it copies a batch's records without encoding them again, so a sequence survives it. First-event notices and PagerDuty's format 2 wait for level 4.
+- The repeater's take-over, and PagerDuty's stored states across a failover.
+- Stored values of 200 destinations: alerts, refusals and heard rules together come to about 4.0 of the 4.19 MB allowed.
+- Tiles' owners after a restore, and two threads that mend one tile.
+- Stale reports suspend no second rule, since they carry the number of their change.
+
+N7700 to N7704 were only skimmed. N7607 to N7611, N7706 and N760 were not read beyond their journal entries.
