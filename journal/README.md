@@ -189,6 +189,7 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [where-the-time-goes](where-the-time-goes.md): Where the time goes
 - [where-the-time-goes-on-machines](where-the-time-goes-on-machines.md): Where the time goes on many machines
 - [shapes-measured](shapes-measured.md): What each shape costs, and what a past adds
+- [cost-of-the-fixes-of-0.5.0](cost-of-the-fixes-of-0.5.0.md): What the fixes after 0.4.0 cost
 
 ## Tests and the code
 

@@ -19,4 +19,7 @@ With under 8 cores everything takes turns, the static checks too. Before, those 
 
 In the second, the engine's group took 23 minutes, the four longest classes 20, and the rest of `cli` 15. So the first two have since gained a JVM each.
 
+A third run beside other work passed every test, and failed because a class did not run: its file lay outside the folder of its package, and groups now name classes by their paths. The seeds ran four at a time, and ended
+minutes after all else, so they now take a third of the cores. On an idle machine CI then passed in 15 minutes.
+
 That makes stalls rare, but only a test that expects them is steady. [`.ci/shake`](../docs/contributing/tests.md) finds the others.

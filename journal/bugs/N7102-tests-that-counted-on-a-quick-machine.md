@@ -20,8 +20,8 @@ State: partly fixed
 | `PagerDutyTest` | It waited for one list and checked another, which is written later | It waits for both |
 | `LocalFaultsTest` | A type's first post took 0.2 s, and nothing waits for that | The types are announced. The check's excuse for a first post is gone |
 | `RepairedFoldersTest`, `OldDataFoldersTest` | They write each node's memory of the time, and read the uptime, the monotonic clock and the wall clock one after another. After a stall between those, the cluster guessed its time, which below level 3 is a gap for every timer. A pause of 0.3 s there gave exactly CI's failure | The clocks are read at one moment. The second also waits for a verdict with a binding |
-| `KafkaFaultsTest` | A frozen broker's case had 3 s to spare, and the others slept for the shards | Kafka never gives that broker up, so the case can wait. The others use `awaitJudged` |
-| `KafkaTest`, `OtlpTest`, `DebeziumTest` | A record had to be written within 4 or 2 s | They allow 15, 15 and 10 s, and the faults that must outlast that are longer too |
+| `KafkaFaultsTest` | A frozen broker's case had 3 s to spare, and the others slept for the shards | Kafka never gives that broker up. Letting the case wait longer hid its own bug, so it keeps its 9 s. The others use `awaitJudged` |
+| `KafkaTest`, `OtlpTest`, `DebeziumTest` | A record had to be written within 4 or 2 s | They allow 15, 15 and 10 s, and the faults that must outlast that are longer too. Kafka's takeover cannot be made longer, so it keeps 4 s |
 | `ConsoleDoubtTest` | A page had to load within the 30 s that a silent source is waited for | It is waited for 10 minutes |
 
 **What failed.** For `RepairedFoldersTest`, the guess that posts had been delayed, and five runs under `shake`, which never met that moment.
