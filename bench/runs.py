@@ -9,11 +9,20 @@ import signal
 import subprocess
 import threading
 import time
+import urllib.request
 
 PINNED = pathlib.Path(__file__).with_name("pinned")
 PERIOD_S = 5
 PROMPT_MS = 2000
 VERDICTS = "passed refused false_alerts missing_alerts unjudged_alerts inconclusive".split()
+
+
+def ask(path):
+    """Returns the first node's answer, or an empty one if it gives none."""
+    url = f"http://127.0.0.1:{os.environ.get('PORT', 7400)}/v1/{path}"
+    with contextlib.suppress(OSError), urllib.request.urlopen(url, timeout=5) as answer:
+        return json.load(answer)
+    return {}
 
 
 class Run:
