@@ -58,7 +58,7 @@ def print_tree(stacks, scale, least_ns, depth=0, indent=""):
             return
         callees = collections.Counter()
         for stack, count in below.items():
-            callees.update(dict.fromkeys(stack[depth + 1 : depth + 2], count))
+            callees.update(dict.fromkeys(stack[depth:][1:2], count))
         is_shown = depth == 0 or max(callees.values(), default=0) < 0.9 * total
         if is_shown:
             print(f"{indent}{total * scale:.0f} {name}")
