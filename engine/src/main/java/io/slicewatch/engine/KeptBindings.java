@@ -1,5 +1,7 @@
 package io.slicewatch.engine;
 
+import io.slicewatch.rules.program.ColumnFrame;
+
 /** The bindings of one rule about which something is kept, besides an instance. */
 public interface KeptBindings {
   /**
@@ -7,4 +9,11 @@ public interface KeptBindings {
    * {@code orLarger} is any that contains it.
    */
   boolean mayHave(int mask, int keysHash, boolean orLarger);
+
+  /** Marks as {@link ColumnFrame#ALONE} those of the first so many for which that is true. */
+  default void mark(int mask, int[] keysHashes, int count, boolean orLarger, int[] marks) {
+    for (int i = 0; i < count; i++) {
+      marks[i] |= mayHave(mask, keysHashes[i], orLarger) ? ColumnFrame.ALONE : 0;
+    }
+  }
 }

@@ -41,6 +41,9 @@ final class EventHeads {
 
   private long[] column = {};
 
+  /** Where the rows that were added last are in the pass, less where they are in their batch. */
+  private int shift;
+
   /** Forgets all events, and gets ready for so many types. */
   void clear(int types) {
     ends = ends.length == types ? ends : new int[types];
@@ -49,8 +52,8 @@ final class EventHeads {
     allFlags = 0;
   }
 
-  /** Unpacks some events, and copies their rows to the pass. */
-  void add(Batch batch, int from, int to, PassMatches matches) {
+  /** Unpacks some events, but for their origins, and copies their rows to the pass. */
+  void addRows(Batch batch, int from, int to, PassMatches matches) {
     int count = to - from;
     if (size + count > timesNs.length) {
       grow(size + count + size / 2);
@@ -61,19 +64,25 @@ final class EventHeads {
     int start = batch.rowStart(from);
     int end = start + takeKinds(count, batch.typeBits, matches.byteCount);
     batch.noteRowStart(to, end);
-    int shift = matches.addEvents(batch, from, to, start, end) - start;
+    shift = matches.addEvents(batch, from, to, start, end) - start;
+    size += count;
+  }
+
+  /** Unpacks the origins of the events that were added last. */
+  void addOrigins(Batch batch, int from, int to) {
+    int count = to - from;
+    int first = size - count;
     batch.readSenders(from, count, column);
-    takeSenders(count);
+    takeSenders(first, count);
     for (int i = 0; (allFlags & Batch.ODD_BOUNDS) != 0 && i < count; i++) {
-      int flags = flags(size + i);
+      int flags = flags(first + i);
       if ((flags & Batch.ODD_BOUNDS) != 0) {
-        int row = fieldsAt[size + i] - shift - EventRow.fieldsOffset(flags);
+        int row = fieldsAt[first + i] - shift - EventRow.fieldsOffset(flags);
         int earlyNs = EventRow.earlyNs(batch.bytes, row, flags, 0);
         int grade = ErrorGrade.of(Math.max(earlyNs, EventRow.lateNs(batch.bytes, row, flags, 0)));
-        origins[size + i] = RowImage.origin(EventHead.source(column[i]), grade, 0);
+        origins[first + i] = RowImage.origin(EventHead.source(column[i]), grade, 0);
       }
     }
-    size += count;
   }
 
   private void grow(int capacity) {
@@ -102,8 +111,8 @@ final class EventHeads {
     return at - start;
   }
 
-  private void takeSenders(int count) {
-    for (int i = 0, first = size; i < count; i++) {
+  private void takeSenders(int first, int count) {
+    for (int i = 0; i < count; i++) {
       long sender = column[i];
       int bound = Math.max(EventHead.packedEarly(sender), EventHead.packedLate(sender));
       origins[first + i] =

@@ -1,5 +1,6 @@
 package io.slicewatch.engine.order;
 
+import org.jspecify.annotations.Nullable;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Lookahead;
 import io.slicewatch.engine.Times;
@@ -16,7 +17,20 @@ final class FilteredPass implements Pass {
   private final SortedWindow window;
   private final Extent extent;
 
-  FilteredPass(Passes passes, TraceSink sink, HeldView view, SortedWindow window, Extent extent) {
+  /** It is null if there is memory for sorting every event that is shown. */
+  private final @Nullable PassLoan loan;
+
+  private final long rowBytes;
+
+  FilteredPass(
+      Passes passes,
+      TraceSink sink,
+      HeldView view,
+      SortedWindow window,
+      Extent extent,
+      @Nullable PassLoan loan) {
+    this.loan = loan;
+    this.rowBytes = loan == null ? 0 : view.meanEventBytes(extent.afterNs(), extent.lastNs());
     this.passes = passes;
     this.sink = sink;
     this.view = view;
@@ -43,12 +57,27 @@ final class FilteredPass implements Pass {
   }
 
   @Override
-  public void match(BatchMatcher matcher, long[] membersByEntrance) {
+  public void match(BatchMatcher matcher, Surroundings surroundings, long[] membersByEntrance) {
+    surroundings.start(view, extent, matcher, membersByEntrance);
     matcher.start(membersByEntrance);
-    for (Batch batch : batches()) {
-      matcher.add(batch, batch.firstAfter(extent.afterNs()), batch.firstAfter(endNs(batch)));
+    for (Batch batch : view.batches(extent.cutNs(), extent.stopNs())) {
+      matcher.add(batch, batch.firstAfter(extent.cutNs()), batch.firstAfter(extent.stopNs()));
     }
-    matcher.flush();
+    surroundings.show(matcher);
+    surroundings.describeTo(matcher.matches);
+  }
+
+  @Override
+  public boolean hasRoom(BitSet rules, long decoded, long given) {
+    return loan == null
+        || loan.cover(
+            rules,
+            decoded * (Holding.DECODED.eventBytes + rowBytes) + given * Holding.SORTED.eventBytes);
+  }
+
+  @Override
+  public long events() {
+    return view.events(extent.afterNs(), extent.lastNs());
   }
 
   @Override

@@ -15,9 +15,6 @@ import org.jspecify.annotations.Nullable;
  * The {@linkplain HeldEvents held events} of some types, from which it measures and picks windows.
  */
 final class HeldView {
-  /** What an event takes in the arrays of a window, of the engine and of the search for races. */
-  private static final int SORTED_EVENT_BYTES = 512;
-
   private static final int ROUGH_PARTS = 16;
 
   private record Ending(long maxNs, int events) {}
@@ -25,17 +22,25 @@ final class HeldView {
   private final List<Batch> batches;
   private final @Nullable DiskBacklog backlog;
   private final @Nullable BitSet types;
+  private final Holding holding;
   final StepWeights weights;
 
   HeldView(
       List<Batch> batches,
       @Nullable DiskBacklog backlog,
       @Nullable BitSet types,
-      StepWeights weights) {
+      StepWeights weights,
+      Holding holding) {
+    this.holding = holding;
     this.weights = weights;
     this.batches = batches;
     this.backlog = backlog;
     this.types = types;
+  }
+
+  /** Returns the same events, weighed in another form. */
+  HeldView as(Holding form) {
+    return new HeldView(batches, backlog, types, weights, form);
   }
 
   /**
@@ -77,38 +82,64 @@ final class HeldView {
     return Math.min(events(batch), batch.firstAfter(untilNs) - batch.firstAfter(afterNs));
   }
 
+  /** Returns about how many events a stretch has. */
+  long events(long afterNs, long untilNs) {
+    long events = count(batches, afterNs, untilNs);
+    for (Page page : pages(afterNs, untilNs)) {
+      events +=
+          page.loaded == null ? page.tally.events(types) : events(page.loaded, afterNs, untilNs);
+    }
+    return events;
+  }
+
+  /** Returns the mean size of the events in and near a stretch that has been loaded. */
+  long meanEventBytes(long afterNs, long untilNs) {
+    long bytes = 0;
+    long events = 0;
+    for (Batch batch : batches(afterNs, untilNs)) {
+      bytes += batch.bytes.length;
+      events += batch.count;
+    }
+    return bytes / Math.max(1, events);
+  }
+
   /**
-   * Returns about how much memory it takes to load and sort a stretch. A page that reaches beyond
+   * Returns about how much memory it takes to load and hold a stretch. A page that reaches beyond
    * it counts only once it is loaded, so ask again after that.
    *
-   * @param loaders how many times the events' own bytes count
+   * @param loaders how many times what outlasts a pass counts: the events' bytes, and sketches
    */
   long weight(long afterNs, long untilNs, int loaders) {
+    boolean isSketch = holding == Holding.SKETCHED;
+    long eventBytes = (long) holding.eventBytes * (isSketch ? loaders : 1);
     long bytes = 0;
+    // A sketch copies no event, and those in memory have been paid for as input.
     for (Batch batch : batches) {
-      bytes += weight(batch, afterNs, untilNs, loaders);
+      bytes += weight(batch, afterNs, untilNs, eventBytes, isSketch ? 0 : loaders);
     }
     for (Page page : pages(afterNs, untilNs)) {
       if (page.minNs > afterNs && page.maxNs <= untilNs) {
-        bytes += weight(page, loaders);
+        bytes += weight(page, eventBytes, loaders);
       } else if (page.loaded != null) {
-        bytes += weight(page.loaded, afterNs, untilNs, loaders);
+        bytes += weight(page.loaded, afterNs, untilNs, eventBytes, loaders);
       }
     }
     return bytes;
   }
 
-  private long weight(Batch batch, long afterNs, long untilNs, int loaders) {
-    long eventBytes = SORTED_EVENT_BYTES + (long) loaders * batch.bytes.length / batch.count;
+  private long weight(Batch batch, long afterNs, long untilNs, long eventBytes, int loaders) {
     int events = events(batch, afterNs, untilNs);
-    boolean hasSteps = events > 0 && weights.mostBytes() > 0;
-    return eventBytes * events + (hasSteps ? batch.tally().stepBytes(weights, events) : 0);
+    if (events == 0) {
+      return 0;
+    }
+    long stepBytes = weights.mostBytes() > 0 ? batch.tally().stepBytes(weights, events) : 0;
+    return (eventBytes + (long) loaders * batch.bytes.length / batch.count) * events + stepBytes;
   }
 
-  private long weight(Page page, int loaders) {
+  private long weight(Page page, long eventBytes, int loaders) {
     int events = page.tally.events(types);
     long stepBytes = weights.mostBytes() > 0 ? page.tally.stepBytes(weights, events) : 0;
-    return (long) loaders * page.length + (long) SORTED_EVENT_BYTES * events + stepBytes;
+    return (long) loaders * page.length + eventBytes * events + stepBytes;
   }
 
   boolean outweighs(long afterNs, long untilNs, long bytes) {
@@ -165,7 +196,11 @@ final class HeldView {
   }
 
   private long count(List<Batch> some, long afterNs, long untilNs) {
-    return some.stream().mapToLong(batch -> events(batch, afterNs, untilNs)).sum();
+    long events = 0;
+    for (Batch batch : some) {
+      events += events(batch, afterNs, untilNs);
+    }
+    return events;
   }
 
   private long endOfEnoughBatches(long afterNs, long limitNs, int events) {
@@ -257,7 +292,7 @@ final class HeldView {
     left.sort(Comparator.comparing(page -> page.last, order));
     long counted = 0;
     for (Page page : left) {
-      counted += weight(page, 1);
+      counted += weight(page, holding.eventBytes, 1);
       if (counted >= bytes && page.last.timeNs() == timeNs) {
         List<Page> needed =
             left.stream().filter(each -> order.compare(each.first, page.last) <= 0).toList();

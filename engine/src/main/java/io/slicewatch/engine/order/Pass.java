@@ -29,8 +29,23 @@ public interface Pass {
   /** Returns the notices that the inbox holds, in their order. */
   List<GapNotice> notices();
 
-  /** Has a matcher find the matches that are shown, of the entrances that have members. */
-  void match(BatchMatcher matcher, long[] membersByEntrance);
+  /**
+   * Has a matcher find the matches from the cut to the stop, of the entrances that have members. Of
+   * those around them it finds only parents' events and odd ones, and has the rest sketched.
+   */
+  void match(BatchMatcher matcher, Surroundings surroundings, long[] membersByEntrance);
+
+  /**
+   * Tells whether the pass has memory for so many events in all. If not, the rules that need that
+   * must stay at the cut, and the inbox sees to them.
+   *
+   * @param decoded those in the filter's arrays
+   * @param given those in the largest block
+   */
+  boolean hasRoom(BitSet rules, long decoded, long given);
+
+  /** Returns about how many events are shown. */
+  long events();
 
   /** Returns the block, to be filled in the trace's order with up to so many events. */
   EventBlock emptyBlock(int events);

@@ -11,6 +11,12 @@ public interface PassFilter {
    */
   long take(Pass pass, BitSet rules);
 
+  /** Returns those of some rules of which it always gives a sink every event after a cut. */
+  BitSet unfiltered(BitSet rules, long cutNs);
+
+  /** Returns how many events around its last pass it had to decode. */
+  long decodedAround();
+
   /** Returns a sink that may be given all of some rules' events up to a time, with no filter. */
   TraceSink bypass(TraceSink sink, BitSet rules, long untilNs);
 

@@ -160,6 +160,7 @@ public final class PassMatches extends MatchColumns {
     eventCount = 0;
     runCount = 0;
     size = 0;
+    sketched = 0;
     byteCount = 0;
     mostEarlyNs = 0;
     mostLateNs = 0;

@@ -19,11 +19,11 @@ final class RoomClaim {
     }
   }
 
-  /** Takes parts until {@link #giveBack}, or else joins the queue and returns false. */
+  /** Takes more parts until {@link #giveBack}, or else joins the queue and returns false. */
   boolean take(int wanted) {
     isWaiting = !room.take(this, wanted);
     wasRefusedInRound |= isWaiting;
-    parts = isWaiting ? 0 : wanted;
+    parts += isWaiting ? 0 : wanted;
     return !isWaiting;
   }
 

@@ -45,7 +45,7 @@ public final class ColumnMoves {
 
   /** Starts the frame afresh on the matches that have been gathered. */
   ColumnFrame start(Entrance entrance, MatchColumns matches, int count) {
-    frame.setRacers(matches.size);
+    frame.setRacers(matches.mostRacers());
     frame.events(entrance.eventType(), matches.bytes, fieldsAt, timesNs, count);
     return frame;
   }

@@ -21,6 +21,9 @@ public class MatchColumns {
 
   public int size;
 
+  /** How many matches around these, which may race with them, have been left undecoded. */
+  public int sketched;
+
   /** Holds every event's fields and every match's keys, and at least 8 bytes more. */
   public byte[] bytes = new byte[Long.BYTES];
 
@@ -59,6 +62,46 @@ public class MatchColumns {
    * means nothing if the family has wide members and the match has no wide keys.
    */
   public int[][] parentHashes = {};
+
+  /** No more matches than this race with one. */
+  public final int mostRacers() {
+    return size + sketched;
+  }
+
+  /** Returns the hashes of the first so many of some positions. They use {@link #scratch}. */
+  public final KeyHashes hashesOf(int[] positions, int count) {
+    return new KeyHashes() {
+      @Override
+      public int count() {
+        return count;
+      }
+
+      @Override
+      public int[] own() {
+        for (int i = 0; i < count; i++) {
+          scratch[i] = (int) hashes[positions[i]];
+        }
+        return scratch;
+      }
+
+      @Override
+      public int[] wide() {
+        return pick(wideHashes);
+      }
+
+      @Override
+      public int[] parent(int index) {
+        return pick(parentHashes[index]);
+      }
+
+      private int[] pick(int[] column) {
+        for (int i = 0; i < count; i++) {
+          scratch[i] = column[positions[i]];
+        }
+        return scratch;
+      }
+    };
+  }
 
   /** Makes room for more matches, each with so many parents. */
   public void reserve(int more, int parents) {

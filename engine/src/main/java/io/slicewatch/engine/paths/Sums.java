@@ -30,9 +30,8 @@ public final class Sums {
   /** The box has two corners for each of them. */
   private static final int MOST_TOTALS = 4;
 
-  // Under these limits, amounts add up far within a long.
-  private static final int AMOUNT_BITS = 41;
-  private static final int COUNT_BITS = 18;
+  /** If an amount and a count have no more bits together, the amounts add up far within a long. */
+  private static final int PRODUCT_BITS = 59;
 
   /** One variable of each row: at its least, at its most, and after all the events. */
   @SuppressWarnings("ArrayRecordComponent")
@@ -240,7 +239,8 @@ public final class Sums {
       long width = events.most[i] - least;
       long times = events.counts[i];
       long sizes = Math.abs(first) | Math.abs(second) | Math.abs(least) | Math.abs(events.most[i]);
-      marks[i] |= (sizes >>> AMOUNT_BITS | times >>> COUNT_BITS) == 0 ? 0 : ALONE;
+      int bits = 2 * Long.SIZE - Long.numberOfLeadingZeros(sizes) - Long.numberOfLeadingZeros(times);
+      marks[i] |= bits <= PRODUCT_BITS ? 0 : ALONE;
       long slope = (second - first) / Math.max(1, width);
       long added = times * first + slope * (events.sums[i] - times * least);
       long low = Math.min(first, second);

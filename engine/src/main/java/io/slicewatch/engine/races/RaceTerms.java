@@ -22,11 +22,16 @@ public final class RaceTerms {
     return races.commutation().isSteeredByTime() || races.storedTimes().isNeeded();
   }
 
+  /** The shortest time from a step to a deadline that it sets. */
+  public long shortestTimerNs() {
+    return races.shortestTimerNs();
+  }
+
   /** The bindings that a race has left in doubt or is being replayed for, or null for none. */
   public @Nullable KeptBindings kept() {
     BusyParents busy = races.busy;
     return races.picked.size() + busy.size() == 0
-        ? (races.raced.size() == 0 ? null : races.raced::mayHave)
+        ? (races.raced.size() == 0 ? null : races.raced)
         : (mask, hash, orLarger) ->
             races.raced.mayHave(mask, hash, orLarger)
                 || races.picked.mayHave(mask, hash, orLarger)

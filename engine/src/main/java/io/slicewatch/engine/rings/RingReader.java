@@ -1,5 +1,6 @@
 package io.slicewatch.engine.rings;
 
+import java.util.function.IntConsumer;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.paths.Entrance;
@@ -278,6 +279,22 @@ public final class RingReader {
       }
     }
     return !cold.forEachDue(rule, afterNs, untilNs, _ -> true, _ -> false);
+  }
+
+  /** Visits the low halves of the hashes of those instances' rows, but for any in tiles. */
+  public void forEachDueKey(int rule, long afterNs, long untilNs, IntConsumer hashes) {
+    for (RingPart part : store.partsOf(rule)) {
+      if (part.ring.rows > 0 && part.hasTimer()) {
+        part.forEachDue(
+            afterNs,
+            untilNs,
+            (page, number) -> {
+              key.load(part.ring, page.address(number));
+              hashes.accept((int) key.rowHash(part.ring, store.program));
+              return true;
+            });
+      }
+    }
   }
 
   /** Returns how many pages and tiles a search for a rule's children asks. */

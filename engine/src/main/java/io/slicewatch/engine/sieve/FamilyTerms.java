@@ -1,5 +1,6 @@
 package io.slicewatch.engine.sieve;
 
+import io.slicewatch.engine.paths.KeyHashes;
 import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.Interest;
 import io.slicewatch.engine.KeptBindings;
@@ -79,8 +80,12 @@ final class FamilyTerms {
     }
 
     void markKept(int keys, int[] hashes, int count, int[] marks) {
-      for (int i = 0; i < count; i++) {
-        marks[i] |= keeps(keys, hashes[i]) ? ColumnFrame.ALONE : 0;
+      boolean orLarger = isAskedByOwnKey && keys == mask;
+      if (raced != null) {
+        raced.mark(keys, hashes, count, orLarger, marks);
+      }
+      if (doubted != null) {
+        doubted.mark(keys, hashes, count, orLarger, marks);
       }
     }
   }
@@ -245,6 +250,14 @@ final class FamilyTerms {
     return family.rule(member).index();
   }
 
+  BitSet activeRules() {
+    BitSet rules = new BitSet();
+    for (long rest = active; rest != 0; rest &= rest - 1) {
+      rules.set(rule(Long.numberOfTrailingZeros(rest)));
+    }
+    return rules;
+  }
+
   /** Returns those of the active members that are among some rules. */
   long among(BitSet rules) {
     long among = 0;
@@ -285,54 +298,43 @@ final class FamilyTerms {
     return found;
   }
 
-  /** Marks at least those of the first so many heads for which that gives any member. */
-  void markHeld(long some, MatchColumns matches, int[] heads, int count, int[] marks) {
+  /** Marks at least those of some keys for which that gives any member. */
+  void markHeld(long some, KeyHashes keys, int[] marks) {
+    int count = keys.count();
     for (long rest = some & held; rest != 0; rest &= rest - 1) {
       Member member = member(Long.numberOfTrailingZeros(rest));
-      int[] hashes =
-          member.isWide && !member.isAskedByOwnKey
-              ? pick(matches.wideHashes, heads, count, matches.scratch)
-              : pickLowHalves(matches.hashes, heads, count, matches.scratch);
+      int[] hashes = member.isWide && !member.isAskedByOwnKey ? keys.wide() : keys.own();
       if (member.hasEngineRows) {
         rings.markEngineRows(member.rule, member.mask, hashes, count, marks);
       }
       if (member.raced != null || member.doubted != null) {
         member.markKept(member.mask, hashes, count, marks);
         for (int i = 0; i < member.parentMasks.length; i++) {
-          member.markKept(
-              member.parentMasks[i],
-              pick(matches.parentHashes[i], heads, count, matches.scratch),
-              count,
-              marks);
+          member.markKept(member.parentMasks[i], keys.parent(i), count, marks);
         }
       }
     }
   }
 
-  private static int[] pick(int[] column, int[] heads, int count, int[] into) {
-    for (int i = 0; i < count; i++) {
-      into[i] = column[heads[i]];
-    }
-    return into;
-  }
-
-  private static int[] pickLowHalves(long[] column, int[] heads, int count, int[] into) {
-    for (int i = 0; i < count; i++) {
-      into[i] = (int) column[heads[i]];
-    }
-    return into;
-  }
-
-  /** Marks those of the first so many heads that are {@link #underBusyParent}. */
-  void markBusyParents(MatchColumns matches, int[] heads, int count, int[] marks) {
-    for (int parent = 0; parent < parentMasks.length; parent++) {
-      int[] hashes = matches.parentHashes[parent];
-      for (int i = 0; i < count; i++) {
-        if (isBusy(parent, hashes[heads[i]])) {
+  /** Marks those of some keys that are {@link #underBusyParent}. */
+  void markBusyParents(KeyHashes keys, int[] marks) {
+    for (int parent = 0; hasBusyParents() && parent < parentMasks.length; parent++) {
+      int[] hashes = keys.parent(parent);
+      for (int i = 0, count = keys.count(); i < count; i++) {
+        if (isBusy(parent, hashes[i])) {
           marks[i] = ColumnFrame.ALONE;
         }
       }
     }
+  }
+
+  /** Returns the shortest time from a step of an active member to a deadline that it sets. */
+  long shortestTimerNs() {
+    long leastNs = Long.MAX_VALUE;
+    for (long rest = active; rest != 0; rest &= rest - 1) {
+      leastNs = Math.min(leastNs, member(Long.numberOfTrailingZeros(rest)).races.shortestTimerNs());
+    }
+    return leastNs;
   }
 
   /** Moves a member's instance for a match from the engine, unless that keeps more about it. */

@@ -10,6 +10,14 @@ final class Forwarded {
   private final Map<Integer, IntList> headsByRule = new HashMap<>();
   private final Map<Integer, Long> membersByHead = new HashMap<>();
 
+  /** The heads of the keys, which leaves out parents' events. */
+  final Map<FamilyTerms, IntList> keysByFamily = new LinkedHashMap<>();
+
+  void addKey(int head, FamilyTerms terms, long members) {
+    keysByFamily.computeIfAbsent(terms, _ -> new IntList()).add(head);
+    add(head, terms, members);
+  }
+
   void add(int head, FamilyTerms terms, long members) {
     membersByHead.put(head, members);
     for (long rest = members; rest != 0; rest &= rest - 1) {

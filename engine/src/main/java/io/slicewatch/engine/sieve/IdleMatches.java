@@ -93,7 +93,7 @@ final class IdleMatches {
       positions[i] = from + i;
     }
     Arrays.fill(marks, 0, to - from, 0);
-    terms.markHeld(terms.active, matches, positions, to - from, marks);
+    terms.markHeld(terms.active, matches.hashesOf(positions, to - from), marks);
     for (int position = from; position < to; position++) {
       if (marks[position - from] != 0 || keys.mayHave((int) matches.hashes[position])) {
         window.groups.list(position, position + 1, summary);

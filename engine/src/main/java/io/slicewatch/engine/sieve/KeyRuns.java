@@ -74,7 +74,7 @@ final class KeyRuns {
     markDue(group.before, Math.max(terms.latestCutNs, byNs));
     markDue(after, Math.max(terms.latestCutNs, byNs));
     long absent = members & ~group.before.shape.members;
-    terms.markHeld(absent, matches, group.positions, after.count, marks);
+    terms.markHeld(absent, matches.hashesOf(group.positions, after.count), marks);
   }
 
   /** Leaves those of some keys whose parent has an event, and returns how many remain. */
@@ -83,14 +83,14 @@ final class KeyRuns {
       return count;
     }
     Arrays.fill(marks, 0, count, 0);
-    terms.markBusyParents(matches, heads, count, marks);
+    terms.markBusyParents(matches.hashesOf(heads, count), marks);
     return leaveMarked(heads, count);
   }
 
   /** Does the same with those that the engine may hold for some members. */
   int withoutHeld(FamilyTerms terms, long members, int[] heads, int count) {
     Arrays.fill(marks, 0, count, 0);
-    terms.markHeld(count == 0 ? 0 : members, matches, heads, count, marks);
+    terms.markHeld(count == 0 ? 0 : members, matches.hashesOf(heads, count), marks);
     return leaveMarked(heads, count);
   }
 

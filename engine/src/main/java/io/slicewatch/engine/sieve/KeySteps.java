@@ -162,7 +162,7 @@ final class KeySteps {
       find(window.order[i], terms);
       handOver(head, members);
     }
-    forwarded.add(head, terms, members);
+    forwarded.addKey(head, terms, members);
   }
 
   /** Plays the first so many of the window's order, for the members that stay uneventful. */
@@ -187,7 +187,7 @@ final class KeySteps {
       undoLog.keep();
     }
     if (eventful != 0) {
-      forwarded.add(head, terms, eventful);
+      forwarded.addKey(head, terms, eventful);
       if (eventful == held && terms.mayOpen && (matches.hashes[head] + turn) % RETURN_ODDS == 0) {
         returning.add(head);
       }

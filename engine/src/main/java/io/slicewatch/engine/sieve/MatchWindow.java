@@ -39,6 +39,9 @@ final class MatchWindow {
   /** The positions of the key that was last {@linkplain #collect collected}. */
   int[] order = {};
 
+  /** The matches from this position on came after the grouping, and are in no group. */
+  int grouped;
+
   private final Sources sources;
   private final TimeSort sort = new TimeSort(this::compareTie);
 
@@ -86,13 +89,27 @@ final class MatchWindow {
     }
     groups.group(matches.hashes);
     summaries = groups.summaries;
-    order = sort.start(matches.size);
+    grouped = matches.size;
+    makeRoomToSort();
     for (int position = 0; isAnyOdd() && position < matches.size; position++) {
       summaries[position] |= isOdd(position) ? UNUSUAL : 0;
     }
     for (int i = 0; isAnyOdd() && i < groups.candidateCount; i++) {
       summaries[groups.heads[groups.numbers[i]]] |= isOdd(groups.candidates[i]) ? UNUSUAL : 0;
     }
+  }
+
+  void makeRoomToSort() {
+    order = sort.start(matches.size);
+  }
+
+  /** Whether a match has the key of one of a head's group. */
+  boolean hasKeyOf(int head, int position) {
+    boolean has = matches.haveOneKey(head, position);
+    for (int i = 2; !has && i <= groups.sizes[head]; i++) {
+      has = matches.haveOneKey(groups.grouped[groups.ends[head] - i], position);
+    }
+    return has;
   }
 
   /**

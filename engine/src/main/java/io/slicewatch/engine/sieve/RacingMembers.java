@@ -58,6 +58,18 @@ final class RacingMembers {
     return (table(slots, members).concerned & members) != 0;
   }
 
+  /** Returns those of some slots whose order with one of them may matter to some members. */
+  int rivalSlots(int slot, int slots, long members) {
+    PairTable table = table(slots, members);
+    int rivals = 0;
+    for (int rest = slots; rest != 0; rest &= rest - 1) {
+      int cell = Integer.numberOfTrailingZeros(rest) * SLOTS + slot;
+      boolean matters = ((table.ordered[cell] | table.timed[cell]) & members) != 0;
+      rivals |= matters ? Integer.lowestOneBit(rest) : 0;
+    }
+    return rivals;
+  }
+
   private PairTable table(int slots, long members) {
     PairTable table = recent[slots % RECENT_TABLES];
     if (table == null || table.slots != slots) {

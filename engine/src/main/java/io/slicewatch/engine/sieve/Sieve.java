@@ -1,5 +1,6 @@
 package io.slicewatch.engine.sieve;
 
+import io.slicewatch.engine.order.Surroundings;
 import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.order.BatchMatcher;
@@ -44,6 +45,10 @@ public final class Sieve implements PassFilter {
   KeyScan scan;
   MatchWindow window;
   UndoLog undoLog;
+  Surroundings surroundings = new Surroundings();
+
+  /** See {@link #decodedAround}. */
+  long decodedAround;
 
   /** How many rows one rule may hand over for one cause in a pass of the usual size. */
   private int rowsPerPass = Integer.MAX_VALUE;
@@ -116,6 +121,11 @@ public final class Sieve implements PassFilter {
     return rule < forwarded.length ? forwarded[rule] : 0;
   }
 
+  /** How many events around passes have been sketched, since the program last changed. */
+  public long sketchedEvents() {
+    return surroundings.sketchedEvents();
+  }
+
   @Override
   public long bytes() {
     return window.bytes() + undoLog.bytes() + scan.bytes();
@@ -123,21 +133,49 @@ public final class Sieve implements PassFilter {
 
   @Override
   public long take(Pass pass, BitSet rules) {
-    if (!engine.program().equals(program)) {
-      program = engine.program();
-      terms.clear();
-      taken = Arrays.copyOf(taken, program.rules().size());
-      forwarded = Arrays.copyOf(forwarded, taken.length);
-    }
+    followProgram();
     busy.andNot(rules);
     long untilNs = new SievePass(this, pass, passes++).take(rules);
     smallPasses = 4L * window.matches.size < window.matches.hashes.length ? smallPasses + 1 : 0;
     window.matches.clear();
+    surroundings.endPass();
     if (smallPasses == SMALL_PASSES) {
       startArrays();
     }
     rings.tidy();
     return untilNs;
+  }
+
+  private void followProgram() {
+    if (!engine.program().equals(program)) {
+      program = engine.program();
+      terms.clear();
+      surroundings = new Surroundings();
+      taken = Arrays.copyOf(taken, program.rules().size());
+      forwarded = Arrays.copyOf(forwarded, taken.length);
+    }
+  }
+
+  @Override
+  public BitSet unfiltered(BitSet rules, long cutNs) {
+    followProgram();
+    BitSet unfiltered = new BitSet();
+    for (int rule = rules.nextSetBit(0); rule >= 0; rule = rules.nextSetBit(rule + 1)) {
+      if (engine.program().rule(rule).untilNs() > cutNs && !canSieve(rule)) {
+        unfiltered.set(rule);
+      }
+    }
+    return unfiltered;
+  }
+
+  boolean canSieve(int rule) {
+    RuleFamily family = rings.families().of(rule);
+    return family != null && !terms(family).wantsEveryEvent(rings.families().member(rule));
+  }
+
+  @Override
+  public long decodedAround() {
+    return decodedAround;
   }
 
   @Override

@@ -168,12 +168,13 @@ event order(a: key, k: key) event ship(a: key) with k from last order by a withi
   void theSieveKeepsNoArraysOfALargeWindow() {
     try (Rig rig = new Rig(1, "per k { expect open followed by pay within 1h }")) {
       rig.router.setTiming(100 * MS, 100 * MS, Tags.NONE);
-      for (int i = 0; i < 40_000; i++) {
-        rig.emit("open", "k" + i, AT_NS + 1000L * i);
+      // Only events that share a key with the pass are decoded around it.
+      for (int i = 0; i < 60_000; i++) {
+        rig.emit(i / 1000 % 2 == 0 ? "open" : "pay", "k" + i % 1000, AT_NS + 1000L * i);
       }
       rig.run();
 
-      assertThat(requireNonNull(rig.engine.sieve()).taken(0)).isEqualTo(40_000);
+      assertThat(requireNonNull(rig.engine.sieve()).taken(0)).isEqualTo(60_000);
       assertThat(requireNonNull(rig.engine.sieve()).bytes()).isLessThan(1 << 20);
     }
   }

@@ -145,7 +145,9 @@ class WideBoundsTest implements TraceSink {
     fill(inbox, 400);
     inbox.release(engine::cutNs, 40 << 20);
 
-    inbox.advance(new EngineSink(engine), _ -> START_NS + EVENTS * APART_NS, _ -> Long.MAX_VALUE);
+    // Every deadline is within the bounds of its event, so the engine gets them all.
+    while (inbox.advance(
+        new EngineSink(engine), _ -> START_NS + EVENTS * APART_NS, _ -> Long.MAX_VALUE)) {}
 
     assertThat(Objects.requireNonNull(engine.sieve()).bytes()).isBetween(10L << 20, 40L << 20);
     engine.close();

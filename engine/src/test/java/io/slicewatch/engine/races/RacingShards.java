@@ -1,5 +1,7 @@
 package io.slicewatch.engine.races;
 
+import java.util.Optional;
+import io.slicewatch.engine.order.BusyRoom;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.EngineDriver;
 import io.slicewatch.engine.EventBlock;
@@ -60,6 +62,7 @@ final class RacingShards {
   private boolean hasSieve = true;
   private boolean mayPostpone = true;
   private IntPredicate waits = _ -> false;
+  private @Nullable RandomGenerator backlog;
   private boolean isInterrupted;
   private int stepsPerTurn = 1;
   private long stopPeriodNs;
@@ -152,6 +155,18 @@ final class RacingShards {
   RacingShards whole() {
     Shard shard = new Shard(PositionRange.ALL, 0);
     shard.runTo(log.size(), Long.MAX_VALUE);
+    finish(shard);
+    return this;
+  }
+
+  /**
+   * Does the same with many entries at once, in passes that are shorter than the bounds, and at
+   * times with too little memory.
+   */
+  RacingShards inBacklog(RandomGenerator random, long stepNs) {
+    backlog = random;
+    Shard shard = new Shard(PositionRange.ALL, 0);
+    shard.runTo(log.size(), stepNs);
     finish(shard);
     return this;
   }
@@ -296,6 +311,7 @@ final class RacingShards {
     final Engine engine;
     private final EngineDriver driver;
     private final InboxFeed feed;
+    private final @Nullable BusyRoom room;
     private int next;
 
     Shard(PositionRange range, int firstEntry) {
@@ -315,6 +331,10 @@ final class RacingShards {
         engine.useSieve().limitPasses(isInterrupted ? 1 : Integer.MAX_VALUE);
       }
       this.feed = new InboxFeed(driver);
+      this.room =
+          backlog != null && hasSieve && backlog.nextBoolean()
+              ? new BusyRoom(feed.inbox, backlog)
+              : null;
       sources.forEach(name -> feed.addSource(name, Stamped.incarnationOf(name)));
       feed.inbox.onNotice(notice -> engine.apply(notice, new BitSet()));
       this.next = firstEntry;
@@ -329,12 +349,16 @@ final class RacingShards {
             .forEach(feed.router::route);
         feed.deliver(next);
         long frontierNs = log.get(next++).frontierNs;
+        if (backlog != null && next < entries && backlog.nextInt(8) > 0) {
+          continue;
+        }
         BitSet waiting = new BitSet();
         for (int rule = 0; next < log.size() && rule < program.rules().size(); rule++) {
           waiting.set(rule, waits.test(rule));
         }
         for (List<Long> cutsNs = List.of(); !cutsNs.equals(cutsNs()) || isBusy(waiting); ) {
           cutsNs = cutsNs();
+          Optional.ofNullable(room).ifPresent(BusyRoom::change);
           engine.startTurn(stepsPerTurn, _ -> isInterrupted);
           feed.inbox.advance(
               new EngineSink(engine),
@@ -349,7 +373,7 @@ final class RacingShards {
     }
 
     private boolean isBusy(BitSet waiting) {
-      return IntStream.range(0, program.rules().size())
+      return feed.inbox.awaitsRoom() || IntStream.range(0, program.rules().size())
           .anyMatch(rule -> !waiting.get(rule) && engine.isBusy(rule));
     }
 
@@ -358,6 +382,9 @@ final class RacingShards {
       if (stopPeriodNs > 0) {
         long periods = Math.max(cutNs, RandomCase.START_NS) / stopPeriodNs;
         return Math.min(frontierNs, (periods + 1) * stopPeriodNs);
+      }
+      if (backlog != null && cutNs < 0) {
+        return Math.min(frontierNs, events.stream().mapToLong(Stamped::timeNs).min().orElseThrow());
       }
       return cutNs < 0 || frontierNs - cutNs < stepNs ? frontierNs : cutNs + stepNs;
     }

@@ -40,6 +40,12 @@ final class SieveIsInvisibleTest {
   private static final int EVENTS = 150;
   private static final int RULES = 4;
 
+  /**
+   * A rule that hands over one row a pass moves on only after a long run of turns with no shuffle,
+   * which may take millions of tries.
+   */
+  private static final int MOST_SHUFFLES_AT_A_CUT = 500;
+
   /** From this seed on, a child has events that name only its own key. */
   private static final int OWN_KEY_SEEDS = 1 << 30;
 
@@ -249,6 +255,19 @@ final class SieveIsInvisibleTest {
         shards.lagging(new SplittableRandom(seed)).shaken(new SplittableRandom(seed), stepNs));
   }
 
+  /** Most of a key's events are then around the pass, and known only from sketches. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void andInABacklogOfShortPasses(int seed) {
+    Trial trial = new Trial(seed);
+    long stepNs = trial.trace.given.tickNs * (1 + seed % 5) / 2;
+
+    assertThat(trial.json(trial.shards(true).inBacklog(new SplittableRandom(seed), stepNs)))
+        .as(trial.trace.given.text)
+        .containsExactlyInAnyOrderElementsOf(
+            trial.json(trial.shards(false).inBacklog(new SplittableRandom(seed), stepNs)));
+  }
+
   @ParameterizedTest
   @MethodSource("seeds")
   void andWhileRandomInstancesChangeTiersAndMemoryComesAndGoes(int seed) {
@@ -256,6 +275,7 @@ final class SieveIsInvisibleTest {
     new Trial(seed)
         .assertSameVerdicts(shards -> {
           MemoryBudget budget = new MemoryBudget(1 << 30);
+          Map<List<Long>, Integer> shuffles = new HashMap<>();
           return shards
               .within(budget)
               .inTurns(
@@ -264,15 +284,20 @@ final class SieveIsInvisibleTest {
                     long change =
                         budget.isFull() ? -2L << 30 : random.nextInt(16) == 0 ? 2L << 30 : 0;
                     budget.add(change, change);
-                    shuffle(engine, random);
+                    shuffle(engine, random, shuffles);
                   })
               .whole();
         });
   }
 
-  private static void shuffle(Engine engine, SplittableRandom random) {
+  /** {@code shuffles} counts them by rule and cut. */
+  private static void shuffle(
+      Engine engine, SplittableRandom random, Map<List<Long>, Integer> shuffles) {
     for (int rule = 0; engine.rings() != null && rule < engine.program().rules().size(); rule++) {
-      if (!engine.isInterrupted(rule) && random.nextBoolean()) {
+      if (!engine.isInterrupted(rule)
+          && random.nextBoolean()
+          && shuffles.merge(List.of((long) rule, engine.cutNs(rule)), 1, Integer::sum)
+              <= MOST_SHUFFLES_AT_A_CUT) {
         new TierShuffler(engine, random).atCut(rule, (index, keys) -> !isKept(engine, index, keys));
       }
     }

@@ -60,7 +60,7 @@ public final class SieveComparison {
   private static final int SHARDS = 4;
   private static final int MIB = 1 << 20;
 
-  private static final String TOTAL =
+  static final String TOTAL =
       """
       rule account_within_limit per account {
         var total: int = 0
