@@ -36,6 +36,15 @@ final class Proofs {
     return links.size() == MOST_LINKS;
   }
 
+  /** Returns an index, from one on, before which no later writer can become a link. */
+  int nextLink(WriterIndex writers, int from) {
+    int next = Integer.MAX_VALUE;
+    for (int i = 0; i < links.size() && !isFull() && next > from; i++) {
+      next = Math.min(next, writers.nextAfter(links.get(i), from));
+    }
+    return next;
+  }
+
   /** Whether the next event truly happened on the side on which the trace has it. */
   boolean covers(SliceEvent next) {
     boolean isProved = false;

@@ -1,5 +1,7 @@
 package io.slicewatch.engine.races;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.slicewatch.engine.races.StampedScenarios.MS;
 import static io.slicewatch.engine.races.StampedScenarios.at;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -184,6 +186,45 @@ final class CostOfRacesTest {
     assertThat(run.verdicts)
         .extracting(each -> each.binding().get("j") + " " + each.isViolation())
         .containsExactlyInAnyOrder("call9 false", "late true");
+  }
+
+  /** Each sum once looked at every other on its way to the audit, which all of them race with. */
+  @ParameterizedTest
+  @ValueSource(ints = {7, 3000})
+  void oneEventThatReadsABusyTotalTakesWorkInProportionToItsRacers(int sources) {
+    assertThat(stepsToAudit(20_000, sources)).isLessThan(stepsToAudit(10_000, sources) * 21 / 10);
+  }
+
+  private long stepsToAudit(int sums, int sources) {
+    events.clear();
+    for (int i = 0; i <= sums; i++) {
+      String source = i < sums ? "shop" + i % sources : "auditor";
+      TraceEvent event =
+          TraceEvent.of(i < sums ? "pay" : "audit", source, at(0) + 1000L * i, Map.of("k", "k"));
+      events.add(new Stamped(event, 50 * MS, 50 * MS, Tags.NONE));
+    }
+    AtomicLong steps = new AtomicLong();
+
+    RacingShards run =
+        new RacingShards(
+                Program.of(
+                    RuleSet.compile(
+                        """
+                        event pay(k: key) event audit(k: key)
+                        rule r per k {
+                          var total: int = 0
+                          state start { on pay set total = total + 1
+                                        on audit if total > 5 fail "paid" -> done }
+                        }
+                        """)),
+                events,
+                at(5000),
+                sums + 1)
+            .inTurns(1 << 20, engine -> steps.set(engine.stats().getFirst().steps()))
+            .whole();
+
+    assertThat(run.verdicts).hasSize(1);
+    return steps.get();
   }
 
   /** No one of these parents has enough races to be busy. */
