@@ -10,7 +10,11 @@ import java.util.List;
 public interface TileFiles {
   /** Asks for the bytes from a position on. What the file lacks is left as it is. */
   @SuppressWarnings("ArrayRecordComponent")
-  record Read(long name, long position, byte[] into) {}
+  record Read(long name, long position, byte[] into, int at, int length) {
+    public Read(long name, long position, byte[] into) {
+      this(name, position, into, 0, into.length);
+    }
+  }
 
   List<Long> names();
 

@@ -8,6 +8,7 @@ import io.slicewatch.engine.memory.SpillSpace;
 import io.slicewatch.engine.memory.TileFolder;
 import io.slicewatch.engine.paths.RowImage;
 import io.slicewatch.engine.paths.RuleFamily;
+import io.slicewatch.engine.tiles.RowTaker;
 import io.slicewatch.engine.tiles.TileArrivals;
 import io.slicewatch.engine.tiles.TileRow;
 import io.slicewatch.engine.tiles.TileSet;
@@ -170,19 +171,36 @@ final class ColdRings {
     }
   }
 
+  private RowTaker installing(RuleFamily family, RowRing.Inflow inflow) {
+    return new RowTaker() {
+      @Override
+      public void take(TileRow row) {
+        install(row, inflow);
+      }
+
+      @Override
+      public void expect(long[] hashes, int count) {
+        for (int i = 0; i < count; i++) {
+          hashes[i] ^= family.salt;
+        }
+        store.fetcher.fetchBuckets(hashes, count);
+      }
+    };
+  }
+
   /**
    * Recalls the rows for some keys. Each call of the lister's argument names some, by their rows'
    * hashes.
    */
   void recall(Consumer<RingStore.KeyRun> lister) {
-    Map<TileSet, TileSet.Wanted> wanted = new LinkedHashMap<>();
+    Map<RuleFamily, TileSet.Wanted> wanted = new LinkedHashMap<>();
     lister.accept((family, hashes, from, to) -> {
       TileSet set = setIfAny(family);
       if (set != null && !set.isEmpty()) {
-        wanted.computeIfAbsent(set, TileSet::want).withHashes(hashes, from, to, family.salt);
+        wanted.computeIfAbsent(family, _ -> set.want()).withHashes(hashes, from, to, family.salt);
       }
     });
-    wanted.values().forEach(rows -> rows.take(row -> install(row, RowRing.Inflow.WANTED)));
+    wanted.forEach((family, rows) -> rows.take(installing(family, RowRing.Inflow.WANTED)));
   }
 
   /** See {@link TileSet#takeDue}. Other rules' rows that are due by then may come too. */
@@ -216,7 +234,7 @@ final class ColdRings {
     int[] parents =
         requireNonNull(
             parents(wanted, parent), "an event's mask is one of its rules' parent masks");
-    return set.takeChildren(parents, mostRows, row -> install(row, RowRing.Inflow.WANTED));
+    return set.takeChildren(parents, mostRows, installing(family, RowRing.Inflow.WANTED));
   }
 
   /** Returns the hashes of a parent's lists for some kinds, or null if its mask has no lists. */

@@ -210,7 +210,6 @@ final class RowStore implements AutoCloseable {
         + partialBytes
         + ringsHeapBytes()
         + (rings == null ? 0 : rings.offHeapBytes())
-        + (sieve == null ? 0 : sieve.bytes())
         + doubtBytes.getAsLong();
   }
 

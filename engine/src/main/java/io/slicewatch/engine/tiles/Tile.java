@@ -63,6 +63,10 @@ final class Tile {
     return !isGone(gone, number);
   }
 
+  int oneIfHas(int number) {
+    return (int) (~gone[number >>> 6] >>> number) & 1;
+  }
+
   /** Notes that a row has left, and tells whether it was still here. */
   boolean remove(int number) {
     if (!has(number)) {

@@ -130,7 +130,7 @@ final class TileFile {
 
   /** Its array has a word to spare, since keys and rows are read by words. */
   private TileFiles.Read read(int from, int to) {
-    return new TileFiles.Read(label.name, from, new byte[to - from + Long.BYTES]);
+    return new TileFiles.Read(label.name, from, new byte[to - from + Long.BYTES], 0, to - from);
   }
 
   /** Returns the read of some blocks of one of the file's indexes. */
@@ -148,9 +148,8 @@ final class TileFile {
 
   /** Checks a read of one block, and returns a reader of that. */
   ByteReader open(TileFiles.Read done) {
-    int length = done.into().length - Long.BYTES;
-    check(done, 0, length);
-    return new ByteReader(done.into(), CHECKSUM_BYTES, length - CHECKSUM_BYTES);
+    check(done, done.at(), done.at() + done.length());
+    return new ByteReader(done.into(), done.at() + CHECKSUM_BYTES, done.length() - CHECKSUM_BYTES);
   }
 
   private void check(TileFiles.Read done, int from, int to) {
@@ -169,18 +168,27 @@ final class TileFile {
   private boolean isSound(TileFiles.Read done, int from, int to) {
     int at = from + CHECKSUM_BYTES;
     return Bytes.getInt(done.into(), from)
-        == checksum(label.salt, (int) done.position() + from, done.into(), at, to - at);
+        == checksum(label.salt, (int) done.position() + from - done.at(), done.into(), at, to - at);
+  }
+
+  /** Checks one block, with rows, among those that have been read. Returns where its rows start. */
+  int checkBlock(TileFiles.Read done, TileIndex index, int block) {
+    int shift = done.at() - (int) done.position();
+    check(done, index.offset(block) + shift, index.offset(block + 1) + shift);
+    return index.offset(block) + shift + CHECKSUM_BYTES;
+  }
+
+  long[] kindsIn(TileIndex index) {
+    return index.equals(rows) ? kinds : ONE_KIND;
   }
 
   /** Checks one block among those that have been read, and visits its rows. */
   void visit(TileFiles.Read done, TileIndex index, int block, TileRow row, RowSeer seer) {
-    int at = index.offset(block) - (int) done.position();
-    int end = index.offset(block + 1) - (int) done.position();
-    if (at < end) {
-      check(done, at, end);
-      long[] kindsHere = index.equals(rows) ? kinds : ONE_KIND;
-      at += CHECKSUM_BYTES;
-      for (int number = index.firstRow(block); at < end; number++) {
+    int end = index.firstRow(block + 1);
+    if (index.firstRow(block) < end) {
+      long[] kindsHere = kindsIn(index);
+      int at = checkBlock(done, index, block);
+      for (int number = index.firstRow(block); number < end; number++) {
         at = row.read(done.into(), at, kindsHere);
         seer.see(number, row);
       }

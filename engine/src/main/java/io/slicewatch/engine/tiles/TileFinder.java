@@ -13,6 +13,7 @@ final class TileFinder {
   /** How many pairs of a hash and a tile are looked up together. */
   private static final int PAIRS = 512;
 
+  private static final int RECENT_HASHES = 2048;
   private static final int SLICES_PER_TILE = 4;
   private static final int MOST_SLICES = 1 << 14;
 
@@ -25,11 +26,39 @@ final class TileFinder {
     /** The pairs whose lines are crowded. */
     private final int[] crowded = new int[PAIRS];
 
+    /** Rows with a print that was sought, of which some have left their tiles. */
+    private long[] matches = new long[PAIRS];
+
+    private int matchCount;
+
+    /** Some hashes that have been looked up, each followed by the search that it was in. */
+    private final long[] recent = new long[2 * RECENT_HASHES];
+
+    private long searches;
+
     /** Keeps the compiler from dropping loads whose only purpose is to fill the cache. */
     long touched;
+
+    long newSearch() {
+      return ++searches;
+    }
+
+    /** A busy key comes thousands of times in a pass. This may miss that one is repeated. */
+    private boolean repeats(long search, long hash) {
+      int at = 2 * ((int) hash & (RECENT_HASHES - 1));
+      long difference = (recent[at] ^ hash) | (recent[at + 1] ^ search);
+      recent[at] = hash;
+      recent[at + 1] = search;
+      return difference == 0;
+    }
+
+    private void addMatch(int tile, int number) {
+      matches = matchCount < matches.length ? matches : Arrays.copyOf(matches, 2 * matchCount);
+      matches[matchCount++] = (long) tile << Integer.SIZE | number;
+    }
   }
 
-  private final List<Tile> tiles;
+  private final Tile[] tiles;
   private final TileIndex[] indexes;
   private final long[] firstHashes;
   private final long first;
@@ -41,7 +70,7 @@ final class TileFinder {
 
   /** There must be a tile. */
   TileFinder(List<Tile> tiles) {
-    this.tiles = tiles;
+    this.tiles = tiles.toArray(Tile[]::new);
     this.indexes = tiles.stream().map(tile -> tile.file.rows).toArray(TileIndex[]::new);
     this.firstHashes = tiles.stream().mapToLong(tile -> tile.firstHash).toArray();
     this.first =
@@ -69,12 +98,15 @@ final class TileFinder {
     return (int) ((hash - first) >>> shift);
   }
 
-  /** Gives each row that is left and may have a hash, as its tile's index above its number. */
-  void find(long[] hashes, int from, int to, long xor, Scratch scratch, LongConsumer found) {
+  /**
+   * Gives each row that is left and may have a hash, as its tile's index above its number. One that
+   * it has given in the same search it may leave out.
+   */
+  void find(long[] hashes, int from, int to, long xor, long search, Scratch scratch, LongConsumer found) {
     int pairs = 0;
     for (int i = from; i < to; i++) {
       long hash = hashes[i] ^ xor;
-      if (Long.compareUnsigned(hash - first, span) > 0) {
+      if (Long.compareUnsigned(hash - first, span) > 0 || scratch.repeats(search, hash)) {
         continue;
       }
       for (int tile : tilesBySlice[slice(hash)]) {
@@ -103,7 +135,7 @@ final class TileFinder {
     for (int i = 0; i < pairs; i++) {
       scratch.crowded[crowded] = i;
       if (TileIndex.lineMayHave(lines[i], scratch.hashes[i])) {
-        list(scratch.tiles[i], scratch.hashes[i], found);
+        list(scratch, scratch.tiles[i], scratch.hashes[i]);
       } else {
         crowded += TileIndex.oneIfCrowded(lines[i]);
       }
@@ -116,18 +148,27 @@ final class TileFinder {
     for (int next = 0; next < crowded; next++) {
       int i = scratch.crowded[next];
       if (indexes[scratch.tiles[i]].moreMayHave(lines[i], scratch.hashes[i])) {
-        list(scratch.tiles[i], scratch.hashes[i], found);
+        list(scratch, scratch.tiles[i], scratch.hashes[i]);
       }
     }
+    giveThoseLeft(scratch, found);
   }
 
-  private void list(int tile, long hash, LongConsumer found) {
-    indexes[tile].forEachRow(
-        hash,
-        number -> {
-          if (tiles.get(tile).has(number)) {
-            found.accept((long) tile << Integer.SIZE | number);
-          }
-        });
+  private void list(Scratch scratch, int tile, long hash) {
+    indexes[tile].forEachRow(hash, number -> scratch.addMatch(tile, number));
+  }
+
+  private void giveThoseLeft(Scratch scratch, LongConsumer found) {
+    long[] matches = scratch.matches;
+    int left = 0;
+    for (int i = 0; i < scratch.matchCount; i++) {
+      long match = matches[i];
+      matches[left] = match;
+      left += tiles[(int) (match >>> Integer.SIZE)].oneIfHas((int) match);
+    }
+    scratch.matchCount = 0;
+    for (int i = 0; i < left; i++) {
+      found.accept(matches[i]);
+    }
   }
 }

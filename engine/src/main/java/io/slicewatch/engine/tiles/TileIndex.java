@@ -35,6 +35,8 @@ final class TileIndex {
   /** So much of a crowded line's other prints is compared at once. */
   private static final int WINDOW_BYTES = 32;
 
+  private static final int MOST_GUESSES = 6;
+
   private static final long LANES = 0x0001_0001_0001_0001L;
 
   /** The least and the greatest hash, unsigned. */
@@ -46,6 +48,7 @@ final class TileIndex {
 
   private final int shift;
   private final long scale;
+  private final float blocksPerRow;
   private final LargePage memory;
   private final long lines;
   private final long morePrints;
@@ -60,6 +63,7 @@ final class TileIndex {
     this.shift = Long.numberOfLeadingZeros(last - first);
     this.scale = scale;
     this.blocks = blockOf(last) + 1;
+    this.blocksPerRow = (float) blocks / rows;
     this.memory = new LargePage((blocks + 1) * LINE_BYTES + mostMore * Short.BYTES + WINDOW_BYTES);
     this.lines = memory.address;
     this.morePrints = line(blocks + 1);
@@ -162,17 +166,27 @@ final class TileIndex {
     return Memory.getInt(line(block) + Integer.BYTES);
   }
 
-  int blockOfRow(int row) {
-    int low = 0;
-    for (int high = blocks; high - low > 1; ) {
-      int middle = (low + high) >>> 1;
-      if (firstRow(middle) <= row) {
-        low = middle;
+  /**
+   * Returns a row's block, which is not before one that is given. Rows are spread evenly, so it
+   * guesses by their numbers a few times before it halves what is left.
+   */
+  int blockOfRow(int row, int leastBlock) {
+    int low = leastBlock;
+    int high = blocks;
+    for (int block = low, guesses = 0; ; guesses++) {
+      int beyond = row - firstRow(block);
+      if (beyond < 0) {
+        high = block;
+      } else if (row >= firstRow(block + 1)) {
+        low = block + 1;
       } else {
-        high = middle;
+        return block;
       }
+      block =
+          guesses < MOST_GUESSES
+              ? Math.clamp(block + (long) (beyond * blocksPerRow), low, high - 1)
+              : (low + high) >>> 1;
     }
-    return low;
   }
 
   /** Is false if none of the prints in a line itself is a hash's. */

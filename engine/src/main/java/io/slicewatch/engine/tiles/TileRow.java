@@ -59,6 +59,18 @@ public final class TileRow {
     return end();
   }
 
+  /** Returns where the row that starts at an offset ends. */
+  static int endOf(byte[] from, int offset) {
+    int flags = from[offset + FLAGS_AT] & 0xFF;
+    int at = offset + FLAGS_AT + 1 + (flags & 1) * DUE_BYTES + (flags >>> 1) * Integer.BYTES;
+    int length = 0;
+    for (int shift = 0, next = -1; next < 0; shift += 7) {
+      next = from[at++];
+      length |= (next & 0x7F) << shift;
+    }
+    return at + length;
+  }
+
   int end() {
     return at + length;
   }

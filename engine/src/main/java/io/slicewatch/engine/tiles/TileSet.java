@@ -38,9 +38,6 @@ import org.jspecify.annotations.Nullable;
  * the tiles in which it has none, so the rows of one that trails can wait in tiles of their own.
  */
 public final class TileSet implements AutoCloseable {
-  /** How many blocks are read side by side. */
-  private static final int READS_AT_ONCE = 512;
-
   private static final int DUE_READS_AT_ONCE = 64;
 
   /** After a tile could not be written, so many calls of {@link #tidy} pass before the next try. */
@@ -175,17 +172,18 @@ public final class TileSet implements AutoCloseable {
   /** Some rows that are to be read together. It is good until the set is tidied or gets a tile. */
   public final class Wanted {
     private final LongStream.Builder rows = LongStream.builder();
+    private final long search = space.scratch.newSearch();
 
     /** Adds the rows that may have some hashes, each xor a mask. */
     public Wanted withHashes(long[] hashes, int from, int to, long xor) {
       if (!tiles.isEmpty()) {
         finder = finder != null ? finder : new TileFinder(tiles);
-        finder.find(hashes, from, to, xor, space.scratch, rows);
+        finder.find(hashes, from, to, xor, search, space.scratch, rows);
       }
       return this;
     }
 
-    public void take(Consumer<TileRow> taker) {
+    public void take(RowTaker taker) {
       read(rows.build().toArray(), file -> file.rows, taking(taker));
     }
 
@@ -198,19 +196,23 @@ public final class TileSet implements AutoCloseable {
     return new Wanted();
   }
 
-  private interface Visitor {
-    void visit(int tile, int number, TileRow row);
-  }
+  private TileReader.Visitor taking(RowTaker taker) {
+    return new TileReader.Visitor() {
+      @Override
+      public void visit(int tile, int number, TileRow row) {
+        if (tiles.get(tile).remove(number)) {
+          taker.take(row);
+        }
+      }
 
-  private Visitor taking(Consumer<TileRow> taker) {
-    return (tile, number, row) -> {
-      if (tiles.get(tile).remove(number)) {
-        taker.accept(row);
+      @Override
+      public void expect(long[] hashes, int count) {
+        taker.expect(hashes, count);
       }
     };
   }
 
-  private Visitor seeing(Consumer<TileRow> seer) {
+  private TileReader.Visitor seeing(Consumer<TileRow> seer) {
     return (tile, number, row) -> {
       if (tiles.get(tile).has(number)) {
         seer.accept(row);
@@ -218,51 +220,12 @@ public final class TileSet implements AutoCloseable {
     };
   }
 
-  private record Block(int tile, TileIndex index, int number) {}
-
   /** Visits some rows once each, given each one's tile above its number in one of the indexes. */
-  private void read(long[] wanted, Function<TileFile, TileIndex> indexOf, Visitor visitor) {
-    Arrays.sort(wanted);
-    TileRow row = new TileRow();
-    for (int next = 0; next < wanted.length; ) {
-      int from = next;
-      List<Block> blocks = new ArrayList<>();
-      List<TileFiles.Read> reads = new ArrayList<>();
-      while (next < wanted.length && blocks.size() < READS_AT_ONCE) {
-        int tile = (int) (wanted[next] >>> Integer.SIZE);
-        TileFile file = tiles.get(tile).file;
-        TileIndex index = indexOf.apply(file);
-        int block = index.blockOfRow((int) wanted[next]);
-        blocks.add(new Block(tile, index, block));
-        reads.add(file.read(index, block, block + 1));
-        long end = (long) tile << Integer.SIZE | index.firstRow(block + 1);
-        while (next < wanted.length && wanted[next] < end) {
-          next++;
-        }
-      }
-      files.read(reads);
-      int[] at = {from};
-      for (int i = 0; i < blocks.size(); i++) {
-        Block block = blocks.get(i);
-        tiles
-            .get(block.tile)
-            .file
-            .visit(
-                reads.get(i),
-                block.index,
-                block.number,
-                row,
-                (number, read) -> {
-                  int before = at[0];
-                  while (at[0] < wanted.length
-                      && wanted[at[0]] == ((long) block.tile << Integer.SIZE | number)) {
-                    at[0]++;
-                  }
-                  if (at[0] > before) {
-                    visitor.visit(block.tile, number, read);
-                  }
-                });
-      }
+  private void read(long[] wanted, Function<TileFile, TileIndex> indexOf, TileReader.Visitor visitor) {
+    if (wanted.length > 0) {
+      TileReader reader = space.idleReaders.isEmpty() ? new TileReader() : space.idleReaders.pop();
+      reader.read(tiles, wanted, indexOf, visitor);
+      space.idleReaders.push(reader);
     }
   }
 
@@ -271,7 +234,7 @@ public final class TileSet implements AutoCloseable {
    *
    * @return false if it stopped after about {@code mostRows}, and must be called again
    */
-  public boolean takeChildren(int[] parents, int mostRows, Consumer<TileRow> taker) {
+  public boolean takeChildren(int[] parents, int mostRows, RowTaker taker) {
     long[] lists = findLists(parents);
     int taken = 0;
     for (int from = 0; from < lists.length; from += DUE_READS_AT_ONCE) {
@@ -342,7 +305,7 @@ public final class TileSet implements AutoCloseable {
    * @return the time by which none of its rows is due any more, which may be after {@code untilNs}
    */
   public long takeDue(
-      int owner, long leastNs, long untilNs, int mostRows, Consumer<TileRow> taker) {
+      int owner, long leastNs, long untilNs, int mostRows, RowTaker taker) {
     long lastNs = Math.min(untilNs, TileRow.NEVER - 1);
     askedNs = Math.max(askedNs, lastNs);
     if (firstDueNs > lastNs) {
@@ -385,7 +348,7 @@ public final class TileSet implements AutoCloseable {
             (number, due) -> {
               if (tile.remove(number)) {
                 taken[0]++;
-                taker.accept(due);
+                taker.take(due);
               }
             });
       }
@@ -426,7 +389,7 @@ public final class TileSet implements AutoCloseable {
   }
 
   /** Takes one tile's rows of some kinds, and tells whether any tile could have some. */
-  public boolean takeSomeOf(LongPredicate kinds, Consumer<TileRow> taker) {
+  public boolean takeSomeOf(LongPredicate kinds, RowTaker taker) {
     Tile tile = tiles.stream().filter(each -> each.mayHaveKind(kinds)).findFirst().orElse(null);
     if (tile != null) {
       tile.file.scan(
@@ -435,7 +398,7 @@ public final class TileSet implements AutoCloseable {
           tile.file.rows.blocks,
           (number, row) -> {
             if (kinds.test(row.kind) && tile.remove(number)) {
-              taker.accept(row);
+              taker.take(row);
             }
           });
       Arrays.stream(tile.file.kinds).filter(kinds).forEach(tile.emptyKinds::add);

@@ -2,6 +2,8 @@ package io.slicewatch.engine.tiles;
 
 import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.engine.memory.TileFolder;
+import java.util.ArrayDeque;
+import java.util.Deque;
 
 /**
  * What the {@linkplain TileSet sets} of one engine share: a folder, a budget and working memory.
@@ -10,6 +12,9 @@ public final class TileSpace {
   final TileFolder folder;
   final MemoryBudget budget;
   final TileFinder.Scratch scratch = new TileFinder.Scratch();
+
+  /** Whoever sees rows may ask for more meanwhile, and then needs another reader. */
+  final Deque<TileReader> idleReaders = new ArrayDeque<>();
 
   /** Sums over the tiles that are in a set. */
   private long offHeapBytes;

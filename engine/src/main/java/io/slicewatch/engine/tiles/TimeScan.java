@@ -133,7 +133,7 @@ public final class TimeScan {
    */
   private static boolean want(Cursor cursor, List<Wanted> wanted) {
     TileIndex index = cursor.tile.file().rows;
-    int block = index.blockOfRow(cursor.number);
+    int block = index.blockOfRow(cursor.number, 0);
     BitSet rows = new BitSet();
     wanted.add(new Wanted(cursor.tile.file(), cursor.list.field(), block, rows));
     long step = cursor.step;

@@ -87,13 +87,13 @@ public final class HeapTileFiles implements TileFiles {
   public void read(List<Read> some) {
     batches++;
     for (Read read : some) {
-      int length = Math.clamp(size(read.name()) - read.position(), 0, read.into().length);
+      int length = Math.clamp(size(read.name()) - read.position(), 0, read.length());
       if (length > 0) {
         System.arraycopy(
             requireNonNull(contents.get(read.name())),
             (int) read.position(),
             read.into(),
-            0,
+            read.at(),
             length);
       }
       reads++;

@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * The tiles of all of a node's copies: their open files, and the threads that write and read them.
  *
  * <p>Reads are plain positional ones, so they need no io_uring. Their caller does them itself while
- * the page cache answers. Once one has had to wait for the disk, other threads share the rest.
+ * the page cache answers. Once two have had to wait for the disk, other threads share the rest.
  */
 final class TileDisk implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TileDisk.class);
@@ -45,6 +45,9 @@ final class TileDisk implements AutoCloseable {
   private static final int MOST_OPEN_FILES = 2048;
   private static final int READERS = 16;
   private static final long CACHED_READ_NS = 30_000;
+
+  /** One slow read may only mean that its thread lost the core. */
+  private static final int SLOW_READS_BEFORE_SHARING = 2;
 
   /** Waking a thread costs CPU, and waiting for a second read does not. */
   private static final int LEAST_READS_A_THREAD = 2;
@@ -237,22 +240,39 @@ final class TileDisk implements AutoCloseable {
 
     @Override
     public void read(List<Read> reads) {
-      if (reads.size() == 1) {
-        read(reads.getFirst());
-        return;
+      int[] next = {0};
+      int[] slow = {0};
+      while (next[0] < reads.size() && slow[0] < SLOW_READS_BEFORE_SHARING) {
+        long name = reads.get(next[0]).name();
+        Use whileCached =
+            channel -> {
+              long startNs = System.nanoTime();
+              while (next[0] < reads.size()
+                  && reads.get(next[0]).name() == name
+                  && slow[0] < SLOW_READS_BEFORE_SHARING) {
+                fill(channel, reads.get(next[0]));
+                next[0]++;
+                long endNs = System.nanoTime();
+                slow[0] += endNs - startNs < CACHED_READ_NS ? 0 : 1;
+                startNs = endNs;
+              }
+            };
+        if (!useIfPresent(name, whileCached)) {
+          next[0]++;
+        }
       }
-      int next = 0;
-      for (boolean isCached = true;
-          next < reads.size() && (isCached || reads.size() - next < 2); ) {
-        long startNs = System.nanoTime();
-        read(reads.get(next++));
-        isCached = System.nanoTime() - startNs < CACHED_READ_NS;
+      if (next[0] < reads.size()) {
+        share(reads, next[0]);
       }
+    }
+
+    private void share(List<Read> reads, int next) {
       AtomicInteger turn = new AtomicInteger(next);
       Runnable share =
           () -> {
             for (int i; (i = turn.getAndIncrement()) < reads.size(); ) {
-              read(reads.get(i));
+              Read read = reads.get(i);
+              useIfPresent(read.name(), channel -> fill(channel, read));
             }
           };
       List<CompletableFuture<Void>> helpers =
@@ -267,23 +287,24 @@ final class TileDisk implements AutoCloseable {
       }
     }
 
-    private void read(Read read) {
-      String path = path(read.name());
-      byte[] into = read.into();
+    private boolean useIfPresent(long name, Use use) {
+      String path = path(name);
       try {
-        use(
-            path,
-            false,
-            channel -> {
-              for (int done = 0, got = 0; done < into.length && got >= 0; done += got) {
-                int some = Math.min(into.length - done, FileOperations.CHUNK_BYTES);
-                got = channel.read(ByteBuffer.wrap(into, done, some), read.position() + done);
-              }
-            });
+        use(path, false, use);
+        return true;
       } catch (NoSuchFileException missing) {
         LOG.debug("{} is missing", path, missing);
+        return false;
       } catch (IOException e) {
         throw failure(path, e);
+      }
+    }
+
+    private static void fill(FileChannel channel, Read read) throws IOException {
+      for (int done = 0, got = 0; done < read.length() && got >= 0; done += got) {
+        int some = Math.min(read.length() - done, FileOperations.CHUNK_BYTES);
+        got =
+            channel.read(ByteBuffer.wrap(read.into(), read.at() + done, some), read.position() + done);
       }
     }
 

@@ -348,8 +348,8 @@ public final class FakeDisk {
     public void read(List<Read> reads) {
       for (Read read : reads) {
         StoredFile file = files.get(path(read.name()));
-        byte[] bytes = file == null ? new byte[0] : file.read(read.position(), read.into().length);
-        System.arraycopy(bytes, 0, read.into(), 0, bytes.length);
+        byte[] bytes = file == null ? new byte[0] : file.read(read.position(), read.length());
+        System.arraycopy(bytes, 0, read.into(), read.at(), bytes.length);
       }
     }
 
