@@ -5,8 +5,8 @@ public interface RowTaker {
   void take(TileRow row);
 
   /**
-   * Hears the hashes of up to 512 rows that may come next, so that it can overlap their cache misses. It may
-   * change the array.
+   * Hears the hashes of up to 512 rows that may come next, so that it can overlap their cache
+   * misses. It may change the array.
    */
   default void expect(long[] hashes, int count) {}
 }

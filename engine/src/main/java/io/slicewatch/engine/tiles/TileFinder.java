@@ -102,7 +102,8 @@ final class TileFinder {
    * Gives each row that is left and may have a hash, as its tile's index above its number. One that
    * it has given in the same search it may leave out.
    */
-  void find(long[] hashes, int from, int to, long xor, long search, Scratch scratch, LongConsumer found) {
+  void find(
+      long[] hashes, int from, int to, long xor, long search, Scratch scratch, LongConsumer found) {
     int pairs = 0;
     for (int i = from; i < to; i++) {
       long hash = hashes[i] ^ xor;

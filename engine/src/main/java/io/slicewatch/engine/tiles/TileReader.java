@@ -62,7 +62,8 @@ final class TileReader {
   }
 
   /** Visits each of some rows once. It sorts them. */
-  void read(List<Tile> tiles, long[] wanted, Function<TileFile, TileIndex> indexOf, Visitor visitor) {
+  void read(
+      List<Tile> tiles, long[] wanted, Function<TileFile, TileIndex> indexOf, Visitor visitor) {
     Arrays.sort(wanted);
     for (int next = 0; next < wanted.length; ) {
       next = plan(tiles, wanted, next, indexOf);
@@ -78,7 +79,8 @@ final class TileReader {
   }
 
   /** Chooses the next rows and their reads, and returns the first row that is left. */
-  private int plan(List<Tile> tiles, long[] wanted, int from, Function<TileFile, TileIndex> indexOf) {
+  private int plan(
+      List<Tile> tiles, long[] wanted, int from, Function<TileFile, TileIndex> indexOf) {
     stretches.clear();
     count = 0;
     bytes = 0;

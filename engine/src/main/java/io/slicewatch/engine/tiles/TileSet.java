@@ -221,7 +221,8 @@ public final class TileSet implements AutoCloseable {
   }
 
   /** Visits some rows once each, given each one's tile above its number in one of the indexes. */
-  private void read(long[] wanted, Function<TileFile, TileIndex> indexOf, TileReader.Visitor visitor) {
+  private void read(
+      long[] wanted, Function<TileFile, TileIndex> indexOf, TileReader.Visitor visitor) {
     if (wanted.length > 0) {
       TileReader reader = space.idleReaders.isEmpty() ? new TileReader() : space.idleReaders.pop();
       reader.read(tiles, wanted, indexOf, visitor);
@@ -304,8 +305,7 @@ public final class TileSet implements AutoCloseable {
    *
    * @return the time by which none of its rows is due any more, which may be after {@code untilNs}
    */
-  public long takeDue(
-      int owner, long leastNs, long untilNs, int mostRows, RowTaker taker) {
+  public long takeDue(int owner, long leastNs, long untilNs, int mostRows, RowTaker taker) {
     long lastNs = Math.min(untilNs, TileRow.NEVER - 1);
     askedNs = Math.max(askedNs, lastNs);
     if (firstDueNs > lastNs) {

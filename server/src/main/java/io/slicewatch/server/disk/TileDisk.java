@@ -304,7 +304,8 @@ final class TileDisk implements AutoCloseable {
       for (int done = 0, got = 0; done < read.length() && got >= 0; done += got) {
         int some = Math.min(read.length() - done, FileOperations.CHUNK_BYTES);
         got =
-            channel.read(ByteBuffer.wrap(read.into(), read.at() + done, some), read.position() + done);
+            channel.read(
+                ByteBuffer.wrap(read.into(), read.at() + done, some), read.position() + done);
       }
     }
 
