@@ -81,6 +81,30 @@ final class FilteredPass implements Pass {
   }
 
   @Override
+  public int mostErrorNs() {
+    int mostNs = 0;
+    for (Batch batch : batches()) {
+      mostNs = Math.max(mostNs, Math.max(batch.mostEarlyNs, batch.mostLateNs));
+    }
+    return mostNs;
+  }
+
+  @Override
+  public Pass stoppingAt(long stopNs) {
+    Extent shorter =
+        new Extent(
+            extent.afterNs(),
+            extent.cutNs(),
+            stopNs,
+            extent.horizonNs(),
+            extent.lastNs(),
+            extent.isExact());
+    return stopNs == extent.stopNs()
+        ? this
+        : new FilteredPass(passes, sink, view, window, shorter, loan);
+  }
+
+  @Override
   public EventBlock emptyBlock(int events) {
     return passes.around(events);
   }

@@ -47,6 +47,12 @@ public interface Pass {
   /** Returns about how many events are shown. */
   long events();
 
+  /** Returns how far off, either way, any event that is shown may be. */
+  int mostErrorNs();
+
+  /** Returns the same pass with an earlier stop, after which its events are surroundings. */
+  Pass stoppingAt(long stopNs);
+
   /** Returns the block, to be filled in the trace's order with up to so many events. */
   EventBlock emptyBlock(int events);
 

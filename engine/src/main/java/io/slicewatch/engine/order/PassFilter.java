@@ -14,6 +14,9 @@ public interface PassFilter {
   /** Returns those of some rules of which it always gives a sink every event after a cut. */
   BitSet unfiltered(BitSet rules, long cutNs);
 
+  /** Returns how far past its stop its last pass needed to see, for the deadlines that it had. */
+  long aheadNs();
+
   /** Returns how many events around its last pass it had to decode. */
   long decodedAround();
 

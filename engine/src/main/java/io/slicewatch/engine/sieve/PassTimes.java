@@ -17,20 +17,35 @@ import io.slicewatch.engine.order.Pass;
  *     that is not shown
  */
 record PassTimes(long cutNs, long untilNs, int errorNs, long settledNs) {
-  /** With this many matches, more input is surely about to come. */
-  private static final int BUSY_MATCHES = 1024;
+  /** With this many events, more input is surely about to come. */
+  private static final int BUSY_EVENTS = 1024;
+
+  /**
+   * Returns where a pass should stop. Going on to the last possible instant would hand over every
+   * row that is due in between, and decode events that cannot yet be settled.
+   */
+  static long stopNs(Pass pass, DueErrors due) {
+    Pass.Extent extent = pass.extent();
+    if (extent.isExact()) {
+      return extent.stopNs();
+    }
+    int errorNs = Math.min(graded(pass.mostErrorNs()), MOST_ERROR_NS);
+    long safeNs = Times.plus(extent.horizonNs(), -Math.max(errorNs, due.usualNs()));
+    boolean stopsShort =
+        safeNs < extent.stopNs()
+            && (due.areManyWide() || (safeNs > extent.cutNs() && pass.events() >= BUSY_EVENTS));
+    return stopsShort ? Math.max(safeNs, extent.cutNs()) : extent.stopNs();
+  }
+
+  private static int graded(int errorNs) {
+    return ErrorGrade.errorNs(ErrorGrade.of(errorNs));
+  }
 
   /** Works out the times of a pass, and marks the matches that are odd because of theirs. */
-  static PassTimes of(Pass pass, MatchWindow window, int dueErrorNs) {
+  static PassTimes of(Pass pass, MatchWindow window) {
     Pass.Extent extent = pass.extent();
-    int errorNs =
-        ErrorGrade.errorNs(
-            ErrorGrade.of(Math.max(window.matches.mostEarlyNs, window.matches.mostLateNs)));
-    int usualErrorNs = Math.min(Math.max(errorNs, dueErrorNs), MOST_ERROR_NS);
-    long safeNs = Times.plus(extent.horizonNs(), extent.isExact() ? 0 : -usualErrorNs);
-    // Going on to the last possible instant would hand over every row that is due in between.
-    boolean stopsShort = window.matches.size >= BUSY_MATCHES && safeNs > extent.cutNs();
-    long untilNs = stopsShort ? Math.min(safeNs, extent.stopNs()) : extent.stopNs();
+    int errorNs = graded(Math.max(window.matches.mostEarlyNs, window.matches.mostLateNs));
+    long untilNs = extent.stopNs();
     if (Times.plus(untilNs, window.matches.mostLateNs) > extent.horizonNs()) {
       untilNs = beforeUnseenRivals(window, extent, untilNs);
     }

@@ -37,6 +37,9 @@ public final class Sieve implements PassFilter {
 
   private static final int USUAL_MATCHES = 1 << 16;
 
+  /** A pass may bring back so many times the rows that it may hand over. Most only expire. */
+  private static final int RECALLS_PER_HAND_OVER = 16;
+
   final EngineCore engine;
   final Races races;
   final RingStore rings;
@@ -49,6 +52,9 @@ public final class Sieve implements PassFilter {
 
   /** See {@link #decodedAround}. */
   long decodedAround;
+
+  /** Those of the last pass. */
+  DueErrors dueErrors = DueErrors.NONE;
 
   /** How many rows one rule may hand over for one cause in a pass of the usual size. */
   private int rowsPerPass = Integer.MAX_VALUE;
@@ -135,7 +141,7 @@ public final class Sieve implements PassFilter {
   public long take(Pass pass, BitSet rules) {
     followProgram();
     busy.andNot(rules);
-    long untilNs = new SievePass(this, pass, passes++).take(rules);
+    long untilNs = new SievePass(this, shortened(pass, rules), passes++).take(rules);
     smallPasses = 4L * window.matches.size < window.matches.hashes.length ? smallPasses + 1 : 0;
     window.matches.clear();
     surroundings.endPass();
@@ -144,6 +150,35 @@ public final class Sieve implements PassFilter {
     }
     rings.tidy();
     return untilNs;
+  }
+
+  /** Ends a pass where the rings' deadlines can be seen to, before anything is decoded. */
+  private Pass shortened(Pass pass, BitSet rules) {
+    long cutNs = pass.extent().cutNs();
+    long stopNs = recallDue(rules, pass.extent().stopNs());
+    dueErrors = DueErrors.of(rings, rules, cutNs, pass.extent().stopNs());
+    boolean sievesAny = rules.stream().anyMatch(this::canSieve);
+    stopNs = Math.min(stopNs, sievesAny ? PassTimes.stopNs(pass, dueErrors) : Long.MAX_VALUE);
+    return pass.stoppingAt(Math.clamp(stopNs, cutNs, pass.extent().stopNs()));
+  }
+
+  /**
+   * Brings back the rows in tiles that are due in a pass, and those that may race with its end.
+   * Returns how far the pass may go, which is less than its stop if they are too many for one.
+   */
+  private long recallDue(BitSet rules, long stopNs) {
+    long untilNs = Times.plus(stopNs, RingStore.MOST_ERROR_NS);
+    int most = Math.clamp((long) RECALLS_PER_HAND_OVER * mostHandOvers(), 1, Integer.MAX_VALUE);
+    long recalledNs = Long.MAX_VALUE;
+    for (int rule = rules.nextSetBit(0); rule >= 0; rule = rules.nextSetBit(rule + 1)) {
+      recalledNs = Math.min(recalledNs, rings.recallDue(rule, untilNs, most));
+    }
+    return recalledNs;
+  }
+
+  @Override
+  public long aheadNs() {
+    return dueErrors.usualNs();
   }
 
   private void followProgram() {
