@@ -242,7 +242,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.4</version>
         <configuration>
-          <argLine>--enable-native-access=ALL-UNNAMED -Xmx${test.heap} -XX:ErrorFile=${java.io.tmpdir}/slicewatch-test-crash-%p.log</argLine>
+          <argLine>--enable-native-access=ALL-UNNAMED --add-opens=java.base/sun.nio.ch=ALL-UNNAMED -Xmx${test.heap} -XX:ErrorFile=${java.io.tmpdir}/slicewatch-test-crash-%p.log</argLine>
           <!-- No test emits before its cluster is founded. -->
           <environmentVariables>
             <SLICEWATCH_NO_PAST>1</SLICEWATCH_NO_PAST>

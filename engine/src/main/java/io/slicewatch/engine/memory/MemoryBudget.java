@@ -76,7 +76,17 @@ public final class MemoryBudget {
 
   /** Tells whether busy rows must go to disk too. That comes well before exhaustion. */
   public boolean isTight() {
-    return residentBytes.get() > bytes + bytes / 16 + TOLERATED_BYTES / 2;
+    return residentBytes.get() > bytes + slackBytes();
+  }
+
+  private long slackBytes() {
+    return bytes / 16 + TOLERATED_BYTES / 2;
+  }
+
+  /** Rises from 0 when memory is full to 1 when it is tight, or sooner in a tiny budget. */
+  public double pressure() {
+    double span = Math.clamp(bytes / 4, 1, slackBytes());
+    return Math.clamp((residentBytes.get() - bytes) / span, 0, 1);
   }
 
   public boolean isExhausted() {

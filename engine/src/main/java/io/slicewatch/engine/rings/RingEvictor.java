@@ -4,6 +4,7 @@ import io.slicewatch.engine.ByteWriter;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.memory.MemoryBudget;
 import io.slicewatch.engine.paths.RowImage;
+import io.slicewatch.engine.paths.RowShape;
 import io.slicewatch.engine.paths.RuleFamily;
 import io.slicewatch.engine.paths.ShapePart;
 import io.slicewatch.engine.tiles.TileBatch;
@@ -52,7 +53,10 @@ final class RingEvictor {
   /** A row is taken to be wanted this often in a stretch as long as its page's age. */
   private static final double USES_IN_A_LIFE = 0.05;
 
-  /** A page's uses say too little until it is this old, so it counts as busy. */
+  /** About how far back a mean of uses reaches. */
+  private static final long MEMORY_NS = TimeUnit.SECONDS.toNanos(2);
+
+  /** A page's uses say too little until it is this old, so it counts as no idler than its shape. */
   private static final long LEAST_AGE_NS = TimeUnit.SECONDS.toNanos(3);
 
   /** Rules whose cuts are no further apart go through time together. */
@@ -80,8 +84,11 @@ final class RingEvictor {
    */
   private static final double WEIGHT_OF_FORESEEN_HEAT = 1 / 8.0;
 
-  /** Pages that can share a tile. The deadlines of the members that are ahead stay out of it. */
-  private record Cohort(int familyId, long ahead) {}
+  /**
+   * Pages that can share a tile. The deadlines of the members that are ahead stay out of it. Rows
+   * in use go apart from idle ones, so that their tiles soon empty and need no fold.
+   */
+  private record Cohort(int familyId, long ahead, boolean isInUse) {}
 
   /** The cost is the heat, with what is only foreseen at its lower weight. */
   private record Candidate(RingPage page, Cohort cohort, double heat, double cost) {}
@@ -146,12 +153,19 @@ final class RingEvictor {
         || (isTight && candidates.isEmpty())) {
       survey();
     }
-    double mostHeat =
-        isTight ? Double.MAX_VALUE : isFull ? MOST_HEAT_WHEN_FULL : MOST_HEAT_WITH_ROOM;
+    double mostHeat = isTight ? Double.MAX_VALUE : isFull ? mostHeatWhenFull() : MOST_HEAT_WITH_ROOM;
     int mostBatches = isTight ? MOST_BATCHES : MOST_BATCHES / 2;
     for (int left = mostBatches - leaving.size(); (isFull || hasMany) && left > 0; left--) {
       start(mostHeat, isTight);
     }
+  }
+
+  /**
+   * It is the same for all of a node's engines, so one keeps its rows in use while another still
+   * has idle ones.
+   */
+  private double mostHeatWhenFull() {
+    return Math.min(MOST_HEAT_WHEN_FULL, Math.pow(LEAST_NEEDED_HEAT, 1 - budget().pressure()));
   }
 
   /**
@@ -186,20 +200,23 @@ final class RingEvictor {
 
   private void survey() {
     long nowNs = store.pages.nowNs;
+    Map<RowShape, Double> heatByShape = surveyShapes(nowNs - surveyedNs);
     candidates = new ArrayList<>();
     sparableBytes = 0;
     sparableRows = 0;
     for (RowRing ring : store.rings) {
       long leadingNs = ring.first == null ? 0 : store.cuts.latest(ring.shape.family, -1L);
       for (RingPage page = ring.first; page != null; page = page.next) {
-        double seconds = seconds(nowNs - Math.max(surveyedNs, page.madeAtNs));
-        page.usesPerRowAndSecond +=
-            (page.uses / seconds / Math.max(1, page.count) - page.usesPerRowAndSecond) / 2;
+        long ageNs = nowNs - page.madeAtNs;
+        long spanNs = Math.min(ageNs, nowNs - surveyedNs);
+        page.usesPerRowAndSecond =
+            blend(page.usesPerRowAndSecond, page.uses, page.rows, spanNs, ageNs);
         page.uses = 0;
         double seen =
-            page.usesPerRowAndSecond
-                + (nowNs - page.madeAtNs < LEAST_AGE_NS ? MOST_HEAT_WHEN_FULL : 0);
-        double foreseen = USES_IN_A_LIFE / seconds(nowNs - page.madeAtNs) + heatOfTimers(page);
+            Math.max(
+                page.usesPerRowAndSecond,
+                ageNs < LEAST_AGE_NS ? heatByShape.getOrDefault(ring.shape, 0.0) : 0);
+        double foreseen = USES_IN_A_LIFE / seconds(ageNs) + heatOfTimers(page);
         double heat = seen + foreseen;
         double cost = seen + WEIGHT_OF_FORESEEN_HEAT * foreseen;
         if (cost < LEAST_NEEDED_HEAT) {
@@ -207,13 +224,41 @@ final class RingEvictor {
           sparableRows += page.rows;
         }
         if (page.rows > 0) {
-          candidates.add(
-              new Candidate(page, new Cohort(ring.familyId, ahead(page, leadingNs)), heat, cost));
+          Cohort cohort =
+              new Cohort(ring.familyId, ahead(page, leadingNs), seen >= LEAST_NEEDED_HEAT);
+          candidates.add(new Candidate(page, cohort, heat, cost));
         }
       }
     }
     candidates.sort(Comparator.comparingDouble(Candidate::cost));
     surveyedNs = nowNs;
+  }
+
+  /**
+   * Returns how busy each shape's rows are as a whole. Those that came back from tiles count, so a
+   * shape whose rows leave too young is found out.
+   */
+  private Map<RowShape, Double> surveyShapes(long spanNs) {
+    Map<RowShape, Long> rows = new HashMap<>();
+    store.rings.forEach(ring -> rows.merge(ring.shape, ring.rows, Long::sum));
+    Map<RowShape, Double> heats = new HashMap<>();
+    for (RowRing ring : store.rings) {
+      long uses = ring.usesOfDroppedPages;
+      ring.usesOfDroppedPages = 0;
+      for (RingPage page = ring.first; page != null; page = page.next) {
+        uses += page.uses;
+      }
+      ring.usesPerRowOfShape =
+          blend(ring.usesPerRowOfShape, uses, rows.getOrDefault(ring.shape, 0L), spanNs, MEMORY_NS);
+      heats.merge(ring.shape, ring.usesPerRowOfShape, Double::sum);
+    }
+    return heats;
+  }
+
+  /** Moves a mean of uses for each row and second, which has an age, by what a span has had. */
+  private static double blend(double mean, long uses, long rows, long spanNs, long ageNs) {
+    double seconds = seconds(Math.max(spanNs, Math.min(ageNs, MEMORY_NS)));
+    return mean + ((double) uses / Math.max(1, rows) - mean * spanNs / 1e9) / seconds;
   }
 
   private static double seconds(long spanNs) {
@@ -297,7 +342,8 @@ final class RingEvictor {
    */
   private Choice choosePages(double mostHeat, boolean isTight) {
     long tileBytes = budget().bytesInATile();
-    long leastBytes = isTight ? 1 : tileBytes / MOST_PARTS_OF_A_TILE;
+    double leastShare = Math.max(1.0 / MOST_PARTS_OF_A_TILE, (1 - budget().pressure()) / 2);
+    long leastBytes = isTight ? 1 : (long) (leastShare * tileBytes);
     Map<Cohort, Choice> byCohort = new HashMap<>();
     Choice best = new Choice();
     long seenBytes = 0;
@@ -392,6 +438,8 @@ final class RingEvictor {
     }
     store.end(page, number, key.digestHashes(page.ring, store.program, hash));
     store.relink(RingStore.indexHash(hash), RingPages.ref(page, number), 0);
+    // Leaving is no use.
+    page.uses--;
   }
 
   /**

@@ -146,6 +146,7 @@ final class RingPages {
   /** Takes a page out of its ring. The index and the ring's sums must have none of its rows. */
   void drop(RingPage page) {
     page.ring.rows -= page.rows;
+    page.ring.usesOfDroppedPages += page.uses;
     page.ring.unlink(page);
     page.isDropped = true;
     countGrades(page.grades, -1);

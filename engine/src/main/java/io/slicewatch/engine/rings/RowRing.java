@@ -91,6 +91,12 @@ final class RowRing {
   /** How many rows have not ended. Some of them may have expired. */
   long rows;
 
+  /** How many uses its pages had before they were dropped, since the evictor last looked. */
+  long usesOfDroppedPages;
+
+  /** Its uses in a second, for each row of its shape in any ring. */
+  double usesPerRowOfShape;
+
   /** Whether any of its pages has ever had sums of its own. */
   boolean hasPageSums;
 

@@ -105,6 +105,7 @@ final class TileDisk implements AutoCloseable {
         creates
             ? operations.open(file)
             : operations.withRoom(() -> FileChannel.open(file, READ, WRITE));
+    ReadAhead.turnOff(channel);
     FileChannel spare;
     synchronized (this) {
       spare = open.put(path, channel);

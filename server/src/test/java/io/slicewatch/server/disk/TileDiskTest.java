@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.slicewatch.cluster.runtime.Disk;
 import io.slicewatch.engine.memory.TileFiles;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -12,6 +13,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class TileDiskTest {
@@ -59,6 +62,35 @@ class TileDiskTest {
       assertThat(files.write(9, 0, bytes, 0, 10)).isFalse();
     }
     assertThat(root.resolve("shard")).doesNotExist();
+  }
+
+  @Test
+  void readsOfSeveralFilesFillTheirOwnPartsOfOneArrayThoughAFileIsMissing() throws IOException {
+    try (FileDisk disk = open()) {
+      TileFiles files = disk.viewFor(Runnable::run).tiles("shard/1/tiles", _ -> true);
+      files.write(1, 0, new byte[] {1, 2, 3}, 0, 3);
+      files.write(3, 0, new byte[] {4, 5}, 0, 2);
+      byte[] all = new byte[7];
+
+      files.read(
+          List.of(
+              new TileFiles.Read(1, 0, all, 0, 1),
+              new TileFiles.Read(1, 2, all, 1, 1),
+              new TileFiles.Read(2, 0, all, 2, 1),
+              new TileFiles.Read(2, 1, all, 3, 1),
+              new TileFiles.Read(3, 0, all, 4, 3)));
+
+      assertThat(all).containsExactly(1, 3, 0, 0, 4, 5, 0);
+    }
+  }
+
+  /** It reaches into the JDK, so a later one may break it. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void readAheadCanBeTurnedOff() throws IOException {
+    try (FileChannel channel = FileChannel.open(Files.createFile(root.resolve("tile")))) {
+      assertThat(ReadAhead.turnOff(channel)).isTrue();
+    }
   }
 
   @Test
