@@ -14,27 +14,38 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * Stops Linux from reading more of a file than was asked for. It takes two reads that lie close
- * together for a scan, and then fetches up to the disk's {@code read_ahead_kb}, which may be
- * megabytes for a row of 70 bytes.
+ * Tells Linux what to fetch of a file. By itself it takes two reads that lie close together for a
+ * scan, and then fetches up to the disk's {@code read_ahead_kb}, which may be megabytes for a row of
+ * 70 bytes. On other systems this does nothing.
  *
  * <p>Java does not tell a channel's descriptor, so this needs the JDK's {@code sun.nio.ch} to be
  * open, as it is to a node.
  */
 final class ReadAhead {
   private static final int POSIX_FADV_RANDOM = 1;
+  private static final int POSIX_FADV_WILLNEED = 3;
   private static final @Nullable MethodHandle ADVISE = link();
 
   private ReadAhead() {}
 
-  /** Tells whether it could. No other thread may be closing the channel. */
+  /** Tells whether it could. */
   static boolean turnOff(FileChannel channel) {
+    return advise(channel, 0, 0, POSIX_FADV_RANDOM);
+  }
+
+  /** Starts to fetch some bytes, and does not wait for them. */
+  static void start(FileChannel channel, long position, int length) {
+    advise(channel, position, Math.max(1, length), POSIX_FADV_WILLNEED);
+  }
+
+  /** If the channel is closed meanwhile, the advice may reach another file, and does no harm. */
+  private static boolean advise(FileChannel channel, long position, long length, int advice) {
     try {
-      return ADVISE != null && (int) ADVISE.invokeExact(channel, 0L, 0L, POSIX_FADV_RANDOM) == 0;
+      return ADVISE != null && (int) ADVISE.invokeExact(channel, position, length, advice) == 0;
     } catch (ClassCastException notTheJdks) {
       return false;
     } catch (Throwable e) {
-      throw new IllegalStateException("cannot turn read-ahead off", e);
+      throw new IllegalStateException("cannot advise the kernel", e);
     }
   }
 

@@ -18,22 +18,18 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongPredicate;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The tiles of all of a node's copies: their open files, and the threads that write and read them.
+ * The tiles of all of a node's copies: their open files, and the threads that write them.
  *
- * <p>Reads are plain positional ones, so they need no io_uring. Their caller does them itself while
- * the page cache answers. Once two have had to wait for the disk, other threads share the rest.
+ * <p>Reads are plain positional ones on their caller's thread, so they need no io_uring. Once two
+ * have had to wait for the disk, the kernel is asked to fetch all the others side by side.
  */
 final class TileDisk implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TileDisk.class);
@@ -43,14 +39,10 @@ final class TileDisk implements AutoCloseable {
   private static final int OPEN_FILE_PARTS = 8;
 
   private static final int MOST_OPEN_FILES = 2048;
-  private static final int READERS = 16;
   private static final long CACHED_READ_NS = 30_000;
 
   /** One slow read may only mean that its thread lost the core. */
-  private static final int SLOW_READS_BEFORE_SHARING = 2;
-
-  /** Waking a thread costs CPU, and waiting for a second read does not. */
-  private static final int LEAST_READS_A_THREAD = 2;
+  private static final int SLOW_READS_BEFORE_FETCHING = 2;
 
   private final FileDisk disk;
   private final Path root;
@@ -58,8 +50,6 @@ final class TileDisk implements AutoCloseable {
   private final int mostOpen =
       Math.clamp(Machine.openFileLimit() / OPEN_FILE_PARTS, 8, MOST_OPEN_FILES);
   private final SequencedMap<String, FileChannel> open = new LinkedHashMap<>(16, 0.75f, true);
-  private final ExecutorService readers =
-      Executors.newFixedThreadPool(READERS, Threads.named("tile-read"));
   private final ExecutorService writers =
       Executors.newFixedThreadPool(
           Math.max(2, Runtime.getRuntime().availableProcessors() / 2), Threads.named("tile-write"));
@@ -76,6 +66,10 @@ final class TileDisk implements AutoCloseable {
 
   private interface Use {
     void run(FileChannel channel) throws IOException;
+  }
+
+  private interface ReadStep {
+    void run(FileChannel channel, int index) throws IOException;
   }
 
   /** Another thread may close a channel to make way for its own, and it is then opened again. */
@@ -139,7 +133,6 @@ final class TileDisk implements AutoCloseable {
   @Override
   public void close() {
     writers.close();
-    readers.close();
     synchronized (this) {
       for (String path : List.copyOf(open.keySet())) {
         try {
@@ -241,50 +234,41 @@ final class TileDisk implements AutoCloseable {
 
     @Override
     public void read(List<Read> reads) {
-      int[] next = {0};
       int[] slow = {0};
-      while (next[0] < reads.size() && slow[0] < SLOW_READS_BEFORE_SHARING) {
-        long name = reads.get(next[0]).name();
-        Use whileCached =
-            channel -> {
-              long startNs = System.nanoTime();
-              while (next[0] < reads.size()
-                  && reads.get(next[0]).name() == name
-                  && slow[0] < SLOW_READS_BEFORE_SHARING) {
-                fill(channel, reads.get(next[0]));
-                next[0]++;
-                long endNs = System.nanoTime();
-                slow[0] += endNs - startNs < CACHED_READ_NS ? 0 : 1;
-                startNs = endNs;
-              }
-            };
-        if (!useIfPresent(name, whileCached)) {
-          next[0]++;
-        }
-      }
-      if (next[0] < reads.size()) {
-        share(reads, next[0]);
-      }
+      forEach(
+          reads,
+          0,
+          (channel, index) -> {
+            long startNs = System.nanoTime();
+            fill(channel, reads.get(index));
+            if (System.nanoTime() - startNs > CACHED_READ_NS
+                && ++slow[0] == SLOW_READS_BEFORE_FETCHING) {
+              fetch(reads, index + 1);
+            }
+          });
     }
 
-    private void share(List<Read> reads, int next) {
-      AtomicInteger turn = new AtomicInteger(next);
-      Runnable share =
-          () -> {
-            for (int i; (i = turn.getAndIncrement()) < reads.size(); ) {
-              Read read = reads.get(i);
-              useIfPresent(read.name(), channel -> fill(channel, read));
-            }
-          };
-      List<CompletableFuture<Void>> helpers =
-          IntStream.range(0, Math.min(READERS, (reads.size() - next) / LEAST_READS_A_THREAD))
-              .mapToObj(_ -> CompletableFuture.runAsync(share, readers))
-              .toList();
-      share.run();
-      try {
-        helpers.forEach(CompletableFuture::join);
-      } catch (CompletionException e) {
-        throw e.getCause() instanceof UncheckedIOException failed ? failed : e;
+    private void fetch(List<Read> reads, int from) {
+      forEach(
+          reads,
+          from,
+          (channel, index) ->
+              ReadAhead.start(channel, reads.get(index).position(), reads.get(index).length()));
+    }
+
+    /** Reads that follow each other in one file share the search for its channel. */
+    private void forEach(List<Read> reads, int from, ReadStep step) {
+      for (int[] next = {from}; next[0] < reads.size(); ) {
+        long name = reads.get(next[0]).name();
+        Use ofOneFile =
+            channel -> {
+              for (; next[0] < reads.size() && reads.get(next[0]).name() == name; next[0]++) {
+                step.run(channel, next[0]);
+              }
+            };
+        if (!useIfPresent(name, ofOneFile)) {
+          next[0]++;
+        }
       }
     }
 
