@@ -287,6 +287,11 @@ public final class PostDesk implements Actor {
         reach.start();
         context.send(from, report((int) from.id()));
       }
+      case OutageWait.AskServed ask -> {
+        if (!clock.hasJustLeapt() && context.hasServedCallersFor(clock.nowNs() - ask.sinceNs())) {
+          context.send(from, new OutageWait.Served(ask.sinceNs()));
+        }
+      }
       case Logged logged -> unlogged.logged((int) from.id(), logged.posts());
       case Post.Expect news -> announcer.committed((int) from.id(), news.types(), Map.of());
       case Post.ExpectDelays news ->

@@ -95,13 +95,20 @@ final class Standby {
             || sender.nowNs() - dialledNs < Protocol.PERIOD_NS);
   }
 
+  /** A call that was made in doubt, and still queues, is no longer worth its handshake. */
+  void primaryCommits() {
+    if (state == State.DIALLING && !isInvited && sender.nowNs() - dialledNs >= URGENT_RETRY_NS) {
+      close();
+    }
+  }
+
   void tick() {
     if ((socket == null && !isInvited) || sender.nowNs() - dueNs < 0) {
       return;
     }
     if (socket == null) {
       dial();
-    } else if (awaitsAnswer && state == State.PARKED && sender.directory().isSilent()) {
+    } else if (awaitsAnswer && state == State.PARKED && owner.wasClusterSilent()) {
       expectAnswer();
     } else if (awaitsAnswer) {
       retryLater();

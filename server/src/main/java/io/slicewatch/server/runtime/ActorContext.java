@@ -241,6 +241,11 @@ final class ActorContext implements Context {
   }
 
   @Override
+  public boolean hasServedCallersFor(long stretchNs) {
+    return runtime.listeners().haveServedCallersFor(stretchNs);
+  }
+
+  @Override
   public boolean keepsClientsWaiting() {
     return runtime.listeners().keepClientsWaiting();
   }

@@ -57,6 +57,15 @@ class StalledClusterTest extends ClusterScenario {
     assertThat(sent).doesNotContain(Request.Hello.class);
   }
 
+  @Test
+  void inAShortStallItCallsNoNodeAtAll() {
+    long before = world.network().connectionsOpened();
+    play(10);
+    resumeAndCatchUp();
+
+    assertThat(world.network().connectionsOpened()).isEqualTo(before);
+  }
+
   /** A node can tell how long only the last bytes in a socket have waited. */
   @Test
   void itQueuesFewFramesAndTheLastAsksForTheTime() {

@@ -1,6 +1,7 @@
 package io.slicewatch.simulator.world;
 
 import io.slicewatch.cluster.runtime.ClientListener;
+import io.slicewatch.wire.Protocol;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -25,6 +26,10 @@ public final class FakeConnection {
   private @Nullable FakeContext owner;
   private ClientListener.@Nullable Connection accepted;
   private @Nullable List<Runnable> held;
+
+  /** As with a real socket, the node learns only how long the last bytes have waited. */
+  private long lastArrivalNs;
+
   private boolean clientClosed;
   private boolean serverClosed;
 
@@ -40,7 +45,13 @@ public final class FakeConnection {
   public void send(byte[] payload) {
     network.frameObserver.accept(payload);
     if (server != null && !clientClosed) {
-      network.stream(client, server, payload.length, () -> unlessHeld(() -> arrive(payload)));
+      Host host = server;
+      network.stream(
+          client,
+          host,
+          payload.length,
+          () -> lastArrivalNs = host.awakeNs(),
+          () -> unlessHeld(() -> arrive(payload)));
     }
   }
 
@@ -133,6 +144,12 @@ public final class FakeConnection {
                 if (!serverClosed && host.running()) {
                   network.stream(host, client, () -> arriveAtClient(payload));
                 }
+              }
+
+              @Override
+              public long waitedNs() {
+                long ageNs = host.awakeNs() - lastArrivalNs;
+                return ageNs - Protocol.driftNs(ageNs);
               }
 
               @Override

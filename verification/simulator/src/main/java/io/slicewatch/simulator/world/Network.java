@@ -222,12 +222,19 @@ public final class Network {
 
   /** Runs a task in the present process of a host once the link allows, and never loses it. */
   public void stream(Host from, Host to, Runnable arrival) {
-    stream(from, to, 0, arrival);
+    stream(from, to, 0, () -> {}, arrival);
   }
 
-  void stream(Host from, Host to, long bytes, Runnable arrival) {
+  /** The first task is the kernel's, and so runs even while the process is paused. */
+  void stream(Host from, Host to, long bytes, Runnable atKernel, Runnable arrival) {
     long life = to.life();
-    carry(link(from.id(), to.id()), sendingNs(from.id(), bytes), () -> to.run(life, arrival));
+    carry(
+        link(from.id(), to.id()),
+        sendingNs(from.id(), bytes),
+        () -> {
+          atKernel.run();
+          to.run(life, arrival);
+        });
   }
 
   /** How long until a host has sent some bytes, after those that it is sending already. */

@@ -85,6 +85,20 @@ class AdmissionTest implements Log {
   }
 
   @Test
+  void norMuchMoreThanOneBlockOfAShortOne() {
+    // The allowance that a term starts with is over by then.
+    tick(30, true);
+    long stoppedNs = nowNs;
+    nowNs += 10 * SECOND;
+    admission.setCutOff(true);
+    tick(3, false);
+    admission.setCutOff(false);
+    tick(10, false);
+
+    assertThat(admission.horizonNs()).isLessThan(stoppedNs + 4 * SECOND);
+  }
+
+  @Test
   void aLaneThatIsCutOffHoldsNothingBack() {
     tick(10, true);
     admission.setCutOff(true);

@@ -1,0 +1,121 @@
+package io.slicewatch.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.slicewatch.engine.Verdict;
+import io.slicewatch.rules.RuleSet;
+import io.slicewatch.simulator.cluster.Shape;
+import io.slicewatch.simulator.load.Application;
+import io.slicewatch.simulator.world.Host;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Sources start while every node stands still, and settle all holds but one. The wait for them is
+ * short only if none of their calls can have been lost. Times are virtual.
+ */
+class BornInAStallTest extends ClusterScenario {
+  private static final String RULES =
+      """
+      event hold(hold: key)
+      event capture(hold: key)
+
+      rule settled per hold {
+        state start { on hold -> open }
+        state open  { on capture -> done
+                      after 3s fail "unsettled" -> done }
+      }
+      """;
+
+  private static final int NEWCOMERS = 8;
+
+  BornInAStallTest() {
+    super(Shape.PLAIN.crowdedIf(true), RULES);
+    List<Application> shops =
+        IntStream.range(0, 12).mapToObj(i -> connect("shop" + i, "hold")).toList();
+    run(10_000);
+    for (int i = 0; i <= NEWCOMERS; i++) {
+      shops.get(i).emit("hold", Map.of("hold", "h" + i));
+    }
+    run(1_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {7, 10, 16, 60})
+  void theWaitEndsSoonAfterEveryNodeHasServedItsQueue(int seconds) {
+    cluster.hosts().forEach(Host::pause);
+    startNewcomers();
+    run(1_000 * seconds);
+    cluster.hosts().forEach(Host::resume);
+
+    assertThat(untilTheOneTrueAlert()).isLessThan(Duration.ofSeconds(2));
+  }
+
+  @Test
+  void butNotBeforeTheLastHas() {
+    Host last = cluster.hosts().getLast();
+    cluster.hosts().forEach(Host::pause);
+    last.setKeepsClientsWaiting(true);
+    loseTheCallsOf(startNewcomers());
+  }
+
+  @Test
+  void norIfOneNodesQueueOverflowed() {
+    cluster.hosts().forEach(Host::pause);
+    List<Application> newcomers = startNewcomers();
+    cluster.hosts().getLast().loseCall();
+    loseTheCallsOf(newcomers);
+  }
+
+  @Test
+  void norIfTheMachinesWereOutOfReach() {
+    cluster.hosts().forEach(Host::pause);
+    cluster.hosts().forEach(node -> world.network().isolate(node.id()));
+    loseTheCallsOf(startNewcomers());
+  }
+
+  /** Their next calls come two seconds after the nodes are back. */
+  private void loseTheCallsOf(List<Application> newcomers) {
+    newcomers.forEach(one -> world.network().isolate(one.host().id()));
+    run(10_000);
+    world.network().healAll();
+    newcomers.forEach(one -> world.network().isolate(one.host().id()));
+    cluster.hosts().forEach(Host::resume);
+    run(2_000);
+    cluster.hosts().forEach(node -> node.setKeepsClientsWaiting(false));
+    world.network().healAll();
+
+    assertThat(untilTheOneTrueAlert()).isLessThan(Duration.ofSeconds(4));
+  }
+
+  private List<Application> startNewcomers() {
+    return IntStream.range(0, NEWCOMERS).mapToObj(this::startNewcomer).toList();
+  }
+
+  private Application startNewcomer(int number) {
+    Application captures =
+        new Application(
+            cluster, "new" + number, List.of(RuleSet.compile(RULES).event("capture")), 1 << 20, 100);
+    captures.emit("capture", Map.of("hold", "h" + number));
+    run(130);
+    return captures;
+  }
+
+  private Duration untilTheOneTrueAlert() {
+    long fromNs = world.elapsedNs();
+    world.runUntil(() -> !subscriber.verdicts().isEmpty(), Duration.ofSeconds(30));
+    Duration took = Duration.ofNanos(world.elapsedNs() - fromNs);
+    run(10_000);
+    assertThat(subscriber.verdicts())
+        .singleElement()
+        .matches(Verdict::isViolation)
+        .extracting(Verdict::binding)
+        .isEqualTo(Map.of("hold", "h" + NEWCOMERS));
+    return took;
+  }
+}
