@@ -56,6 +56,9 @@ final class Standby {
 
   /** Returns whether the backup has not answered since a moment either, and if so asks it. */
   boolean isSilentSince(long momentNs) {
+    if (socket == null && !address.isEmpty() && dialledNs - momentNs < 0) {
+      dial();
+    }
     if (socket == null || (state != State.DIALLING && answeredNs - momentNs > 0)) {
       return false;
     }
