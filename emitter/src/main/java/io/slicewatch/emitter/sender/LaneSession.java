@@ -29,6 +29,9 @@ public final class LaneSession extends HandleOwner {
   /** A tick makes do with a reading this old. The records since then go with the next tick. */
   private static final long RECENT_READING_NS = 25_000_000;
 
+  /** With the longest period, a lane still hears well within the 2 s that it allows. */
+  private static final long REPEATS_AFTER_NS = 450_000_000;
+
   private final Sender sender;
   private final Spool spool;
   private final SourceClock clock;
@@ -52,6 +55,7 @@ public final class LaneSession extends HandleOwner {
   private boolean wantsToClose;
   private long pausedUntilNs;
   private long answeredNs;
+  private long saidOutOfCreditNs;
   private int rejectedBy;
   private boolean hasUnreportedJump;
   private boolean owesFrame;
@@ -74,6 +78,7 @@ public final class LaneSession extends HandleOwner {
     this.wantsToClose = ring == null;
     this.pausedUntilNs = sender.nowNs();
     this.answeredNs = sender.nowNs();
+    this.saidOutOfCreditNs = answeredNs - REPEATS_AFTER_NS;
   }
 
   public SourceClock clock() {
@@ -301,6 +306,9 @@ public final class LaneSession extends HandleOwner {
    */
   private void sendOrAwaitReading(LaneConnection lane, boolean tick) {
     long nowNs = sender.nowNs();
+    if (tick && hasNothingNew(lane, nowNs)) {
+      return;
+    }
     if (tick && !owesFrame && needsReading(lane, nowNs)) {
       if (!sendTentatively(lane, nowNs)) {
         owesFrame = true;
@@ -312,6 +320,14 @@ public final class LaneSession extends HandleOwner {
     if (isAwaited() && outbox.hasUnsent() && !outbox.hasSendable()) {
       awaitReading(nowNs);
     }
+  }
+
+  /** A backlog's rounds of credit each take a frame, and the tick's would only repeat the last. */
+  private boolean hasNothingNew(LaneConnection lane, long nowNs) {
+    return lane.isCrowded()
+        && nowNs - saidOutOfCreditNs < REPEATS_AFTER_NS
+        && !isAwaited()
+        && outbox.isOutOfCredit(lane.creditNs());
   }
 
   /** Spares a crowded lane the question for the time. Returns whether that took every record. */
@@ -410,6 +426,7 @@ public final class LaneSession extends HandleOwner {
     boolean outOfCredit = outbox.isOutOfCredit(lane.creditNs());
     if (outOfCredit) {
       outbox.heldBack();
+      saidOutOfCreditNs = sender.nowNs();
     }
     problem = outOfCredit || isPaused() ? BACKPRESSURE : "";
     Asks asks = ackRequests.next(isAwaited() || isHalfUnacknowledged(), lane);

@@ -1,5 +1,7 @@
 package io.slicewatch.emitter.sender;
 
+import io.slicewatch.wire.ClockReading;
+import io.slicewatch.wire.Protocol;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 
@@ -9,6 +11,7 @@ import java.util.PriorityQueue;
  */
 final class ReadingRequests {
   private static final long RETRY_NS = 10_000_000;
+  private static final long UNSURE_NS = ClockHistory.SHORTEST_STOP_NS / 2;
   private static final int MOST_RETRIES_AT_ONCE = 4;
 
   private record Waiter(LaneSession session, long monotonicNs) {}
@@ -19,6 +22,7 @@ final class ReadingRequests {
       new PriorityQueue<>(Comparator.comparingLong(Waiter::monotonicNs));
   private long askedNs = Long.MIN_VALUE;
   private boolean retryIsDue;
+  private long retryAfterNs = RETRY_NS;
 
   ReadingRequests(Platform platform, ClockHistory history) {
     this.platform = platform;
@@ -35,8 +39,15 @@ final class ReadingRequests {
     }
   }
 
-  /** Call this after every reading, even one that was of no use. */
-  void heard() {
+  /**
+   * Call this after every reading, even one that was of no use. A node that is itself unsure of the
+   * time, as all are for seconds after a long stall, would answer a quick retry no better.
+   */
+  void heard(ClockReading reading) {
+    if (!reading.equals(ClockReading.NONE)) {
+      boolean isUnsure = reading.errorNs() > UNSURE_NS && !history.confirms(reading.stampNs());
+      retryAfterNs = isUnsure ? Protocol.PERIOD_NS : RETRY_NS;
+    }
     while (!waiters.isEmpty() && history.confirms(waiters.element().monotonicNs())) {
       waiters.remove().session().confirmed();
     }
@@ -52,7 +63,7 @@ final class ReadingRequests {
   private void retrySoon() {
     if (!retryIsDue && !waiters.isEmpty()) {
       retryIsDue = true;
-      platform.schedule(RETRY_NS, this::retry);
+      platform.schedule(retryAfterNs, this::retry);
     }
   }
 

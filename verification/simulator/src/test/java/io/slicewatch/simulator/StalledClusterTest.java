@@ -77,11 +77,21 @@ class StalledClusterTest extends ClusterScenario {
     resumeAndCatchUp();
   }
 
+  /** The nodes' own error takes seconds to fade, and no question can be answered any better. */
+  @Test
+  void afterwardsItSeldomAsksForTheTime() {
+    play(60);
+    sent.clear();
+    resumeAndCatchUp();
+
+    assertThat(sent).filteredOn(Request.AskTime.class::equals).hasSizeLessThan(15);
+  }
+
   @Test
   void itsBacklogDoesNotWaitForItsTicks() {
     play(60);
 
-    // Lanes wait 3 s for newcomers. Then come 17 rounds of credit, and a tick is half a second.
+    // Good readings of the clock take 3 s. Then come 17 rounds of credit, and a tick is half a second.
     assertThat(resumeAndCatchUp()).isLessThan(Duration.ofSeconds(9));
   }
 
