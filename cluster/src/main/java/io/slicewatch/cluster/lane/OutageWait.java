@@ -31,10 +31,6 @@ public final class OutageWait {
   /** A node that has just woken hangs up on a newcomer, which calls again within this time. */
   private static final long CALLS_AGAIN_NS = 500_000_000;
 
-  // After a long outage the nodes are unsure of the time, and readings take this much longer.
-  private static final int READINGS_PARTS = 30;
-  private static final long LONGEST_READINGS_NS = 2_000_000_000;
-
   /** A frame proves nothing if it came as near as this to either end of a stall. */
   private static final long EDGE_NS = 500_000_000;
 
@@ -49,7 +45,6 @@ public final class OutageWait {
   /** What {@link #untilNs} was before nodes' answers shortened it. */
   private long fullUntilNs;
 
-  private long readingsNs;
   private long outageFromNs;
   private long outageEndNs;
   private boolean mayShorten;
@@ -73,15 +68,6 @@ public final class OutageWait {
     return clock.nowNs() < untilNs;
   }
 
-  /**
-   * Whether known sources may still be waiting for a reading of the clock that is good enough for
-   * their backlog. If they counted as overdue, the frontier would leap to the present, and every
-   * source's backlog would come in one piece.
-   */
-  boolean excusesSources() {
-    return clock.nowNs() < fullUntilNs + readingsNs;
-  }
-
   /** The lane has committed again, having been out of touch for a while from some time on. */
   void outageEnded(long fromNs, long lengthNs) {
     long waitNs =
@@ -92,7 +78,6 @@ public final class OutageWait {
     outageEndNs = clock.nowNs();
     untilNs = Math.max(mayShorten ? 0 : Math.max(untilNs, fullUntilNs), outageEndNs + waitNs);
     fullUntilNs = untilNs;
-    readingsNs = Math.clamp((lengthNs - FAILOVER_NS) / READINGS_PARTS, 0, LONGEST_READINGS_NS);
     servedBy.clear();
   }
 
