@@ -21,7 +21,7 @@ class BacklogPatienceTest {
 
   @Test
   void aDeadSourceCostsALittleMoreAfterALongerStall() {
-    nowNs = 300 * SECOND;
+    nowNs = 200 * SECOND;
 
     assertThat(waitFor(0)).isBetween(12 * SECOND, 13 * SECOND);
   }

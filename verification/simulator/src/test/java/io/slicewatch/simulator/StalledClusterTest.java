@@ -87,6 +87,19 @@ class StalledClusterTest extends ClusterScenario {
     assertThat(sent).filteredOn(Request.AskTime.class::equals).hasSizeLessThan(15);
   }
 
+  /** Drift allows 0.6 s. With the error that the nodes have as they wake, it would be twice that. */
+  @Test
+  void aStallOfEightMinutesMakesNoGap() {
+    shop.emit("alarm", Map.of("id", "alarm-" + alarms++));
+    run(5_000);
+    shop.emit("alarm", Map.of("id", "alarm-" + alarms++));
+    run(475_000);
+    resumeAndCatchUp();
+    run(5_000);
+
+    assertThat(subscriber.verdicts()).allMatch(Verdict::isViolation);
+  }
+
   @Test
   void itsBacklogDoesNotWaitForItsTicks() {
     play(60);
