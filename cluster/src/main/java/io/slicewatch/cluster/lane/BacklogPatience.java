@@ -17,7 +17,7 @@ final class BacklogPatience {
   private static final long MOST_DEBT_NS = 15_000_000_000L;
 
   /** The debt may be larger by one such part of the backlog, since more is then at stake. */
-  private static final int PARTS_OF_BACKLOG = 20;
+  private static final int PARTS_OF_BACKLOG = 30;
 
   /** A source must be this many times as fast as the clock, to set the lane's pace for good. */
   private static final double LEAST_PACE = 1.5;

@@ -21,7 +21,7 @@ class BacklogPatienceTest {
 
   @Test
   void aDeadSourceCostsALittleMoreAfterALongerStall() {
-    nowNs = 200 * SECOND;
+    nowNs = 300 * SECOND;
 
     assertThat(waitFor(0)).isBetween(12 * SECOND, 13 * SECOND);
   }
