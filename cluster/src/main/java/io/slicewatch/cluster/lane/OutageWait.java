@@ -92,7 +92,11 @@ public final class OutageWait {
   /** In a large cluster, so many questions would cost more than the wait. */
   void tick(ClusterMap map) {
     var _ = noteRunning();
-    if (mayShorten && isOn() && wasStall() && map.level() >= Release.FOURTH_LEVEL && !map.isLarge()) {
+    if (mayShorten
+        && isOn()
+        && wasStall()
+        && map.level() >= Release.FOURTH_LEVEL
+        && !map.isLarge()) {
       map.members().stream()
           .filter(node -> !servedBy.contains(node.id()))
           .forEach(node -> context.send(PostDesk.address(node.id()), new AskServed(outageFromNs)));

@@ -100,7 +100,11 @@ class BornInAStallTest extends ClusterScenario {
   private Application startNewcomer(int number) {
     Application captures =
         new Application(
-            cluster, "new" + number, List.of(RuleSet.compile(RULES).event("capture")), 1 << 20, 100);
+            cluster,
+            "new" + number,
+            List.of(RuleSet.compile(RULES).event("capture")),
+            1 << 20,
+            100);
     captures.emit("capture", Map.of("hold", "h" + number));
     run(130);
     return captures;

@@ -87,7 +87,9 @@ class StalledClusterTest extends ClusterScenario {
     assertThat(sent).filteredOn(Request.AskTime.class::equals).hasSizeLessThan(15);
   }
 
-  /** Drift allows 0.6 s. With the error that the nodes have as they wake, it would be twice that. */
+  /**
+   * Drift allows 0.6 s. With the error that the nodes have as they wake, it would be twice that.
+   */
   @Test
   void aStallOfEightMinutesMakesNoGap() {
     shop.emit("alarm", Map.of("id", "alarm-" + alarms++));
@@ -104,7 +106,8 @@ class StalledClusterTest extends ClusterScenario {
   void itsBacklogDoesNotWaitForItsTicks() {
     play(60);
 
-    // Good readings of the clock take 3 s. Then come 17 rounds of credit, and a tick is half a second.
+    // Good readings of the clock take 3 s. Then come 17 rounds of credit, and a tick is half a
+    // second.
     assertThat(resumeAndCatchUp()).isLessThan(Duration.ofSeconds(9));
   }
 
