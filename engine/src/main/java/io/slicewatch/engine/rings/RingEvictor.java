@@ -153,7 +153,8 @@ final class RingEvictor {
         || (isTight && candidates.isEmpty())) {
       survey();
     }
-    double mostHeat = isTight ? Double.MAX_VALUE : isFull ? mostHeatWhenFull() : MOST_HEAT_WITH_ROOM;
+    double mostHeat =
+        isTight ? Double.MAX_VALUE : isFull ? mostHeatWhenFull() : MOST_HEAT_WITH_ROOM;
     int mostBatches = isTight ? MOST_BATCHES : MOST_BATCHES / 2;
     for (int left = mostBatches - leaving.size(); (isFull || hasMany) && left > 0; left--) {
       start(mostHeat, isTight);

@@ -15,8 +15,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Tells Linux what to fetch of a file. By itself it takes two reads that lie close together for a
- * scan, and then fetches up to the disk's {@code read_ahead_kb}, which may be megabytes for a row of
- * 70 bytes. On other systems this does nothing.
+ * scan, and then fetches up to the disk's {@code read_ahead_kb}, which may be megabytes for a row
+ * of 70 bytes. On other systems this does nothing.
  *
  * <p>Java does not tell a channel's descriptor, so this needs the JDK's {@code sun.nio.ch} to be
  * open, as it is to a node.
