@@ -1,6 +1,5 @@
 package io.slicewatch.engine.order;
 
-import org.jspecify.annotations.Nullable;
 import io.slicewatch.engine.EventBlock;
 import io.slicewatch.engine.Lookahead;
 import io.slicewatch.engine.Times;
@@ -8,6 +7,7 @@ import io.slicewatch.engine.gaps.GapNotice;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The inbox's implementation of {@link Pass}, over the events of a {@link HeldView} in memory. */
 final class FilteredPass implements Pass {

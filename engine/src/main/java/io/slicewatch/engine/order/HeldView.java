@@ -22,7 +22,7 @@ final class HeldView {
   private final List<Batch> batches;
   private final @Nullable DiskBacklog backlog;
   private final @Nullable BitSet types;
-  private final Holding holding;
+  final Holding holding;
   final StepWeights weights;
 
   HeldView(

@@ -1,6 +1,8 @@
 package io.slicewatch.engine.order;
 
-/** The forms in which a pass may hold an event, and what each takes beside the event's own bytes. */
+/**
+ * The forms in which a pass may hold an event, and what each takes beside the event's own bytes.
+ */
 enum Holding {
   /** In the arrays of a window, of the engine and of the search for races. */
   SORTED(512),

@@ -149,7 +149,8 @@ public final class Surroundings {
     for (Sketch sketch : sketches.reversed()) {
       if (sketch.afterNs <= afterNs && sketch.untilNs > afterNs && sketch.hasEntrancesOf(members)) {
         long toNs = Math.min(untilNs, sketch.untilNs);
-        @Nullable Batch[] batches = sketch.batchesByPart(view.batches(afterNs, toNs), afterNs, toNs);
+        @Nullable Batch[] batches =
+            sketch.batchesByPart(view.batches(afterNs, toNs), afterNs, toNs);
         if (batches != null) {
           return new Stretch(sketch, afterNs, toNs, isAhead, batches);
         }

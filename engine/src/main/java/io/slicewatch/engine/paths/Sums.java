@@ -239,7 +239,8 @@ public final class Sums {
       long width = events.most[i] - least;
       long times = events.counts[i];
       long sizes = Math.abs(first) | Math.abs(second) | Math.abs(least) | Math.abs(events.most[i]);
-      int bits = 2 * Long.SIZE - Long.numberOfLeadingZeros(sizes) - Long.numberOfLeadingZeros(times);
+      int bits =
+          2 * Long.SIZE - Long.numberOfLeadingZeros(sizes) - Long.numberOfLeadingZeros(times);
       marks[i] |= bits <= PRODUCT_BITS ? 0 : ALONE;
       long slope = (second - first) / Math.max(1, width);
       long added = times * first + slope * (events.sums[i] - times * least);

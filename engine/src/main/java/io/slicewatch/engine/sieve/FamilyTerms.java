@@ -1,10 +1,10 @@
 package io.slicewatch.engine.sieve;
 
-import io.slicewatch.engine.paths.KeyHashes;
 import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.Interest;
 import io.slicewatch.engine.KeptBindings;
 import io.slicewatch.engine.paths.Entrance;
+import io.slicewatch.engine.paths.KeyHashes;
 import io.slicewatch.engine.paths.MatchColumns;
 import io.slicewatch.engine.paths.RuleFamily;
 import io.slicewatch.engine.races.RaceTerms;

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  *
  * <p>Any other commutes with its key's events in the pass, or its key takes no step there. For such
- * a key the pass is as if it had not been, and where passes end decides no verdict. If a key goes to
- * the engine after all, its {@link Escorts} follow.
+ * a key the pass is as if it had not been, and where passes end decides no verdict. If a key goes
+ * to the engine after all, its {@link Escorts} follow.
  */
 final class Neighbours implements Surroundings.Chooser {
   private final FamilyTerms terms;

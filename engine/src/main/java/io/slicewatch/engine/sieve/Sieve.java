@@ -1,11 +1,11 @@
 package io.slicewatch.engine.sieve;
 
-import io.slicewatch.engine.order.Surroundings;
 import io.slicewatch.engine.EngineCore;
 import io.slicewatch.engine.Times;
 import io.slicewatch.engine.order.BatchMatcher;
 import io.slicewatch.engine.order.Pass;
 import io.slicewatch.engine.order.PassFilter;
+import io.slicewatch.engine.order.Surroundings;
 import io.slicewatch.engine.order.TraceSink;
 import io.slicewatch.engine.paths.RuleFamily;
 import io.slicewatch.engine.races.Races;

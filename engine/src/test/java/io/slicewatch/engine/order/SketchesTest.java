@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.Sources;
+import io.slicewatch.engine.Verdict;
 import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.rows.EngineSink;
 import io.slicewatch.engine.sieve.Sieve;
@@ -12,7 +13,6 @@ import io.slicewatch.rules.RuleSet;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.wire.Keys;
 import io.slicewatch.wire.Tags;
-import io.slicewatch.engine.Verdict;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;

@@ -1,7 +1,5 @@
 package io.slicewatch.engine.races;
 
-import java.util.Optional;
-import io.slicewatch.engine.order.BusyRoom;
 import io.slicewatch.engine.Binding;
 import io.slicewatch.engine.EngineDriver;
 import io.slicewatch.engine.EventBlock;
@@ -14,6 +12,7 @@ import io.slicewatch.engine.gaps.LateNews;
 import io.slicewatch.engine.gaps.Withdrawer;
 import io.slicewatch.engine.lookups.Lookups;
 import io.slicewatch.engine.memory.MemoryBudget;
+import io.slicewatch.engine.order.BusyRoom;
 import io.slicewatch.engine.rows.Engine;
 import io.slicewatch.engine.rows.EngineSink;
 import io.slicewatch.engine.sieve.Sieve;
@@ -25,6 +24,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -373,8 +373,9 @@ final class RacingShards {
     }
 
     private boolean isBusy(BitSet waiting) {
-      return feed.inbox.awaitsRoom() || IntStream.range(0, program.rules().size())
-          .anyMatch(rule -> !waiting.get(rule) && engine.isBusy(rule));
+      return feed.inbox.awaitsRoom()
+          || IntStream.range(0, program.rules().size())
+              .anyMatch(rule -> !waiting.get(rule) && engine.isBusy(rule));
     }
 
     private long stopNs(int rule, long frontierNs, long stepNs) {

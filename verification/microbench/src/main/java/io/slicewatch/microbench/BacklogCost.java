@@ -152,7 +152,8 @@ public final class BacklogCost {
       long stepNs = Math.clamp(6 * (nextNs - inbox.lookBackNs(nextNs)), TURN_NS, 4 * TURN_NS);
       inbox.advance(
           sink,
-          rule -> Math.min(frontierNs, Math.max(sink.cutNs(rule), frontierNs - 9 * SECOND) + stepNs),
+          rule ->
+              Math.min(frontierNs, Math.max(sink.cutNs(rule), frontierNs - 9 * SECOND) + stepNs),
           _ -> frontierNs);
       inbox.release(sink::cutNs, shareBytes);
     }
