@@ -113,6 +113,11 @@ public final class Lane implements LogOwner {
   }
 
   @Override
+  public boolean hasBacklog() {
+    return primary != null && primary.hasBacklog();
+  }
+
+  @Override
   public boolean hasClients() {
     return primary != null && !primary.standbys().isEmpty();
   }

@@ -16,6 +16,9 @@ final class FailoverBackoff {
   private static final long FLURRY_NS = SECONDS.toNanos(20);
   private static final long MEMORY_NS = SECONDS.toNanos(60);
 
+  /** A backlog counts for this long after the last word of it, which outlasts a doubled wait. */
+  private static final long BACKLOG_NS = SECONDS.toNanos(2);
+
   /** One fault can bring a failover and a move, so that many are no flurry. */
   private static final int USUAL_CHANGES = 2;
 
@@ -24,10 +27,16 @@ final class FailoverBackoff {
   private final Context context;
   private final long startNs;
   private final ArrayDeque<Long> changesNs = new ArrayDeque<>();
+  private long backlogSeenNs;
 
   FailoverBackoff(Context context) {
     this.context = context;
     this.startNs = context.monotonicNs();
+    this.backlogSeenNs = startNs - BACKLOG_NS;
+  }
+
+  void sawBacklog() {
+    backlogSeenNs = context.monotonicNs();
   }
 
   void changed() {
@@ -37,9 +46,13 @@ final class FailoverBackoff {
     }
   }
 
-  /** Stretches the wait for a node that is wholly silent. A cold JVM stalls as it loads classes. */
+  /**
+   * Stretches the wait for a node that is wholly silent. A cold JVM stalls as it loads classes, and
+   * one with a backlog as it collects garbage.
+   */
   int patienceWithSilence() {
-    return doubled(Math.max(younger(COLD_NS), changesWithin(FLURRY_NS) - USUAL_CHANGES));
+    int mayStall = context.monotonicNs() - backlogSeenNs < BACKLOG_NS ? 1 : younger(COLD_NS);
+    return doubled(Math.max(mayStall, changesWithin(FLURRY_NS) - USUAL_CHANGES));
   }
 
   /** Stretches the wait for a copy whose node still answers. */

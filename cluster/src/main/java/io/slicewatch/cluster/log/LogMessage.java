@@ -18,6 +18,9 @@ public sealed interface LogMessage extends Message {
   record Beat(long epoch, long end, long committed, boolean hearsYou, boolean preparesMove)
       implements InSegment {}
 
+  /** Primary to backup, with each beat: see {@link LogOwner#hasBacklog}. */
+  record Backlog(long epoch) implements InSegment {}
+
   /** Primary to backup: a head to save. */
   record SaveHead(long epoch, Head head, long trimOffset) implements InSegment {}
 

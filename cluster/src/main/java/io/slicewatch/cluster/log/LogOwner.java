@@ -39,6 +39,11 @@ public interface LogOwner {
     return false;
   }
 
+  /** Whether its readers are seconds behind, so that a quick failover would hasten nothing. */
+  default boolean hasBacklog() {
+    return false;
+  }
+
   /** Whether it has clients that would have to follow it to another node. */
   default boolean hasClients() {
     return false;

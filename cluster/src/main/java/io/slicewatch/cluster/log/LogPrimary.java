@@ -1,6 +1,7 @@
 package io.slicewatch.cluster.log;
 
 import io.slicewatch.cluster.log.LogMessage.Append;
+import io.slicewatch.cluster.log.LogMessage.Backlog;
 import io.slicewatch.cluster.log.LogMessage.Beat;
 import io.slicewatch.cluster.log.LogMessage.InSegment;
 import io.slicewatch.cluster.log.LogMessage.Passing;
@@ -9,6 +10,7 @@ import io.slicewatch.cluster.log.LogMessage.SaveHead;
 import io.slicewatch.cluster.log.LogMessage.Synced;
 import io.slicewatch.cluster.map.LogChain;
 import io.slicewatch.cluster.map.Loss;
+import io.slicewatch.cluster.map.Release;
 import io.slicewatch.cluster.services.DiskRoom;
 import java.util.List;
 import java.util.function.Consumer;
@@ -185,6 +187,10 @@ final class LogPrimary extends Replica implements Log {
 
   private void beat() {
     tell(new Beat(epoch, tail.end(), tail.committed(), watch.hearsPeer(), isMovePrepared));
+    if (owner.hasBacklog() && site.map().level() >= Release.FOURTH_LEVEL) {
+      site.backoff().sawBacklog();
+      tell(new Backlog(epoch));
+    }
   }
 
   /** Only the primary knows that nobody was told of the uncommitted entries, so they can wait. */

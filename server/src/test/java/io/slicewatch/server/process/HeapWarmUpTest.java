@@ -3,7 +3,9 @@ package io.slicewatch.server.process;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -17,5 +19,30 @@ class HeapWarmUpTest {
     assertThat(HeapWarmUp.run()).isEqualTo(Runtime.getRuntime().maxMemory());
 
     assertThat(before).isEqualTo(new SplittableRandom(1).longs(1 << 20).toArray());
+  }
+
+  @Test
+  void theCollectorHasNothingLeftToClaimInABacklog() throws IOException, InterruptedException {
+    Process node =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "@../cli/src/main/dist/conf/common.options",
+                "@../cli/src/main/dist/conf/node.options",
+                "-XX:MaxRAM=1g",
+                "-cp",
+                System.getProperty("java.class.path"),
+                HeapWarmUpTest.class.getName())
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+
+    assertThat(node.inputReader().readLine()).asLong().isEqualTo(256 << 20);
+    assertThat(node.waitFor()).isZero();
+  }
+
+  /** Prints how much of its heap a process has claimed once the warm-up has begun. */
+  public static void main(String[] arguments) {
+    HeapWarmUp.startInBackground();
+    System.out.println(Runtime.getRuntime().totalMemory());
+    System.exit(0);
   }
 }

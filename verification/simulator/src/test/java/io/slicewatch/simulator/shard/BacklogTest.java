@@ -18,7 +18,6 @@ import io.slicewatch.rules.RuleSet;
 import io.slicewatch.simulator.cluster.Shape;
 import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.Host;
-import io.slicewatch.testing.KnownBug;
 import io.slicewatch.wire.EventSchema;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -277,7 +276,6 @@ class BacklogTest {
 
   /** A backlog fills the heap, and one collection has taken this long. */
   @Test
-  @KnownBug("N6601")
   void aNodesShortPauseInACatchUpMovesNoLane() {
     play(RATE, 60);
     stallShards();
