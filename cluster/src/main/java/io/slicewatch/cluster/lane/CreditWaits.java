@@ -1,14 +1,16 @@
 package io.slicewatch.cluster.lane;
 
+import io.slicewatch.wire.Reply;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The connections that have used up their credit. A backlog comes in rounds, each of which ends
- * with its slowest source. So a large rise is sent to all at once, and not as the answer to each
- * one's next frame, which may be seconds away on a busy host.
+ * The connections that have run out of credit since it was last unlimited. A backlog comes in
+ * rounds, each of which ends with its slowest source. So a large rise is sent at once to all that
+ * can use it, and not as the answer to each one's next frame, which may be seconds away on a busy
+ * host.
  */
 final class CreditWaits {
   /** A smaller rise is not worth a write and a frame for every source. */
@@ -16,12 +18,8 @@ final class CreditWaits {
 
   private final Set<EmitterSession> waiting = new LinkedHashSet<>();
 
-  /** None that waits has less credit than this. */
-  private long leastNs = Long.MAX_VALUE;
-
-  void add(EmitterSession session, long creditNs) {
+  void add(EmitterSession session) {
     waiting.add(session);
-    leastNs = Math.min(leastNs, creditNs);
   }
 
   void remove(EmitterSession session) {
@@ -30,11 +28,9 @@ final class CreditWaits {
 
   /** Call this every tick, with the lane's credit. */
   void offer(long creditNs) {
-    if (creditNs - LEAST_RISE_NS >= leastNs) {
-      List<EmitterSession> all = List.copyOf(waiting);
+    List.copyOf(waiting).forEach(session -> session.offerCredit(creditNs));
+    if (creditNs == Reply.Credit.UNLIMITED) {
       waiting.clear();
-      leastNs = Long.MAX_VALUE;
-      all.forEach(session -> session.raiseCredit(creditNs));
     }
   }
 }
