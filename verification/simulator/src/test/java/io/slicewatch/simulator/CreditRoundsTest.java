@@ -52,7 +52,6 @@ class CreditRoundsTest extends ClusterScenario {
     long fromNs = world.elapsedNs();
     awaitAlarms(alarms);
 
-    System.out.println("TOOK " + (world.elapsedNs() - fromNs) / 1e9);
     // Those 90 s are 36 rounds.
     assertThat(Duration.ofNanos(world.elapsedNs() - fromNs)).isLessThan(Duration.ofSeconds(5));
     assertThat(subscriber.verdicts()).hasSize(alarms).allMatch(Verdict::isViolation);
