@@ -1,6 +1,7 @@
 package io.slicewatch.cluster.lane;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.slicewatch.cluster.entries.LaneFrontier;
 import io.slicewatch.cluster.log.Log;
@@ -10,6 +11,8 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The credit that a lane gives while its shards or its log do not keep up. */
 class AdmissionTest implements Log {
@@ -68,6 +71,25 @@ class AdmissionTest implements Log {
     tick(10, true);
 
     assertThat(admission.creditNs(nowNs)).isEqualTo(Reply.Credit.UNLIMITED);
+  }
+
+  /** The sources answer every credit within a tick, for 10 s. */
+  @ParameterizedTest
+  @CsvSource({"false, 60, 250", "true, 4, 250", "true, 60, 20"})
+  void aBacklogComesAtTwiceTheClocksPaceWhileShardsHavePlentyToDoAndLackCpu(
+      boolean areShortOfCpu, int behindSeconds, int takenSeconds) {
+    tick(10, true);
+    shards = backlogNs -> state.frontier().commonNs() - behindSeconds * SECOND + backlogNs;
+    long fromNs = nowNs;
+    nowNs += 300 * SECOND;
+    admission.setShardsShortOfCpu(areShortOfCpu);
+
+    for (int i = 0; i < 100; i++) {
+      tick(1, false);
+      state.frontier(new LaneFrontier(admission.horizonNs(), Map.of(), 0, 0));
+    }
+
+    assertThat(admission.horizonNs() - fromNs).isCloseTo(takenSeconds * SECOND, within(4 * SECOND));
   }
 
   /** It has heard no voter for as long as it was stopped. */
