@@ -26,12 +26,19 @@ final class Chunk {
   /** Small entries that share a sync share a write, up to about this size. */
   private static final int GATHERED_BYTES = 256 << 10;
 
+  /** Entries of this size are written past the system's cache, so they will not be found in it. */
+  private static final int LARGE_ENTRY_BYTES = 128 << 10;
+
   private static final int IDLE_SWEEPS = 30;
+
+  /** An idle chunk keeps so few positions, since walking a backlog would read it twice. */
+  private static final int KEPT_POSITIONS = 256;
 
   private final Disk disk;
   private final RecordFormat format;
   private final String path;
   private final long firstOffset;
+  private final boolean isReadOnce;
 
   /** Where each of the first {@code known} entries starts, and then where the last ends. */
   private int[] positions = new int[1];
@@ -46,7 +53,12 @@ final class Chunk {
   private int idleSweeps;
   private boolean closed;
 
-  Chunk(Disk disk, RecordFormat format, String path, long firstOffset) {
+  /**
+   * @param isReadOnce whether its entries are seldom read twice, so that caching them would cost
+   *     more than it saves
+   */
+  Chunk(Disk disk, RecordFormat format, String path, long firstOffset, boolean isReadOnce) {
+    this.isReadOnce = isReadOnce;
     this.disk = disk;
     this.format = format;
     this.path = path;
@@ -196,8 +208,10 @@ final class Chunk {
     if (!last && file != null && !isBusy() && ++idleSweeps > IDLE_SWEEPS) {
       file.close();
       file = null;
-      positions = new int[1];
-      known = 0;
+      if (known > KEPT_POSITIONS) {
+        positions = new int[1];
+        known = 0;
+      }
     }
   }
 
@@ -223,9 +237,11 @@ final class Chunk {
     while (end < limit && positions[end + 1] - positions[first] <= maxBytes) {
       end++;
     }
+    int length = positions[end] - positions[first];
     readBytes(
         positions[first],
-        positions[end] - positions[first],
+        length,
+        isReadOnce && length / (end - first) >= LARGE_ENTRY_BYTES,
         bytes -> done.accept(intactEntries(bytes, firstOffset + first)));
   }
 
@@ -264,19 +280,25 @@ final class Chunk {
   }
 
   private void readBytes(int position, int length, Consumer<byte[]> done) {
+    readBytes(position, length, false, done);
+  }
+
+  private void readBytes(int position, int length, boolean once, Consumer<byte[]> done) {
     if (closed) {
       done.accept(new byte[0]);
       return;
     }
     pending++;
-    flushed()
-        .read(
-            position,
-            length,
-            bytes -> {
-              pending--;
-              done.accept(bytes);
-            });
+    Consumer<byte[]> counted =
+        bytes -> {
+          pending--;
+          done.accept(bytes);
+        };
+    if (once) {
+      flushed().readOnce(position, length, counted);
+    } else {
+      flushed().read(position, length, counted);
+    }
   }
 
   private DiskFile file() {

@@ -13,11 +13,6 @@ import java.util.stream.Collectors;
 final class LogFolder {
   static final String SEGMENT_NAME = "[0-9a-f]{16}";
 
-  /** A lane's chunks are short so that trimming follows closely. Verdicts stay for weeks. */
-  private static final int LANE_CHUNK_ENTRIES = 256;
-
-  private static final int VERDICT_CHUNK_ENTRIES = 1 << 16;
-
   private final Disk disk;
   private final int log;
   private final LogArchive archive;
@@ -45,9 +40,8 @@ final class LogFolder {
   }
 
   static SegmentFiles filesOf(Disk disk, int log, long epoch) {
-    int chunkEntries = log == LogChain.VERDICTS ? VERDICT_CHUNK_ENTRIES : LANE_CHUNK_ENTRIES;
     return new SegmentFiles(
-        disk, "log/" + log + "/" + HexFormat.of().toHexDigits(epoch), epoch, chunkEntries);
+        disk, "log/" + log + "/" + HexFormat.of().toHexDigits(epoch), epoch, log != LogChain.VERDICTS);
   }
 
   /** Calls back once the disk has synced something. */

@@ -17,20 +17,25 @@ final class SegmentFiles {
   private static final String SUFFIX = ".entries";
   private static final int CHUNK_BYTES = 32 << 20;
 
+  /** A lane's chunks are short so that trimming follows closely. Verdicts stay for weeks. */
+  private static final int LANE_CHUNK_ENTRIES = 256;
+
+  private static final int VERDICT_CHUNK_ENTRIES = 1 << 16;
+
   private final Disk disk;
   private final String folder;
   private final RecordFormat format;
-  private final int chunkEntries;
+  private final boolean isOfLane;
   private final TreeMap<Long, Chunk> chunks = new TreeMap<>();
   private final List<Chunk> unsynced = new ArrayList<>();
   private int headsInFlight;
   private long savedHeadOffset;
 
-  SegmentFiles(Disk disk, String folder, long epoch, int chunkEntries) {
+  SegmentFiles(Disk disk, String folder, long epoch, boolean isOfLane) {
     this.disk = disk;
     this.folder = folder;
     this.format = new RecordFormat(epoch);
-    this.chunkEntries = chunkEntries;
+    this.isOfLane = isOfLane;
     for (String name : disk.list(folder)) {
       if (name.matches("\\d{18}\\" + SUFFIX)) {
         addChunk(Long.parseLong(name.substring(0, name.length() - SUFFIX.length())));
@@ -53,6 +58,7 @@ final class SegmentFiles {
 
   private void write(long offset, long committed, byte[] entry, List<Chunk> written) {
     Chunk chunk = chunkOf(offset);
+    int chunkEntries = isOfLane ? LANE_CHUNK_ENTRIES : VERDICT_CHUNK_ENTRIES;
     if (chunk == null || !chunk.takes(offset, CHUNK_BYTES, chunkEntries)) {
       chunk = addChunk(offset);
     }
@@ -221,7 +227,7 @@ final class SegmentFiles {
 
   private Chunk addChunk(long firstOffset) {
     String path = String.format(Locale.ROOT, "%s/%018d%s", folder, firstOffset, SUFFIX);
-    Chunk chunk = new Chunk(disk, format, path, firstOffset);
+    Chunk chunk = new Chunk(disk, format, path, firstOffset, isOfLane);
     chunks.put(firstOffset, chunk);
     return chunk;
   }

@@ -94,9 +94,8 @@ final class OpenFile implements DiskFile {
     return queue -> {
       disk.awaitRoom(name, length);
       isDirty |= !isScratch && !pieces.isEmpty();
-      if (isLarge && !triedDirect && !hasLostName && disk.writesDirectly()) {
-        triedDirect = true;
-        direct = DirectWrites.open(path);
+      if (isLarge) {
+        tryDirect();
       }
       if (isLarge && direct != null) {
         DirectWrites.write(operations, channel(), direct, position, pieces);
@@ -104,6 +103,13 @@ final class OpenFile implements DiskFile {
         writeToCache(queue, position, pieces);
       }
     };
+  }
+
+  private void tryDirect() {
+    if (!triedDirect && !hasLostName && disk.writesDirectly()) {
+      triedDirect = true;
+      direct = DirectWrites.open(path);
+    }
   }
 
   /**
@@ -146,6 +152,9 @@ final class OpenFile implements DiskFile {
   public void readOnce(long position, int length, Consumer<byte[]> done) {
     ask(queue -> {
       FileChannel cached = channel();
+      if (!isScratch && length >= DirectWrites.LEAST_BYTES) {
+        tryDirect();
+      }
       byte[] bytes =
           direct == null
               ? FileOperations.read(cached, position, length)
