@@ -38,6 +38,10 @@ final class RehearsalCluster implements AutoCloseable {
   private static final int NODES = 3;
   private static final int LANES = 6;
   private static final int SHARDS = 2;
+
+  /** About half of the lanes have this many sources, which then send tentative frames. */
+  private static final String CROWD = "6";
+
   private static final long MEMORY_BYTES = 256L << 20;
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
@@ -64,9 +68,10 @@ final class RehearsalCluster implements AutoCloseable {
       members.add(Member.of(id, endpoints().getLast(), "machine-" + id, 1, MEMORY_BYTES));
     }
     long clusterId = new SecureRandom().nextLong();
+    Settings settings = Settings.defaults(clusterId).withValues(Map.of(Settings.CROWD, CROWD));
     var founding =
         new NodeConfig.Founding(
-            Settings.defaults(clusterId), members, Map.of("all.rules", rules), LANES, SHARDS);
+            settings, members, Map.of("all.rules", rules), LANES, SHARDS);
     for (Member member : members) {
       Guard guard = key == null ? null : new Guard(key);
       FileDisk disk = new FileDisk(folder.resolve("node-" + member.id()), this::fail);
@@ -134,6 +139,10 @@ final class RehearsalCluster implements AutoCloseable {
 
   private static @Nullable Object ask(NodeRuntime from, Address to, Message question) {
     return from.ask(to, question, PATIENCE).handle((answer, _) -> answer).join();
+  }
+
+  void stall(Duration length) {
+    running.forEach(node -> node.runtime.stall(length));
   }
 
   /** Stops a node without notice, so that its logs fail over. */

@@ -72,7 +72,7 @@ final class RehearsalTraffic implements AutoCloseable {
 
   private static final int SOURCES = 32;
   private static final int BUSY_SOURCES = 8;
-  private static final int BUFFER_BYTES = 1 << 20;
+  private static final int BUFFER_BYTES = 8 << 20;
   private static final int JOBS_A_TICK = 60;
   private static final long JOB_NS = TimeUnit.SECONDS.toNanos(1);
   private static final int JOBS_A_MISTAKE = 300;

@@ -27,7 +27,7 @@ public record Settings(
   /** Among the values: the founder stated that no event came before this cluster. */
   public static final String NO_PAST = "no-past";
 
-  /** Among the values: another {@link #crowd}, with which tests crowd a lane with few sources. */
+  /** Among the values: another {@link #crowd}, so that few sources make one, as in a rehearsal. */
   public static final String CROWD = "lane.crowd";
 
   public static Settings defaults(long clusterId) {

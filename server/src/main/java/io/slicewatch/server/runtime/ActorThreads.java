@@ -11,10 +11,12 @@ import io.slicewatch.cluster.shard.Dispatcher;
 import io.slicewatch.cluster.verdicts.VerdictRelay;
 import io.slicewatch.server.net.IoLoop;
 import io.slicewatch.server.process.Threads;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Gives each actor its thread.
@@ -78,6 +80,17 @@ final class ActorThreads {
       } else {
         var _ = lease.thread.shutdownGracefully(0, 1, SECONDS);
       }
+    }
+  }
+
+  synchronized void stall(Duration length) {
+    long untilNs = System.nanoTime() + length.toNanos();
+    for (Lease lease : leases.values()) {
+      lease.thread.execute(() -> {
+        while (untilNs - System.nanoTime() > 0) {
+          LockSupport.parkNanos(untilNs - System.nanoTime());
+        }
+      });
     }
   }
 

@@ -112,6 +112,11 @@ public final class NodeRuntime implements AutoCloseable {
     send(new Address(node, Address.Kind.CALLER, 0), to, message);
   }
 
+  /** For a rehearsal: keeps the actors from running, as a pause of the process would. */
+  public void stall(Duration length) {
+    actorThreads.stall(length);
+  }
+
   /** Stops every actor, and then the threads. */
   @Override
   public void close() {
