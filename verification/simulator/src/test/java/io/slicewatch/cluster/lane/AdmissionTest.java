@@ -75,14 +75,13 @@ class AdmissionTest implements Log {
 
   /** The sources answer every credit within a tick, for 10 s. */
   @ParameterizedTest
-  @CsvSource({"false, 60, 250", "true, 4, 250", "true, 60, 20"})
-  void aBacklogComesAtTwiceTheClocksPaceWhileShardsHavePlentyToDoAndLackCpu(
-      boolean areShortOfCpu, int behindSeconds, int takenSeconds) {
+  @CsvSource({"4, 250", "60, 20"})
+  void aBacklogComesAtTwiceTheClocksPaceWhileShardsHavePlentyToDo(
+      int behindSeconds, int takenSeconds) {
     tick(10, true);
     shards = backlogNs -> state.frontier().commonNs() - behindSeconds * SECOND + backlogNs;
     long fromNs = nowNs;
     nowNs += 300 * SECOND;
-    admission.setShardsShortOfCpu(areShortOfCpu);
 
     for (int i = 0; i < 100; i++) {
       tick(1, false);
