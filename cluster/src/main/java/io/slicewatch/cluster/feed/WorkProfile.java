@@ -110,6 +110,26 @@ public final class WorkProfile {
     return cuts.stream().map(cut -> besideKey(cut, share)).distinct().toList();
   }
 
+  /** Moves each cut that is inside a leading key, however heavy, to that key's nearer end. */
+  public List<Long> besideKeys(List<Long> cuts) {
+    return cuts.stream().map(cut -> besideKey(cut, Double.MAX_VALUE)).distinct().toList();
+  }
+
+  /** The most work that some cuts, which are in order, leave in one piece. */
+  public double heaviestPiece(List<Long> cuts) {
+    double most = 0;
+    int from = 0;
+    for (long cut : cuts) {
+      int to = from;
+      while (to < positions.length && Long.compareUnsigned(positions[to], cut) <= 0) {
+        to++;
+      }
+      most = Math.max(most, before[to] - before[from]);
+      from = to;
+    }
+    return Math.max(most, weight() - before[from]);
+  }
+
   private long besideKey(long cut, double mostWeight) {
     double lower = 0;
     double upper = 0;

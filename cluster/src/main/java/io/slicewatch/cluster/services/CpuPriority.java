@@ -1,7 +1,5 @@
 package io.slicewatch.cluster.services;
 
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -28,7 +26,6 @@ public final class CpuPriority {
 
   private static final long LONGEST_REST_NS = TimeUnit.SECONDS.toNanos(2);
 
-  private final Set<Object> idleCopies = ConcurrentHashMap.newKeySet();
   private volatile boolean wasEverShort;
   private volatile long shortNs;
 
@@ -38,19 +35,6 @@ public final class CpuPriority {
       shortNs = nowNs;
       wasEverShort = true;
     }
-  }
-
-  /** Says whether a copy has stopped for its leader's sake, and holds next to no input. */
-  public void setIdle(Object copy, boolean isIdle) {
-    if (isIdle) {
-      idleCopies.add(copy);
-    } else {
-      idleCopies.remove(copy);
-    }
-  }
-
-  public int idleCopies() {
-    return idleCopies.size();
   }
 
   /** Whether a leading copy has just been short of CPU. */

@@ -82,12 +82,14 @@ final class Lead {
   /**
    * The same for a live twin that answers, even if it is waiting for input, unless this copy trails
    * it too far to be spare.
+   *
+   * @param backlogNs what the leader had to work off, which makes a failover no later than it was
    */
-  OptionalLong liveLeaderNs(long reachedNs, long nowNs) {
+  OptionalLong liveLeaderNs(long reachedNs, long backlogNs, long nowNs) {
     return furthestNs(
         others.values().stream()
             .filter(other -> other.relation.live && nowNs - other.heardNs < ANSWERS_NS)
-            .filter(other -> other.reachedNs - reachedNs < MOST_TRAIL_NS),
+            .filter(other -> other.reachedNs - reachedNs - backlogNs < MOST_TRAIL_NS),
         reachedNs);
   }
 

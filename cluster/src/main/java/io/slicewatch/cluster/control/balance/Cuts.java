@@ -5,6 +5,7 @@ import io.slicewatch.cluster.feed.WorkProfile;
 import io.slicewatch.cluster.feed.WorkProfile.Point;
 import io.slicewatch.cluster.map.Member;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * How large a range may be, and where to cut one that is larger.
@@ -17,14 +18,17 @@ final class Cuts {
   /** A shard has one thread, and needs room to catch up after a stall. */
   private static final double MOST_CORES = 0.55;
 
-  /** A range with less than this catches up at four times the load, which is enough. */
-  private static final double LEAST_CORES_TO_CUT = 0.25;
+  /** A range with less than this catches up at three times the load, even at twice the cost. */
+  private static final double LEAST_CORES_TO_CUT = 0.15;
 
   /**
    * In a catch-up the leading copies get about this share of the cores. A range whose thread would
    * be full before they are is what everything else waits for, so it is cut.
    */
-  private static final double SHARE_IN_A_CATCH_UP = 1 / 3.0;
+  private static final double SHARE_IN_A_CATCH_UP = 0.42;
+
+  /** A cut for the sake of a catch-up must leave no piece with more of the work than this. */
+  private static final double MOST_LEFT_BY_A_CUT = 0.8;
 
   /** A node of one core also has to receive the shard's events. */
   private static final double MOST_SHARE_OF_A_NODE = 0.45;
@@ -174,7 +178,8 @@ final class Cuts {
   List<Long> toFit(Range range, RangeLoad load, boolean mayCutByRows) {
     List<Long> cuts = List.of();
     if (sizeByWork(load) > 1 && load.cores() > leastCoresWorthCutting) {
-      cuts = toRelieve(range, load, (int) Math.round(load.cores() / mostCores / PIECE_SIZE));
+      int pieces = (int) Math.round(load.cores() / mostCores / PIECE_SIZE);
+      cuts = isHot(load, 1) ? toRelieve(range, load, pieces) : toCatchUpSooner(range, load, pieces);
     }
     // Cutting by rows relieves no thread, so it waits while the cluster is behind.
     boolean byRows =
@@ -183,6 +188,21 @@ final class Cuts {
             && sizeByRows(load) > (behind ? 2 : 1)
             && range.canSplitAfter(load.rowSplit());
     return byRows ? List.of(load.rowSplit()) : cuts;
+  }
+
+  /**
+   * A range that keeps up is never cut inside a key. That makes both sides dearer, and relieves
+   * neither if the key has a running total.
+   */
+  private static List<Long> toCatchUpSooner(Range range, RangeLoad load, int pieces) {
+    WorkProfile work = WorkProfile.of(load.work());
+    // A heavy key in the middle needs a cut on either side.
+    return IntStream.of(pieces, pieces + 1)
+        .mapToObj(count -> work.besideKeys(ofWork(range, load, count)))
+        .map(cuts -> cuts.stream().filter(range::canSplitAfter).toList())
+        .filter(cuts -> work.heaviestPiece(cuts) <= MOST_LEFT_BY_A_CUT * work.weight())
+        .findFirst()
+        .orElse(List.of());
   }
 
   /** Like {@link #ofWork}, but a key that fits in one piece stays whole, which is cheaper. */

@@ -227,6 +227,7 @@ final class LaneRig implements Log {
             own.cpuPriority(),
             reconnections,
             own.passRoom(),
+            own.inputRoom(),
             own.leader());
     return new Lane(context, services, map, 0, new ParkedSources());
   }
