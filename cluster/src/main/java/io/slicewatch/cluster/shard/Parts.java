@@ -7,12 +7,14 @@ import io.slicewatch.engine.gaps.Gap;
 import io.slicewatch.engine.gaps.GapNotice;
 import io.slicewatch.engine.order.Crowds;
 import io.slicewatch.engine.rows.Engine;
+import io.slicewatch.engine.sieve.Sieve;
 import io.slicewatch.rules.program.Program;
 import io.slicewatch.rules.program.RuleVersion;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -216,9 +218,11 @@ final class Parts {
     return engines.stream().mapToLong(Engine::neededBytes).sum();
   }
 
-  /** The size of the state that is not in tiles, in memory or not. */
+  /** The size of the state that is not in tiles, in memory or not. A pass's arrays are no state. */
   long stateBytes() {
-    return bytes() + engines.stream().mapToLong(Engine::coldBytes).sum();
+    long passBytes =
+        engines.stream().map(Engine::sieve).filter(Objects::nonNull).mapToLong(Sieve::bytes).sum();
+    return bytes() - passBytes + engines.stream().mapToLong(Engine::coldBytes).sum();
   }
 
   void close() {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -120,6 +121,44 @@ class SubscribersTest {
 
     assertThat(slow.unsentOffset()).isEqualTo(501);
     assertThat(slow.queuedBytes()).isEqualTo(4000);
+  }
+
+  @Test
+  void whatHasArrivedAtANodeDoesNotCountAgainstItsLink() {
+    Subscriber full = subscribe(1, LOW, 500, 0, 32 << 20);
+    queueEntry(full, 30 << 20);
+    var _ = Subscribers.send(List.of(full), END, 0);
+    Subscription other = new Subscription(2, 0, HIGH.first(), HIGH.last(), 0, 500, 500, 9000, 0, 0);
+    subscribers.update(full.address, new FeedMessage.Subscribe(List.of(other), true), 0);
+    Subscriber hungry = subscribers.of(List.of(other)).getFirst();
+    IntStream.range(0, 3).forEach(_ -> queueEntry(hungry, 1000));
+    var _ = Subscribers.send(List.of(full, hungry), END, 0);
+    assertThat(hungry.unsentOffset()).isEqualTo(501);
+
+    Subscription arrived =
+        new Subscription(1, full.session, LOW.first(), LOW.last(), 0, 501, 500, 32 << 20, 0, 0);
+    subscribers.update(full.address, new FeedMessage.Subscribe(List.of(arrived), true), 0);
+    var _ = Subscribers.send(List.of(full, hungry), END, 0);
+    assertThat(hungry.unsentOffset()).isEqualTo(503);
+  }
+
+  private static void queueEntry(Subscriber of, int bytes) {
+    LanePlace to = LanePlace.before(of.nextOffset() + 1);
+    of.queue(new Subscriber.Span(of.next, to, 0, null), new byte[bytes]);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"500, LEADING", "499, TRAILING"})
+  void aCopyThatSubscribesAgainKeepsItsLeadUnlessItHasGoneBack(long offset, Cursors.Kind kind) {
+    subscribe(1, PositionRange.ALL, 500, 0);
+    subscribe(2, PositionRange.ALL, 500, 0);
+    ready();
+
+    subscribe(1, PositionRange.ALL, 510, 0);
+    Subscriber later = subscribe(2, PositionRange.ALL, offset, 0);
+    ready();
+
+    assertThat(later.kind).isEqualTo(kind);
   }
 
   @ParameterizedTest

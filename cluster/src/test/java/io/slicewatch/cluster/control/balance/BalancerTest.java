@@ -325,6 +325,21 @@ class BalancerTest {
     assertThat(Range.of(model.map)).allMatch(range -> model.cores(range.positions()) < 0.33);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0.8, 0.1", "0.4, 0.25"})
+  void aRangeWithAQuarterOfTheWorkIsCutBesideItsHotAccount(double others, double account) {
+    Model model = new Model(1, 4, 4, 3);
+    model.spread(ALL, others, 1e6);
+    model.addHotAccount(account, 1e5);
+
+    model.run(120);
+
+    List<Range> ranges = Range.of(model.map);
+    assertThat(ranges).allMatch(range -> (int) range.positions().first() == 0);
+    assertThat(ranges).allMatch(r -> model.cores(r.positions()) < Math.max(0.19, account + 0.04));
+    assertThat(model.notes).filteredOn(note -> note.startsWith("split")).hasSize(1);
+  }
+
   @Test
   void anAccountThatFitsInOnePieceStaysWholeThoughItHasTheMiddleOfTheWork() {
     Model model = new Model(1, 4, 4, 3);
