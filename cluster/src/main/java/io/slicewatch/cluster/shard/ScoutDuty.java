@@ -1,27 +1,14 @@
 package io.slicewatch.cluster.shard;
 
-import static java.util.Comparator.comparingInt;
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toList;
-
-import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.shard.ShardMessage.Progress;
-import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.scout.Scout;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Decides which twin runs the {@link Scout} while rules wait for a slow source, from what each
  * hears of the other. Being wrong here costs time and never a verdict.
  *
- * <p>One chosen copy scouts, or its twin while the chosen one is too far behind. When the source is
+ * <p>One {@linkplain FirstCopies chosen} copy scouts, or its twin while the chosen one is too far behind. When the source is
  * back, both have the same backlog, and scouting can end as soon as either has worked it off. So
  * the scouting copy leaves the cores to its twin for as long as the twin is catching up, and
  * catches up itself afterwards.
@@ -40,21 +27,6 @@ final class ScoutDuty {
   private long twinGainsUntilNs = Long.MIN_VALUE;
   private long heardNs;
   private long heardCutNs;
-
-  /** Chooses a copy of each range, so that the nodes have about as many each. */
-  static Set<Long> choose(List<ShardCopy> working) {
-    Map<PositionRange, List<ShardCopy>> twinsByRange =
-        working.stream().collect(groupingBy(ShardSite::rangeOf, LinkedHashMap::new, toList()));
-    Map<Integer, Integer> chosenByNode = new HashMap<>();
-    Set<Long> chosen = new HashSet<>();
-    for (List<ShardCopy> twins : twinsByRange.values()) {
-      ShardCopy copy =
-          Collections.min(twins, comparingInt(twin -> chosenByNode.getOrDefault(twin.node(), 0)));
-      chosenByNode.merge(copy.node(), 1, Integer::sum);
-      chosen.add(copy.id());
-    }
-    return chosen;
-  }
 
   void hear(Progress twin, long ownCutNs, long nowNs) {
     long untilNs = nowNs + HEEDED_NS;

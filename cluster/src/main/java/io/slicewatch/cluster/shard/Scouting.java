@@ -55,11 +55,7 @@ final class Scouting {
     if (before.size() == primaries.size() && !before.equals(primaries)) {
       duty.laneMoved(site.context.monotonicNs());
     }
-    List<ShardCopy> working =
-        site.map().shards().stream()
-            .filter(copy -> copy.live() && site.map().isUp(copy.node()))
-            .toList();
-    isChosen = ScoutDuty.choose(working).contains(site.copy.id());
+    isChosen = FirstCopies.of(site.map()).contains(site.copy.id());
   }
 
   /** Ends a scout whose rule has rows beyond the cut that it reads from. Call it in every turn. */

@@ -93,7 +93,7 @@ final class TwinPause {
       boolean holdsItsGround =
           progressNs >= LEAST_GAIN_NS && leaderLagNs < lagAtStartNs + lagAtStartNs / LOSS_PARTS;
       getsOn = holdsItsGround || lagAtReviewNs - leaderLagNs >= LEAST_GAIN_NS;
-      stoodStill = !isInGrace && progressNs < LEAST_GAIN_NS / 10;
+      stoodStill = !isInGrace && (stoodStill || progressNs < LEAST_GAIN_NS / 10);
       reviewedNs = nowNs;
       lagAtReviewNs = leaderLagNs;
     }

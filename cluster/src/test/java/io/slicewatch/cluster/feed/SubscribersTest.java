@@ -189,6 +189,20 @@ class SubscribersTest {
   }
 
   @Test
+  void inABacklogItWaitsOnlyASecondForOneThatIsFarBehind() {
+    Subscriber slow = subscribe(1, PositionRange.ALL, 500, 0);
+    Subscriber fast = subscribe(2, PositionRange.ALL, 500, 0);
+    ready();
+
+    fillQueue(slow);
+    fast.judgedNs += 6 * SECOND;
+    assertThat(ready()).isEmpty();
+
+    nowNs += SECOND;
+    assertThat(ready().get(500L)).containsExactly(fast);
+  }
+
+  @Test
   void aGroupDoesNotWaitForASilentNode() {
     fillQueue(subscribe(1, LOW, 500, 0));
     Subscriber high = subscribe(2, HIGH, 500, 0);

@@ -2,11 +2,7 @@ package io.slicewatch.cluster.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.shard.ShardMessage.Progress;
-import java.util.List;
-import java.util.Set;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ScoutDutyTest {
@@ -17,18 +13,6 @@ class ScoutDutyTest {
 
   private static Progress follower(long cutNs, boolean isCatchingUp) {
     return new Progress(cutNs, isCatchingUp, false, false);
-  }
-
-  @Test
-  void eachRangeHasOneScoutAndNoNodeHasThemAll() {
-    List<ShardCopy> copies =
-        IntStream.range(0, 12)
-            .mapToObj(id -> new ShardCopy(id, id % 2, id / 2, id / 2, true, true, false))
-            .toList();
-    Set<Long> chosen = ScoutDuty.choose(copies);
-
-    assertThat(chosen.stream().map(id -> id / 2)).containsExactlyInAnyOrder(0L, 1L, 2L, 3L, 4L, 5L);
-    assertThat(chosen).filteredOn(id -> id % 2 == 0).hasSize(3);
   }
 
   @Test

@@ -74,6 +74,18 @@ class TwinPauseTest {
   }
 
   @Test
+  void itStartsAgainWheneverThatFirstInputComes() {
+    keepUpOn(0.2);
+    for (int stillSeconds = 30; stillSeconds < 35; stillSeconds++) {
+      lagMs = 600;
+      run(5, 1, false);
+      run(stillSeconds, 0, false);
+      run(2, 0.3, false);
+      assertThat(run(1, 3, false)).isTrue();
+    }
+  }
+
+  @Test
   void aLeaderThatFallsBehindLittleByLittleStartsOneOnlyWhereCpuIsShort() {
     keepUpOn(0.2);
     assertThat(run(7, 0.5, false)).isFalse();
