@@ -13,4 +13,6 @@ State: open
 | Do not charge verdicts for that room | With a large state, it and the verdicts would leave the lanes nothing, for good |
 | Charge the least that it has been in some minutes | Not built, for want of time. A state that has really grown would push verdicts out that much later, which the floor of 96 MiB makes safe |
 
-**Test.** `SmallDisksTest.norDoesTheMemoryThatCheckingItTakes` is expected to fail.
+**Since then.** The memory in that first case was a pass's arrays, which [no longer count](N7950-a-passes-arrays-count-as-state.md). Instances that the burst makes still do.
+
+**Test.** `SmallDisksTest.norDoInstancesThatSoonEnd` is expected to fail.

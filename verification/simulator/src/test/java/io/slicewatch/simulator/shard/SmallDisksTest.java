@@ -170,11 +170,24 @@ class SmallDisksTest {
     assertABurstCostsNoVerdict("event blob(id: key, body: text)");
   }
 
-  /** A rule that reads the burst takes memory for it, and so more room is kept for checkpoints. */
   @Test
-  @KnownBug("N7305")
   void norDoesTheMemoryThatCheckingItTakes() {
     assertABurstCostsNoVerdict(RULES);
+  }
+
+  /** A rule that remembers the burst takes memory for it, and so more room is kept for checkpoints. */
+  @Test
+  @KnownBug("N7305")
+  void norDoInstancesThatSoonEnd() {
+    assertABurstCostsNoVerdict(
+        """
+        event blob(id: key, body: text)
+        rule brief per id {
+          var kept: text = ""
+          state start { on blob set kept = body -> seen }
+          state seen  { on blob if body != kept fail "changed" after 20s -> done }
+        }
+        """);
   }
 
   private static void assertABurstCostsNoVerdict(String ofBlobs) {
