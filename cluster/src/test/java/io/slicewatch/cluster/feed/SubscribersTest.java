@@ -226,6 +226,22 @@ class SubscribersTest {
   }
 
   @Test
+  void aTwinThatWasPausedHasNotLostGround() {
+    subscribe(1, PositionRange.ALL, END, 0);
+    Subscriber twin = subscribe(2, LOW, 100, 0);
+    fillQueue(twin);
+    ready();
+    Subscription closed = new Subscription(2, twin.session, 0, LOW.last(), 0, 100, 100, 0, 0, 0);
+    subscribers.update(twin.address, new FeedMessage.Subscribe(List.of(closed), true), nowNs);
+
+    nowNs += 10 * SECOND;
+    renew(1, 2);
+    ready();
+
+    assertThat(twin.kind).isEqualTo(Cursors.Kind.GAINING);
+  }
+
+  @Test
   void aNewCopyOfADrowningRangeDoesNotWaitForItsTrailingTwin() {
     fillQueue(subscribe(1, PositionRange.ALL, 900, 0));
     fillQueue(subscribe(2, PositionRange.ALL, 100, 0));
