@@ -171,6 +171,7 @@ so a later one may overrule an earlier, and [classes have been renamed](names-an
 - [event-path](event-path.md): How far tuning can take the main job
 - [tiles-measured](tiles-measured.md): Tiles on real nodes: what the first runs showed
 - [pausing-twins](pausing-twins.md): Pausing twins, and what else a stall cost
+- [feeding-leaders](feeding-leaders.md): Feeding the leaders in a backlog
 
 ## Benchmarks
 

@@ -826,3 +826,4 @@ read only by its author.
 | [N5951](N5951-every-copy-scans-the-verdict-log.md) | fixed | after a late gap, every copy was sent the whole verdict log |
 | [N5952](N5952-posts-use-only-founding-lanes.md) | partly fixed | posts and bridges use only the lanes that a cluster began with |
 | [N7022](N7022-a-clients-first-short-wait-is-a-gap.md) | open | a client's first stated wait of half a second to a second is a gap for its own keys |
+| [N7950](N7950-a-passes-arrays-count-as-state.md) | fixed | a pass's arrays counted as state, and took room on the disk |

@@ -40,6 +40,7 @@ public final class FakeDisk {
   private final Map<String, StoredFile> deletedSinceSync = new TreeMap<>();
   private final Map<String, Queue> queues = new HashMap<>();
   private long syncNs = 1_000_000;
+  private long spilledBytes;
   private int longestRead;
   private long tileReserveBytes;
   private boolean hasFlipped;
@@ -79,11 +80,17 @@ public final class FakeDisk {
   }
 
   private byte[] asWritten(String path, byte[] bytes, int offset, int length) {
+    spilledBytes += path.contains("/spill-") ? length : 0;
     byte[] written = Arrays.copyOfRange(bytes, offset, offset + length);
     if (length > 0 && spoiled.test(path)) {
       written[random.nextInt(length)] ^= 1;
     }
     return written;
+  }
+
+  /** All the input that shards have ever spilled here. */
+  public long spilledBytes() {
+    return spilledBytes;
   }
 
   /** The most bytes that one read of part of a file has put on the heap since this was asked. */

@@ -7,14 +7,13 @@ import io.slicewatch.simulator.load.Application;
 import io.slicewatch.simulator.world.Host;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** After a pause of every node, the sources' backlogs enter the log in blocks of some seconds. */
+/** What a backlog costs on the shards' disks, where each copy has room for some seconds of it. */
 class BlocksOfABacklogTest {
   private static final String RULES =
       """
@@ -24,38 +23,43 @@ class BlocksOfABacklogTest {
   private static final String BODY = "x".repeat(200);
   private static final int RATE = 2000;
 
+  private final ShardRig rig =
+      new ShardRig(RULES, new Shape(3, 3, 3, 6, 128 << 20, Duration.ofSeconds(30)));
+  private final List<Application> sources =
+      IntStream.range(0, 12).mapToObj(i -> rig.source("s" + i, "blob")).toList();
   private final List<String> planted = new ArrayList<>();
-  private final Set<String> spills = new HashSet<>();
   private int emitted;
 
-  @Test
-  void theCopyWithAHotKeyHoldsThemWithoutSpilling() {
-    Shape shape = new Shape(3, 3, 3, 6, 128 << 20, Duration.ofSeconds(30));
-    try (ShardRig rig = new ShardRig(RULES, shape)) {
-      List<Application> sources =
-          IntStream.range(0, 12).mapToObj(i -> rig.source("s" + i, "blob")).toList();
-      play(rig, sources, 10);
-      rig.cluster.hosts().forEach(Host::pause);
-      play(rig, sources, 30);
-      rig.world
-          .network()
-          .addObserver((_, _, _) ->
-              rig.cluster.hosts().stream()
-                  .flatMap(host -> host.disk().paths().stream())
-                  .filter(path -> path.contains("spill-"))
-                  .forEach(spills::add));
-      rig.cluster.hosts().forEach(Host::resume);
-      play(rig, sources, 15);
-      rig.run(5);
+  @AfterEach
+  void shutDown() {
+    rig.close();
+  }
 
-      assertThat(rig.violated("sound", "id")).containsExactlyInAnyOrderElementsOf(planted);
-      assertThat(rig.inconclusive()).isEmpty();
-      assertThat(spills).isEmpty();
-    }
+  /** The sources' backlogs then enter the log in blocks of some seconds. */
+  @Test
+  void theCopyWithAHotKeySpillsNothingAfterAPauseOfEveryNode() {
+    play(10);
+    rig.cluster.hosts().forEach(Host::pause);
+    play(30);
+    rig.cluster.hosts().forEach(Host::resume);
+    play(15);
+
+    assertEveryVerdictRight();
+    assertThat(spilledBytes()).isZero();
+  }
+
+  private long spilledBytes() {
+    return rig.cluster.hosts().stream().mapToLong(host -> host.disk().spilledBytes()).sum();
+  }
+
+  private void assertEveryVerdictRight() {
+    rig.run(5);
+    assertThat(rig.violated("sound", "id")).containsExactlyInAnyOrderElementsOf(planted);
+    assertThat(rig.inconclusive()).isEmpty();
   }
 
   /** Seven events in ten have one key. */
-  private void play(ShardRig rig, List<Application> sources, int seconds) {
+  private void play(int seconds) {
     rig.play(
         RATE * seconds,
         seconds,
