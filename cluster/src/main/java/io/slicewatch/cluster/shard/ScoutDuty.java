@@ -8,10 +8,10 @@ import java.util.concurrent.TimeUnit;
  * Decides which twin runs the {@link Scout} while rules wait for a slow source, from what each
  * hears of the other. Being wrong here costs time and never a verdict.
  *
- * <p>One {@linkplain FirstCopies chosen} copy scouts, or its twin while the chosen one is too far behind. When the source is
- * back, both have the same backlog, and scouting can end as soon as either has worked it off. So
- * the scouting copy leaves the cores to its twin for as long as the twin is catching up, and
- * catches up itself afterwards.
+ * <p>One {@linkplain FirstCopies chosen} copy scouts, or its twin while the chosen one is too far
+ * behind. When the source is back, both have the same backlog, and scouting can end as soon as
+ * either has worked it off. So the scouting copy leaves the cores to its twin for as long as the
+ * twin is catching up, and catches up itself afterwards.
  */
 final class ScoutDuty {
   /** What a twin said counts for this long. */

@@ -18,8 +18,8 @@ class FirstCopiesTest {
   void eachRangeHasOneAndNoNodeHasMoreThanItMust(String nodes, long each) {
     List<ShardCopy> copies =
         IntStream.range(0, nodes.length())
-            .mapToObj(id ->
-                new ShardCopy(id, nodes.charAt(id) - '0', id / 2, id / 2, true, true, false))
+            .mapToObj(
+                id -> new ShardCopy(id, nodes.charAt(id) - '0', id / 2, id / 2, true, true, false))
             .toList();
 
     Set<Long> ids = FirstCopies.among(copies);

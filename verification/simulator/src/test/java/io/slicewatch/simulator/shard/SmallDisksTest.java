@@ -175,7 +175,9 @@ class SmallDisksTest {
     assertABurstCostsNoVerdict(RULES);
   }
 
-  /** A rule that remembers the burst takes memory for it, and so more room is kept for checkpoints. */
+  /**
+   * A rule that remembers the burst takes memory for it, and so more room is kept for checkpoints.
+   */
   @Test
   @KnownBug("N7305")
   void norDoInstancesThatSoonEnd() {
