@@ -67,6 +67,11 @@ final class TwinPause {
     return isBusy;
   }
 
+  /** How late the leader was when its catch-up began. */
+  long firstLagNs() {
+    return lagAtStartNs;
+  }
+
   /** Whether a twin that is so far behind the clock needs to hear where its leader is. */
   boolean mayStart(long lagNs) {
     return isBusy && lagNs > LATE_NS;
@@ -88,7 +93,7 @@ final class TwinPause {
       boolean holdsItsGround =
           progressNs >= LEAST_GAIN_NS && leaderLagNs < lagAtStartNs + lagAtStartNs / LOSS_PARTS;
       getsOn = holdsItsGround || lagAtReviewNs - leaderLagNs >= LEAST_GAIN_NS;
-      stoodStill = !isInGrace && progressNs < LEAST_GAIN_NS / 10;
+      stoodStill = !isInGrace && (stoodStill || progressNs < LEAST_GAIN_NS / 10);
       reviewedNs = nowNs;
       lagAtReviewNs = leaderLagNs;
     }

@@ -75,13 +75,14 @@ class AdmissionTest implements Log {
 
   /** The sources answer every credit within a tick, for 10 s. */
   @ParameterizedTest
-  @CsvSource({"4, 250", "60, 20"})
-  void aBacklogComesAtTwiceTheClocksPaceWhileShardsHavePlentyToDo(
-      int behindSeconds, int takenSeconds) {
+  @CsvSource({"4, false, 250", "60, true, 250", "60, false, 29"})
+  void aBacklogComesAtThreeTimesTheClocksPaceWhileShardsHavePlentyToDo(
+      int behindSeconds, boolean takesPosts, int takenSeconds) {
     tick(10, true);
     shards = backlogNs -> state.frontier().commonNs() - behindSeconds * SECOND + backlogNs;
     long fromNs = nowNs;
     nowNs += 300 * SECOND;
+    admission.setTakesUntimedPosts(takesPosts);
 
     for (int i = 0; i < 100; i++) {
       tick(1, false);
@@ -103,6 +104,20 @@ class AdmissionTest implements Log {
     tick(50, false);
 
     assertThat(admission.horizonNs()).isLessThan(stoppedNs + 15 * SECOND);
+  }
+
+  @Test
+  void norMuchMoreThanOneBlockOfAShortOne() {
+    // The allowance that a term starts with is over by then.
+    tick(30, true);
+    long stoppedNs = nowNs;
+    nowNs += 10 * SECOND;
+    admission.setCutOff(true);
+    tick(3, false);
+    admission.setCutOff(false);
+    tick(10, false);
+
+    assertThat(admission.horizonNs()).isLessThan(stoppedNs + 4 * SECOND);
   }
 
   @Test
