@@ -24,7 +24,7 @@ final class Lead {
   private static final long LEVEL_NS = TimeUnit.MILLISECONDS.toNanos(700);
 
   /** A copy that trails by more is spare no longer, since a failover would wait for all of that. */
-  private static final long MOST_TRAIL_NS = TimeUnit.MINUTES.toNanos(3);
+  static final long MOST_TRAIL_NS = TimeUnit.MINUTES.toNanos(3);
 
   private static final long FORGOTTEN_NS = TimeUnit.MINUTES.toNanos(1);
 
@@ -82,15 +82,19 @@ final class Lead {
   /**
    * The same for a live twin that answers, even if it is waiting for input, unless this copy trails
    * it too far to be spare.
-   *
-   * @param backlogNs what the leader had to work off, which makes a failover no later than it was
    */
-  OptionalLong liveLeaderNs(long reachedNs, long backlogNs, long nowNs) {
+  OptionalLong liveLeaderNs(long reachedNs, long nowNs) {
     return furthestNs(
         others.values().stream()
             .filter(other -> other.relation.live && nowNs - other.heardNs < ANSWERS_NS)
-            .filter(other -> other.reachedNs - reachedNs - backlogNs < MOST_TRAIL_NS),
+            .filter(other -> other.reachedNs - reachedNs < MOST_TRAIL_NS),
         reachedNs);
+  }
+
+  /** Whether a live twin was, when it was last heard, so far behind as to be spare no longer. */
+  boolean hasLeftBehind(long twin, long reachedNs) {
+    Other other = others.get(twin);
+    return other != null && other.relation.live && reachedNs - other.reachedNs >= MOST_TRAIL_NS;
   }
 
   /** How far the furthest live twin was when it was last heard. */

@@ -84,6 +84,8 @@ final class StateRecovery {
   /** A twin that has only just caught up refuses now and then, so it is asked for some seconds. */
   private boolean awaitsTwin;
 
+  private boolean replacesLateState;
+
   /** The checkpoints to go back to if the twin does not come through. */
   private List<Long> fallback = List.of();
 
@@ -113,7 +115,8 @@ final class StateRecovery {
   }
 
   /** Starts with a twin's state, and goes back to its own checkpoint only if that fails. */
-  void startFrom(ShardCopy twin, Map<Integer, Long> reported) {
+  void startFrom(ShardCopy twin, Map<Integer, Long> reported, boolean isTwinLate) {
+    replacesLateState = isTwinLate;
     ownOffsets = reported;
     awaitsTwin = true;
     triedTwin = true;
@@ -336,13 +339,16 @@ final class StateRecovery {
     after(RETRY_NS, () -> ask(current));
   }
 
-  /** A new copy gives way to live checking, but see {@link TurnSchedule#isQuickToCut}. */
+  /**
+   * A new copy gives way to live checking, but see {@link TurnSchedule#isQuickToCut}. A twin that
+   * has given up its own state does not while alerts are late anyway.
+   */
   private void requestNext(Transfer current, long nowNs) {
     long restNs = site.services.cpuPriority().restNs(current.lastPageTookNs, nowNs);
     boolean isQuickPiece =
         !ShardSite.rangeOf(current.donor).equals(current.range)
             && TurnSchedule.isQuickToCut(current.reader.tileBytes());
-    if (restNs > 0 && !isQuickPiece) {
+    if (restNs > 0 && !isQuickPiece && !replacesLateState) {
       after(restNs, () -> request(current));
     } else {
       request(current);
@@ -434,6 +440,7 @@ final class StateRecovery {
 
   private void fail(Transfer current, String why) {
     awaitsTwin = false;
+    replacesLateState = false;
     Shard.LOG.debug("{} got no state from copy {}: {}", site, current.donor.id(), why);
     current.reader.close();
     transfer = null;

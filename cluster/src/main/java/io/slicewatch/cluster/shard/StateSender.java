@@ -24,6 +24,9 @@ final class StateSender {
   /** A chunk of a narrow range is nearly empty, and may still have read 256 pages from disk. */
   private static final int PAGE_CHUNKS = 4;
 
+  private static final int MOST_PAGES = 8;
+  private static final long MEMORY_BYTES_A_PAGE = 1L << 30;
+
   private static final int MAX_OPEN = 4;
   private static final long LEAST_PATIENCE_NS = TimeUnit.SECONDS.toNanos(4);
   private static final long MOST_PATIENCE_NS = TimeUnit.SECONDS.toNanos(20);
@@ -56,12 +59,12 @@ final class StateSender {
     this.checker = checker;
   }
 
-  Message answer(FetchState request) {
+  Message answer(long asker, FetchState request) {
     PositionRange range = new PositionRange(request.firstPosition(), request.lastPosition());
     Outgoing outgoing = byTransfer.get(request.transfer());
     if (outgoing == null) {
       if (request.page() > 0
-          || (request.onlyIfCaughtUp() && !checker.isCaughtUp())
+          || (request.onlyIfCaughtUp() && !isBetterThan(asker))
           || byTransfer.values().stream().filter(Outgoing::isOpen).count() >= MAX_OPEN
           || !checker.parts().isWhole()
           || !site.range.contains(range)
@@ -78,11 +81,16 @@ final class StateSender {
     outgoing.askedNs = site.context.monotonicNs();
     StatePage page = outgoing.lastSent;
     if (page == null || (request.page() == page.page() + 1 && !page.last())) {
-      page = nextPage(request, outgoing);
+      page = nextPage(request, outgoing, checker.pace().hasLeftBehind(asker) ? mostPages() : 1);
       outgoing.lastSent = page;
       tellPace();
     }
     return page;
+  }
+
+  private boolean isBetterThan(long asker) {
+    return checker.isCaughtUp()
+        || (!checker.isOutOfMemory() && checker.pace().hasLeftBehind(asker));
   }
 
   private void tellPace() {
@@ -100,10 +108,15 @@ final class StateSender {
     return Math.min(MOST_PATIENCE_NS, LEAST_PATIENCE_NS + pages * PATIENCE_NS_A_PAGE);
   }
 
-  private static StatePage nextPage(FetchState request, Outgoing outgoing) {
+  /** A copy that works off a backlog answers once between two long turns, so it sends more. */
+  private long mostPages() {
+    return Math.clamp(site.services.memoryBytes() / MEMORY_BYTES_A_PAGE, 1, MOST_PAGES);
+  }
+
+  private static StatePage nextPage(FetchState request, Outgoing outgoing, long pages) {
     List<byte[]> chunks = new ArrayList<>();
     for (long bytes = 0;
-        bytes < PAGE_BYTES && chunks.size() < PAGE_CHUNKS;
+        bytes < pages * PAGE_BYTES && chunks.size() < pages * PAGE_CHUNKS;
         bytes += chunks.getLast().length) {
       byte[] chunk = outgoing.state.next();
       if (chunk == null) {

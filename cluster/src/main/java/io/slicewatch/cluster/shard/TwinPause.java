@@ -67,11 +67,6 @@ final class TwinPause {
     return isBusy;
   }
 
-  /** How late the leader was when its catch-up began. */
-  long firstLagNs() {
-    return lagAtStartNs;
-  }
-
   /** Whether a twin that is so far behind the clock needs to hear where its leader is. */
   boolean mayStart(long lagNs) {
     return isBusy && lagNs > LATE_NS;

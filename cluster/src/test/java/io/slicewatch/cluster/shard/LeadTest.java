@@ -67,15 +67,12 @@ class LeadTest {
     long reachedNs = CLOCK - 9000 * MS;
     hear(5000, true, 0);
     hear(5000, true, 3000);
-    assertThat(lead.liveLeaderNs(reachedNs, 0, 4000 * MS)).hasValue(CLOCK - 5000 * MS);
-    assertThat(lead.liveLeaderNs(CLOCK - 200_000 * MS, 0, 4000 * MS)).isEmpty();
-    assertThat(lead.liveLeaderNs(CLOCK - 200_000 * MS, 60_000 * MS, 4000 * MS))
-        .as("a backlog that the leader has worked off is no reason to wake")
-        .isPresent();
-    assertThat(lead.liveLeaderNs(reachedNs, 0, 4600 * MS)).isEmpty();
+    assertThat(lead.liveLeaderNs(reachedNs, 4000 * MS)).hasValue(CLOCK - 5000 * MS);
+    assertThat(lead.liveLeaderNs(CLOCK - 200_000 * MS, 4000 * MS)).isEmpty();
+    assertThat(lead.liveLeaderNs(reachedNs, 4600 * MS)).isEmpty();
 
     lead.hear(8, new Standing(CLOCK, true), new Lead.Relation(true, false, false), 4600 * MS);
-    assertThat(lead.liveLeaderNs(reachedNs, 0, 4600 * MS)).isEmpty();
+    assertThat(lead.liveLeaderNs(reachedNs, 4600 * MS)).isEmpty();
   }
 
   @Test

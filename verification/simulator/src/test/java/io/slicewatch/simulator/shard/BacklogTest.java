@@ -12,6 +12,8 @@ import io.slicewatch.cluster.map.ShardCopy;
 import io.slicewatch.cluster.runtime.Actor;
 import io.slicewatch.cluster.runtime.Address;
 import io.slicewatch.cluster.shard.ShardMessage.FetchState;
+import io.slicewatch.cluster.shard.ShardMessage.Standing;
+import io.slicewatch.cluster.shard.ShardMessage.StatePage;
 import io.slicewatch.cluster.shard.ShardMessage.StateRefused;
 import io.slicewatch.cluster.shard.ShardStatus;
 import io.slicewatch.rules.RuleSet;
@@ -172,6 +174,38 @@ class BacklogTest {
     rig.run(5);
     assertThat(rig.violated("sound", "id")).containsExactlyInAnyOrderElementsOf(planted);
     assertThat(rig.inconclusive()).isEmpty();
+  }
+
+  @Test
+  void aTwinThatTrailsByThreeMinutesTakesItsLeadersStateThoughThatIsLate() {
+    rig.world.costs().startCounting();
+    play(RATE, 4);
+    rig.world.costs().setPrices(Duration.ofSeconds(1).toNanos(), 0);
+    play(RATE, 5);
+    stallShards();
+    play(RATE, 240);
+    int slow = nodeWithOnlyShards().id();
+    Map<Integer, Long> reachedNsByNode = new HashMap<>();
+    ShardCopy twin = rig.copies().stream().filter(copy -> copy.node() == slow).findAny().get();
+    List<Duration> leadersLags = new ArrayList<>();
+    rig.world
+        .network()
+        .setFilter((from, to, sent) -> {
+          if (sent instanceof Standing standing && to.id() == twin.id()) {
+            reachedNsByNode.put(from.node(), standing.reachedNs());
+          } else if (sent instanceof StatePage page && page.last() && to.id() == twin.id()) {
+            long reachedNs = requireNonNull(reachedNsByNode.get(from.node()));
+            leadersLags.add(Duration.ofNanos(rig.world.trueTimeNs() - reachedNs));
+          }
+          return to.node() == slow && sent instanceof Delivery;
+        });
+    play(RATE, 60);
+    resumeShards();
+    play(RATE, 60);
+
+    assertEveryVerdictRight();
+    System.out.println("## " + leadersLags);
+    assertThat(leadersLags).hasSize(1).allMatch(lag -> lag.toSeconds() > 60);
   }
 
   @Test
