@@ -204,7 +204,6 @@ class BacklogTest {
     play(RATE, 60);
 
     assertEveryVerdictRight();
-    System.out.println("## " + leadersLags);
     assertThat(leadersLags).hasSize(1).allMatch(lag -> lag.toSeconds() > 60);
   }
 
