@@ -18,21 +18,32 @@ public final class LargePage {
 
   final int bytes;
 
-  /** Aligned like a block. */
   public final long address;
 
+  private final int alignment;
   private final Cleaner.Cleanable cleanable;
 
+  /** Makes one that is aligned like a block. */
   public LargePage(int bytes) {
-    long start = allocate((long) bytes + Slabs.BLOCK_BYTES);
+    this(bytes, Slabs.BLOCK_BYTES);
+  }
+
+  private LargePage(int bytes, int alignment) {
+    long start = allocate((long) bytes + alignment);
     this.bytes = bytes;
-    this.address = (start + Slabs.BLOCK_BYTES - 1) & -Slabs.BLOCK_BYTES;
+    this.alignment = alignment;
+    this.address = (start + alignment - 1) & -alignment;
     this.cleanable = CLEANER.register(this, () -> free(start));
+  }
+
+  /** Makes one of any size, which is aligned only like a word. */
+  public static LargePage unaligned(int bytes) {
+    return new LargePage(bytes, Long.BYTES);
   }
 
   /** What it takes from the system. */
   public long heldBytes() {
-    return (long) bytes + Slabs.BLOCK_BYTES;
+    return (long) bytes + alignment;
   }
 
   public void free() {

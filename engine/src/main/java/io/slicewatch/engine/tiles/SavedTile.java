@@ -14,7 +14,7 @@ import java.util.function.Consumer;
  *
  * <pre>
  * bytes = a piece of the file
- * entry = the file's label, its number of rows, its layer, its first hash, its first due block, and
+ * entry = the file's label, its number of rows, its first due block, and
  *         the rows that have left: how many, then a bit for each row, or if they are few, each
  *         one's number less that of the one before
  * </pre>
@@ -25,7 +25,6 @@ public final class SavedTile implements AutoCloseable {
   private final Tile tile;
   private final TileFiles files;
   private final long[] gone;
-  private final long firstHash;
   private final int dueBlock;
   private final int goneRows;
   private int nextBlock;
@@ -35,7 +34,6 @@ public final class SavedTile implements AutoCloseable {
     this.tile = tile.retain();
     this.files = files;
     this.gone = tile.goneNow();
-    this.firstHash = tile.firstHash;
     this.dueBlock = tile.dueBlock;
     this.goneRows = tile.file.rows.rows - tile.rows;
   }
@@ -100,8 +98,6 @@ public final class SavedTile implements AutoCloseable {
     int rows = tile.file.rows.rows;
     tile.file.label.write(out);
     out.writeVarint(rows);
-    out.writeVarint(tile.layer);
-    out.writeLong(firstHash);
     out.writeVarint(dueBlock);
     out.writeVarint(goneRows);
     if (areFew(goneRows, rows)) {
@@ -123,8 +119,6 @@ public final class SavedTile implements AutoCloseable {
   /** What {@link #writeEntry} wrote. */
   public static final class Entry {
     final TileFile.Label label;
-    final long layer;
-    final long firstHash;
     final int dueBlock;
     final long[] gone;
     private final int rows;
@@ -132,8 +126,6 @@ public final class SavedTile implements AutoCloseable {
     public Entry(ByteReader in) {
       label = TileFile.Label.read(in);
       rows = in.readCount();
-      layer = in.readVarint();
-      firstHash = in.readLong();
       dueBlock = in.readCount();
       gone = new long[Math.ceilDiv(rows, Long.SIZE)];
       int goneRows = in.readCount();

@@ -14,11 +14,8 @@ import java.util.function.LongPredicate;
 final class Tile {
   final TileFile file;
 
-  /** The tiles of one layer have hashes that do not overlap, so a key asks only one of them. */
-  long layer;
-
-  /** No row with a lesser hash is left, since a fold has taken those. */
-  long firstHash;
+  /** Its number in its set, from 1 on. A later tile may have the same. */
+  int slot;
 
   /** A bit for each owner that has deadlines among its kinds of rows. */
   long owners;
@@ -49,7 +46,6 @@ final class Tile {
   Tile(TileFolder folder, TileFile file) {
     this.folder = folder;
     this.file = file;
-    this.firstHash = file.rows.first;
     this.rows = file.rows.rows;
     this.firstTimeBlocks = new int[file.timeLists.size()];
     this.gone = new long[Math.ceilDiv(rows, Long.SIZE)];
@@ -86,10 +82,6 @@ final class Tile {
   void setGone(long[] saved) {
     gone = saved;
     rows = file.rows.rows - Arrays.stream(saved).mapToInt(Long::bitCount).sum();
-  }
-
-  long lastHash() {
-    return file.rows.last;
   }
 
   /** No row that is left is due before this. */

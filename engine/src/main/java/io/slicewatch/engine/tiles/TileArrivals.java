@@ -3,17 +3,12 @@ package io.slicewatch.engine.tiles;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.memory.DamagedTileException;
 import io.slicewatch.engine.memory.TileFolder;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Opens the {@linkplain SavedTile saved tiles} of one snapshot, whose files may come with them. */
 public final class TileArrivals implements AutoCloseable {
   private final TileFolder folder;
-
-  /** For each set, the layer that stands for each saved one. */
-  private final Map<TileSet, Map<Long, Long>> layers = new HashMap<>();
 
   /** The file that is arriving, or the tile that is being opened. */
   private @Nullable Long name;
@@ -35,14 +30,14 @@ public final class TileArrivals implements AutoCloseable {
     receivedBytes += length;
   }
 
-  /** Adds a tile to a set. It reads only the footer, unless the file has just come. */
+  /** Adds a tile to a set. It reads no row, unless the file has just come. */
   public void add(SavedTile.Entry entry, TileSet set) {
     boolean isNew = receivedBytes > 0;
     Tile tile = open(entry);
     if (isNew) {
       tile.file.check();
     }
-    join(tile, entry, set);
+    join(tile, set);
   }
 
   /**
@@ -70,7 +65,7 @@ public final class TileArrivals implements AutoCloseable {
     } else if (isNew) {
       tile.file.checkOtherBlocks();
     }
-    join(tile, entry, set);
+    join(tile, set);
   }
 
   private Tile open(SavedTile.Entry entry) {
@@ -87,18 +82,14 @@ public final class TileArrivals implements AutoCloseable {
     }
     Tile tile = new Tile(folder, new TileFile(folder.files, entry.label.named(own), true));
     tile.setGone(entry.gone);
-    tile.firstHash = entry.firstHash;
     tile.dueBlock = entry.dueBlock;
     return tile;
   }
 
-  private void join(Tile tile, SavedTile.Entry entry, TileSet set) {
+  private void join(Tile tile, TileSet set) {
+    byte[] prints = tile.file.readPrints();
     name = null;
-    tile.layer =
-        layers
-            .computeIfAbsent(set, _ -> new HashMap<>())
-            .computeIfAbsent(entry.layer, _ -> set.newLayer());
-    set.add(tile);
+    set.add(tile, prints, /* isOneOfMany= */ true);
   }
 
   /** Lets go of a file that has not become a tile. */

@@ -16,11 +16,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * file    = the rows by hash, the rows by due time, the lists of children by parent, the lists
- *           by time (each a TimeList), footer, a TileParity of all that
+ *           by time (each a TimeList), prints, footer, a TileParity of all that
  * by hash = blocks of rows, as a TileIndex cuts them. A row's number is its place here
  * by due  = blocks of { a row's number (varint), a copy of that row }
  * lists   = blocks of rows, whose hash is a parent's and whose value is its children's numbers,
  *           each less the one before (varints)
+ * prints  = one block: for each row, what a TileDirectory stores of its hash
  * footer  = one block: version, the kinds, the index of the rows, whether there are lists and their
  *           index, each due block's first tick and offset and the last one's end, the indexes of the
  *           lists by time, some rows as samples
@@ -104,8 +105,8 @@ final class TileFile {
       throw new NewerFormatException("a tile", version);
     }
     this.kinds = in.readAll(ByteReader::readLong).stream().mapToLong(kind -> kind).toArray();
-    this.rows = TileIndex.read(in);
-    this.parents = in.readByte() == 0 ? null : TileIndex.read(in);
+    this.rows = TileIndex.read(in, /* hasTags= */ false);
+    this.parents = in.readByte() == 0 ? null : TileIndex.read(in, /* hasTags= */ true);
     this.dueTicks = new long[in.readCount()];
     this.dueOffsets = new int[dueTicks.length + 1];
     Arrays.setAll(dueTicks, _ -> in.readVarint());
@@ -144,6 +145,15 @@ final class TileFile {
 
   TileFiles.Read readDue(int block) {
     return read(dueOffsets[block], dueOffsets[block + 1]);
+  }
+
+  /** Returns the block of prints, with its checksum. */
+  byte[] readPrints() {
+    int bytes = CHECKSUM_BYTES + rows.rows * TileDirectory.STORED_BYTES;
+    TileFiles.Read prints = read(label.footerAt - bytes, label.footerAt);
+    files.read(List.of(prints));
+    open(prints);
+    return prints.into();
   }
 
   /** Checks a read of one block, and returns a reader of that. */
@@ -225,7 +235,7 @@ final class TileFile {
     visitDue(read, new TileRow(), seer);
   }
 
-  /** Checks the blocks that a scan of the rows by hash does not read, and counts the due rows. */
+  /** Checks the rows by due time and the lists, and counts the due rows. */
   int checkOtherBlocks() {
     int[] due = {0};
     for (int block = 0; block < dueTicks.length; block++) {
@@ -249,6 +259,7 @@ final class TileFile {
   void check() {
     scan(rows, 0, rows.blocks, (_, _) -> {});
     checkOtherBlocks();
+    readPrints();
     TileFiles.Read footer = read(label.footerAt, label.size);
     files.read(List.of(footer));
     open(footer);

@@ -1,253 +1,148 @@
 package io.slicewatch.engine.tiles;
 
-import io.slicewatch.engine.memory.MemoryBudget;
-import io.slicewatch.engine.memory.TileFolder;
 import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.stream.LongStream;
+import java.util.Map;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rewrites the rows that are left in some layers as one layer, on another thread. That bounds the
- * tiles that a key must ask, and frees the room of the rows that have left.
- *
- * <p>Each step makes one tile, of one stretch of hashes. Rows move to it only when the engine's
- * thread takes it in, so the tiles are right between any two steps.
- *
- * <p>A large fold would take a core for minutes, on both twins at once. So after its first few
- * steps it goes only as far as it is {@linkplain #allow allowed}.
+ * Rewrites the rows that are left in some tiles as one, on another thread. That bounds the number
+ * of small files, and frees the room of the rows that have left. Rows move to the new tile only
+ * when the engine's thread takes it in.
  */
 final class TileFold {
-  /** So many layers of about one size are folded. */
-  static final int LAYERS = 8;
+  /** So many small tiles of about one size are folded. */
+  static final int TILES = 8;
 
-  static final int FIRST_STEPS = 2 * LAYERS;
-
-  /** A tile and the rows that had left it when the fold began. */
+  /** A tile, and the rows that had left it when the fold began. */
   @SuppressWarnings("ArrayRecordComponent")
-  private record Input(Tile tile, long firstHash, int rows, long[] gone) {}
+  private record Input(Tile tile, long[] gone) {}
+
+  private final TileSpace space;
+  private final List<Input> inputs;
+  private final long name;
+  private final TileJob<TileWriter.Written> job;
+
+  /** Starts on some tiles that have rows left. */
+  TileFold(TileSpace space, List<Tile> tiles) {
+    this.space = space;
+    this.inputs = tiles.stream().map(tile -> new Input(tile.retain(), tile.goneNow())).toList();
+    this.name = space.folder.newName();
+    int bytes = Math.toIntExact(tiles.stream().mapToLong(Tile::liveBytes).sum());
+    this.job = new TileJob<>(() -> write(bytes));
+    space.folder.files.inBackground(job);
+  }
+
+  static boolean isSmall(Tile tile, long fullBytes) {
+    return tile.liveBytes() < fullBytes / 4;
+  }
 
   /**
-   * A step's tile, if it had any rows.
-   *
-   * @param origins for each row of its batch, the index of its input above its number there
+   * Chooses the smallest tiles that are many and of about one size. Or, if a third of all rows have
+   * left, those that most have left. Only tiles of one class go together.
    */
-  @SuppressWarnings("ArrayRecordComponent")
-  private record Output(TileWriter.@Nullable Written written, long[] origins) {}
-
-  private record Step(long name, long lastHash, TileJob<Output> job) {}
-
-  private final TileFolder folder;
-  private final MemoryBudget budget;
-  private final List<Input> inputs;
-  private final long layer;
-  private final List<Step> steps = new ArrayList<>();
-
-  /** The steps before this have been taken in, and those before {@link #started} given to run. */
-  private int next;
-
-  private int started;
-  private double allowed = FIRST_STEPS;
-
-  /** How many inputs have been released, which they are in order of their last hashes. */
-  private int released;
-
-  private boolean hasFailed;
-
-  TileFold(TileSpace space, List<Tile> tiles, long layer) {
-    this.folder = space.folder;
-    this.budget = space.budget;
-    this.layer = layer;
-    this.inputs =
+  static List<Tile> choose(List<Tile> tiles, long fullBytes, ToLongFunction<Tile> classOf) {
+    Map<Long, List<Tile>> smallByClass = new LinkedHashMap<>();
+    tiles.stream()
+        .filter(tile -> isSmall(tile, fullBytes))
+        .sorted(Comparator.comparingLong(Tile::liveBytes))
+        .forEach(tile ->
+            smallByClass.computeIfAbsent(classOf.applyAsLong(tile), _ -> new ArrayList<>()).add(tile));
+    for (List<Tile> small : smallByClass.values()) {
+      for (int from = 0; from + TILES <= small.size(); from++) {
+        long mostBytes = Math.max(fullBytes / 64, 4 * small.get(from).liveBytes());
+        if (small.get(from + TILES - 1).liveBytes() <= mostBytes) {
+          List<Tile> alike =
+              small.stream().skip(from).takeWhile(tile -> tile.liveBytes() <= mostBytes).toList();
+          return firstThatFit(alike, fullBytes);
+        }
+      }
+    }
+    long rows = tiles.stream().mapToLong(tile -> tile.rows).sum();
+    long written = tiles.stream().mapToLong(tile -> tile.file.rows.rows).sum();
+    if (3 * rows >= 2 * written) {
+      return List.of();
+    }
+    List<Tile> emptiest =
         tiles.stream()
-            .sorted(Comparator.comparing(Tile::lastHash, Long::compareUnsigned))
-            .map(tile -> new Input(tile.retain(), tile.firstHash, tile.rows, tile.goneNow()))
+            .filter(tile -> 3L * tile.rows < 2L * tile.file.rows.rows)
+            .sorted(Comparator.comparingDouble(tile -> (double) tile.rows / tile.file.rows.rows))
             .toList();
-    long total = tiles.stream().mapToLong(Tile::liveBytes).sum();
-    long count = Math.max(1, Math.ceilDiv(total, budget.bytesInATile()));
-    long end = inputs.getLast().tile.lastHash();
-    long first = 0;
-    for (long step = 1; steps.isEmpty() || steps.getLast().lastHash != end; step++) {
-      long from = first;
-      long last = step >= count ? end : hashAfter((double) total * step / count, from, end);
-      long name = folder.newName();
-      steps.add(new Step(name, last, new TileJob<>(() -> write(name, from, last))));
-      first = last + 1;
-    }
-    allow(0);
+    long wanted = classOf.applyAsLong(emptiest.getFirst());
+    return firstThatFit(
+        emptiest.stream().filter(tile -> classOf.applyAsLong(tile) == wanted).toList(), fullBytes);
   }
 
-  /** Lets so many more steps run. They start once the earlier ones have been taken in. */
-  void allow(double moreSteps) {
-    allowed = Math.min(steps.size(), allowed + moreSteps);
-    if (!hasFailed && next == started && started < (int) allowed) {
-      started = (int) allowed;
-      run(next, started);
-    }
-  }
-
-  /** Returns the least hash of a stretch by which the inputs have about so many bytes. */
-  private long hashAfter(double bytes, long first, long last) {
-    long low = first;
-    for (long high = last; low != high; ) {
-      long middle = low + ((high - low) >>> 1);
-      if (inputs.stream().mapToDouble(input -> bytesUpTo(input, middle)).sum() >= bytes) {
-        high = middle;
-      } else {
-        low = middle + 1;
+  /** Returns at least one tile. */
+  private static List<Tile> firstThatFit(List<Tile> tiles, long mostBytes) {
+    int count = 1;
+    for (long bytes = tiles.getFirst().liveBytes(); count < tiles.size(); count++) {
+      bytes += tiles.get(count).liveBytes();
+      if (bytes > mostBytes) {
+        break;
       }
     }
-    return low;
+    return tiles.subList(0, count);
   }
 
-  private static double bytesUpTo(Input input, long hash) {
-    Tile tile = input.tile;
-    if (Long.compareUnsigned(hash, input.firstHash) < 0) {
-      return 0;
-    }
-    double span = (double) ((tile.lastHash() - input.firstHash) >>> 1) + 1;
-    return tile.liveBytes() * Math.min(1, ((double) ((hash - input.firstHash) >>> 1) + 1) / span);
-  }
-
-  /** Each step joins the back of the queue, so that rows which wait for a tile do not wait long. */
-  private void run(int index, int end) {
-    folder.files.inBackground(() -> {
-      TileJob<Output> job = steps.get(index).job;
-      try {
-        job.run();
-      } finally {
-        Reference.reachabilityFence(inputs);
-      }
-      if (job.hasSucceeded() && index + 1 < end) {
-        run(index + 1, end);
-      }
-    });
-  }
-
-  private @Nullable Output write(long name, long first, long last) {
-    TileBatch batch = new TileBatch(budget, expectedBytes(first, last));
-    LongStream.Builder origins = LongStream.builder();
-    for (int i = 0; i < inputs.size(); i++) {
-      Input input = inputs.get(i);
-      TileFile file = input.tile.file;
-      TileIndex index = file.rows;
-      if (Long.compareUnsigned(first, index.last) <= 0
-          && Long.compareUnsigned(index.first, last) <= 0) {
-        long origin = (long) i << Integer.SIZE;
+  private TileWriter.@Nullable Written write(int bytes) {
+    // It errs on the high side, since growing would double the batch's array.
+    TileBatch batch = new TileBatch(space.budget, bytes + bytes / 16 + 64);
+    try {
+      for (Input input : inputs) {
+        TileFile file = input.tile.file;
         file.timeLists.forEach(list -> batch.listBy(list.field()));
-        int fromBlock = index.spans(first) ? index.blockOf(first) : 0;
-        int toBlock = index.spans(last) ? index.blockOf(last) + 1 : index.blocks;
         file.scan(
-            index,
-            fromBlock,
-            toBlock,
+            file.rows,
+            0,
+            file.rows.blocks,
             (number, row) -> {
-              if (Long.compareUnsigned(row.hash - first, last - first) <= 0
-                  && !Tile.isGone(input.gone, number)) {
+              if (!Tile.isGone(input.gone, number)) {
                 batch.add(row);
-                origins.add(origin | number);
               }
             });
       }
+      return TileWriter.write(space.folder.files, name, batch);
+    } finally {
+      batch.recycle();
+      Reference.reachabilityFence(inputs);
     }
-
-    TileWriter.Written written =
-        batch.count() == 0 ? null : TileWriter.write(folder.files, name, batch);
-    batch.recycle();
-    return written == null && batch.count() > 0
-        ? null
-        : new Output(written, origins.build().toArray());
   }
 
-  /** Errs on the high side, since growing would double the batch's array. */
-  private int expectedBytes(long first, long last) {
-    double bytes = 0;
+  boolean isDone() {
+    return job.isDone();
+  }
+
+  /** Moves the rows to the new tile, and tells whether that could be written. */
+  boolean takeIn(TileSet set) {
+    TileWriter.Written written = job.finish();
+    if (written == null) {
+      return false;
+    }
+    space.folder.use(name);
+    Tile tile = new Tile(space.folder, written.file());
+    int index = 0;
     for (Input input : inputs) {
-      TileFile file = input.tile.file;
-      TileIndex index = file.rows;
-      if (Long.compareUnsigned(first, index.last) <= 0
-          && Long.compareUnsigned(index.first, last) <= 0) {
-        int from = index.spans(first) ? index.blockOf(first) : 0;
-        int to = index.spans(last) ? index.blockOf(last) + 1 : index.blocks;
-        bytes +=
-            Math.min(1.0, (double) input.rows / index.rows * 1.05)
-                * (index.offset(to) - index.offset(from));
+      for (int number = 0; number < input.tile.file.rows.rows; number++) {
+        if (!Tile.isGone(input.gone, number)) {
+          int newNumber = written.numbers()[index++];
+          if (!set.remove(input.tile, number, TileDirectory.print(written.prints(), newNumber))) {
+            tile.remove(newNumber);
+          }
+        }
       }
     }
-    return (int) bytes + 64;
+    set.add(tile, written.prints(), /* isOneOfMany= */ false);
+    return true;
   }
 
-  /** Takes in the steps that are done, and gives each new tile to a taker. Returns how many. */
-  int takeIn(Consumer<Tile> taker) {
-    int before = next;
-    while (!isOver() && steps.get(next).job.isDone()) {
-      Step step = steps.get(next);
-      Output output = step.job.finish();
-      if (output == null) {
-        hasFailed = true;
-        break;
-      }
-      next++;
-      if (output.written == null) {
-        folder.release(step.name);
-      } else {
-        taker.accept(move(output.written, output.origins));
-      }
-      pass(step.lastHash);
-    }
-    return next - before;
-  }
-
-  private Tile move(TileWriter.Written written, long[] origins) {
-    Tile tile = new Tile(folder, written.file());
-    tile.layer = layer;
-    for (int i = 0; i < origins.length; i++) {
-      if (!inputs.get((int) (origins[i] >>> Integer.SIZE)).tile.remove((int) origins[i])) {
-        tile.remove(written.numbers()[i]);
-      }
-    }
-    return tile;
-  }
-
-  /** Later steps read no input that ends by a hash, and keys up to it need ask none. */
-  private void pass(long hash) {
-    while (released < inputs.size()
-        && Long.compareUnsigned(inputs.get(released).tile.lastHash(), hash) <= 0) {
-      inputs.get(released++).tile.release();
-    }
-    for (Input input : inputs.subList(released, inputs.size())) {
-      if (Long.compareUnsigned(input.tile.firstHash, hash) <= 0) {
-        input.tile.firstHash = hash + 1;
-      }
-    }
-  }
-
-  boolean isOver() {
-    return hasFailed || next == steps.size();
-  }
-
-  boolean hasFailed() {
-    return hasFailed;
-  }
-
-  boolean involves(Tile tile) {
-    return tile.layer == layer || inputs.stream().anyMatch(input -> input.tile.layer == tile.layer);
-  }
-
+  /** Lets go of the old tiles, and of the new file unless a tile has been made of it. */
   void close() {
-    boolean isAtRest = true;
-    for (Step step : steps.subList(next, steps.size()).reversed()) {
-      isAtRest &= step.job.cancel(folder, step.name);
-    }
-    for (Input input : inputs.subList(released, inputs.size())) {
-      if (isAtRest) {
-        input.tile.release();
-      } else {
-        input.tile.abandon();
-      }
-    }
+    boolean isAtRest = job.cancel(space.folder, name);
+    inputs.stream().map(Input::tile).forEach(isAtRest ? Tile::release : Tile::abandon);
   }
 }

@@ -5,30 +5,30 @@ import static java.util.Objects.requireNonNull;
 import io.slicewatch.engine.ByteReader;
 import io.slicewatch.engine.PositionRange;
 import io.slicewatch.engine.memory.DamagedTileException;
+import io.slicewatch.engine.memory.TableFullException;
 import io.slicewatch.engine.memory.TileFiles;
 import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.function.ObjDoubleConsumer;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Idle rows on disk, which are found by their hashes, by their parents and by when they are due.
  * Memory keeps about 3 bytes for each. It is for the engine's thread, and writes on others.
+ *
+ * <p>A row is written once. Its tile is {@linkplain TileFold folded} with others only if it is small,
+ * or many of its rows have left, since a {@link TileDirectory} finds rows among any number of tiles.
  *
  * <p>A row is either <em>taken</em>, and is then the caller's, or only <em>seen</em>. One that is
  * asked for by a hash may be another's with a like hash. Whoever sees rows may ask for more
@@ -46,13 +46,13 @@ public final class TileSet implements AutoCloseable {
   /** After a tile could not be written, so many calls of {@link #tidy} pass before the next try. */
   private static final int CALLS_AFTER_FAILURE = 8;
 
-  /** With so many layers, new tiles wait for the folds that are under way. */
-  static final int MOST_LAYERS = 6 * TileFold.LAYERS;
+  /** With so many small tiles, new ones wait for the fold that is under way. */
+  static final int MOST_SMALL_TILES = 6 * TileFold.TILES;
 
-  /** Large folds go twice as fast as rows come, and go on slowly when none do. */
-  private static final double FOLD_STEPS_PER_NEW_TILE = 2;
+  /** A wanted row is named by its tile's slot, above its block, above a tag of these bits. */
+  private static final int TAG_BITS = Character.SIZE;
 
-  private static final double FOLD_STEPS_PER_CALL = 1 / 32.0;
+  private static final int SLOT_SHIFT = TAG_BITS + TileBatch.ROW_BITS + 1;
 
   final TileSpace space;
 
@@ -61,12 +61,13 @@ public final class TileSet implements AutoCloseable {
 
   private final TileFiles files;
   private final LongUnaryOperator ownersOfKind;
-  private final List<TileFold> folds = new ArrayList<>();
-  private @Nullable TileFinder finder;
+  private final TileDirectory directory;
+  private final BitSet usedSlots = new BitSet();
+  private @Nullable Tile[] bySlot = {};
+  private @Nullable TileFold fold;
   private @Nullable TileJob<Boolean> scrub;
   private @Nullable Tile scrubbed;
   private int scrubHand;
-  private long layers;
   private int callsToWait;
 
   /** No row is due before this. */
@@ -80,6 +81,7 @@ public final class TileSet implements AutoCloseable {
     this.ownersOfKind = ownersOfKind;
     this.space = space;
     this.files = space.folder.files;
+    this.directory = new TileDirectory(space);
   }
 
   public boolean isEmpty() {
@@ -91,15 +93,13 @@ public final class TileSet implements AutoCloseable {
     return tiles.size();
   }
 
-  /**
-   * Whether to start a tile now. Each adds a layer that every key must ask, so folds must keep up.
-   */
+  /** Whether to start a tile now. Folds must keep up with small ones. */
   public boolean mayWrite() {
-    return isDiskUsable() && (folds.isEmpty() || layerCount() < MOST_LAYERS);
-  }
-
-  private long layerCount() {
-    return tiles.stream().mapToLong(tile -> tile.layer).distinct().count();
+    long fullBytes = space.budget.bytesInATile();
+    return isDiskUsable()
+        && (fold == null
+            || tiles.stream().filter(tile -> TileFold.isSmall(tile, fullBytes)).count()
+                < MOST_SMALL_TILES);
   }
 
   private boolean isDiskUsable() {
@@ -139,15 +139,17 @@ public final class TileSet implements AutoCloseable {
         return;
       }
       Tile tile = new Tile(space.folder, written.file());
-      tile.layer = newLayer();
-      add(tile);
-      double share = (double) tile.file.rowBytes() / space.budget.bytesInATile();
-      folds.forEach(fold -> fold.allow(FOLD_STEPS_PER_NEW_TILE * share));
-      for (int i = 0; i < written.numbers().length; i++) {
-        if (!leaves.test(i)) {
-          tile.remove(written.numbers()[i]);
+      try {
+        for (int i = 0; i < written.numbers().length; i++) {
+          if (!leaves.test(i)) {
+            tile.remove(written.numbers()[i]);
+          }
         }
+      } catch (RuntimeException e) {
+        tile.release();
+        throw e;
       }
+      add(tile, written.prints(), /* isOneOfMany= */ false);
     }
 
     public void cancel() {
@@ -160,16 +162,52 @@ public final class TileSet implements AutoCloseable {
     return new Writing(batch);
   }
 
-  long newLayer() {
-    return layers++;
-  }
-
-  void add(Tile tile) {
+  /** See {@link TileDirectory#add}. */
+  void add(Tile tile, byte[] prints, boolean isOneOfMany) {
+    tile.slot = usedSlots.nextClearBit(1);
+    if (tile.slot > PrintRun.SLOT_MASK) {
+      tile.release();
+      throw new TableFullException("a copy has too many files of idle instances");
+    }
+    usedSlots.set(tile.slot);
+    bySlot = tile.slot < bySlot.length ? bySlot : Arrays.copyOf(bySlot, 2 * tile.slot);
+    bySlot[tile.slot] = tile;
     tile.owners = Arrays.stream(tile.file.kinds).map(ownersOfKind).reduce(0, (a, b) -> a | b);
     tiles.add(tile);
     space.count(tile, 1);
-    finder = null;
     firstDueNs = Math.min(firstDueNs, tile.firstDueNs());
+    directory.add(tile, prints, isOneOfMany);
+  }
+
+  /** Notes that a row has left one of the set's tiles, and tells whether it was still there. */
+  boolean remove(Tile tile, int number, long print) {
+    boolean wasThere = tile.remove(number);
+    if (wasThere) {
+      directory.remove(print, tile.slot);
+    }
+    return wasThere;
+  }
+
+  private boolean take(Tile tile, int number, TileRow row) {
+    return remove(tile, number, TileDirectory.print(row.hash));
+  }
+
+  private static long name(Tile tile, int block, long tag) {
+    return (long) tile.slot << SLOT_SHIFT | (long) block << TAG_BITS | (char) tag;
+  }
+
+  private static int blockOf(long name) {
+    return (int) ((name & ((1L << SLOT_SHIFT) - 1)) >>> TAG_BITS);
+  }
+
+  private Tile tileOf(long name) {
+    return requireNonNull(bySlot[(int) (name >>> SLOT_SHIFT)]);
+  }
+
+  /** Names a row by its number, which is then the tag, counted from its block's first. */
+  private static long nameByNumber(Tile tile, TileIndex index, int number) {
+    int block = index.blockOfRow(number);
+    return name(tile, block, number - index.firstRow(block));
   }
 
   /** Some rows that are to be read together. It is good until the set is tidied or gets a tile. */
@@ -178,19 +216,23 @@ public final class TileSet implements AutoCloseable {
 
     /** Adds the rows that may have some hashes, each xor a mask. */
     public Wanted withHashes(long[] hashes, int from, int to, long xor) {
-      if (!tiles.isEmpty()) {
-        finder = finder != null ? finder : new TileFinder(tiles);
-        finder.find(hashes, from, to, xor, space.scratch, rows);
-      }
+      directory.find(hashes, from, to, xor, this::add);
       return this;
     }
 
+    private void add(int slot, long hash) {
+      Tile tile = requireNonNull(bySlot[slot]);
+      if (tile.file.rows.spans(hash)) {
+        rows.add(name(tile, tile.file.rows.blockOf(hash), hash));
+      }
+    }
+
     public void take(Consumer<TileRow> taker) {
-      read(rows.build().toArray(), file -> file.rows, taking(taker));
+      read(rows.build().toArray(), Naming.ROW_BY_HASH, taking(taker));
     }
 
     public void see(Consumer<TileRow> seer) {
-      read(rows.build().toArray(), file -> file.rows, seeing(seer));
+      read(rows.build().toArray(), Naming.ROW_BY_HASH, seeing(seer));
     }
   }
 
@@ -198,13 +240,23 @@ public final class TileSet implements AutoCloseable {
     return new Wanted();
   }
 
+  private enum Naming {
+    ROW_BY_HASH,
+    ROW_BY_NUMBER,
+    LIST_BY_NUMBER;
+
+    TileIndex indexOf(Tile tile) {
+      return this == LIST_BY_NUMBER ? requireNonNull(tile.file.parents) : tile.file.rows;
+    }
+  }
+
   private interface Visitor {
-    void visit(int tile, int number, TileRow row);
+    void visit(Tile tile, int number, TileRow row);
   }
 
   private Visitor taking(Consumer<TileRow> taker) {
     return (tile, number, row) -> {
-      if (tiles.get(tile).remove(number)) {
+      if (take(tile, number, row)) {
         taker.accept(row);
       }
     };
@@ -212,58 +264,53 @@ public final class TileSet implements AutoCloseable {
 
   private Visitor seeing(Consumer<TileRow> seer) {
     return (tile, number, row) -> {
-      if (tiles.get(tile).has(number)) {
+      if (tile.has(number)) {
         seer.accept(row);
       }
     };
   }
 
-  private record Block(int tile, TileIndex index, int number) {}
-
-  /** Visits some rows once each, given each one's tile above its number in one of the indexes. */
-  private void read(long[] wanted, Function<TileFile, TileIndex> indexOf, Visitor visitor) {
+  /** Visits the rows that have some names, once each. */
+  private void read(long[] wanted, Naming naming, Visitor visitor) {
     Arrays.sort(wanted);
     TileRow row = new TileRow();
     for (int next = 0; next < wanted.length; ) {
       int from = next;
-      List<Block> blocks = new ArrayList<>();
       List<TileFiles.Read> reads = new ArrayList<>();
-      while (next < wanted.length && blocks.size() < READS_AT_ONCE) {
-        int tile = (int) (wanted[next] >>> Integer.SIZE);
-        TileFile file = tiles.get(tile).file;
-        TileIndex index = indexOf.apply(file);
-        int block = index.blockOfRow((int) wanted[next]);
-        blocks.add(new Block(tile, index, block));
-        reads.add(file.read(index, block, block + 1));
-        long end = (long) tile << Integer.SIZE | index.firstRow(block + 1);
-        while (next < wanted.length && wanted[next] < end) {
-          next++;
-        }
+      for (; next < wanted.length && reads.size() < READS_AT_ONCE; next = endOfBlock(wanted, next)) {
+        Tile tile = tileOf(wanted[next]);
+        int block = blockOf(wanted[next]);
+        reads.add(tile.file.read(naming.indexOf(tile), block, block + 1));
       }
       files.read(reads);
-      int[] at = {from};
-      for (int i = 0; i < blocks.size(); i++) {
-        Block block = blocks.get(i);
-        tiles
-            .get(block.tile)
-            .file
-            .visit(
-                reads.get(i),
-                block.index,
-                block.number,
-                row,
-                (number, read) -> {
-                  int before = at[0];
-                  while (at[0] < wanted.length
-                      && wanted[at[0]] == ((long) block.tile << Integer.SIZE | number)) {
-                    at[0]++;
-                  }
-                  if (at[0] > before) {
-                    visitor.visit(block.tile, number, read);
-                  }
-                });
+      for (TileFiles.Read done : reads) {
+        int start = from;
+        int end = endOfBlock(wanted, start);
+        Tile tile = tileOf(wanted[start]);
+        TileIndex index = naming.indexOf(tile);
+        int block = blockOf(wanted[start]);
+        tile.file.visit(
+            done,
+            index,
+            block,
+            row,
+            (number, read) -> {
+              long tag = naming == Naming.ROW_BY_HASH ? read.hash : number - index.firstRow(block);
+              if (Arrays.binarySearch(wanted, start, end, name(tile, block, tag)) >= 0) {
+                visitor.visit(tile, number, read);
+              }
+            });
+        from = end;
       }
     }
+  }
+
+  private static int endOfBlock(long[] names, int start) {
+    int end = start + 1;
+    while (end < names.length && names[end] >>> TAG_BITS == names[start] >>> TAG_BITS) {
+      end++;
+    }
+    return end;
   }
 
   /**
@@ -278,35 +325,35 @@ public final class TileSet implements AutoCloseable {
       long[] some =
           Arrays.copyOfRange(lists, from, Math.min(lists.length, from + DUE_READS_AT_ONCE));
       long[] children = children(some, mostRows - taken + 1L);
-      read(children, file -> file.rows, taking(taker));
+      read(children, Naming.ROW_BY_NUMBER, taking(taker));
       taken += children.length;
       if (taken > mostRows) {
         return false;
       }
-      Arrays.stream(some)
-          .forEach(list -> tiles.get((int) (list >>> Integer.SIZE)).emptyLists.set((int) list));
+      for (long list : some) {
+        Tile tile = tileOf(list);
+        tile.emptyLists.set(Naming.LIST_BY_NUMBER.indexOf(tile).firstRow(blockOf(list)) + (char) list);
+      }
     }
     return true;
   }
 
   public void seeChildren(int[] parents, Consumer<TileRow> seer) {
     for (long list : findLists(parents)) {
-      read(children(new long[] {list}, Long.MAX_VALUE), file -> file.rows, seeing(seer));
+      read(children(new long[] {list}, Long.MAX_VALUE), Naming.ROW_BY_NUMBER, seeing(seer));
     }
   }
 
   private long[] findLists(int[] parents) {
     LongStream.Builder lists = LongStream.builder();
-    for (int i = 0; i < tiles.size(); i++) {
-      Tile tile = tiles.get(i);
-      long above = (long) i << Integer.SIZE;
+    for (Tile tile : tiles) {
       TileIndex index = tile.file.parents;
       for (int parent = 0; index != null && parent < parents.length; parent++) {
         index.forEachRow(
             TileWriter.hashOfParent(parents[parent]),
             list -> {
               if (!tile.emptyLists.get(list)) {
-                lists.add(above | list);
+                lists.add(nameByNumber(tile, index, list));
               }
             });
       }
@@ -320,13 +367,13 @@ public final class TileSet implements AutoCloseable {
     long[] left = {most};
     read(
         lists,
-        file -> requireNonNull(file.parents),
+        Naming.LIST_BY_NUMBER,
         (tile, _, list) -> {
           ByteReader in = new ByteReader(list.bytes, list.at, list.length);
           for (int number = 0; in.hasMore() && left[0] > 0; ) {
             number += in.readCount();
-            if (tiles.get(tile).has(number)) {
-              children.add((long) tile << Integer.SIZE | number);
+            if (tile.has(number)) {
+              children.add(nameByNumber(tile, tile.file.rows, number));
               left[0]--;
             }
           }
@@ -383,7 +430,7 @@ public final class TileSet implements AutoCloseable {
             reads.get(i),
             row,
             (number, due) -> {
-              if (tile.remove(number)) {
+              if (take(tile, number, due)) {
                 taken[0]++;
                 taker.accept(due);
               }
@@ -434,7 +481,7 @@ public final class TileSet implements AutoCloseable {
           0,
           tile.file.rows.blocks,
           (number, row) -> {
-            if (kinds.test(row.kind) && tile.remove(number)) {
+            if (kinds.test(row.kind) && take(tile, number, row)) {
               taker.accept(row);
             }
           });
@@ -458,31 +505,29 @@ public final class TileSet implements AutoCloseable {
    */
   public void tidy() {
     callsToWait = Math.max(0, callsToWait - 1);
-    for (TileFold fold : List.copyOf(folds)) {
-      if (fold.takeIn(this::add) > 0) {
-        finder = null;
-      }
-      if (fold.isOver()) {
-        callsToWait = fold.hasFailed() ? CALLS_AFTER_FAILURE : callsToWait;
-        folds.remove(fold);
-        fold.close();
-      }
+    if (fold != null && fold.isDone()) {
+      callsToWait = fold.takeIn(this) ? callsToWait : CALLS_AFTER_FAILURE;
+      endFold();
     }
-    if (!folds.isEmpty()) {
-      boolean isUrgent = isWasteful() || layerCount() > MOST_LAYERS - TileFold.LAYERS;
-      folds.forEach(fold -> fold.allow(isUrgent ? Integer.MAX_VALUE : FOLD_STEPS_PER_CALL));
-    }
-    if (tiles.removeIf(this::dropIfEmpty)) {
-      finder = null;
+    directory.tidy();
+    if (tiles.removeIf(this::dropIfEmpty) && tiles.isEmpty()) {
+      directory.clear();
     }
     if (scrub != null && scrub.isDone()) {
       scrub.finish();
       endScrub();
     }
-    List<Tile> chosen = tiles.isEmpty() || !isDiskUsable() ? List.of() : chooseFold();
-    if (!chosen.isEmpty()) {
-      folds.add(new TileFold(space, chosen, newLayer()));
+    if (fold == null && !tiles.isEmpty() && isDiskUsable()) {
+      List<Tile> chosen = TileFold.choose(tiles, space.budget.bytesInATile(), this::awaitedOwners);
+      fold = chosen.isEmpty() ? null : new TileFold(space, chosen);
     }
+  }
+
+  private void endFold() {
+    if (fold != null) {
+      fold.close();
+    }
+    fold = null;
   }
 
   private boolean dropIfEmpty(Tile tile) {
@@ -493,62 +538,18 @@ public final class TileSet implements AutoCloseable {
   }
 
   private void drop(Tile tile) {
+    usedSlots.clear(tile.slot);
+    bySlot[tile.slot] = null;
     space.count(tile, -1);
     tile.release();
   }
 
   /**
-   * Chooses the smallest layers that are many and of about one size. Or, if a quarter of all rows
-   * have left, the layer that most have left.
-   */
-  private List<Tile> chooseFold() {
-    Map<Long, List<Tile>> byLayer = new TreeMap<>();
-    tiles.forEach(tile -> byLayer.computeIfAbsent(tile.layer, _ -> new ArrayList<>()).add(tile));
-    List<List<Tile>> idle =
-        byLayer.values().stream()
-            .filter(layer -> folds.stream().noneMatch(fold -> fold.involves(layer.getFirst())))
-            .sorted(Comparator.comparingLong(TileSet::liveBytes))
-            .toList();
-    long[] awaited = idle.stream().mapToLong(this::awaitedOwners).toArray();
-    for (int from = 0; from + TileFold.LAYERS <= idle.size(); from++) {
-      long mostBytes = Math.max(space.budget.bytesInATile() / 4, 4 * liveBytes(idle.get(from)));
-      long owners = awaited[from];
-      List<List<Tile>> alike =
-          IntStream.range(from, idle.size())
-              .filter(layer -> awaited[layer] == owners)
-              .mapToObj(idle::get)
-              .takeWhile(layer -> liveBytes(layer) <= mostBytes)
-              .toList();
-      if (alike.size() >= TileFold.LAYERS) {
-        return alike.stream().limit(4 * TileFold.LAYERS).flatMap(List::stream).toList();
-      }
-    }
-    return folds.isEmpty() && isWasteful()
-        ? Collections.max(idle, Comparator.comparingLong(TileSet::goneRows))
-        : List.of();
-  }
-
-  /**
-   * Returns the owners of a layer's rows if some other has passed their deadlines, and otherwise 0.
+   * Returns the owners of a tile's rows if some other has passed their deadlines, and otherwise 0.
    * Folded with that one's rows, they would all be taken at once.
    */
-  private long awaitedOwners(List<Tile> layer) {
-    return layer.stream()
-        .filter(tile -> tile.firstDueNs() <= askedNs)
-        .mapToLong(tile -> tile.owners)
-        .reduce(0, (a, b) -> a | b);
-  }
-
-  private boolean isWasteful() {
-    return 3 * goneRows(tiles) > tiles.stream().mapToLong(tile -> tile.rows).sum();
-  }
-
-  private static long liveBytes(List<Tile> some) {
-    return some.stream().mapToLong(Tile::liveBytes).sum();
-  }
-
-  private static long goneRows(List<Tile> some) {
-    return some.stream().mapToLong(tile -> tile.file.rows.rows - tile.rows).sum();
+  private long awaitedOwners(Tile tile) {
+    return tile.firstDueNs() <= askedNs ? tile.owners : 0;
   }
 
   /**
@@ -589,7 +590,7 @@ public final class TileSet implements AutoCloseable {
   public List<SavedTile> save(Predicate<PositionRange> hashes) {
     return tiles.stream()
         .filter(tile ->
-            tile.rows > 0 && hashes.test(new PositionRange(tile.firstHash, tile.lastHash())))
+            tile.rows > 0 && hashes.test(new PositionRange(tile.file.rows.first, tile.file.rows.last)))
         .map(tile -> new SavedTile(tile, files))
         .toList();
   }
@@ -597,10 +598,9 @@ public final class TileSet implements AutoCloseable {
   @Override
   public void close() {
     endScrub();
-    folds.forEach(TileFold::close);
-    folds.clear();
+    endFold();
     tiles.forEach(this::drop);
     tiles.clear();
-    finder = null;
+    directory.clear();
   }
 }

@@ -9,9 +9,9 @@ import io.slicewatch.engine.memory.TileFolder;
 public final class TileSpace {
   final TileFolder folder;
   final MemoryBudget budget;
-  final TileFinder.Scratch scratch = new TileFinder.Scratch();
+  final TileDirectory.Scratch scratch = new TileDirectory.Scratch();
 
-  /** Sums over the tiles that are in a set. */
+  /** Sums over the sets' tiles and directories. */
   private long offHeapBytes;
 
   private long heapBytes;
@@ -24,10 +24,14 @@ public final class TileSpace {
 
   /** Counts a tile that joins a set, or with a sign of -1 leaves it. */
   void count(Tile tile, int sign) {
-    offHeapBytes += sign * tile.file.offHeapBytes();
-    heapBytes += sign * tile.heapBytes();
+    addMemory(sign * tile.file.offHeapBytes(), sign * tile.heapBytes());
     fileBytes += (long) sign * tile.file.label.fileBytes();
     budget.addTiles((long) sign * tile.file.label.fileBytes());
+  }
+
+  void addMemory(long offHeapChange, long heapChange) {
+    offHeapBytes += offHeapChange;
+    heapBytes += heapChange;
   }
 
   public long offHeapBytes() {

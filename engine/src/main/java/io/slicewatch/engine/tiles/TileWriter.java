@@ -23,9 +23,9 @@ final class TileWriter {
   private static final int SAMPLES = 16;
   private static final int MOST_SAMPLE_BYTES = 256;
 
-  /** The file, and for each row of the batch, its number there. */
+  /** The file, its prints, and for each row of the batch, its number there. */
   @SuppressWarnings("ArrayRecordComponent")
-  record Written(TileFile file, int[] numbers) {}
+  record Written(TileFile file, byte[] prints, int[] numbers) {}
 
   private final TileFiles files;
   private final long name;
@@ -62,7 +62,7 @@ final class TileWriter {
   }
 
   private @Nullable Written write() {
-    TileIndex index = TileIndex.forRowsOf(batch);
+    TileIndex index = TileIndex.forRowsOf(batch, /* hasTags= */ false);
     int[] order = writeByHash(batch, index);
     int[] numbers = new int[order.length];
     for (int number = 0; number < order.length; number++) {
@@ -70,23 +70,32 @@ final class TileWriter {
     }
     writeByDue(numbers);
     TileBatch lists = listChildren(numbers);
-    TileIndex parents = lists.count() == 0 ? null : TileIndex.forRowsOf(lists);
+    TileIndex parents = lists.count() == 0 ? null : TileIndex.forRowsOf(lists, /* hasTags= */ true);
     if (parents != null) {
-      writeByHash(lists, parents);
+      int[] listOrder = writeByHash(lists, parents);
+      for (int number = 0; number < listOrder.length; number++) {
+        parents.setTag(number, lists.hash(listOrder[number]));
+      }
     }
     Map<Long, int[]> rowsByKind = batch.rowsByKind();
     for (TimeField field : batch.timeFields()) {
       timeLists.add(writeByTime(field, requireNonNull(rowsByKind.get(field.kind())), numbers));
     }
+    writePrints(numbers);
     int footerAt = offset();
     writeFooter(index, parents, order);
     flush();
     byte[] end = parity.finish();
-    if (!hadRoom || !files.write(name, flushed, end, 0, end.length) || !files.sync(name)) {
+    if (!hadRoom || !files.write(name, flushed, end, 0, end.length)) {
       return null;
     }
-    TileFile file = readBack(new TileFile.Label(name, name, footerAt, flushed));
-    return file == null ? null : new Written(file, numbers);
+    // Once it is synced the page cache may drop it, and reading it back would cost the disk.
+    Written written = readBack(new TileFile.Label(name, name, footerAt, flushed), numbers);
+    if (written != null && !files.sync(name)) {
+      written.file.free();
+      return null;
+    }
+    return written;
   }
 
   /** Returns the indexes of the rows, in the order in which it wrote them. */
@@ -103,17 +112,16 @@ final class TileWriter {
       order[ends[index.blockOf(rows.hash(i))]++] = i;
     }
     for (int block = 0, number = 0; block < index.blocks; block++) {
-      index.setBlock(block, number, ends[block] - number, offset());
+      index.setBlock(block, number, offset());
       if (number < ends[block]) {
         startBlock();
         for (; number < ends[block]; number++) {
           copyInOrder(rows, order, number);
-          index.setRow(block, number, rows.hash(order[number]));
         }
         endBlock();
       }
     }
-    index.setBlock(index.blocks, order.length, 0, offset());
+    index.setBlock(index.blocks, order.length, offset());
     return order;
   }
 
@@ -207,6 +215,18 @@ final class TileWriter {
     return (long) parent << Integer.SIZE | Integer.toUnsignedLong(parent);
   }
 
+  private void writePrints(int[] numbers) {
+    startBlock();
+    int start = out.skip(numbers.length * TileDirectory.STORED_BYTES);
+    for (int i = 0; i < numbers.length; i++) {
+      long stored = TileDirectory.stored(batch.hash(i));
+      int at = start + numbers[i] * TileDirectory.STORED_BYTES;
+      Bytes.putInt(out.array(), at, (int) stored);
+      out.array()[at + Integer.BYTES] = (byte) (stored >>> Integer.SIZE);
+    }
+    endBlock();
+  }
+
   private void writeFooter(TileIndex index, @Nullable TileIndex parents, int[] order) {
     startBlock();
     out.writeByte(TileFile.VERSION);
@@ -239,7 +259,7 @@ final class TileWriter {
   }
 
   /** What is in memory, or in older tiles, goes only once it is known to be in the file. */
-  private @Nullable TileFile readBack(TileFile.Label label) {
+  private @Nullable Written readBack(TileFile.Label label, int[] numbers) {
     try {
       TileFile file = new TileFile(files, label, false);
       long[] unread = {0};
@@ -247,10 +267,19 @@ final class TileWriter {
         batch.read(i, row);
         unread[0] += fingerprint(row);
       }
-      file.scan(file.rows, 0, file.rows.blocks, (_, read) -> unread[0] -= fingerprint(read));
+      byte[] prints = file.readPrints();
+      file.scan(
+          file.rows,
+          0,
+          file.rows.blocks,
+          (number, read) -> {
+            if (TileDirectory.print(prints, number) == TileDirectory.print(read.hash)) {
+              unread[0] -= fingerprint(read);
+            }
+          });
       if (unread[0] == 0 && file.checkOtherBlocks() == dueRows) {
         file.mends = true;
-        return file;
+        return new Written(file, prints, numbers);
       }
       file.free();
       files.warn(

@@ -26,6 +26,7 @@ class TileSetTest {
   private final HeapTileFiles files = new HeapTileFiles();
   private final TileSpace space = new TileSpace(files.newFolder(), new MemoryBudget(1 << 20));
   private final TileSet set = new TileSet(space, _ -> 1);
+  private final int fullBytes = space.budget.bytesInATile();
   private final Map<Long, Kept> model = new LinkedHashMap<>();
   private SplittableRandom random = new SplittableRandom(0);
   private long nowNs;
@@ -59,12 +60,16 @@ class TileSetTest {
       files.runJobs();
       set.tidy();
     }
-    assertThat(set.tiles.stream().map(tile -> tile.layer).distinct().count())
-        .as("layers, once the folds have caught up")
-        .isLessThan(3L * TileFold.LAYERS);
+    assertThat(set.tiles.stream().filter(tile -> TileFold.isSmall(tile, fullBytes)).count())
+        .as("small tiles, once the folds have caught up")
+        .isLessThan(3L * TileFold.TILES);
+    assertThat(set.tiles.stream().mapToLong(tile -> tile.file.rows.rows).sum())
+        .as("rows in files")
+        .isLessThanOrEqualTo(model.size() * 3L / 2);
     while (set.takeSomeOf(_ -> true, this::took)) {}
     assertThat(model).isEmpty();
     set.close();
+    assertThat(space.offHeapBytes() + space.heapBytes()).isZero();
     assertThat(files.names()).isEmpty();
   }
 
@@ -72,10 +77,10 @@ class TileSetTest {
   void newTilesWaitForFoldsThatLag() {
     files.holdsJobs = true;
     for (int round = 0; round < 200 && set.mayWrite(); round++) {
-      write(50, 0);
+      write(5, 0);
       set.tidy();
     }
-    assertThat(set.tiles).hasSize(TileSet.MOST_LAYERS);
+    assertThat(set.tiles).hasSize(TileSet.MOST_SMALL_TILES);
 
     files.runJobs();
     set.tidy();
@@ -83,23 +88,61 @@ class TileSetTest {
   }
 
   @Test
-  void largeFoldsAreSpreadOverNewTilesAndKeepUpWithThem() {
-    long mostBytes = 0;
-    long mostLayers = 0;
-    for (int round = 0; round < 1200; round++) {
-      long before = files.bytesWritten;
+  void rowsThatStayAreWrittenOnceHoweverManyTilesThereAre() {
+    long[] hashes = random.longs(1200 * 270).toArray();
+    for (int from = 0; from < hashes.length; from += 270) {
       TileBatch batch = new TileBatch(0);
-      random.longs(270).forEach(hash -> batch.add(hash, 1, TileRow.NEVER, new int[0], 48));
+      Arrays.stream(hashes, from, from + 270)
+          .forEach(hash -> batch.add(hash, 1, TileRow.NEVER, new int[0], 48));
       set.write(batch).finish(_ -> true);
       set.tidy();
-      mostBytes = Math.max(mostBytes, files.bytesWritten - before);
-      mostLayers =
-          Math.max(mostLayers, set.tiles.stream().map(tile -> tile.layer).distinct().count());
     }
+    assertThat(files.bytesWritten).isEqualTo(space.fileBytes());
 
-    assertThat(mostBytes).isLessThan(3L * TileFold.FIRST_STEPS * space.budget.bytesInATile());
-    assertThat(mostLayers).isLessThanOrEqualTo(TileSet.MOST_LAYERS - TileFold.LAYERS);
-    assertThat(set.tiles.stream().mapToLong(tile -> tile.rows).sum()).isEqualTo(1200 * 270);
+    files.reads = 0;
+    set.want().withHashes(random.longs(100_000).toArray(), 0, 100_000, 0).see(_ -> {});
+    assertThat(files.reads).as("reads for new keys").isLessThan(10);
+    List<Long> taken = new ArrayList<>();
+    set.want().withHashes(hashes, 0, hashes.length, 0).take(row -> taken.add(row.hash));
+    assertThat(taken.stream().mapToLong(hash -> hash).sorted().toArray())
+        .isEqualTo(Arrays.stream(hashes).sorted().toArray());
+  }
+
+  @Test
+  void aKeyWhoseRowHasLeftCostsNoReadAndNoMemory() {
+    write(60_000, 0);
+    long[] hashes = model.keySet().stream().mapToLong(hash -> hash).toArray();
+    long before = space.offHeapBytes();
+    files.lacksRoom = true;
+    set.takeDue(0, 0, TileRow.NEVER, Integer.MAX_VALUE, this::took);
+    set.tidy();
+    assertThat(space.offHeapBytes()).isLessThan(before / 2);
+
+    long[] left = Arrays.stream(hashes).filter(hash -> !model.containsKey(hash)).toArray();
+    files.reads = 0;
+    set.want().withHashes(left, 0, left.length, 0).take(this::took);
+    assertThat(files.reads).isZero();
+  }
+
+  /** Rows of one hash fill a bucket, and those of one print a slice that cannot be halved. */
+  @Test
+  void rowsWithOneHashAreEachFoundAndEachForgotten() {
+    long[] hash = {random.nextLong()};
+    for (int round = 0; round < 3; round++) {
+      TileBatch batch = new TileBatch(0);
+      for (int row = 0; row < 9000; row++) {
+        batch.add(row % 9 == 0 ? random.nextLong() : hash[0], 1, row, new int[0], 0);
+      }
+      set.write(batch).finish(_ -> true);
+    }
+    List<Long> taken = new ArrayList<>();
+    set.want().withHashes(hash, 0, 1, 0).take(row -> taken.add(row.hash));
+    assertThat(taken.stream().filter(each -> each == hash[0]).count()).isEqualTo(24_000);
+
+    set.takeDue(0, 0, TileRow.NEVER, Integer.MAX_VALUE, row -> taken.add(row.hash));
+    set.tidy();
+    assertThat(taken).hasSize(27_000);
+    assertThat(set.isEmpty()).isTrue();
   }
 
   @Test
